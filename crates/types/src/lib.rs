@@ -1,0 +1,1 @@
+//! What Tidemark signs and hashes.
