@@ -1,0 +1,163 @@
+//! Records numbered from 0 and kept for good.
+//!
+//! `NAME.records` is a run of frames, each placed by its number. `NAME.marks` holds the offset of
+//! every sixteenth, so that a read hops over a few headers, opening reads only the last few
+//! records, and memory grows by half a byte a record. Marks are written after the records that
+//! they point to are synced, and are not synced themselves: lost ones are found again by reading.
+
+use parking_lot::{Mutex, RwLock};
+
+use crate::error::{Error, Result};
+use crate::file::File;
+use crate::{Folder, frame};
+
+const STRIDE: u64 = 16;
+const MARK_BYTES: usize = frame::HEADER + size_of::<u64>();
+
+/// An archive in a [`Folder`]. Threads may share it, and reads don't wait for an append's sync.
+/// After a failed write it must be dropped and opened again.
+pub struct Archive {
+    records: File,
+    marks: File,
+    /// What is synced, and so may be read.
+    index: RwLock<Index>,
+    writing: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Index {
+    marks: Vec<u64>,
+    count: u64,
+    end: u64,
+}
+
+impl Index {
+    fn push(&mut self, frame_size: usize) {
+        if self.count.is_multiple_of(STRIDE) {
+            self.marks.push(self.end);
+        }
+        self.count += 1;
+        self.end += frame_size as u64;
+    }
+}
+
+impl Archive {
+    /// Opens the archive called `name`, cuts off a torn or damaged end, and syncs the rest. Damage
+    /// further back is found by [`read`](Self::read).
+    pub fn open(folder: &Folder, name: &str) -> Result<Self> {
+        let archive = Self {
+            records: File::open(folder.path().join(format!("{name}.records")))?,
+            marks: File::open(folder.path().join(format!("{name}.marks")))?,
+            index: RwLock::default(),
+            writing: Mutex::default(),
+        };
+        let size = archive.records.size()?;
+        let marks = archive.marks.read(0, archive.marks.size()? as usize)?;
+        let marks = marks.chunks(MARK_BYTES).zip(0..).map_while(|(bytes, place)| {
+            let offset = u64::from_le_bytes(frame::parse(bytes, place)?.try_into().ok()?);
+            (offset < size).then_some(offset)
+        });
+        *archive.index.write() = archive.rescan(marks.collect(), size, u64::MAX)?;
+        Ok(archive)
+    }
+
+    /// How many records there are, all of them durable.
+    pub fn count(&self) -> u64 {
+        self.index.read().count
+    }
+
+    /// How many bytes they take.
+    pub fn bytes(&self) -> u64 {
+        self.index.read().end
+    }
+
+    /// Appends records with one sync. A crash before it returns may keep any prefix of them.
+    pub fn append(&self, records: &[impl AsRef<[u8]>]) -> Result<()> {
+        let _writing = self.writing.lock();
+        let mut bytes = Vec::new();
+        for (record, place) in records.iter().zip(self.count()..) {
+            frame::write(&mut bytes, place, &[record.as_ref()]);
+        }
+        self.records.append(self.bytes(), &bytes)?;
+
+        let mut index = self.index.write();
+        let written = index.marks.len();
+        records.iter().for_each(|record| index.push(frame::HEADER + record.as_ref().len()));
+        self.write_marks(&index, written)
+    }
+
+    /// The record with this number, or `None` if there is none yet. Gives [`Error::Damaged`] rather
+    /// than other bytes than were appended.
+    pub fn read(&self, number: u64) -> Result<Option<Vec<u8>>> {
+        let index = self.index.read();
+        if number >= index.count {
+            return Ok(None);
+        }
+        let (first, mark) = (number - number % STRIDE, index.marks[(number / STRIDE) as usize]);
+        let mut offset = mark;
+        for _ in first..number {
+            offset += self.claimed_size(offset, index.end)?.unwrap_or(0) as u64;
+        }
+        if let Some(record) = self.record(number, offset, index.end)? {
+            return Ok(Some(record));
+        }
+        // The fault may lie in a header that was hopped over.
+        let (mut bad, mut offset) = (first, mark);
+        while bad < number
+            && let Some(record) = self.record(bad, offset, index.end)?
+        {
+            offset += (frame::HEADER + record.len()) as u64;
+            bad += 1;
+        }
+        Err(Error::Damaged { path: self.records.path.clone(), index: bad })
+    }
+
+    /// Keeps only the first `count` records, or fewer if the last of those are damaged too.
+    pub fn cut(&self, count: u64) -> Result<()> {
+        let _writing = self.writing.lock();
+        let mut index = self.index.write();
+        let marks = index.marks.iter().copied().take((count / STRIDE + 1) as usize);
+        *index = self.rescan(marks.collect(), index.end, count)?;
+        Ok(())
+    }
+
+    /// Counts the sound records from the last mark on, up to `limit`, and cuts both files there.
+    fn rescan(&self, mut marks: Vec<u64>, size: u64, limit: u64) -> Result<Index> {
+        let end = marks.pop().unwrap_or(0);
+        let written = marks.len();
+        let mut index = Index { marks, count: written as u64 * STRIDE, end };
+        while index.count < limit
+            && let Some(record) = self.record(index.count, index.end, size)?
+        {
+            index.push(frame::HEADER + record.len());
+        }
+        // In this order, no mark ever points at a record that may still be replaced.
+        self.marks.cut((written * MARK_BYTES) as u64)?;
+        self.records.cut(index.end)?;
+        self.write_marks(&index, written)?;
+        Ok(index)
+    }
+
+    fn write_marks(&self, index: &Index, from: usize) -> Result<()> {
+        let mut bytes = Vec::new();
+        for (offset, place) in index.marks[from..].iter().zip(from as u64..) {
+            frame::write(&mut bytes, place, &[&offset.to_le_bytes()]);
+        }
+        self.marks.write((from * MARK_BYTES) as u64, &bytes)
+    }
+
+    /// The size of the frame at `offset`, if it would lie before `end`.
+    fn claimed_size(&self, offset: u64, end: u64) -> Result<Option<usize>> {
+        if offset + frame::HEADER as u64 > end {
+            return Ok(None);
+        }
+        let size = frame::claimed_size(&self.records.read(offset, frame::HEADER)?);
+        Ok(size.filter(|&size| offset + size as u64 <= end))
+    }
+
+    fn record(&self, number: u64, offset: u64, end: u64) -> Result<Option<Vec<u8>>> {
+        let Some(size) = self.claimed_size(offset, end)? else { return Ok(None) };
+        let mut bytes = self.records.read(offset, size)?;
+        Ok(frame::parse(&bytes, number).is_some().then(|| bytes.split_off(frame::HEADER)))
+    }
+}

@@ -1,0 +1,97 @@
+//! Files and directories whose errors name them.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use crate::error::{Result, failed};
+
+/// An open file, read and written at explicit offsets so that threads can share it.
+pub(crate) struct File {
+    file: fs::File,
+    pub path: PathBuf,
+}
+
+impl File {
+    /// Opens or creates the file, and makes its name durable.
+    pub fn open(path: PathBuf) -> Result<Self> {
+        let mut options = fs::File::options();
+        options.read(true).write(true).create(true).truncate(false);
+        let file = options.open(&path).map_err(failed("open", &path))?;
+        sync_parent(&path)?;
+        Ok(Self { file, path })
+    }
+
+    pub fn size(&self) -> Result<u64> {
+        Ok(self.file.metadata().map_err(failed("read", &self.path))?.len())
+    }
+
+    pub fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.file.read_exact_at(&mut bytes, offset).map_err(failed("read", &self.path))?;
+        Ok(bytes)
+    }
+
+    pub fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.file.write_all_at(bytes, offset).map_err(failed("write", &self.path))
+    }
+
+    /// Writes at the end of what the file usefully holds, and syncs.
+    pub fn append(&self, end: u64, bytes: &[u8]) -> Result<()> {
+        self.write(end, bytes).and_then(|()| self.sync()).inspect_err(|_| {
+            // After a failed sync the kernel may show pages that it will never write, and the next
+            // run would take them for durable. The first error is the one worth reporting.
+            let _ = self.cut(end);
+        })
+    }
+
+    /// Drops everything from `size` on, and syncs what is left.
+    pub fn cut(&self, size: u64) -> Result<()> {
+        self.file.set_len(size).map_err(failed("cut", &self.path))?;
+        self.sync()
+    }
+
+    fn sync(&self) -> Result<()> {
+        self.file.sync_data().map_err(failed("sync", &self.path))
+    }
+}
+
+/// Creates a directory, and any missing above it, durably.
+pub(crate) fn create_dir(path: &Path) -> Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    create_dir(parent(path))?;
+    // Unlike `create_dir`, this lets a neighbour that shares the parent get there first.
+    fs::create_dir_all(path).map_err(failed("create", path))?;
+    sync_parent(path)
+}
+
+/// The paths in a directory, sorted.
+pub(crate) fn list(dir: &Path) -> Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(dir).and_then(|dir| dir.map(|entry| Ok(entry?.path())).collect());
+    let mut paths: Vec<_> = entries.map_err(failed("read", dir))?;
+    paths.sort();
+    Ok(paths)
+}
+
+/// Renames a file within its directory, durably.
+pub(crate) fn rename(from: &Path, to: &Path) -> Result<()> {
+    fs::rename(from, to).map_err(failed("rename", from))?;
+    sync_parent(to)
+}
+
+/// Removes a file, durably.
+pub(crate) fn remove(path: &Path) -> Result<()> {
+    fs::remove_file(path).map_err(failed("remove", path))?;
+    sync_parent(path)
+}
+
+fn sync_parent(path: &Path) -> Result<()> {
+    let dir = parent(path);
+    fs::File::open(dir).and_then(|dir| dir.sync_all()).map_err(failed("sync", dir))
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

@@ -1,0 +1,87 @@
+//! A data folder: used by one process at a time, and labelled with whose it is.
+
+use std::fs::{self, TryLockError};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use crate::error::{Error, Result, failed};
+use crate::file::{self, File};
+
+const LABEL: &str = "LABEL";
+const NEW_LABEL: &str = "LABEL.new";
+
+/// Whose a folder is.
+#[derive(Clone, Copy, Debug)]
+pub struct Label {
+    /// What is kept there and in which version of its format, such as `"validator 1"`.
+    pub format: &'static str,
+    /// The hash of the genesis.
+    pub genesis: [u8; 32],
+    /// The owner's public key, if it has one.
+    pub key: Option<[u8; 32]>,
+}
+
+/// A folder that this process alone may use, until the value is dropped.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    _lock: fs::File,
+}
+
+impl Folder {
+    /// Locks the folder and checks its label. A missing or empty folder is given the label; any
+    /// other that doesn't bear it is refused, and left as it was.
+    pub fn open(path: &Path, label: Label) -> Result<Self> {
+        file::create_dir(path)?;
+        // The directory itself is locked, so that a refusal leaves no lock file behind.
+        let lock = fs::File::open(path).map_err(failed("open", path))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::InUse(path.to_owned()),
+            TryLockError::Error(cause) => failed("lock", path)(cause),
+        })?;
+        let folder = Self { path: path.to_owned(), _lock: lock };
+        match fs::read(path.join(LABEL)) {
+            Ok(found) => folder.check(&String::from_utf8_lossy(&found), label)?,
+            Err(cause) if cause.kind() == ErrorKind::NotFound => folder.claim(label)?,
+            Err(cause) => return Err(failed("read", &path.join(LABEL))(cause)),
+        }
+        Ok(folder)
+    }
+
+    /// Where the folder is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    fn check(&self, found: &str, label: Label) -> Result<()> {
+        let mut found = found.split_inclusive('\n');
+        let errors = [Error::UnknownFormat, Error::WrongGenesis, Error::WrongKey];
+        for (line, error) in label.lines().iter().zip(errors) {
+            if found.next() != Some(line) {
+                return Err(error(self.path.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    fn claim(&self, label: Label) -> Result<()> {
+        let harmless = |path: &PathBuf| path.ends_with(NEW_LABEL) || path.ends_with("lost+found");
+        if !file::list(&self.path)?.iter().all(harmless) {
+            return Err(Error::UnknownFormat(self.path.clone()));
+        }
+        let new = File::open(self.path.join(NEW_LABEL))?;
+        new.cut(0)?;
+        new.append(0, label.lines().concat().as_bytes())?;
+        file::rename(&new.path, &self.path.join(LABEL))
+    }
+}
+
+impl Label {
+    fn lines(&self) -> [String; 3] {
+        [
+            format!("tidemark {}\n", self.format),
+            format!("genesis {}\n", const_hex::encode(self.genesis)),
+            format!("key {}\n", self.key.map_or("none".into(), const_hex::encode)),
+        ]
+    }
+}

@@ -1,0 +1,165 @@
+//! A log of groups, each synced as it is appended, and dropped from the front once it has expired.
+//!
+//! The journal is one long run of frames, kept in segment files that are named for the offset at
+//! which they start. A frame's place is its offset in that run, and its payload is
+//! `floor (u64) ‖ expiry (u64) ‖ group`. The floor is where the journal then began, which tells a
+//! lost first segment from a pruned one.
+//!
+//! A pruned segment is kept as a spare and written over later: syncing an overwrite touches no
+//! metadata, and costs about a third of syncing an append. Its stale frames are out of place.
+
+use std::collections::VecDeque;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::error::{Result, failed};
+use crate::file::{self, File};
+use crate::{Folder, frame};
+
+/// Enough to take in what an epoch frees at 100,000 submissions a second.
+const MAX_SPARES: usize = 16;
+
+/// The journal of a [`Folder`]. After an error it must be dropped and opened again.
+pub struct Journal {
+    dir: PathBuf,
+    segment_bytes: u64,
+    /// Oldest first, and never empty. The last is `file`.
+    segments: VecDeque<Segment>,
+    file: File,
+    end: u64,
+    spares: Vec<PathBuf>,
+}
+
+struct Segment {
+    start: u64,
+    /// The latest expiry among its groups.
+    expiry: u64,
+}
+
+impl Journal {
+    /// Opens the journal and returns its groups, oldest first. Everything from the first bad or
+    /// missing one on is cut off, and the rest is synced. A new segment is begun whenever the last
+    /// has reached `segment_bytes`.
+    pub fn open(folder: &Folder, segment_bytes: u64) -> Result<(Self, Vec<Vec<u8>>)> {
+        let dir = folder.path().join("journal");
+        file::create_dir(&dir)?;
+        let paths = file::list(&dir)?;
+        let Replay { mut segments, groups, end, .. } = Replay::of(&paths)?;
+
+        // A crash in here leaves the same bad frame or gap for the next run to find.
+        for path in paths.iter().rev() {
+            if !segments.iter().any(|segment| start_of(path) == Some(segment.start)) {
+                file::remove(path)?;
+            }
+        }
+        let start = segments.back().map_or(0, |last| last.start);
+        if segments.is_empty() {
+            segments.push_back(Segment { start, expiry: 0 });
+        }
+        let file = File::open(path_of(&dir, start))?;
+        file.cut(end - start)?;
+        Ok((Self { dir, segment_bytes, segments, file, end, spares: Vec::new() }, groups))
+    }
+
+    /// Appends a group and syncs it. After a crash it is there in full or not at all.
+    ///
+    /// It is kept at least until a later call's `now` is past its `expiry`; both count in any unit
+    /// that the caller likes. Nothing is pruned before the group that brings that `now` is durable.
+    pub fn append(&mut self, group: &[u8], expiry: u64, now: u64) -> Result<()> {
+        if self.end - self.last().start >= self.segment_bytes {
+            self.begin_segment()?;
+        }
+        let closed = self.segments.range(..self.segments.len() - 1);
+        let expired = closed.take_while(|segment| segment.expiry < now).count();
+        let floor = self.segments[expired].start;
+
+        let mut bytes = Vec::new();
+        frame::write(&mut bytes, self.end, &[&floor.to_le_bytes(), &expiry.to_le_bytes(), group]);
+        let start = self.last().start;
+        self.file.append(self.end - start, &bytes)?;
+        self.end += bytes.len() as u64;
+        self.last().expiry = self.last().expiry.max(expiry);
+        (0..expired).try_for_each(|_| self.retire_first())
+    }
+
+    /// How many bytes the journal holds, spares aside.
+    pub fn bytes(&self) -> u64 {
+        self.end - self.segments[0].start
+    }
+
+    fn last(&mut self) -> &mut Segment {
+        self.segments.back_mut().expect("there is always a segment")
+    }
+
+    fn begin_segment(&mut self) -> Result<()> {
+        let path = path_of(&self.dir, self.end);
+        if let Some(spare) = self.spares.pop() {
+            file::rename(&spare, &path)?;
+        }
+        self.file = File::open(path)?;
+        self.segments.push_back(Segment { start: self.end, expiry: 0 });
+        Ok(())
+    }
+
+    /// Each retirement is durable before the next, or a crash could leave what looks like a gap.
+    fn retire_first(&mut self) -> Result<()> {
+        let first = self.segments.pop_front().expect("only closed segments expire");
+        let path = path_of(&self.dir, first.start);
+        if self.spares.len() == MAX_SPARES {
+            return file::remove(&path);
+        }
+        let spare = path.with_extension("spare");
+        file::rename(&path, &spare)?;
+        self.spares.push(spare);
+        Ok(())
+    }
+}
+
+/// The sound prefix of the segments on disk.
+#[derive(Default)]
+struct Replay {
+    segments: VecDeque<Segment>,
+    groups: Vec<Vec<u8>>,
+    floor: u64,
+    end: u64,
+}
+
+impl Replay {
+    fn of(paths: &[PathBuf]) -> Result<Self> {
+        let mut replay = Self::default();
+        for (path, start) in paths.iter().filter_map(|path| Some((path, start_of(path)?))) {
+            if !replay.segments.is_empty() && start != replay.end {
+                break;
+            }
+            replay.read(start, &fs::read(path).map_err(failed("read", path))?);
+        }
+        // Without their beginning the groups describe no state that their writer was ever in.
+        let headless = replay.segments.front().is_some_and(|first| first.start > replay.floor);
+        Ok(if headless { Self::default() } else { replay })
+    }
+
+    fn read(&mut self, start: u64, mut bytes: &[u8]) {
+        let mut segment = Segment { start, expiry: 0 };
+        self.end = start;
+        while let Some(payload) = frame::parse(bytes, self.end)
+            && let Some((floor, rest)) = payload.split_first_chunk()
+            && let Some((expiry, group)) = rest.split_first_chunk()
+        {
+            self.floor = u64::from_le_bytes(*floor);
+            segment.expiry = segment.expiry.max(u64::from_le_bytes(*expiry));
+            self.groups.push(group.to_vec());
+            let size = frame::HEADER + payload.len();
+            self.end += size as u64;
+            bytes = &bytes[size..];
+        }
+        self.segments.push_back(segment);
+    }
+}
+
+fn path_of(dir: &Path, start: u64) -> PathBuf {
+    dir.join(format!("{start:020}.segment"))
+}
+
+fn start_of(path: &Path) -> Option<u64> {
+    path.file_name()?.to_str()?.strip_suffix(".segment")?.parse().ok()
+}

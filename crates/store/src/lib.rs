@@ -1,0 +1,20 @@
+//! The files of a validator and of the anchor log. They hold bytes and know nothing of the protocol.
+//!
+//! A [`Folder`] is locked and says whose it is. In it, a [`Journal`] holds what is needed for a
+//! while, and an [`Archive`] what is kept for good. Both are made of checksummed [`frame`]s.
+//!
+//! What may be lost: an append that had not returned, in whole or in part. If the disk itself
+//! loses or changes bytes, what remains is a prefix of what was written, never something else.
+//! Neither store can tell that its end is missing: that is for peers to say.
+
+mod archive;
+mod error;
+mod file;
+mod folder;
+pub mod frame;
+mod journal;
+
+pub use archive::Archive;
+pub use error::{Error, Result};
+pub use folder::{Folder, Label};
+pub use journal::Journal;
