@@ -1,0 +1,80 @@
+//! How long a byte takes from one place to another, and whether it gets there.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::RoundTrips;
+
+/// One end of a link.
+#[derive(Clone, Copy, Debug)]
+pub enum Place {
+    /// Validator i is in region i, modulo the number of regions.
+    Validator(usize),
+    /// The clients in a region.
+    Clients(usize),
+    /// The anchor log, in the first region.
+    Anchor,
+}
+
+/// The state of the network. The default is a perfect one.
+#[derive(Clone, Debug, Default)]
+pub struct Conditions {
+    /// The distance between regions.
+    pub round_trips: RoundTrips,
+    /// Added to every link between two validators, each way.
+    pub stretch: Duration,
+    /// Added to all that these validators send, to anyone.
+    pub slow: BTreeMap<usize, Duration>,
+    /// Validators on different sides can't reach each other. Those on none form one more side.
+    /// Clients and the anchor log reach every side.
+    pub sides: Vec<Vec<usize>>,
+}
+
+impl Conditions {
+    pub(super) fn delay(&self, from: Place, to: Place) -> Duration {
+        let region = |place| match place {
+            Place::Validator(region) | Place::Clients(region) => region,
+            Place::Anchor => 0,
+        };
+        let mut delay = self.round_trips.one_way(region(from), region(to));
+        if let Place::Validator(sender) = from {
+            delay += self.slow.get(&sender).copied().unwrap_or_default();
+            if let Place::Validator(_) = to {
+                delay += self.stretch;
+            }
+        }
+        delay
+    }
+
+    pub(super) fn is_cut(&self, from: Place, to: Place) -> bool {
+        let (Place::Validator(from), Place::Validator(to)) = (from, to) else { return false };
+        let side = |validator| self.sides.iter().position(|side| side.contains(&validator));
+        side(from) != side(to)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Place::{Anchor, Clients, Validator};
+    use super::*;
+
+    #[test]
+    fn a_slow_validator_sends_late_to_everyone_and_hears_on_time() {
+        let late = Duration::from_millis(300);
+        let conditions = Conditions { slow: [(1, late)].into(), ..Default::default() };
+        for other in [Validator(0), Clients(0), Anchor] {
+            assert_eq!(conditions.delay(Validator(1), other), late);
+            assert_eq!(conditions.delay(other, Validator(1)), Duration::ZERO);
+        }
+    }
+
+    #[test]
+    fn a_partition_parts_validators_only() {
+        let conditions = Conditions { sides: vec![vec![0, 1], vec![2]], ..Default::default() };
+        let cut = |from, to| conditions.is_cut(Validator(from), Validator(to));
+        assert!(cut(0, 2) && cut(2, 1) && cut(3, 0));
+        assert!(!cut(0, 1) && !cut(3, 4));
+        assert!(!conditions.is_cut(Clients(0), Validator(2)));
+        assert!(!conditions.is_cut(Validator(2), Anchor));
+    }
+}

@@ -1,0 +1,73 @@
+//! The network between the processes: distance, slow senders and partitions.
+//!
+//! Each link is a TCP proxy in this process, so the validators know nothing of it and nobody needs
+//! root. A cut link holds its bytes and says nothing, as a real one does while TCP retransmits: the
+//! ends find out by their own timeouts, and a connection that outlives the cut is intact.
+
+mod conditions;
+mod relay;
+mod rtt;
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use tokio::net::TcpSocket;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{oneshot, watch};
+
+pub use conditions::{Conditions, Place};
+pub use rtt::RoundTrips;
+
+/// Every link of one mesh. Dropping it closes them all.
+pub struct Links {
+    conditions: watch::Sender<Conditions>,
+    shards: Vec<Shard>,
+    routes: AtomicUsize,
+}
+
+impl Links {
+    /// Starts the threads that will carry the traffic.
+    pub fn start(conditions: Conditions) -> io::Result<Self> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let shards = (0..cores.div_ceil(4)).map(|_| Shard::start()).collect::<io::Result<_>>()?;
+        Ok(Self { conditions: watch::Sender::new(conditions), shards, routes: AtomicUsize::new(0) })
+    }
+
+    /// Opens a link, and returns the address at which `from` reaches `to`, who listens on `target`.
+    pub fn route(&self, from: Place, to: Place, target: SocketAddr) -> io::Result<SocketAddr> {
+        let shard = &self.shards[self.routes.fetch_add(1, Ordering::Relaxed) % self.shards.len()];
+        let _inside = shard.runtime.enter();
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let listener = socket.listen(1024)?;
+        let address = listener.local_addr()?;
+        let link = relay::Link { from, to, conditions: self.conditions.subscribe() };
+        shard.runtime.spawn(relay::serve(listener, target, link));
+        Ok(address)
+    }
+
+    /// Changes the conditions at once. Bytes under way keep their time of arrival, unless cut off.
+    pub fn change(&self, change: impl FnOnce(&mut Conditions)) {
+        self.conditions.send_modify(change);
+    }
+}
+
+/// A thread with its own timers and poller. Sharing neither with other links nor with the load
+/// generator keeps delays true to a millisecond, and spares each message a wake-up across threads.
+struct Shard {
+    runtime: Handle,
+    _stop_on_drop: oneshot::Sender<()>,
+}
+
+impl Shard {
+    fn start() -> io::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let (stop, stopped) = oneshot::channel();
+        let shard = Self { runtime: runtime.handle().clone(), _stop_on_drop: stop };
+        std::thread::Builder::new()
+            .name("links".into())
+            .spawn(move || runtime.block_on(stopped))?;
+        Ok(shard)
+    }
+}

@@ -1,0 +1,4 @@
+//! A mesh of real processes.
+
+pub mod ports;
+pub mod process;

@@ -1,0 +1,64 @@
+//! Ports that stay ours while a validator is down, however many meshes share the machine.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+
+use anyhow::{Context, Result};
+
+/// Below the ephemeral ports of Linux and macOS, so that no outgoing connection takes one of ours.
+const FIRST: u16 = 17_000;
+const BLOCKS: u16 = 60;
+/// Room for the claim, the anchor log and two ports for each of 100 validators.
+const BLOCK: u16 = 250;
+
+/// A block of loopback ports. Listening on the first claims them all, and the operating system
+/// ends the claim however this process ends.
+pub struct Ports {
+    first: u16,
+    _claim: TcpListener,
+}
+
+impl Ports {
+    /// Claims the lowest block that is wholly free.
+    pub fn claim() -> Result<Self> {
+        let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+        let claim = |first| {
+            let claim = bind(first).ok()?;
+            let free = (first + 1..first + BLOCK).all(|port| bind(port).is_ok());
+            free.then_some(Self { first, _claim: claim })
+        };
+        (0..BLOCKS).find_map(|block| claim(FIRST + block * BLOCK)).with_context(|| {
+            format!("no {BLOCK} ports in a row are free from {FIRST} on; stop some other meshes")
+        })
+    }
+
+    /// Where the anchor log listens.
+    pub fn anchor(&self) -> SocketAddr {
+        self.at(1)
+    }
+
+    /// Where a validator serves clients.
+    pub fn api(&self, validator: usize) -> SocketAddr {
+        self.at(10 + validator)
+    }
+
+    /// Where a validator listens for its peers.
+    pub fn peer(&self, validator: usize) -> SocketAddr {
+        self.at(130 + validator)
+    }
+
+    fn at(&self, offset: usize) -> SocketAddr {
+        assert!(offset < usize::from(BLOCK), "too many validators for a block of ports");
+        (Ipv4Addr::LOCALHOST, self.first + offset as u16).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_meshes_get_different_ports_though_neither_listens_yet() {
+        let (one, other) = (Ports::claim().unwrap(), Ports::claim().unwrap());
+        assert_ne!(one.anchor(), other.anchor());
+    }
+}
