@@ -1,0 +1,49 @@
+//! A validator's local configuration. What all validators must agree on is in the genesis.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// Where one validator finds its files, its peers and the anchor log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The genesis file.
+    pub genesis: PathBuf,
+    /// The file with this validator's secret key.
+    pub key: PathBuf,
+    /// The file with this validator's share of the coin's key.
+    pub coin_share: PathBuf,
+    /// The folder for the journal and the archive.
+    pub data_dir: PathBuf,
+    /// Where to listen for peers.
+    pub peer_listen: SocketAddr,
+    /// Where to listen for clients.
+    pub api_listen: SocketAddr,
+    /// The anchor log's URL.
+    pub anchor: String,
+    /// The most threads that check signatures. By default, one for each core, up to four.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub threads: Option<usize>,
+    /// Every other validator's `host:port`, by its name in the genesis. A host name is looked up
+    /// again at each call.
+    pub peers: BTreeMap<String, String>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            genesis: "genesis.json".into(),
+            key: "validator.key".into(),
+            coin_share: "coin.share".into(),
+            data_dir: "data".into(),
+            peer_listen: ([0, 0, 0, 0], 7400).into(),
+            api_listen: ([127, 0, 0, 1], 7401).into(),
+            anchor: "http://127.0.0.1:7402".into(),
+            threads: None,
+            peers: BTreeMap::new(),
+        }
+    }
+}
