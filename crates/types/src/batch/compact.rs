@@ -1,0 +1,107 @@
+//! Entries in about three bytes each, for the archive and for peers that catch up.
+//!
+//! Entries that share a project and an epoch form a group. Within it each hash is spelled out once,
+//! and each submitter is a difference from the last. All numbers are LEB128. Nothing hashes or signs
+//! this form.
+
+use std::collections::BTreeMap;
+
+use super::{Entry, Listing};
+use crate::{Claim, Epoch, Hash, ProjectId, SubmitterId};
+
+const LISTINGS: [Listing; 3] = [Listing::Counted, Listing::Late, Listing::Conflict];
+
+pub(super) fn write(entries: &[Entry], out: &mut Vec<u8>) {
+    for group in entries
+        .chunk_by(|a, b| (a.claim.project, a.claim.epoch) == (b.claim.project, b.claim.epoch))
+    {
+        write_number(group[0].claim.project.0.into(), out);
+        write_number(group[0].claim.epoch.0, out);
+        write_number(group.len() as u64, out);
+        let mut hashes = BTreeMap::new();
+        let mut last = 0;
+        for Entry { claim, listing } in group {
+            write_number((claim.submitter.0 - last).into(), out);
+            last = claim.submitter.0;
+            let fresh = hashes.len() as u64;
+            let index = *hashes.entry(claim.hash).or_insert(fresh);
+            write_number(index * LISTINGS.len() as u64 + *listing as u64, out);
+            if index == fresh {
+                out.extend(claim.hash.0);
+            }
+        }
+    }
+}
+
+/// Reads at most `limit` entries.
+pub(super) fn read(mut bytes: &[u8], limit: usize) -> Option<Vec<Entry>> {
+    let bytes = &mut bytes;
+    let mut entries = Vec::with_capacity(limit.min(bytes.len() / 2));
+    while !bytes.is_empty() {
+        let project = ProjectId(read_number(bytes)?.try_into().ok()?);
+        let epoch = Epoch(read_number(bytes)?);
+        let size = read_number(bytes).filter(|&size| size <= (limit - entries.len()) as u64)?;
+        let mut hashes = Vec::new();
+        let mut submitter = 0u32;
+        for _ in 0..size {
+            submitter = submitter.checked_add(read_number(bytes)?.try_into().ok()?)?;
+            let code = usize::try_from(read_number(bytes)?).ok()?;
+            let (index, listing) = (code / LISTINGS.len(), LISTINGS[code % LISTINGS.len()]);
+            if index == hashes.len() {
+                hashes.push(Hash(bytes.split_off(..32)?.try_into().ok()?));
+            }
+            let claim = Claim {
+                project,
+                epoch,
+                submitter: SubmitterId(submitter),
+                hash: *hashes.get(index)?,
+            };
+            entries.push(Entry { claim, listing });
+        }
+    }
+    Some(entries)
+}
+
+fn write_number(mut number: u64, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+fn read_number(bytes: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_survive_the_trip_in_a_few_bytes_each() {
+        let entry = |i: u32| Entry {
+            claim: Claim {
+                project: ProjectId(i / 100),
+                epoch: Epoch(u64::MAX - 1 + u64::from(i % 100 / 90)),
+                submitter: SubmitterId(i * 37),
+                hash: Hash([(i % 3) as u8; 32]),
+            },
+            listing: LISTINGS[i as usize % 3],
+        };
+        let entries: Vec<_> = (0..1000).map(entry).collect();
+        let mut bytes = Vec::new();
+        write(&entries, &mut bytes);
+        assert!(bytes.len() < 5 * entries.len());
+        assert_eq!(read(&bytes, 1000), Some(entries));
+        assert_eq!(read(&bytes, 999), None);
+    }
+}

@@ -1,0 +1,170 @@
+//! Batches: what the mesh decided about one epoch.
+
+mod compact;
+mod header;
+mod paged;
+
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+pub use header::{Bar, BatchHeader, Schedule, SignedHeader, Terms, Totals};
+pub use paged::{Commitment, PAGE, Page, Paged, RangeProof};
+
+use crate::{Claim, Epoch, Genesis, Hash, Invalid, ProjectId, Quorum, data};
+
+data! {
+    /// One submission in a batch.
+    #[derive(Copy)]
+    pub struct Entry {
+        /// The submission's identity.
+        pub claim: Claim,
+        /// How it was treated.
+        pub listing: Listing,
+    }
+
+    /// How a batch treats a submission.
+    #[derive(Copy)]
+    #[serde(rename_all = "snake_case")]
+    pub enum Listing {
+        /// On time, and its submitter's only hash for the project: it backs that hash.
+        Counted,
+        /// It names an earlier epoch, and changes no result.
+        Late,
+        /// On time, but so is another hash of its submitter's. It backs neither.
+        Conflict,
+    }
+
+    /// What an epoch's submitters said of one project.
+    #[derive(Copy)]
+    pub struct ProjectResult {
+        /// The project.
+        pub project: ProjectId,
+        /// The hash that a strict majority backed, or none for no-consensus.
+        pub hash: Option<Hash>,
+        /// How many backed the best-backed hash.
+        pub backers: u32,
+        /// How many distinct submitters were on time, those in conflict included.
+        pub submitters: u32,
+    }
+}
+
+impl ProjectResult {
+    /// How a project that a batch leaves out reads.
+    pub fn unsubmitted(project: ProjectId) -> Self {
+        Self { project, hash: None, backers: 0, submitters: 0 }
+    }
+}
+
+/// A batch that has yet to be signed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    /// The header.
+    pub header: BatchHeader,
+    /// A result for each project that had a submitter on time.
+    pub results: Paged<ProjectResult>,
+    /// Every submission that no earlier batch lists.
+    pub entries: Paged<Entry>,
+}
+
+/// A batch that a quorum has signed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FinalBatch {
+    /// The header and its signatures.
+    pub signed: Arc<SignedHeader>,
+    /// A result for each project that had a submitter on time.
+    pub results: Paged<ProjectResult>,
+    /// Every submission that no earlier batch lists; empty if the batch [is hollow](Self::is_hollow).
+    pub entries: Paged<Entry>,
+}
+
+impl Batch {
+    /// Makes the batch final.
+    pub fn with_signatures(self, signatures: Quorum) -> FinalBatch {
+        let signed = Arc::new(SignedHeader { header: self.header, signatures });
+        FinalBatch { signed, results: self.results, entries: self.entries }
+    }
+}
+
+impl FinalBatch {
+    /// The batch as the anchor log knows it: without its entries. Only a rescue keeps one.
+    pub fn hollow(signed: SignedHeader, results: Vec<ProjectResult>) -> Self {
+        Self {
+            signed: Arc::new(signed),
+            results: Paged::new(results),
+            entries: Paged::new(Vec::new()),
+        }
+    }
+
+    /// Whether the batch had entries that were lost with more than f disks.
+    pub fn is_hollow(&self) -> bool {
+        self.entries.is_empty() && self.header().entries.count > 0
+    }
+
+    /// The header.
+    pub fn header(&self) -> &BatchHeader {
+        &self.signed.header
+    }
+
+    /// The epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.header().epoch
+    }
+
+    /// Whether the batch lists this claim.
+    pub fn lists(&self, claim: &Claim) -> bool {
+        self.entries.binary_search_by(|entry| entry.claim.cmp(claim)).is_ok()
+    }
+
+    /// Proves that the batch lists a claim, or that it does not. A hollow batch can do neither.
+    pub fn prove_entry(&self, claim: &Claim) -> Option<RangeProof<Entry>> {
+        (!self.is_hollow()).then(|| self.entries.prove(|entry| entry.claim.cmp(claim)))
+    }
+
+    /// Proves a project's result, or that it has none.
+    pub fn prove_result(&self, project: ProjectId) -> RangeProof<ProjectResult> {
+        self.results.prove(|result| result.project.cmp(&project))
+    }
+
+    /// The compact form: the signed header, the results, and the entries at about three bytes each.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = crate::encode(&(&self.signed, &*self.results));
+        compact::write(&self.entries, &mut bytes);
+        bytes
+    }
+
+    /// Reads just the signed header and the results from the compact form, checking nothing.
+    pub fn outline(mut bytes: &[u8]) -> Result<(SignedHeader, Vec<ProjectResult>), Invalid> {
+        BorshDeserialize::deserialize(&mut bytes).map_err(|_| Invalid::Encoding)
+    }
+
+    /// Reads the compact form from a source that is trusted for its signatures. It may be hollow.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Invalid> {
+        Self::read(bytes, |_| Ok(()))
+    }
+
+    /// Reads the compact form from anywhere, checking everything. It may be hollow.
+    pub fn from_untrusted(genesis: &Genesis, bytes: &[u8]) -> Result<Self, Invalid> {
+        Self::read(bytes, |signed| signed.verify(genesis))
+    }
+
+    /// The header is checked first, so that only a quorum can make us expand many entries.
+    fn read(
+        mut bytes: &[u8],
+        check: impl FnOnce(&SignedHeader) -> Result<(), Invalid>,
+    ) -> Result<Self, Invalid> {
+        let (signed, results): (SignedHeader, _) =
+            BorshDeserialize::deserialize(&mut bytes).map_err(|_| Invalid::Encoding)?;
+        check(&signed)?;
+        let entries =
+            compact::read(bytes, signed.header.entries.count as usize).ok_or(Invalid::Encoding)?;
+        let batch = Self {
+            signed: Arc::new(signed),
+            results: Paged::new(results),
+            entries: Paged::new(entries),
+        };
+        let whole = batch.is_hollow() || batch.entries.commitment() == batch.header().entries;
+        (whole && batch.results.commitment() == batch.header().results)
+            .then_some(batch)
+            .ok_or(Invalid::Contents)
+    }
+}

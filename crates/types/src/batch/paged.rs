@@ -1,0 +1,158 @@
+//! Sorted lists in which an item can be proved present or absent.
+//!
+//! A Merkle leaf is a page of items, not one item. That makes the tree a sixteenth the size, which
+//! matters because it is built between the agreement and the signatures, while everyone waits.
+
+use std::cmp::Ordering;
+
+use borsh::BorshSerialize;
+
+use crate::merkle::{self, Tree};
+use crate::{Hash, Invalid, data};
+
+/// The items in every page but the last.
+pub const PAGE: usize = 16;
+
+data! {
+    /// Commits to a sorted list.
+    #[derive(Copy)]
+    pub struct Commitment {
+        /// How many items there are.
+        pub count: u32,
+        /// The Merkle root of their pages.
+        pub root: Hash,
+    }
+
+    /// One page, and its way to the root.
+    pub struct Page<T> {
+        /// Its place among the pages.
+        pub index: u32,
+        /// Its items.
+        pub items: Vec<T>,
+        /// Its Merkle path.
+        pub path: Vec<Hash>,
+    }
+
+    /// The page that holds an item, or the one or two between whose items it would be.
+    #[serde(transparent)]
+    pub struct RangeProof<T>(pub Vec<Page<T>>);
+}
+
+impl Commitment {
+    /// The commitment to a list.
+    pub fn of<T: BorshSerialize>(items: &[T]) -> Self {
+        Self::with(items, &Tree::new(items.chunks(PAGE)))
+    }
+
+    fn with<T>(items: &[T], tree: &Tree) -> Self {
+        Self {
+            count: items.len().try_into().expect("lane limits keep a batch small"),
+            root: tree.root(),
+        }
+    }
+}
+
+/// A sorted list with its tree.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Paged<T> {
+    items: Vec<T>,
+    tree: Tree,
+}
+
+impl<T: BorshSerialize + Clone> Paged<T> {
+    /// Builds the tree over items that are already sorted.
+    pub fn new(items: Vec<T>) -> Self {
+        Self { tree: Tree::new(items.chunks(PAGE)), items }
+    }
+
+    /// What a header holds of this list.
+    pub fn commitment(&self) -> Commitment {
+        Commitment::with(&self.items, &self.tree)
+    }
+
+    /// Proves the presence or absence of the item that `compare` calls equal.
+    pub fn prove(&self, compare: impl FnMut(&T) -> Ordering) -> RangeProof<T> {
+        let Some(last) = self.items.len().checked_sub(1) else { return RangeProof(Vec::new()) };
+        let (from, to) = match self.items.binary_search_by(compare) {
+            Ok(at) => (at, at),
+            Err(at) => (at.saturating_sub(1), at.min(last)),
+        };
+        let page = |index: usize| Page {
+            index: index as u32,
+            items: self.items[index * PAGE..].iter().take(PAGE).cloned().collect(),
+            path: self.tree.path(index),
+        };
+        RangeProof((from / PAGE..=to / PAGE).map(page).collect())
+    }
+}
+
+impl<T> std::ops::Deref for Paged<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        &self.items
+    }
+}
+
+impl<T: BorshSerialize> RangeProof<T> {
+    /// The committed item that `compare` calls equal, or none if the list has none.
+    pub fn find(
+        &self,
+        list: &Commitment,
+        compare: impl Fn(&T) -> Ordering,
+    ) -> Result<Option<&T>, Invalid> {
+        let pages = list.count.div_ceil(PAGE as u32);
+        if self.0.iter().any(|page| {
+            merkle::root_from(&page.items, page.index, pages, &page.path) != Some(list.root)
+        }) {
+            return Err(Invalid::Contents);
+        }
+        let items = || self.0.iter().flat_map(|page| &page.items);
+        if let Some(item) = items().find(|item| compare(item).is_eq()) {
+            return Ok(Some(item));
+        }
+        // Absence needs an unbroken run of pages that passes the item's place, or the list's end, on both sides.
+        let unbroken = self.0.is_sorted_by(|a, b| a.index + 1 == b.index);
+        let below = self.0.first().is_some_and(|page| page.index == 0)
+            || items().any(|item| compare(item).is_lt());
+        let above = self.0.last().is_some_and(|page| page.index + 1 == pages)
+            || items().any(|item| compare(item).is_gt());
+        if pages == 0 || (unbroken && below && above) { Ok(None) } else { Err(Invalid::Coverage) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn odd_numbers(count: u32) -> Paged<u32> {
+        Paged::new((0..count).map(|i| 2 * i + 1).collect())
+    }
+
+    #[test]
+    fn every_key_is_proved_present_or_absent() {
+        for count in [0, 1, 16, 17, 50] {
+            let list = odd_numbers(count);
+            for key in 0..2 * count + 3 {
+                let proof = list.prove(|item| item.cmp(&key));
+                assert_eq!(
+                    proof.find(&list.commitment(), |item| item.cmp(&key)),
+                    Ok(list.iter().find(|&&i| i == key))
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn no_choice_of_other_pages_proves_a_listed_key_absent() {
+        let list = odd_numbers(64);
+        let page = |index: u32| list.prove(|item| item.cmp(&(32 * index + 1))).0.remove(0);
+        for others in [vec![], vec![0], vec![2], vec![0, 2], vec![2, 0], vec![2, 3], vec![0, 3]] {
+            let proof = RangeProof(others.into_iter().map(page).collect());
+            assert_eq!(
+                proof.find(&list.commitment(), |item| item.cmp(&41)),
+                Err(Invalid::Coverage)
+            );
+        }
+    }
+}

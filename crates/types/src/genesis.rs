@@ -1,0 +1,230 @@
+//! What every member of one network agrees on before it starts.
+
+use crate::{Committee, Epoch, Hash, ProjectId, PublicKey, SubmitterId, ValidatorId, data};
+
+data! {
+    /// The contents of a genesis file.
+    #[serde(deny_unknown_fields)]
+    pub struct Charter {
+        /// When epoch 0 begins, in milliseconds since the Unix epoch.
+        pub start_ms: u64,
+        /// The length of an epoch, in milliseconds.
+        pub epoch_ms: u32,
+        /// What bounds a validator's work and memory.
+        pub limits: Limits,
+        /// The validators, in ascending order of key.
+        pub validators: Vec<Member>,
+        /// The coin's public polynomial, as the key ceremony wrote it.
+        #[serde(with = "hex_vec")]
+        pub coin: Vec<u8>,
+        /// How many projects there are.
+        pub projects: u32,
+        /// The registry: each submitter's key.
+        pub submitters: Vec<PublicKey>,
+    }
+
+    /// One validator.
+    #[serde(deny_unknown_fields)]
+    pub struct Member {
+        /// What its operator calls it.
+        pub name: String,
+        /// The key that it signs with, and proves to its peers.
+        pub key: PublicKey,
+    }
+
+    /// The limits that validity reads. Those of a lane hold for each epoch apart.
+    #[derive(Copy)]
+    #[serde(deny_unknown_fields)]
+    pub struct Limits {
+        /// How many epochs are open at once.
+        pub window: u32,
+        /// How many epochs after its own a submission may still be listed, as late.
+        pub late_window: u32,
+        /// The most submissions in a parcel.
+        pub parcel_submissions: u32,
+        /// The most parcels in a lane.
+        pub lane_parcels: u32,
+        /// The most submissions in a lane.
+        pub lane_submissions: u32,
+        /// The most submissions of one submitter in a lane.
+        pub submitter_quota: u32,
+        /// How many parcels a lane may run past the last quorum of acks that it has shown.
+        pub lead_parcels: u32,
+        /// How many submissions a lane may run past the last quorum of acks that it has shown.
+        pub lead_submissions: u32,
+        /// For how many epochs after a fork its lane may carry no submissions.
+        pub bar_epochs: u32,
+    }
+}
+
+impl Limits {
+    /// The largest `parcel_submissions`, which keeps a parcel under 2 MB.
+    pub const LARGEST_PARCEL: u32 = 16_384;
+
+    /// Limits under which one lane can take a whole network's traffic, at three projects a submitter.
+    pub fn for_submitters(submitters: usize) -> Self {
+        let lane_submissions = u32::try_from(submitters * 5).unwrap_or(u32::MAX).max(200_000);
+        Self {
+            window: 3,
+            late_window: 4,
+            parcel_submissions: 4096,
+            lane_parcels: 2048,
+            lane_submissions,
+            submitter_quota: 64,
+            lead_parcels: 64,
+            lead_submissions: lane_submissions / 8,
+            bar_epochs: 7200,
+        }
+    }
+
+    fn check(&self) -> Result<(), &'static str> {
+        let rules = [
+            ((2..=8).contains(&self.window), "window must be from 2 to 8"),
+            ((1..=64).contains(&self.late_window), "late_window must be from 1 to 64"),
+            (
+                (1..=Self::LARGEST_PARCEL).contains(&self.parcel_submissions),
+                "parcel_submissions must be from 1 to 16384",
+            ),
+            (
+                self.parcel_submissions <= self.lead_submissions,
+                "lead_submissions must allow one full parcel",
+            ),
+            (
+                self.lead_submissions <= self.lane_submissions,
+                "lane_submissions must be at least lead_submissions",
+            ),
+            (
+                (1..=self.lane_parcels).contains(&self.lead_parcels),
+                "lead_parcels must be from 1 to lane_parcels",
+            ),
+            (self.submitter_quota >= 1, "submitter_quota must be at least 1"),
+        ];
+        rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
+    }
+}
+
+/// Why a charter cannot found a network.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
+pub enum GenesisError {
+    #[error("a mesh has 4 to 100 validators, not {0}")]
+    Size(usize),
+    #[error("the validators must have distinct keys and be listed in ascending order of key")]
+    Order,
+    #[error("anyone could sign for the key {0}, or nobody")]
+    UnsoundKey(PublicKey),
+    #[error("the key {0} is in the registry twice, and would count twice")]
+    RepeatedSubmitter(PublicKey),
+    #[error("{0}")]
+    Limit(&'static str),
+}
+
+/// A checked charter and its hash, which every signature covers.
+#[derive(Clone, Debug)]
+pub struct Genesis {
+    charter: Charter,
+    committee: Committee,
+    hash: Hash,
+}
+
+impl Genesis {
+    /// Checks and hashes a charter.
+    pub fn new(charter: Charter) -> Result<Self, GenesisError> {
+        let size = charter.validators.len();
+        let committee = Committee::new(size).ok_or(GenesisError::Size(size))?;
+        if !charter.validators.is_sorted_by(|a, b| a.key < b.key) {
+            return Err(GenesisError::Order);
+        }
+        if charter.epoch_ms < 100 {
+            return Err(GenesisError::Limit("epoch_ms must be at least 100"));
+        }
+        charter.limits.check().map_err(GenesisError::Limit)?;
+
+        let mut registry = charter.submitters.clone();
+        registry.sort_unstable();
+        if let Some(pair) = registry.windows(2).find(|pair| pair[0] == pair[1]) {
+            return Err(GenesisError::RepeatedSubmitter(pair[0]));
+        }
+        let mut keys = charter.validators.iter().map(|member| &member.key).chain(&registry);
+        if let Some(key) = keys.find(|key| !key.is_sound()) {
+            return Err(GenesisError::UnsoundKey(*key));
+        }
+        Ok(Self { hash: Hash::tagged("tidemark/v1/genesis", &charter), charter, committee })
+    }
+
+    /// What the genesis file says.
+    pub fn charter(&self) -> &Charter {
+        &self.charter
+    }
+
+    /// The network's identity.
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// The mesh's size and thresholds.
+    pub fn committee(&self) -> Committee {
+        self.committee
+    }
+
+    /// The limits that validity reads.
+    pub fn limits(&self) -> &Limits {
+        &self.charter.limits
+    }
+
+    /// A validator's key.
+    pub fn validator_key(&self, validator: ValidatorId) -> Option<&PublicKey> {
+        self.charter.validators.get(validator.index()).map(|member| &member.key)
+    }
+
+    /// The validator with this key.
+    pub fn validator_with(&self, key: &PublicKey) -> Option<ValidatorId> {
+        self.committee.members().find(|&validator| self.validator_key(validator) == Some(key))
+    }
+
+    /// A submitter's key.
+    pub fn submitter_key(&self, submitter: SubmitterId) -> Option<&PublicKey> {
+        self.charter.submitters.get(submitter.0 as usize)
+    }
+
+    /// The submitter with this key. It searches the whole registry, so keep the answer.
+    pub fn submitter_with(&self, key: &PublicKey) -> Option<SubmitterId> {
+        self.charter
+            .submitters
+            .iter()
+            .position(|other| other == key)
+            .map(|index| SubmitterId(index as u32))
+    }
+
+    /// Whether there is such a project.
+    pub fn has_project(&self, project: ProjectId) -> bool {
+        project.0 < self.charter.projects
+    }
+
+    /// The epoch in progress at a time. Before the start, epoch 0.
+    pub fn epoch_at(&self, unix_ms: u64) -> Epoch {
+        Epoch(unix_ms.saturating_sub(self.charter.start_ms) / u64::from(self.charter.epoch_ms))
+    }
+
+    /// When an epoch begins, in milliseconds since the Unix epoch.
+    pub fn start_ms(&self, epoch: Epoch) -> u64 {
+        epoch.0.saturating_mul(self.charter.epoch_ms.into()).saturating_add(self.charter.start_ms)
+    }
+
+    /// When an epoch ends, in milliseconds since the Unix epoch.
+    pub fn cutoff_ms(&self, epoch: Epoch) -> u64 {
+        self.start_ms(epoch.next())
+    }
+}
+
+mod hex_vec {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&const_hex::encode(bytes))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+        const_hex::decode(String::deserialize(deserializer)?).map_err(Error::custom)
+    }
+}

@@ -1,0 +1,140 @@
+//! Parcels: how submissions travel between validators.
+
+use crate::merkle::Tree;
+use crate::{
+    Checks, Domain, Epoch, Genesis, Hash, Height, Invalid, Quorum, SecretKey, Signature,
+    Submission, ValidatorId, data,
+};
+
+data! {
+    /// Commits to everything that a parcel's validity reads.
+    #[derive(Copy)]
+    pub struct ParcelHeader {
+        /// The epoch whose batch will list the submissions, unless an earlier one does.
+        pub epoch: Epoch,
+        /// The validator that packed it.
+        pub lane: ValidatorId,
+        /// How many parcels come before it.
+        pub height: Height,
+        /// The hash of the header before it, or zeros at height 0.
+        pub previous: Hash,
+        /// How many submissions it carries.
+        pub count: u32,
+        /// The Merkle root of those submissions, signatures included.
+        pub root: Hash,
+        /// The hash of the certificate that it shows, if any.
+        pub shown: Option<Hash>,
+        /// Whether it is the lane's last in this epoch.
+        pub closes: bool,
+    }
+
+    /// A header with its owner's signature, which is also the owner's ack.
+    #[derive(Copy)]
+    pub struct SignedParcelHeader {
+        /// The header.
+        pub header: ParcelHeader,
+        /// The lane owner's signature on the header's hash.
+        pub signature: Signature,
+    }
+
+    /// A quorum of acks for one parcel.
+    pub struct Certificate {
+        /// The hash of the parcel's header.
+        pub parcel: Hash,
+        /// The acks.
+        pub acks: Quorum,
+    }
+
+    /// Submissions packed by one validator. Nothing about it has been checked.
+    pub struct Parcel {
+        /// The header, and the owner's signature.
+        pub signed: SignedParcelHeader,
+        /// Acks for an earlier parcel of the lane, which let it run further.
+        pub shown: Option<Certificate>,
+        /// The submissions.
+        pub submissions: Vec<Submission>,
+    }
+
+    /// Proof that a validator forked its lane: two headers that it signed for one place.
+    #[derive(Copy)]
+    pub struct Evidence {
+        /// One header.
+        pub first: SignedParcelHeader,
+        /// Another with the same epoch, lane and height.
+        pub second: SignedParcelHeader,
+    }
+}
+
+impl ParcelHeader {
+    /// The parcel's identity, and what an ack signs.
+    pub fn hash(&self) -> Hash {
+        Hash::tagged("tidemark/v1/parcel-header", self)
+    }
+
+    /// Signs the header as its lane's owner.
+    pub fn sign(self, genesis: &Genesis, key: &SecretKey) -> SignedParcelHeader {
+        SignedParcelHeader { header: self, signature: key.sign(genesis, Domain::Ack, &self.hash()) }
+    }
+}
+
+impl SignedParcelHeader {
+    /// Adds the owner's signature to `checks`. Fails if the genesis has no such lane.
+    pub fn check(&self, genesis: &Genesis, checks: &mut Checks) -> Result<(), Invalid> {
+        let key = genesis.validator_key(self.header.lane).ok_or(Invalid::Signature)?;
+        checks.push(key, Domain::Ack, &self.header.hash(), &self.signature);
+        Ok(())
+    }
+}
+
+impl Certificate {
+    /// What a header that shows this certificate commits to.
+    pub fn hash(&self) -> Hash {
+        Hash::tagged("tidemark/v1/certificate", self)
+    }
+}
+
+impl Parcel {
+    /// The parcel's header.
+    pub fn header(&self) -> &ParcelHeader {
+        &self.signed.header
+    }
+
+    /// The tree whose root the header should hold.
+    pub fn tree(&self) -> Tree {
+        Tree::new(&self.submissions)
+    }
+
+    /// Whether the submissions and the certificate are those that the header commits to.
+    pub fn matches_header(&self) -> bool {
+        let header = self.header();
+        header.count as usize == self.submissions.len()
+            && header.shown == self.shown.as_ref().map(Certificate::hash)
+            && header.root == self.tree().root()
+    }
+}
+
+impl Evidence {
+    /// The validator that forked.
+    pub fn lane(&self) -> ValidatorId {
+        self.first.header.lane
+    }
+
+    /// The epoch in which it did.
+    pub fn epoch(&self) -> Epoch {
+        self.first.header.epoch
+    }
+
+    /// Checks that this proves a fork.
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
+        let (first, second) = (&self.first.header, &self.second.header);
+        if first == second
+            || (first.epoch, first.lane, first.height) != (second.epoch, second.lane, second.height)
+        {
+            return Err(Invalid::Coverage);
+        }
+        let mut checks = Checks::new(genesis);
+        self.first.check(genesis, &mut checks)?;
+        self.second.check(genesis, &mut checks)?;
+        checks.all_pass().then_some(()).ok_or(Invalid::Signature)
+    }
+}

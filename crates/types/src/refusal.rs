@@ -1,0 +1,84 @@
+use serde::{Deserialize, Serialize};
+
+/// Why a submission got no receipt. It means "not promised", never "not included".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{code}")]
+pub struct Refusal {
+    /// The reason.
+    pub code: RefusalCode,
+    /// How long to wait before sending it here again, where that can help.
+    pub retry_after_ms: Option<u64>,
+}
+
+/// The reasons for a refusal, each with a sentence that says what to do.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each message is the documentation")]
+pub enum RefusalCode {
+    #[error("The request is malformed; compare it with /openapi.json.")]
+    Malformed,
+    #[error("The request is too large; send fewer submissions at a time.")]
+    TooLarge,
+    #[error("The signature does not verify; check the key, and that you signed for this genesis.")]
+    BadSignature,
+    #[error("The registry has no such submitter; use your key's index in the genesis.")]
+    UnknownSubmitter,
+    #[error("The genesis has no such project; check the project's number.")]
+    UnknownProject,
+    #[error("That epoch has not begun; check your clock, and send it again when it has.")]
+    TooEarly,
+    #[error("That epoch ended too long ago to be listed; submit for the current one.")]
+    TooLate,
+    #[error(
+        "You have used up your quota here for this epoch; try another validator, or the next epoch."
+    )]
+    OverQuota,
+    #[error("This validator cannot take the submission now; try another, or again shortly.")]
+    Busy,
+    #[error("This validator cannot reach a quorum; try another, or again shortly.")]
+    NoQuorum,
+    #[error("This validator is catching up; try another, or again shortly.")]
+    Recovering,
+}
+
+impl RefusalCode {
+    /// The code's stable name, as JSON and metrics spell it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Malformed => "malformed",
+            Self::TooLarge => "too_large",
+            Self::BadSignature => "bad_signature",
+            Self::UnknownSubmitter => "unknown_submitter",
+            Self::UnknownProject => "unknown_project",
+            Self::TooEarly => "too_early",
+            Self::TooLate => "too_late",
+            Self::OverQuota => "over_quota",
+            Self::Busy => "busy",
+            Self::NoQuorum => "no_quorum",
+            Self::Recovering => "recovering",
+        }
+    }
+
+    /// A refusal that may not stand after a wait.
+    pub fn retry_after(self, ms: u64) -> Refusal {
+        Refusal { code: self, retry_after_ms: Some(ms) }
+    }
+}
+
+impl From<RefusalCode> for Refusal {
+    fn from(code: RefusalCode) -> Self {
+        Self { code, retry_after_ms: None }
+    }
+}

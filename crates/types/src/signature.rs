@@ -1,0 +1,223 @@
+//! Ed25519 under one exact rule, ZIP-215, so that a signature is valid for everyone or for no one,
+//! singly or in a batch. No other module names the library that does the arithmetic.
+
+use borsh::BorshSerialize;
+use commonware_codec::DecodeExt;
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing;
+use commonware_parallel::Sequential;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use rand::{CryptoRng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::{Genesis, Hash};
+
+crate::hex::hex_bytes! {
+    /// An Ed25519 public key.
+    PublicKey, 32
+}
+
+crate::hex::hex_bytes! {
+    /// An Ed25519 signature.
+    Signature, 64
+}
+
+/// What a signature is for. It is signed too, so a signature made for one purpose serves no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Domain {
+    /// A submitter's claim.
+    Submission,
+    /// A parcel header's hash. The lane's owner signs it as everyone else acks it.
+    Ack,
+    /// A digest's hash.
+    Digest,
+    /// A batch header's hash.
+    Batch,
+    /// How far a validator's journal is synced.
+    Position,
+}
+
+impl Domain {
+    /// The tag that opens every message signed in this domain.
+    pub fn tag(self) -> &'static str {
+        match self {
+            Self::Submission => "tidemark/v1/submission",
+            Self::Ack => "tidemark/v1/ack",
+            Self::Digest => "tidemark/v1/digest",
+            Self::Batch => "tidemark/v1/batch",
+            Self::Position => "tidemark/v1/position",
+        }
+    }
+}
+
+/// An Ed25519 secret key. It has no printed form, and is wiped when dropped.
+#[derive(Clone)]
+pub struct SecretKey(signing::SigningKey);
+
+impl SecretKey {
+    /// The key with this RFC 8032 seed.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(
+            signing::SigningKey::decode(commonware_codec::Copying(&seed))
+                .expect("any 32 bytes are a seed"),
+        )
+    }
+
+    /// A fresh key.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        let mut seed = [0; 32];
+        rng.fill_bytes(&mut seed);
+        Self::from_seed(seed)
+    }
+
+    /// The secret seed, for a key file or a TLS identity.
+    pub fn seed(&self) -> [u8; 32] {
+        commonware_codec::EncodeFixed::encode_fixed(&self.0)
+    }
+
+    /// The matching public key.
+    pub fn public(&self) -> PublicKey {
+        PublicKey(commonware_codec::EncodeFixed::encode_fixed(&self.0.verifying_key()))
+    }
+
+    /// Signs a payload for one purpose in one network.
+    pub fn sign(
+        &self,
+        genesis: &Genesis,
+        domain: Domain,
+        payload: &impl BorshSerialize,
+    ) -> Signature {
+        let signature =
+            self.0.sign(domain.tag().as_bytes(), &crate::encode(&(genesis.hash(), payload)));
+        Signature(commonware_codec::EncodeFixed::encode_fixed(&signature))
+    }
+}
+
+impl std::fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "SecretKey(for {:?})", self.public())
+    }
+}
+
+impl PublicKey {
+    /// Whether this is the key's signature on the payload.
+    #[must_use]
+    pub fn verify(
+        &self,
+        genesis: &Genesis,
+        domain: Domain,
+        payload: &impl BorshSerialize,
+        signature: &Signature,
+    ) -> bool {
+        let mut checks = Checks::new(genesis);
+        checks.push(self, domain, payload, signature);
+        checks.all_pass()
+    }
+
+    /// Whether only the key's holder can sign for it. Anyone can for a point of small order.
+    pub fn is_sound(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
+    }
+}
+
+/// Signatures to be checked together, which costs about a quarter as much as one by one.
+pub struct Checks {
+    genesis: Hash,
+    checks: Vec<Check>,
+    /// Every check's key, signature, domain and message, end to end.
+    transcript: Vec<u8>,
+}
+
+struct Check {
+    key: signing::VerifyingKey,
+    signature: signing::Signature,
+    domain: Domain,
+    message: std::ops::Range<usize>,
+}
+
+impl Checks {
+    /// Below this many, a batch saves nothing.
+    const SMALLEST_BATCH: usize = 3;
+    /// A failed batch is split this many ways. Wide splits bound what sparse forgeries can cost.
+    const SPLIT: usize = 8;
+
+    /// No checks yet.
+    pub fn new(genesis: &Genesis) -> Self {
+        Self { genesis: genesis.hash(), checks: Vec::new(), transcript: Vec::new() }
+    }
+
+    /// Adds one signature to check.
+    pub fn push(
+        &mut self,
+        key: &PublicKey,
+        domain: Domain,
+        payload: &impl BorshSerialize,
+        signature: &Signature,
+    ) {
+        let write = "writing to memory cannot fail";
+        (key, signature, domain as u8).serialize(&mut self.transcript).expect(write);
+        let start = self.transcript.len();
+        (self.genesis, payload).serialize(&mut self.transcript).expect(write);
+        let end = self.transcript.len();
+        (end as u64).serialize(&mut self.transcript).expect(write);
+        self.checks.push(Check {
+            key: signing::VerifyingKey::decode(commonware_codec::Copying(&key.0))
+                .expect("any 32 bytes decode"),
+            signature: signing::Signature::decode(commonware_codec::Copying(&signature.0))
+                .expect("any 64 bytes decode"),
+            domain,
+            message: start..end,
+        });
+    }
+
+    /// Whether every signature is valid.
+    #[must_use]
+    pub fn all_pass(&self) -> bool {
+        self.pass(&self.checks, &mut self.weights())
+    }
+
+    /// Whether each signature is valid, in the order added.
+    pub fn verdicts(&self) -> Vec<bool> {
+        let mut verdicts = Vec::with_capacity(self.checks.len());
+        self.sift(&self.checks, &mut self.weights(), &mut verdicts);
+        verdicts
+    }
+
+    /// A batch is sound if whoever made it cannot choose its random weights. Drawing them from a
+    /// hash of the whole batch ensures that, with no ambient randomness.
+    fn weights(&self) -> ChaCha20Rng {
+        ChaCha20Rng::from_seed(Hash::of(&self.transcript).0)
+    }
+
+    fn sift(&self, checks: &[Check], weights: &mut ChaCha20Rng, verdicts: &mut Vec<bool>) {
+        if self.pass(checks, weights) {
+            verdicts.extend(checks.iter().map(|_| true));
+        } else if checks.len() == 1 {
+            verdicts.push(false);
+        } else {
+            for part in checks.chunks(checks.len().div_ceil(Self::SPLIT)) {
+                self.sift(part, weights, verdicts);
+            }
+        }
+    }
+
+    fn pass(&self, checks: &[Check], weights: &mut ChaCha20Rng) -> bool {
+        let message = |check: &Check| &self.transcript[check.message.clone()];
+        if checks.len() < Self::SMALLEST_BATCH {
+            return checks
+                .iter()
+                .all(|c| c.key.verify(c.domain.tag().as_bytes(), message(c), &c.signature));
+        }
+        signing::VerifyingKey::verify_batch(
+            weights,
+            checks,
+            |_, check| BatchEntry {
+                namespace: check.domain.tag().as_bytes(),
+                message: message(check),
+                public_key: &check.key,
+                signature: &check.signature,
+            },
+            &Sequential,
+        )
+    }
+}
