@@ -1,0 +1,93 @@
+//! What a validator reports about itself, for logs, metrics and tests. Nothing here changes what it does.
+
+use serde::{Deserialize, Serialize};
+use tidemark_types::{Epoch, ValidatorId};
+
+/// Something worth a log line or a count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The validator entered a phase.
+    Phase(Phase),
+    /// A peer did something that no honest validator does.
+    Fault(ValidatorId, Fault),
+    /// There is new evidence that this lane forked in this epoch.
+    Forked(ValidatorId, Epoch),
+    /// The local clock is far from the peers'. The validator now adds this many milliseconds to it.
+    ClockCorrected(i64),
+    /// The validator reached a stage of an epoch.
+    Stage(Epoch, Stage),
+    /// A rare path was taken.
+    Mark(Mark),
+}
+
+/// How far a validator is from taking part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It is asking its peers whether its disk is current.
+    Starting,
+    /// Its disk is current, and it is fetching the batches that it missed.
+    CatchingUp,
+    /// It has forgotten something, and is sitting out every epoch that it might have touched.
+    Recovering,
+    /// It packs, acks and votes.
+    Serving,
+}
+
+/// The stages between an epoch's cutoff and its final batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// This validator's lane is closed.
+    Closed,
+    /// Its digest is sealed.
+    Sealed,
+    /// The common subset is agreed, and all that it lists is held.
+    Agreed,
+    /// The batch is reduced and signed.
+    Signed,
+}
+
+/// A peer's misbehaviour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
+pub enum Fault {
+    #[error("sent a parcel that does not match its header, or has a bad signature")]
+    ForgedParcel,
+    #[error("sent a parcel that breaks its lane's rules")]
+    InvalidParcel,
+    #[error("sent an ack that does not verify")]
+    BadAck,
+    #[error("sent a digest that is malformed or not its owner's")]
+    BadDigest,
+    #[error("sent a batch signature that does not verify")]
+    BadBatchSignature,
+    #[error("sent a batch or a position that does not verify")]
+    BadHistory,
+}
+
+/// A path that ordinary running seldom takes. Tests count these to prove that they got there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    /// A missing parcel was pulled from a peer.
+    Pulled,
+    /// A parcel off the acked chain was fetched, because a digest lists it.
+    ForkFetched,
+    /// The agreed digests listed both sides of a fork.
+    ForkAgreed,
+    /// A batch barred a lane.
+    Barred,
+    /// A parcel missed its quorum, and its submissions went round again.
+    Repacked,
+    /// A submission was answered with the acks of another lane's parcel.
+    Borrowed,
+    /// A submission waited, because its submitter keeps sending to several lanes.
+    Deferred,
+    /// A digest was sealed without a quorum of closed lanes.
+    SealedAlone,
+    /// An empty batch was made for a gap.
+    Gap,
+    /// A final batch was taken from a peer.
+    CaughtUp,
+    /// The validator found that it had forgotten something.
+    Forgot,
+}

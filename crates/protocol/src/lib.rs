@@ -1,0 +1,5 @@
+//! A Tidemark validator as a pure state machine.
+
+mod event;
+
+pub use event::{Event, Fault, Mark, Phase, Stage};
