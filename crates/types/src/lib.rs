@@ -5,6 +5,7 @@
 
 mod batch;
 mod fate;
+pub mod files;
 mod genesis;
 mod hash;
 mod hex;

@@ -1,0 +1,71 @@
+//! The files that every program starts from: the genesis, as JSON, and secrets, as a line of hex.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use crate::{Charter, Genesis, SecretKey};
+
+/// Why a file cannot be used, in one sentence that never quotes a secret.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
+pub enum FileError {
+    #[error("cannot read {0}: {1}")]
+    Read(PathBuf, io::Error),
+    #[error("cannot write {0}: {1}")]
+    Write(PathBuf, io::Error),
+    #[error("{0} is not a valid genesis: {1}")]
+    NotGenesis(PathBuf, String),
+    #[error("{0} does not hold the kind of secret that is needed here")]
+    NotSecret(PathBuf),
+    #[error("{0} already holds another secret, and is left as it is")]
+    Taken(PathBuf),
+}
+
+/// Reads and checks a genesis.
+pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
+    let invalid = |why: String| FileError::NotGenesis(path.into(), why);
+    let charter = serde_json::from_slice(&read(path)?).map_err(|why| invalid(why.to_string()))?;
+    Genesis::new(charter).map_err(|why| invalid(why.to_string()))
+}
+
+/// Writes a genesis.
+pub fn write_genesis(path: &Path, charter: &Charter) -> Result<(), FileError> {
+    let json = serde_json::to_string_pretty(charter).expect("a charter is plain data");
+    fs::write(path, json + "\n").map_err(|why| FileError::Write(path.into(), why))
+}
+
+/// Reads a key file.
+pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
+    let seed = read_secret(path)?.try_into().map_err(|_| FileError::NotSecret(path.into()))?;
+    Ok(SecretKey::from_seed(seed))
+}
+
+/// Writes a key file.
+pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
+    write_secret(path, &key.seed())
+}
+
+/// Reads a secret, such as a share of the coin's key.
+pub fn read_secret(path: &Path) -> Result<Vec<u8>, FileError> {
+    const_hex::decode(read(path)?.trim_ascii()).map_err(|_| FileError::NotSecret(path.into()))
+}
+
+/// Writes a secret that only its owner can read. It never replaces a different one.
+pub fn write_secret(path: &Path, secret: &[u8]) -> Result<(), FileError> {
+    let write = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        writeln!(file, "{}", const_hex::encode(secret))?;
+        file.sync_all()
+    };
+    write().or_else(|why| match why.kind() {
+        io::ErrorKind::AlreadyExists if read_secret(path).is_ok_and(|old| old == secret) => Ok(()),
+        io::ErrorKind::AlreadyExists => Err(FileError::Taken(path.into())),
+        _ => Err(FileError::Write(path.into(), why)),
+    })
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, FileError> {
+    fs::read(path).map_err(|why| FileError::Read(path.into(), why))
+}
