@@ -1,0 +1,49 @@
+use borsh::BorshSerialize;
+use commonware_cryptography::ed25519;
+use serde::{Deserialize, Serialize};
+use tidemark_types::{PublicKey, SecretKey, Signature};
+
+use crate::Error;
+use crate::secrets::{self, Secrets};
+
+const TAG: &str = "tidemark/v1/card";
+
+/// All that an operator publishes about itself.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Card {
+    /// What the validator is called, in the genesis and in its peers' configuration.
+    pub name: String,
+    /// The validator's Ed25519 key.
+    pub key: PublicKey,
+    /// The X25519 key to which its shares are sealed.
+    pub sealing_key: PublicKey,
+    /// Shows that the holder of `key` chose the rest.
+    pub signature: Signature,
+}
+
+impl Card {
+    /// The card of a key's holder.
+    pub fn new(name: &str, key: &SecretKey) -> Result<Self, Error> {
+        check_name(name)?;
+        let secrets = Secrets::of(key);
+        let sealing_key = secrets.sealing_key();
+        let signature = secrets.sign(TAG, &(name, sealing_key));
+        Ok(Self { name: name.to_owned(), key: key.public(), sealing_key, signature })
+    }
+
+    /// The key that signed this card, if it did.
+    pub(crate) fn signer(&self) -> Option<ed25519::PublicKey> {
+        secrets::identity(&self.key).filter(|key| {
+            secrets::verify(key, TAG, &(&self.name, self.sealing_key), &self.signature)
+        })
+    }
+}
+
+/// Names become file names, TOML keys and metric labels.
+pub(crate) fn check_name(name: &str) -> Result<(), Error> {
+    let plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'));
+    (plain && (1..=32).contains(&name.len()))
+        .then_some(())
+        .ok_or_else(|| Error::Name(name.to_owned()))
+}

@@ -1,0 +1,115 @@
+//! The files that operators pass to each other. All are public, and all are signed.
+
+use std::num::NonZeroU32;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{Copying, Decode, DecodeExt};
+use commonware_cryptography::bls12381::dkg::feldman_desmedt::{
+    DealerLog, DealerLogSummary, DealerPubMsg, PlayerAck, SignedDealerLog,
+};
+use commonware_cryptography::bls12381::primitives::variant::MinSig;
+use commonware_cryptography::ed25519;
+use tidemark_types::{Hash, Signature, decode, encode};
+
+use crate::secrets::{self, Secrets};
+use crate::{Fault, Roster};
+
+const TAG: &str = "tidemark/v1/ceremony";
+
+/// The bytes of one operator's file for one step.
+pub type Letter = Vec<u8>;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Envelope {
+    roster: Hash,
+    parts: Vec<Vec<u8>>,
+    signature: Signature,
+}
+
+pub(crate) fn write<M: Message>(secrets: &Secrets, roster: &Roster, parts: Vec<Vec<u8>>) -> Letter {
+    let signature = secrets.sign(TAG, &(M::FILE, roster.hash(), &parts));
+    encode(&Envelope { roster: roster.hash(), parts, signature })
+}
+
+pub(crate) fn read<M: Message>(
+    roster: &Roster,
+    sender: &ed25519::PublicKey,
+    letter: &[u8],
+) -> Result<M, Fault> {
+    let envelope: Envelope = decode(letter).map_err(|_| Fault::Unsigned)?;
+    if !secrets::verify(
+        sender,
+        TAG,
+        &(M::FILE, envelope.roster, &envelope.parts),
+        &envelope.signature,
+    ) {
+        return Err(Fault::Unsigned);
+    }
+    if envelope.roster != roster.hash() {
+        return Err(Fault::OtherRoster);
+    }
+    M::parse(roster, sender, &envelope.parts).ok_or(Fault::Wrong)
+}
+
+/// What a letter of one step holds.
+pub trait Message: Sized + Send {
+    /// What such a letter is called, in errors and as its file's extension.
+    const FILE: &'static str;
+
+    /// Reads the parts of a letter whose signature has been checked.
+    fn parse(roster: &Roster, sender: &ed25519::PublicKey, parts: &[Vec<u8>]) -> Option<Self>;
+}
+
+/// A dealer's commitment to its polynomial, and each operator's share of it, sealed.
+pub struct Dealing {
+    pub(crate) commitment: DealerPubMsg<MinSig>,
+    pub(crate) commitment_hash: Hash,
+    pub(crate) sealed: Vec<Vec<u8>>,
+}
+
+impl Message for Dealing {
+    const FILE: &'static str = "dealing";
+
+    fn parse(roster: &Roster, _: &ed25519::PublicKey, parts: &[Vec<u8>]) -> Option<Self> {
+        let (commitment, sealed) =
+            parts.split_first().filter(|(_, sealed)| sealed.len() == roster.cards().len())?;
+        Some(Self {
+            commitment: Decode::decode_cfg(Copying(commitment), &size(roster)).ok()?,
+            commitment_hash: Hash::of(commitment),
+            sealed: sealed.to_vec(),
+        })
+    }
+}
+
+/// An operator's word to each dealer that its share matches that dealer's commitment.
+pub struct Acceptance(pub(crate) Vec<PlayerAck<ed25519::PublicKey>>);
+
+impl Message for Acceptance {
+    const FILE: &'static str = "acceptance";
+
+    fn parse(roster: &Roster, _: &ed25519::PublicKey, parts: &[Vec<u8>]) -> Option<Self> {
+        let acks: Option<Vec<_>> =
+            parts.iter().map(|ack| DecodeExt::decode(Copying(ack)).ok()).collect();
+        acks.filter(|acks| acks.len() == roster.cards().len()).map(Self)
+    }
+}
+
+/// A dealer's commitment with everyone's ack of it, which shows that all saw the same one.
+pub struct Closing(pub(crate) DealerLog<MinSig, ed25519::PublicKey>);
+
+impl Message for Closing {
+    const FILE: &'static str = "closing";
+
+    fn parse(roster: &Roster, sender: &ed25519::PublicKey, parts: &[Vec<u8>]) -> Option<Self> {
+        let [log] = parts else { return None };
+        let signed = SignedDealerLog::decode_cfg(Copying(log), &size(roster)).ok()?;
+        let (dealer, log) = signed.check(&roster.info)?;
+        let unanimous =
+            matches!(log.summary(), DealerLogSummary::Ok { reveals, .. } if reveals.is_empty());
+        (dealer == *sender && unanimous).then_some(Self(log))
+    }
+}
+
+fn size(roster: &Roster) -> NonZeroU32 {
+    NonZeroU32::new(roster.cards().len() as u32).expect("a roster has at least four cards")
+}

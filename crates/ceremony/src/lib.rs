@@ -1,0 +1,118 @@
+//! Founding a network, with nobody holding another's secret.
+//!
+//! Each operator publishes a [`Card`]. The cards make a [`Roster`], and its members make the coin
+//! key by commonware's Joint-Feldman ceremony, in which everyone deals a part and nobody learns
+//! the whole. They need only a way to pass public files, three each:
+//!
+//! | step | reads everyone's | publishes |
+//! |---|---|---|
+//! | [`Operator::deal`] | card | a commitment, and a share sealed to each operator |
+//! | [`Operator::accept`] | [`Dealing`] | an ack of each dealer's share |
+//! | [`Operator::close`] | [`Acceptance`] | the acks of its own dealing |
+//! | [`Operator::finish`] | [`Dealing`] and [`Closing`] | nothing: it has the coin's public key and its share |
+//!
+//! The library can finish without some players, by revealing their shares. We never do: founding
+//! can wait, so a step fails and names who is missing or wrong, and no share is ever public.
+//!
+//! Every secret here is derived from the operator's key and the roster. So a step keeps no state,
+//! running it twice gives the same file, and a lost share can be had again from the public files.
+
+mod card;
+mod letter;
+mod operator;
+mod roster;
+mod secrets;
+
+pub use card::Card;
+pub use letter::{Acceptance, Closing, Dealing, Letter, Message};
+pub use operator::{Operator, Outcome};
+use rayon::prelude::*;
+pub use roster::Roster;
+use tidemark_types::{GenesisError, SecretKey};
+
+/// Why a step cannot be taken.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
+pub enum Error {
+    #[error("{0:?} cannot be a name; use 1 to 32 lower-case letters, digits and hyphens")]
+    Name(String),
+    #[error(transparent)]
+    Size(#[from] GenesisError),
+    #[error("this key is on none of the cards")]
+    Stranger,
+    #[error("{}", .0.iter().map(Blame::to_string).collect::<Vec<_>>().join("; "))]
+    Blame(Vec<Blame>),
+}
+
+/// One operator's file, and what is wrong with it.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{name}'s {file} {fault}")]
+pub struct Blame {
+    /// The operator.
+    pub name: String,
+    /// The kind of file.
+    pub file: &'static str,
+    /// What is wrong.
+    pub fault: Fault,
+}
+
+/// What can be wrong with a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
+pub enum Fault {
+    #[error("is missing")]
+    Missing,
+    #[error("is damaged, or was not signed by them")]
+    Unsigned,
+    #[error("was made from a different set of cards")]
+    OtherRoster,
+    #[error("repeats the name or the key of another")]
+    Repeated,
+    #[error("is signed by them, but what it holds is wrong")]
+    Wrong,
+}
+
+/// The coin key, as a ceremony among all of a mesh's validators leaves it.
+pub struct Coin {
+    /// The public polynomial, for the charter.
+    pub public: Vec<u8>,
+    /// Each validator's secret share, in the order of the genesis.
+    pub shares: Vec<Vec<u8>>,
+}
+
+/// Runs every operator's steps in this process, for a mesh whose keys are all in one place.
+///
+/// # Panics
+///
+/// Unless there are 4 to 100 distinct keys.
+pub fn in_memory(keys: &[SecretKey]) -> Coin {
+    rehearse(keys).expect("a ceremony among enough honest operators succeeds")
+}
+
+fn rehearse(keys: &[SecretKey]) -> Result<Coin, Error> {
+    fn post<M: Message>(
+        roster: &Roster,
+        operators: &[Operator],
+        step: impl Fn(&Operator) -> Result<Letter, Error> + Sync + Send,
+    ) -> Result<Vec<M>, Error> {
+        roster
+            .open(&operators.par_iter().map(|o| step(o).map(Some)).collect::<Result<Vec<_>, _>>()?)
+    }
+
+    let mut keys = keys.to_vec();
+    keys.sort_by_key(SecretKey::public);
+    let cards = keys.iter().enumerate().map(|(index, key)| Card::new(&index.to_string(), key));
+    let roster = Roster::new(cards.collect::<Result<_, _>>()?)?;
+    let operators = keys.iter().map(|key| Operator::new(&roster, key));
+    let operators = operators.collect::<Result<Vec<_>, _>>()?;
+
+    let dealings = post(&roster, &operators, |operator| Ok(operator.deal()))?;
+    let acceptances = post(&roster, &operators, |operator| operator.accept(&dealings))?;
+    let closings = post(&roster, &operators, |operator| operator.close(&acceptances))?;
+    let outcomes = operators.par_iter().map(|operator| operator.finish(&dealings, &closings));
+    let outcomes = outcomes.collect::<Result<Vec<_>, _>>()?;
+    Ok(Coin {
+        public: outcomes[0].coin.clone(),
+        shares: outcomes.into_iter().map(|outcome| outcome.share).collect(),
+    })
+}

@@ -1,0 +1,197 @@
+//! One operator's four steps.
+
+use chacha20poly1305::{Nonce, aead::Aead};
+use commonware_codec::{Copying, DecodeExt, Encode};
+use commonware_cryptography::bls12381::dkg::feldman_desmedt::{
+    self as dkg, Dealer, DealerPrivMsg, DealerPubMsg, Failure, FinalizeError, Logs, Player,
+};
+use commonware_cryptography::bls12381::primitives::variant::MinSig;
+use commonware_cryptography::ed25519;
+use commonware_parallel::Sequential;
+use commonware_utils::N3f1;
+use tidemark_types::{Hash, SecretKey};
+
+use crate::roster::blame;
+use crate::secrets::Secrets;
+use crate::{Acceptance, Closing, Dealing, Error, Fault, Letter, Message, Roster, letter};
+
+/// One member of a roster, with its secrets.
+pub struct Operator<'a> {
+    roster: &'a Roster,
+    index: usize,
+    secrets: Secrets,
+}
+
+/// What an operator takes away from a ceremony.
+pub struct Outcome {
+    /// The coin's public polynomial, the same for everyone.
+    pub coin: Vec<u8>,
+    /// This operator's secret share.
+    pub share: Vec<u8>,
+}
+
+type Shares = Vec<(ed25519::PublicKey, DealerPrivMsg)>;
+
+impl<'a> Operator<'a> {
+    /// The member of the roster that holds this key.
+    pub fn new(roster: &'a Roster, key: &SecretKey) -> Result<Self, Error> {
+        let index = roster
+            .cards()
+            .iter()
+            .position(|card| card.key == key.public())
+            .ok_or(Error::Stranger)?;
+        Ok(Self { roster, index, secrets: Secrets::of(key) })
+    }
+
+    /// The name on its card.
+    pub fn name(&self) -> &str {
+        &self.roster.cards()[self.index].name
+    }
+
+    /// Step 1: commits to a polynomial, and seals each operator's share of it.
+    pub fn deal(&self) -> Letter {
+        let (_, commitment, shares) = self.dealer();
+        self.seal(&commitment, &shares)
+    }
+
+    /// Step 2: checks its share of every dealing.
+    pub fn accept(&self, dealings: &[Dealing]) -> Result<Letter, Error> {
+        let acks = self.receive(&mut self.player(), dealings)?;
+        Ok(letter::write::<Acceptance>(&self.secrets, self.roster, acks))
+    }
+
+    /// Step 3: gathers everyone's ack of its own dealing.
+    pub fn close(&self, acceptances: &[Acceptance]) -> Result<Letter, Error> {
+        let (mut dealer, ..) = self.dealer();
+        let acks =
+            self.roster.identities.iter().zip(acceptances).map(|(player, Acceptance(acks))| {
+                dealer
+                    .receive_player_ack(player.clone(), acks[self.index].clone())
+                    .map_err(|_| Fault::Wrong)
+            });
+        blame(self.roster.cards(), Acceptance::FILE, acks)?;
+        let log = dealer.finalize::<N3f1>().encode().to_vec();
+        Ok(letter::write::<Closing>(&self.secrets, self.roster, vec![log]))
+    }
+
+    /// Step 4: adds up the dealings.
+    pub fn finish(&self, dealings: &[Dealing], closings: &[Closing]) -> Result<Outcome, Error> {
+        let mut player = self.player();
+        self.receive(&mut player, dealings)?;
+        let mut logs = Logs::<_, _, N3f1>::new(self.roster.info.clone());
+        for (dealer, Closing(log)) in self.roster.identities.iter().zip(closings) {
+            logs.record(dealer.clone(), log.clone());
+        }
+        match player.finalize(&mut rand::rng(), logs, &Sequential) {
+            Ok((output, share)) => Ok(Outcome {
+                coin: output.public().encode().to_vec(),
+                share: share.encode().to_vec(),
+            }),
+            Err(error) => Err(self.culprits(&error)),
+        }
+    }
+
+    fn dealer(&self) -> (Dealer<MinSig, ed25519::PrivateKey>, DealerPubMsg<MinSig>, Shares) {
+        let randomness = self.secrets.randomness(self.roster.hash());
+        Dealer::start::<N3f1>(
+            randomness,
+            self.roster.info.clone(),
+            self.secrets.signer.clone(),
+            None,
+        )
+        .expect("everyone on the roster deals")
+    }
+
+    fn player(&self) -> Player<MinSig, ed25519::PrivateKey> {
+        Player::new(self.roster.info.clone(), self.secrets.signer.clone())
+            .expect("everyone on the roster plays")
+    }
+
+    fn seal(&self, commitment: &DealerPubMsg<MinSig>, shares: &Shares) -> Letter {
+        let mut parts = vec![commitment.encode().to_vec()];
+        let commitment = Hash::of(&parts[0]);
+        parts.extend(self.roster.cards().iter().zip(shares).map(|(player, (_, share))| {
+            let cipher = self.secrets.cipher(&player.sealing_key, commitment, &player.key);
+            cipher.encrypt(&Nonce::default(), &*share.encode()).expect("a share is short")
+        }));
+        letter::write::<Dealing>(&self.secrets, self.roster, parts)
+    }
+
+    /// Unseals and checks this operator's share of each dealing, and returns its acks.
+    fn receive(
+        &self,
+        player: &mut Player<MinSig, ed25519::PrivateKey>,
+        dealings: &[Dealing],
+    ) -> Result<Vec<Vec<u8>>, Error> {
+        let cards = self.roster.cards();
+        let mut ack = |dealer: usize, dealing: &Dealing| {
+            let cipher = self.secrets.cipher(
+                &cards[dealer].sealing_key,
+                dealing.commitment_hash,
+                &cards[self.index].key,
+            );
+            let share = cipher.decrypt(&Nonce::default(), &*dealing.sealed[self.index]).ok()?;
+            let share = DealerPrivMsg::decode(Copying(&share)).ok()?;
+            let dealer = self.roster.identities[dealer].clone();
+            let ack =
+                player.dealer_message::<N3f1>(dealer, dealing.commitment.clone(), share).ok()??;
+            Some(ack.encode().to_vec())
+        };
+        let acks = dealings
+            .iter()
+            .enumerate()
+            .map(|(dealer, dealing)| ack(dealer, dealing).ok_or(Fault::Wrong));
+        blame(cards, Dealing::FILE, acks)
+    }
+
+    fn culprits(&self, error: &FinalizeError<ed25519::PublicKey>) -> Error {
+        let guilty = |key: &ed25519::PublicKey| match error {
+            FinalizeError::Failure(Failure::InsufficientLogs { faults, .. }) => {
+                faults.get_value(key).is_some()
+            }
+            // It closed a dealing other than the one that it gave us.
+            FinalizeError::Error(dkg::Error::InvalidPersistedDealing { dealer }) => {
+                *dealer == format!("{key:?}")
+            }
+            _ => false,
+        };
+        let verdicts = self
+            .roster
+            .identities
+            .iter()
+            .map(|key| if guilty(key) { Err(Fault::Wrong) } else { Ok(()) });
+        blame(self.roster.cards(), Closing::FILE, verdicts)
+            .expect_err("with every letter at hand, only a dealer's fault can stop the last step")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Card;
+
+    #[test]
+    fn a_dealer_whose_share_is_off_its_polynomial_is_named_by_whoever_got_it() {
+        let mut keys: Vec<_> = (0..4).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+        keys.sort_by_key(SecretKey::public);
+        let cards = ["ash", "birch", "cedar", "elm"]
+            .iter()
+            .zip(&keys)
+            .map(|(name, key)| Card::new(name, key).unwrap());
+        let roster = Roster::new(cards.collect()).unwrap();
+        let operators: Vec<_> =
+            keys.iter().map(|key| Operator::new(&roster, key).unwrap()).collect();
+
+        let mut letters: Vec<_> = operators.iter().map(|operator| Some(operator.deal())).collect();
+        let (_, commitment, mut shares) = operators[1].dealer();
+        shares[3] = shares[2].clone();
+        letters[1] = Some(operators[1].seal(&commitment, &shares));
+
+        let dealings = roster.open(&letters).unwrap();
+        assert!(operators[2].accept(&dealings).is_ok());
+        assert_eq!(
+            operators[3].accept(&dealings).unwrap_err().to_string(),
+            "birch's dealing is signed by them, but what it holds is wrong"
+        );
+    }
+}

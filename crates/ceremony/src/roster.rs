@@ -1,0 +1,97 @@
+use commonware_cryptography::bls12381::dkg::feldman_desmedt::{Info, Reveal};
+use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
+use commonware_cryptography::ed25519;
+use commonware_utils::{N3f1, ordered::Set};
+use rayon::prelude::*;
+use tidemark_types::{Committee, GenesisError, Hash, Member};
+
+use crate::{Blame, Card, Error, Fault, Letter, Message, card, letter};
+
+/// The checked cards of everyone in a ceremony, in the order of the genesis.
+#[derive(Debug)]
+pub struct Roster {
+    cards: Vec<Card>,
+    hash: Hash,
+    pub(crate) identities: Vec<ed25519::PublicKey>,
+    pub(crate) info: Info<MinSig, ed25519::PublicKey>,
+}
+
+impl Roster {
+    /// Checks the cards, given in any order.
+    pub fn new(mut cards: Vec<Card>) -> Result<Self, Error> {
+        Committee::new(cards.len()).ok_or(GenesisError::Size(cards.len()))?;
+        cards.iter().try_for_each(|card| card::check_name(&card.name))?;
+        cards.sort_by_key(|card| card.key);
+        let identities = blame(
+            &cards,
+            "card",
+            cards.iter().map(|card| {
+                let alike =
+                    cards.iter().filter(|other| other.name == card.name || other.key == card.key);
+                if alike.count() > 1 {
+                    Err(Fault::Repeated)
+                } else {
+                    card.signer().ok_or(Fault::Unsigned)
+                }
+            }),
+        )?;
+
+        let hash = Hash::tagged("tidemark/v1/roster", &cards);
+        let everyone = Set::from_iter_dedup(identities.iter().cloned());
+        assert!(everyone.iter().eq(&identities), "a share's index must be its validator's");
+        let info = Info::new::<N3f1>(
+            &hash.0,
+            0,
+            None,
+            Mode::NonZeroCounter,
+            Reveal::V1,
+            everyone.clone(),
+            everyone,
+        )
+        .expect("a first ceremony needs only somebody to take part");
+        Ok(Self { cards, hash, identities, info })
+    }
+
+    /// The cards, in ascending order of key.
+    pub fn cards(&self) -> &[Card] {
+        &self.cards
+    }
+
+    /// What operators compare to know that they hold the same cards.
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// The validators, as the charter lists them.
+    pub fn members(&self) -> Vec<Member> {
+        self.cards.iter().map(|card| Member { name: card.name.clone(), key: card.key }).collect()
+    }
+
+    /// Checks and reads everyone's letter for one step, given in the order of [`Self::cards`].
+    pub fn open<M: Message>(&self, letters: &[Option<Letter>]) -> Result<Vec<M>, Error> {
+        let messages = self.identities.par_iter().enumerate().map(|(index, sender)| {
+            letter::read(
+                self,
+                sender,
+                letters.get(index).and_then(Option::as_ref).ok_or(Fault::Missing)?,
+            )
+        });
+        blame(&self.cards, M::FILE, messages.collect::<Vec<_>>())
+    }
+}
+
+/// One value for each card, or everyone at fault: nobody should fix a ceremony one name at a time.
+pub(crate) fn blame<T>(
+    cards: &[Card],
+    file: &'static str,
+    results: impl IntoIterator<Item = Result<T, Fault>>,
+) -> Result<Vec<T>, Error> {
+    let (mut values, mut blamed) = (Vec::new(), Vec::new());
+    for (card, result) in cards.iter().zip(results) {
+        match result {
+            Ok(value) => values.push(value),
+            Err(fault) => blamed.push(Blame { name: card.name.clone(), file, fault }),
+        }
+    }
+    if blamed.is_empty() { Ok(values) } else { Err(Error::Blame(blamed)) }
+}

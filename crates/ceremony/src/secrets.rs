@@ -1,0 +1,68 @@
+//! What an operator derives from its one key, and how it signs before there is a genesis to sign for.
+
+use borsh::BorshSerialize;
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
+use commonware_codec::{Copying, DecodeExt, EncodeFixed};
+use commonware_cryptography::{Signer, Verifier, ed25519};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use tidemark_types::{Hash, PublicKey, SecretKey, Signature, encode};
+use x25519_dalek::StaticSecret;
+
+pub(crate) struct Secrets {
+    pub(crate) signer: ed25519::PrivateKey,
+    sealing: StaticSecret,
+    dealing: Hash,
+}
+
+impl Secrets {
+    pub(crate) fn of(key: &SecretKey) -> Self {
+        let seed = key.seed();
+        Self {
+            signer: DecodeExt::decode(Copying(&seed)).expect("any 32 bytes are a seed"),
+            sealing: Hash::tagged("tidemark/v1/sealing-secret", &seed).0.into(),
+            dealing: Hash::tagged("tidemark/v1/dealing-secret", &seed),
+        }
+    }
+
+    pub(crate) fn sign(&self, tag: &str, payload: &impl BorshSerialize) -> Signature {
+        Signature(self.signer.sign(tag.as_bytes(), &encode(payload)).encode_fixed())
+    }
+
+    pub(crate) fn sealing_key(&self) -> PublicKey {
+        PublicKey(x25519_dalek::PublicKey::from(&self.sealing).to_bytes())
+    }
+
+    /// The source of this operator's polynomial, which differs from one roster to the next.
+    pub(crate) fn randomness(&self, roster: Hash) -> ChaCha20Rng {
+        ChaCha20Rng::from_seed(Hash::tagged("tidemark/v1/polynomial", &(self.dealing, roster)).0)
+    }
+
+    /// The cipher for one share between this operator and another. The commitment and the player
+    /// fix the share, so no key ever seals two messages, and the nonce may be constant.
+    pub(crate) fn cipher(
+        &self,
+        other: &PublicKey,
+        commitment: Hash,
+        player: &PublicKey,
+    ) -> ChaCha20Poly1305 {
+        let shared = self.sealing.diffie_hellman(&other.0.into());
+        let key = Hash::tagged("tidemark/v1/seal", &(shared.as_bytes(), commitment, player));
+        ChaCha20Poly1305::new(&key.0.into())
+    }
+}
+
+/// The key as the ceremony's library knows it, if only its holder can sign for it.
+pub(crate) fn identity(key: &PublicKey) -> Option<ed25519::PublicKey> {
+    DecodeExt::decode(Copying(&key.0)).ok().filter(|_| key.is_sound())
+}
+
+pub(crate) fn verify(
+    key: &ed25519::PublicKey,
+    tag: &str,
+    payload: &impl BorshSerialize,
+    signature: &Signature,
+) -> bool {
+    DecodeExt::decode(Copying(&signature.0))
+        .is_ok_and(|signature| key.verify(tag.as_bytes(), &encode(payload), &signature))
+}

@@ -1,0 +1,89 @@
+//! The ceremony, through the interface that the command line uses.
+
+use std::num::NonZeroU32;
+
+use commonware_codec::{Copying, Decode, DecodeExt};
+use commonware_cryptography::bls12381::primitives::group::Share;
+use commonware_cryptography::bls12381::primitives::sharing::{ModeVersion, Sharing};
+use commonware_cryptography::bls12381::primitives::variant::MinSig;
+use tidemark_ceremony::{Acceptance, Card, Dealing, Error, Operator, Roster, in_memory};
+use tidemark_types::{Committee, SecretKey};
+
+fn keys(count: u8) -> Vec<SecretKey> {
+    let mut keys: Vec<_> = (0..count).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+    keys.sort_by_key(SecretKey::public);
+    keys
+}
+
+fn cards(keys: &[SecretKey]) -> Vec<Card> {
+    let names = ["ash", "birch", "cedar", "elm", "fir"];
+    names.iter().zip(keys).map(|(name, key)| Card::new(name, key).unwrap()).collect()
+}
+
+fn deal(roster: &Roster, key: &SecretKey) -> Option<Vec<u8>> {
+    Some(Operator::new(roster, key).unwrap().deal())
+}
+
+#[test]
+fn each_validator_gets_the_share_at_its_own_index_and_a_quorum_is_the_threshold() {
+    for size in [4, 6, 25] {
+        let coin = in_memory(&keys(size));
+        let bounds = (NonZeroU32::new(size.into()).unwrap(), ModeVersion::v0());
+        let public = Sharing::<MinSig>::decode_cfg(Copying(&coin.public), &bounds).unwrap();
+        assert_eq!(public.required() as usize, Committee::new(size.into()).unwrap().quorum());
+        assert_eq!(coin.shares.len(), usize::from(size));
+        for (index, share) in (0..).zip(&coin.shares) {
+            let share = Share::decode(Copying(share)).unwrap();
+            assert_eq!(share.index.get(), index);
+            assert_eq!(public.partial_public(share.index).unwrap(), share.public::<MinSig>());
+        }
+    }
+}
+
+#[test]
+fn a_step_names_everyone_whose_file_is_missing_forged_or_from_another_ceremony() {
+    let keys = keys(5);
+    let roster = Roster::new(cards(&keys)).unwrap();
+    let smaller = Roster::new(cards(&keys[..4])).unwrap();
+    let ash = deal(&roster, &keys[0]);
+    let letters = [ash.clone(), None, ash, deal(&smaller, &keys[3]), deal(&roster, &keys[4])];
+    assert_eq!(
+        roster.open::<Dealing>(&letters).err().unwrap().to_string(),
+        "birch's dealing is missing; cedar's dealing is damaged, or was not signed by them; \
+         elm's dealing was made from a different set of cards"
+    );
+}
+
+#[test]
+fn a_letter_for_one_step_does_not_pass_for_another() {
+    let keys = keys(4);
+    let roster = Roster::new(cards(&keys)).unwrap();
+    let letters: Vec<_> = keys.iter().map(|key| deal(&roster, key)).collect();
+    assert!(roster.open::<Dealing>(&letters).is_ok());
+    assert!(
+        matches!(roster.open::<Acceptance>(&letters), Err(Error::Blame(all)) if all.len() == 4)
+    );
+}
+
+#[test]
+fn a_card_whose_sealing_key_was_swapped_is_refused() {
+    let mut cards = cards(&keys(4));
+    cards[2].sealing_key = cards[0].sealing_key;
+    assert_eq!(
+        Roster::new(cards).unwrap_err().to_string(),
+        "cedar's card is damaged, or was not signed by them"
+    );
+}
+
+#[test]
+fn one_key_cannot_take_two_seats() {
+    let keys = keys(4);
+    let mut cards = cards(&keys);
+    cards.push(Card::new("alias", &keys[1]).unwrap());
+    assert!(matches!(Roster::new(cards), Err(Error::Blame(both)) if both.len() == 2));
+}
+
+#[test]
+fn a_name_cannot_reach_outside_a_folder() {
+    assert_eq!(Card::new("../ash", &keys(1)[0]), Err(Error::Name("../ash".into())));
+}
