@@ -59,6 +59,10 @@ pub enum Fault {
     BadAck,
     #[error("sent a digest that is malformed or not its owner's")]
     BadDigest,
+    #[error("sent a ballot that is malformed")]
+    MalformedBallot,
+    #[error("sent a ballot that goes against one that it sent before")]
+    ContradictoryBallot,
     #[error("sent a batch signature that does not verify")]
     BadBatchSignature,
     #[error("sent a batch or a position that does not verify")]
@@ -84,6 +88,14 @@ pub enum Mark {
     Deferred,
     /// A digest was sealed without a quorum of closed lanes.
     SealedAlone,
+    /// READY was sent on others' READYs, without a quorum of ECHOs.
+    ReadyAmplified,
+    /// A BVAL was relayed in a round already left.
+    LateBvalRelay,
+    /// An agreement outlasted its fixed coins, and tossed a real one.
+    RealCoin,
+    /// A coin's shares did not combine, and were checked one by one.
+    BadCoinShare,
     /// An empty batch was made for a gap.
     Gap,
     /// A final batch was taken from a peer.

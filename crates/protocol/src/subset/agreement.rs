@@ -1,0 +1,189 @@
+//! Binary agreement (Mostéfaoui, Moumen and Raynal, with the later fix).
+//!
+//! Every honest validator decides the same bit, which some honest validator put in, however the
+//! network delays messages. In each round:
+//!
+//! 1. Send BVAL(estimate). Relay a value on f+1 BVALs, also in rounds already left. A value with a
+//!    quorum of BVALs is *accepted*: it is an honest estimate, and everyone will come to accept it.
+//! 2. Send one AUX with the first accepted value. Wait for a quorum of AUXs with accepted values.
+//!    The *view* is {v} if a quorum agree on v, and otherwise {0,1}. Quorums overlap, so {0} and
+//!    {1} are never both seen in one round.
+//! 3. The first rounds have fixed coins, which cost nothing. In later ones send CONF(view), wait
+//!    for a quorum of CONFs within the accepted values, take the view anew from those, and only
+//!    then share the coin. That settles which {v} can still be seen before anyone knows the coin.
+//! 4. With view {v}, keep v, and decide it if the coin is v. Otherwise take the coin. So whoever
+//!    decides v knows that all leave the round with v, and a real coin unites them half the time.
+//! 5. On deciding send DONE and go on, since others may need our votes. f+1 DONEs decide; only a
+//!    quorum of them stops the instance.
+//!
+//! Our own votes are counted with the others'. They are all that a restart has to bring back.
+
+use tidemark_types::{ValidatorId, ValidatorSet};
+
+use super::{
+    Voice,
+    ballot::{Round, View, Vote},
+    coin::{Coin, Toss},
+    tally::Tally,
+};
+use crate::{Fault, Mark};
+
+/// The coins of the first rounds. A network that knows them can stall these rounds, and no more.
+pub(super) const FIXED_COINS: [bool; 3] = [true, false, true];
+
+/// Votes further ahead of our round than this are dropped; their senders will repeat them.
+pub(super) const ROUNDS_AHEAD: usize = 4;
+
+/// One binary agreement, as one validator sees it.
+pub(super) struct Agreement {
+    coin: Coin,
+    /// The last round in which we have voted.
+    round: Round,
+    rounds: Vec<Votes>,
+    done: Tally<bool>,
+    decision: Option<bool>,
+}
+
+/// All that was said in one round.
+#[derive(Default)]
+struct Votes {
+    bvals: [ValidatorSet; 2],
+    auxs: Tally<View>,
+    confs: Tally<View>,
+    toss: Toss,
+}
+
+impl Agreement {
+    pub fn new(coin: Coin) -> Self {
+        let rounds = vec![Votes::default()];
+        Self { coin, round: 0, rounds, done: Tally::default(), decision: None }
+    }
+
+    pub fn decision(&self) -> Option<bool> {
+        self.decision
+    }
+
+    /// Gives our first estimate, unless we have already backed one.
+    pub fn input(&mut self, value: bool, voice: &mut Voice) {
+        if !self.rounds[0].bvals.iter().any(|backers| backers.contains(voice.me)) {
+            self.say(Vote::Bval(0, value), voice);
+        }
+    }
+
+    /// Counts a vote.
+    pub fn hear(&mut self, from: ValidatorId, vote: Vote) -> Result<(), Fault> {
+        if let Some(round) = vote.round().map(usize::from) {
+            if round > usize::from(self.round) + ROUNDS_AHEAD {
+                return Ok(());
+            }
+            self.rounds.resize_with(self.rounds.len().max(round + 1), Votes::default);
+        }
+        match vote {
+            Vote::Bval(round, value) => {
+                self.votes(round).bvals[usize::from(value)].insert(from);
+            }
+            Vote::Aux(round, value) => self.votes(round).auxs.add(from, View::Only(value))?,
+            Vote::Conf(round, view) => self.votes(round).confs.add(from, view)?,
+            Vote::Coin(round, share) => self.votes(round).toss.add(from, share),
+            Vote::Done(value) => self.done.add(from, value)?,
+        }
+        Ok(())
+    }
+
+    /// Counts a vote of our own, just cast or read back from the journal.
+    pub fn own(&mut self, me: ValidatorId, vote: Vote) {
+        self.round = self.round.max(vote.round().unwrap_or(0));
+        if let Vote::Done(value) = vote {
+            self.decision = Some(value);
+        }
+        self.hear(me, vote).expect("we never contradict ourselves");
+    }
+
+    /// Takes every step that the votes so far allow.
+    pub fn advance(&mut self, voice: &mut Voice) {
+        // Step 5.
+        if let Some(value) = self.done.reaching(voice.committee.faults() + 1) {
+            self.decide(value, voice);
+        }
+        while self.done.reaching(voice.committee.quorum()).is_none() {
+            self.relay(voice);
+            let Some((view, coin)) = self.play_round(voice) else { return };
+            // Step 4.
+            let estimate = match view {
+                View::Only(value) => value,
+                View::Both => coin,
+            };
+            if view == View::Only(coin) {
+                self.decide(coin, voice);
+            }
+            self.say(Vote::Bval(self.round + 1, estimate), voice);
+        }
+    }
+
+    /// Step 1. A validator still in an old round may lack only our BVAL to accept a value.
+    fn relay(&mut self, voice: &mut Voice) {
+        for round in 0..=self.round {
+            for value in [false, true] {
+                let backers = self.votes(round).bvals[usize::from(value)];
+                if backers.len() > voice.committee.faults() && !backers.contains(voice.me) {
+                    voice.marks.extend((round < self.round).then_some(Mark::LateBvalRelay));
+                    self.say(Vote::Bval(round, value), voice);
+                }
+            }
+        }
+    }
+
+    /// Steps 2 and 3: the current round's view and coin, once we have both.
+    fn play_round(&mut self, voice: &mut Voice) -> Option<(View, bool)> {
+        let (round, me, quorum) = (self.round, voice.me, voice.committee.quorum());
+        let accepted = self.votes(round).bvals.map(|backers| backers.len() >= quorum);
+        let first = [true, false].into_iter().find(|value| accepted[usize::from(*value)])?;
+        if !self.votes(round).auxs.has(me) {
+            self.say(Vote::Aux(round, first), voice);
+        }
+        let view = view_of(&self.votes(round).auxs, accepted, quorum)?;
+        if let Some(coin) = FIXED_COINS.get(usize::from(round)) {
+            return Some((view, *coin));
+        }
+        if !self.votes(round).confs.has(me) {
+            self.say(Vote::Conf(round, view), voice);
+        }
+        let view = view_of(&self.votes(round).confs, accepted, quorum)?;
+        if !self.votes(round).toss.has(me) {
+            self.say(Vote::Coin(round, self.coin.share(round)), voice);
+        }
+        let toss = &mut self.rounds[usize::from(round)].toss;
+        Some((view, self.coin.reveal(round, toss, &mut voice.marks)?))
+    }
+
+    fn decide(&mut self, value: bool, voice: &mut Voice) {
+        if self.decision.is_none() {
+            self.say(Vote::Done(value), voice);
+        }
+    }
+
+    fn say(&mut self, vote: Vote, voice: &mut Voice) {
+        self.own(voice.me, vote);
+        voice.ballot.cast(self.coin.subject, vote);
+    }
+
+    fn votes(&mut self, round: Round) -> &mut Votes {
+        &mut self.rounds[usize::from(round)]
+    }
+}
+
+/// What a quorum of `votes` come to, counting only those within the `accepted` values.
+fn view_of(votes: &Tally<View>, accepted: [bool; 2], quorum: usize) -> Option<View> {
+    let counts = |(view, _): &(View, ValidatorSet)| match view {
+        View::Only(value) => accepted[usize::from(*value)],
+        View::Both => accepted == [true, true],
+    };
+    let mut total = 0;
+    for (view, backers) in votes.iter().filter(counts) {
+        if backers.len() >= quorum {
+            return Some(view);
+        }
+        total += backers.len();
+    }
+    (total >= quorum).then_some(View::Both)
+}

@@ -1,0 +1,145 @@
+//! The common coin: a random bit that all see alike, and that nobody knows too soon.
+//!
+//! No deterministic protocol can agree against a hostile network (Fischer, Lynch and Paterson).
+//! The way out is a threshold BLS signature on the coin's name. Any `threshold` shares combine to
+//! the same signature, and f shares tell nothing about it, so the bit is unknown until an honest
+//! validator shows its share. The name holds the genesis, epoch, agreement and round, so no coin
+//! is ever used twice.
+
+use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc};
+
+use commonware_codec::{Copying, Decode, DecodeExt, Encode};
+use commonware_cryptography::bls12381::primitives::{
+    group::{G1, Share},
+    ops::{self, threshold},
+    sharing::{ModeVersion, Sharing},
+    variant::{MinSig, PartialSignature},
+};
+use commonware_parallel::Sequential;
+use commonware_utils::Participant;
+use tidemark_types::{Epoch, Genesis, Hash, ValidatorId, ValidatorSet, encode};
+
+use super::ballot::Round;
+use crate::Mark;
+
+const DOMAIN: &[u8] = b"tidemark/v1/coin";
+
+/// One validator's signature share on a coin's name: a compressed point, not yet checked.
+pub type CoinShare = [u8; 48];
+
+/// This validator's share of the coin's secret, with the public key of every share.
+pub struct CoinKey {
+    genesis: Hash,
+    sharing: Sharing<MinSig>,
+    share: Share,
+}
+
+/// Why a coin share can't be used.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CoinKeyError {
+    /// The genesis is at fault.
+    #[error("the genesis has no coin key that is shared among its validators, f+1 to n-f needed")]
+    BadSharing,
+    /// The share does not parse.
+    #[error("the coin share is malformed")]
+    Malformed,
+    /// The share is another validator's, or another network's.
+    #[error("the coin share is not the one that the genesis lists for this validator")]
+    NotMine,
+}
+
+impl CoinKey {
+    /// Checks `share` against the public sharing in the genesis.
+    pub fn new(genesis: &Genesis, me: ValidatorId, share: &[u8]) -> Result<Self, CoinKeyError> {
+        let committee = genesis.committee();
+        let size = NonZeroU32::new(committee.size() as u32).expect("a committee has members");
+        let thresholds = committee.faults() + 1..=committee.quorum();
+        let sharing =
+            Sharing::decode_cfg(Copying(&genesis.charter().coin), &(size, ModeVersion::v0()))
+                .ok()
+                .filter(|sharing: &Sharing<MinSig>| sharing.total() == size)
+                .filter(|sharing| thresholds.contains(&(sharing.required() as usize)))
+                .ok_or(CoinKeyError::BadSharing)?;
+        let share = Share::decode(Copying(share)).map_err(|_| CoinKeyError::Malformed)?;
+        let listed = sharing.partial_public(participant(me)).ok();
+        if share.index != participant(me) || listed != Some(share.public::<MinSig>()) {
+            return Err(CoinKeyError::NotMine);
+        }
+        Ok(Self { genesis: genesis.hash(), sharing, share })
+    }
+}
+
+/// The coins of one binary agreement, one a round.
+pub(super) struct Coin {
+    pub key: Arc<CoinKey>,
+    pub epoch: Epoch,
+    pub subject: ValidatorId,
+}
+
+impl Coin {
+    /// Our share of the coin of `round`.
+    pub fn share(&self, round: Round) -> CoinShare {
+        let signed = threshold::sign_message::<MinSig>(&self.key.share, DOMAIN, &self.name(round));
+        signed.value.encode()[..].try_into().expect("a compressed point has 48 bytes")
+    }
+
+    /// The coin of `round`, if `toss` has enough good shares.
+    ///
+    /// Checking one share costs as much as checking their combination, so shares are checked
+    /// singly only once a combination has failed, and then never twice.
+    pub fn reveal(&self, round: Round, toss: &mut Toss, marks: &mut Vec<Mark>) -> Option<bool> {
+        let sharing = &self.key.sharing;
+        let name = self.name(round);
+        while toss.good.len() + toss.unchecked.len() >= sharing.required() as usize {
+            let fresh = toss.unchecked.iter().filter_map(|(from, share)| parse(*from, share));
+            let fresh: Vec<_> = fresh.collect();
+            let combined = threshold::recover(sharing, toss.good.iter().chain(&fresh), &Sequential);
+            if let Ok(signature) = combined
+                && ops::verify_message::<MinSig>(sharing.public(), DOMAIN, &name, &signature)
+                    .is_ok()
+            {
+                marks.push(Mark::RealCoin);
+                return Some(Hash::of(&signature.encode()).0[0] & 1 == 1);
+            }
+            assert!(!toss.unchecked.is_empty(), "good shares combine to a good signature");
+            marks.push(Mark::BadCoinShare);
+            toss.unchecked.clear();
+            let is_good =
+                |share: &_| threshold::verify_message(sharing, DOMAIN, &name, share).is_ok();
+            toss.good.extend(fresh.into_iter().filter(is_good));
+        }
+        None
+    }
+
+    fn name(&self, round: Round) -> Vec<u8> {
+        encode(&(self.key.genesis, self.epoch, self.subject, round))
+    }
+}
+
+/// The shares of one coin that have come in: each sender's first.
+#[derive(Default)]
+pub(super) struct Toss {
+    senders: ValidatorSet,
+    unchecked: BTreeMap<ValidatorId, CoinShare>,
+    good: Vec<PartialSignature<MinSig>>,
+}
+
+impl Toss {
+    pub fn add(&mut self, from: ValidatorId, share: CoinShare) {
+        if self.senders.insert(from) {
+            self.unchecked.insert(from, share);
+        }
+    }
+
+    pub fn has(&self, sender: ValidatorId) -> bool {
+        self.senders.contains(sender)
+    }
+}
+
+fn participant(validator: ValidatorId) -> Participant {
+    Participant::new(validator.0.into())
+}
+
+fn parse(from: ValidatorId, share: &CoinShare) -> Option<PartialSignature<MinSig>> {
+    Some(PartialSignature { index: participant(from), value: G1::decode(Copying(share)).ok()? })
+}

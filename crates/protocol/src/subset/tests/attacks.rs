@@ -1,0 +1,177 @@
+//! Attacks too exact for a random scheduler to find, played one message at a time among four
+//! validators, of whom the last lies.
+
+use tidemark_types::{Epoch, Hash, ValidatorId, ValidatorSet};
+
+use super::Founders;
+use crate::{
+    Fault, Mark,
+    subset::{
+        Ballot, Round, View, Voice, Vote,
+        agreement::{Agreement, FIXED_COINS, ROUNDS_AHEAD},
+        coin::{Coin, Toss},
+    },
+};
+
+const LIAR: ValidatorId = ValidatorId(3);
+const SUBJECT: ValidatorId = ValidatorId(0);
+const FIRST_REAL_COIN: Round = FIXED_COINS.len() as Round;
+
+/// Three honest validators in one binary agreement.
+struct Table {
+    seats: [(Agreement, Voice); 3],
+    liars_coin: Coin,
+}
+
+impl Table {
+    fn new(founders: &Founders, epoch: Epoch, inputs: [bool; 3]) -> Self {
+        let coin = |id: usize| Coin { key: founders.coins[id].clone(), epoch, subject: SUBJECT };
+        let seats = std::array::from_fn(|id| {
+            let mut voice = Voice::new(ValidatorId(id as u8), founders.genesis.committee());
+            let mut agreement = Agreement::new(coin(id));
+            agreement.input(inputs[id], &mut voice);
+            (agreement, voice)
+        });
+        Self { seats, liars_coin: coin(LIAR.index()) }
+    }
+
+    fn said(&self, seat: usize) -> Vec<Vote> {
+        self.seats[seat].1.ballot.votes.keys().copied().collect()
+    }
+
+    fn hear(&mut self, seat: usize, from: ValidatorId, vote: Vote) {
+        let (agreement, voice) = &mut self.seats[seat];
+        agreement.hear(from, vote).unwrap();
+        agreement.advance(voice);
+    }
+
+    /// Lets `seat` hear those of the honest votes so far that `passes`.
+    fn deliver(&mut self, seat: usize, passes: impl Fn(&Vote) -> bool) {
+        for from in 0..3 {
+            for vote in self.said(from).into_iter().filter(&passes) {
+                self.hear(seat, ValidatorId(from as u8), vote);
+            }
+        }
+    }
+
+    /// Has the liar cast `vote` to `seat`, along with everyone else who has cast it.
+    fn push(&mut self, seat: usize, vote: Vote) {
+        self.hear(seat, LIAR, vote);
+        self.deliver(seat, |said| *said == vote);
+    }
+
+    /// The coin, if the liar can know it yet.
+    fn peek(&self, round: Round) -> Option<bool> {
+        let mut toss = Toss::default();
+        toss.add(LIAR, self.liars_coin.share(round));
+        for seat in 0..3 {
+            for vote in self.said(seat) {
+                match vote {
+                    Vote::Coin(of, share) if of == round => {
+                        toss.add(ValidatorId(seat as u8), share)
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let fixed = FIXED_COINS.get(usize::from(round)).copied();
+        fixed.or_else(|| self.liars_coin.reveal(round, &mut toss, &mut Vec::new()))
+    }
+
+    /// One round of the attack in HoneyBadgerBFT's issue 59. Seats 0 and 1 hold `held` and seat 2
+    /// the other value. The first two are led to the view {0,1} and so to show the coin; seat 2 is
+    /// then led to the other value alone. Returns the coin.
+    fn split(&mut self, round: Round, held: bool) -> bool {
+        self.push(0, Vote::Bval(round, !held));
+        self.push(1, Vote::Bval(round, held));
+        self.push(1, Vote::Bval(round, !held));
+        self.push(0, Vote::Bval(round, held));
+        for seat in [0, 1] {
+            self.push(seat, Vote::Aux(round, held));
+            self.deliver(seat, |vote| *vote == Vote::Aux(round, !held));
+        }
+        if round >= FIRST_REAL_COIN {
+            assert_eq!(self.peek(round), None, "the coin was shown before CONF");
+            [0, 1].into_iter().for_each(|seat| self.push(seat, Vote::Conf(round, View::Both)));
+        }
+        let coin = self.peek(round).expect("two honest shares and the liar's make a coin");
+        self.push(2, Vote::Bval(round, !coin));
+        self.push(2, Vote::Aux(round, !coin));
+        self.push(2, Vote::Conf(round, View::Only(!coin)));
+        for seat in [2, 0, 1] {
+            self.deliver(seat, |vote| vote.round() == Some(round));
+        }
+        coin
+    }
+}
+
+#[test]
+fn a_liar_who_steers_by_the_coin_stalls_the_fixed_rounds_and_no_more() {
+    let founders = Founders::new(4);
+    for epoch in (0..8).map(Epoch) {
+        let mut table = Table::new(&founders, epoch, [false, false, true]);
+        let mut held = false;
+        for round in 0..FIRST_REAL_COIN {
+            held = table.split(round, held);
+            assert!(table.said(2).contains(&Vote::Bval(round + 1, !held)), "the attack is sound");
+        }
+        let coin = table.split(FIRST_REAL_COIN, held);
+        for seat in 0..3 {
+            assert!(table.said(seat).contains(&Vote::Bval(FIRST_REAL_COIN + 1, coin)));
+        }
+    }
+}
+
+#[test]
+fn a_value_is_relayed_in_a_round_already_left() {
+    let mut table = Table::new(&Founders::new(4), Epoch(0), [false, false, true]);
+    [1, 0].into_iter().for_each(|seat| table.push(seat, Vote::Bval(0, false)));
+    table.push(0, Vote::Aux(0, false));
+    assert!(table.said(0).contains(&Vote::Bval(1, false)));
+
+    table.push(0, Vote::Bval(0, true));
+    assert!(table.said(0).contains(&Vote::Bval(0, true)));
+    assert_eq!(table.seats[0].1.marks, [Mark::LateBvalRelay]);
+}
+
+#[test]
+fn a_validator_that_decides_alone_goes_on_voting_until_the_others_have_decided() {
+    let mut table = Table::new(&Founders::new(4), Epoch(0), [true, true, false]);
+    table.push(2, Vote::Bval(0, false));
+    [0, 1].into_iter().for_each(|seat| table.push(seat, Vote::Bval(0, true)));
+    table.push(1, Vote::Bval(0, false));
+    table.push(0, Vote::Bval(0, false));
+    table.push(2, Vote::Bval(0, false));
+    table.push(0, Vote::Aux(0, true));
+    let decisions = |table: &Table| table.seats.each_ref().map(|(seat, _)| seat.decision());
+    assert_eq!(decisions(&table), [Some(true), None, None]);
+
+    (0..3).cycle().take(30).for_each(|seat| table.deliver(seat, |_| true));
+    assert_eq!(decisions(&table), [Some(true); 3]);
+}
+
+#[test]
+fn votes_for_far_rounds_are_not_kept() {
+    let mut table = Table::new(&Founders::new(4), Epoch(0), [true; 3]);
+    let (agreement, _) = &mut table.seats[0];
+    let mut is_kept = |round| {
+        agreement.hear(LIAR, Vote::Aux(round, true)).unwrap();
+        agreement.hear(LIAR, Vote::Aux(round, false)).is_err()
+    };
+    assert_eq!((0..=Round::MAX).filter(|round| is_kept(*round)).count(), 1 + ROUNDS_AHEAD);
+}
+
+#[test]
+fn a_ballot_about_strangers_or_against_an_earlier_one_is_a_fault() {
+    let mut subset = Founders::new(4).subset(ValidatorId(0), Epoch(0));
+    let echo = |owner, hash| Ballot { echoes: [(owner, hash)].into(), ..Ballot::default() };
+    assert_eq!(subset.receive(LIAR, echo(LIAR, Hash::ZERO)), Ok(()));
+    assert_eq!(subset.receive(LIAR, echo(LIAR, Hash::ZERO)), Ok(()));
+    assert_eq!(subset.receive(LIAR, echo(LIAR, Hash([1; 32]))), Err(Fault::ContradictoryBallot));
+
+    let everywhere = [(Vote::Done(true), ValidatorSet(u128::MAX))].into();
+    let malformed = Err(Fault::MalformedBallot);
+    assert_eq!(subset.receive(LIAR, Ballot { votes: everywhere, ..Ballot::default() }), malformed);
+    assert_eq!(subset.receive(LIAR, echo(ValidatorId(4), Hash::ZERO)), malformed);
+    assert_eq!(subset.receive(ValidatorId(4), Ballot::default()), malformed);
+}
