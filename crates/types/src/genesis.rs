@@ -16,6 +16,7 @@ data! {
         pub validators: Vec<Member>,
         /// The coin's public polynomial, as the key ceremony wrote it.
         #[serde(with = "hex_vec")]
+        #[schema(value_type = String)]
         pub coin: Vec<u8>,
         /// How many projects there are.
         pub projects: u32,

@@ -8,7 +8,7 @@ pub struct ParseHexError {
 }
 
 macro_rules! hex_bytes {
-    ($(#[$doc:meta])* $name:ident, $len:literal) => {
+    ($(#[$doc:meta])* $name:ident, $len:literal $(, or $other:path, $pattern:literal)?) => {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
         pub struct $name(pub [u8; $len]);
@@ -29,7 +29,18 @@ macro_rules! hex_bytes {
             type Err = $crate::ParseHexError;
 
             fn from_str(text: &str) -> Result<Self, Self::Err> {
-                const_hex::decode_to_array(text).map(Self).map_err(|_| $crate::ParseHexError { digits: 2 * $len })
+                let bytes = const_hex::decode_to_array(text).ok()$(.or_else(|| $other(text)))?;
+                bytes.map(Self).ok_or($crate::ParseHexError { digits: 2 * $len })
+            }
+        }
+
+        impl utoipa::ToSchema for $name {}
+
+        impl utoipa::PartialSchema for $name {
+            fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+                let hex = format!("(0x)?[0-9a-fA-F]{{{}}}", 2 * $len);
+                let pattern = format!("^({})$", [&hex[..] $(, $pattern)?].join("|"));
+                utoipa::openapi::ObjectBuilder::new().schema_type(utoipa::openapi::Type::String).pattern(Some(pattern)).into()
             }
         }
 

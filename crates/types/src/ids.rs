@@ -10,7 +10,7 @@ macro_rules! number {
     ($($(#[$doc:meta])* $name:ident($int:ty);)*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
         pub struct $name(pub $int);
 
         impl fmt::Display for $name {
@@ -85,7 +85,9 @@ impl Epoch {
     BorshDeserialize,
     Serialize,
     Deserialize,
+    utoipa::ToSchema,
 )]
+#[schema(value_type = Vec<ValidatorId>)]
 #[serde(into = "Vec<ValidatorId>", try_from = "Vec<ValidatorId>")]
 pub struct ValidatorSet(pub u128);
 

@@ -3,6 +3,7 @@
 //! Everything here can be checked offline against a [`Genesis`]. The encoding is
 //! [Borsh](https://borsh.io); `docs/formats.md` spells out every byte.
 
+pub mod api;
 mod batch;
 mod fate;
 pub mod files;
@@ -64,10 +65,10 @@ pub fn decode<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Result<T, Invalid> {
     borsh::from_slice(bytes).map_err(|_| Invalid::Encoding)
 }
 
-/// Gives a plain data type its binary and JSON forms.
+/// Gives a plain data type its binary and JSON forms, and its schema.
 macro_rules! data {
     ($($item:item)*) => {$(
-        #[derive(Clone, Debug, PartialEq, Eq)]
+        #[derive(Clone, Debug, PartialEq, Eq, utoipa::ToSchema)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize)]
         $item
     )*};

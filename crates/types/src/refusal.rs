@@ -23,6 +23,7 @@ pub struct Refusal {
     Serialize,
     Deserialize,
     thiserror::Error,
+    utoipa::ToSchema,
 )]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each message is the documentation")]

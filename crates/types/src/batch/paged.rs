@@ -5,7 +5,7 @@
 
 use std::cmp::Ordering;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::merkle::{self, Tree};
 use crate::{Hash, Invalid, data};
@@ -22,21 +22,43 @@ data! {
         /// The Merkle root of their pages.
         pub root: Hash,
     }
-
-    /// One page, and its way to the root.
-    pub struct Page<T> {
-        /// Its place among the pages.
-        pub index: u32,
-        /// Its items.
-        pub items: Vec<T>,
-        /// Its Merkle path.
-        pub path: Vec<Hash>,
-    }
-
-    /// The page that holds an item, or the one or two between whose items it would be.
-    #[serde(transparent)]
-    pub struct RangeProof<T>(pub Vec<Page<T>>);
 }
+
+/// One page, and its way to the root.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+    utoipa::ToSchema,
+)]
+pub struct Page<T> {
+    /// Its place among the pages.
+    pub index: u32,
+    /// Its items.
+    pub items: Vec<T>,
+    /// Its Merkle path.
+    pub path: Vec<Hash>,
+}
+
+/// The page that holds an item, or the one or two between whose items it would be.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+    utoipa::ToSchema,
+)]
+#[serde(transparent)]
+pub struct RangeProof<T>(pub Vec<Page<T>>);
 
 impl Commitment {
     /// The commitment to a list.

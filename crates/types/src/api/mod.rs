@@ -1,0 +1,25 @@
+//! What clients and servers say to each other over HTTP. `docs/api.md` lists the routes.
+//!
+//! Nothing here is signed as such. A reply carries the signed things that prove it, and what it says
+//! beside them is a convenience that a careful client checks or ignores.
+
+mod problem;
+mod read;
+mod status;
+mod submit;
+
+pub use problem::{Code, Problem, RequestCode};
+pub use read::{
+    AnchorReply, BatchReply, EntriesReply, FateReply, MAX_OFFER_BYTES, Offer, ResultReply, Rival,
+};
+pub use status::{AnchorStatus, EpochSummary, PeerStatus, State, Status};
+pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
+
+/// Gives a plain data type its JSON form and its schema.
+macro_rules! json {
+    ($($item:item)*) => {$(
+        #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
+        $item
+    )*};
+}
+use json;

@@ -1,0 +1,125 @@
+use super::json;
+use crate::{Refusal, RefusalCode};
+
+json! {
+    /// Why a request, or one submission in it, was refused. The body of every reply but a success.
+    #[derive(thiserror::Error)]
+    #[error("{message}")]
+    pub struct Problem {
+        /// The reason, for programs. It is stable.
+        pub code: Code,
+        /// What to do about it, for people.
+        pub message: String,
+        /// The HTTP status that fits.
+        pub status: u16,
+        /// How long to wait before asking here again, where that can help.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub retry_after_ms: Option<u64>,
+    }
+
+    /// The reason for a problem.
+    #[derive(Copy)]
+    #[serde(untagged)]
+    pub enum Code {
+        /// One that can befall a submission.
+        Refusal(RefusalCode),
+        /// Any other.
+        Request(RequestCode),
+    }
+
+    /// The reasons that concern reading, anchoring, or HTTP itself.
+    #[derive(Copy)]
+    #[serde(rename_all = "snake_case")]
+    pub enum RequestCode {
+        /// There is no such route.
+        NotFound,
+        /// The route takes another method.
+        WrongMethod,
+        /// The request's body took too long to arrive.
+        TooSlow,
+        /// This server has no batch for that epoch yet.
+        NotFinal,
+        /// The batch's entries were lost with more than f disks.
+        EntriesLost,
+        /// This server's disk would not give back the batch.
+        Unreadable,
+        /// An offered batch is not signed by a quorum, or its results are not its header's.
+        InvalidBatch,
+        /// An offered batch would leave a hole in the anchor log.
+        OutOfOrder,
+        /// An offered batch is signed by a quorum, and contradicts the anchor log.
+        Rival,
+    }
+}
+
+impl Code {
+    fn status(self) -> u16 {
+        use RefusalCode as Refused;
+        match self {
+            Self::Refusal(Refused::Malformed) => 400,
+            Self::Refusal(Refused::BadSignature | Refused::UnknownSubmitter) => 403,
+            Self::Refusal(Refused::UnknownProject) => 404,
+            Self::Refusal(Refused::TooLate) => 410,
+            Self::Refusal(Refused::TooLarge) => 413,
+            Self::Refusal(Refused::TooEarly) => 425,
+            Self::Refusal(Refused::OverQuota) => 429,
+            Self::Refusal(Refused::Busy | Refused::NoQuorum | Refused::Recovering) => 503,
+            Self::Request(RequestCode::NotFound | RequestCode::NotFinal) => 404,
+            Self::Request(RequestCode::WrongMethod) => 405,
+            Self::Request(RequestCode::TooSlow) => 408,
+            Self::Request(RequestCode::OutOfOrder | RequestCode::Rival) => 409,
+            Self::Request(RequestCode::EntriesLost) => 410,
+            Self::Request(RequestCode::InvalidBatch) => 422,
+            Self::Request(RequestCode::Unreadable) => 503,
+        }
+    }
+}
+
+impl From<RefusalCode> for Code {
+    fn from(code: RefusalCode) -> Self {
+        Self::Refusal(code)
+    }
+}
+
+impl From<RequestCode> for Code {
+    fn from(code: RequestCode) -> Self {
+        Self::Request(code)
+    }
+}
+
+impl Problem {
+    /// A problem that waiting will not solve.
+    pub fn new(code: impl Into<Code>, message: impl Into<String>) -> Self {
+        let code = code.into();
+        Self { code, message: message.into(), status: code.status(), retry_after_ms: None }
+    }
+
+    /// The same problem, which may be gone after a wait.
+    #[must_use]
+    pub fn retry_after(self, ms: u64) -> Self {
+        Self { retry_after_ms: Some(ms), ..self }
+    }
+
+    /// Whether this is the reason.
+    pub fn is(&self, code: impl Into<Code>) -> bool {
+        self.code == code.into()
+    }
+
+    /// The refusal of a submission, if that is what this is.
+    pub fn refusal(&self) -> Option<Refusal> {
+        let Code::Refusal(code) = self.code else { return None };
+        Some(Refusal { code, retry_after_ms: self.retry_after_ms })
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(Refusal { code, retry_after_ms }: Refusal) -> Self {
+        Self { retry_after_ms, ..Self::new(code, code.to_string()) }
+    }
+}
+
+impl From<RefusalCode> for Problem {
+    fn from(code: RefusalCode) -> Self {
+        Refusal::from(code).into()
+    }
+}

@@ -1,0 +1,103 @@
+//! What servers say of themselves. None of it is signed.
+
+use super::json;
+use crate::{BatchHeader, Epoch, Hash, Totals, ValidatorId, ValidatorSet};
+
+json! {
+    /// A validator's view of itself and of the mesh.
+    pub struct Status {
+        /// Its index in the genesis.
+        pub validator: ValidatorId,
+        /// Its name in the genesis.
+        pub name: String,
+        /// The version of its program.
+        pub version: String,
+        /// The hash of its genesis.
+        pub genesis: Hash,
+        /// Whether it can give receipts.
+        pub state: State,
+        /// The epoch in progress by its clock.
+        pub epoch: Epoch,
+        /// The first epoch for which it has no final batch.
+        pub next: Epoch,
+        /// The first epoch that the anchor log lacks, as of its last answer.
+        pub anchor_next: Option<Epoch>,
+        /// The epochs that are open.
+        pub open: Vec<Epoch>,
+        /// The other validators.
+        pub peers: Vec<PeerStatus>,
+        /// Its latest final batches, oldest first.
+        pub recent: Vec<EpochSummary>,
+    }
+
+    /// Whether a validator can give receipts, and if not, why.
+    #[derive(Copy)]
+    #[serde(rename_all = "snake_case")]
+    pub enum State {
+        /// It is asking a quorum whether its disk is up to date.
+        Starting,
+        /// Its disk was empty, old or damaged, and it is not yet whole again.
+        Recovering,
+        /// It is fetching batches that its peers have.
+        Behind,
+        /// It cannot reach a quorum.
+        NoQuorum,
+        /// It can.
+        Ready,
+    }
+
+    /// Another validator, as this one sees it.
+    pub struct PeerStatus {
+        /// Its index in the genesis.
+        pub validator: ValidatorId,
+        /// Its name in the genesis.
+        pub name: String,
+        /// Whether it has been heard from lately.
+        pub reachable: bool,
+    }
+
+    /// One final batch, in brief.
+    pub struct EpochSummary {
+        /// Its epoch.
+        pub epoch: Epoch,
+        /// The hash of its header.
+        pub hash: Hash,
+        /// How many submissions it lists.
+        pub entries: u32,
+        /// How many projects it has a result for.
+        pub results: u32,
+        /// How much of it is out of the ordinary.
+        pub totals: Totals,
+        /// Whose digests counted. Nobody's, if the epoch is a gap.
+        pub digests: ValidatorSet,
+        /// From its cutoff until it was final here, if that happened since this validator started.
+        pub lag_ms: Option<u64>,
+    }
+
+    /// Where the anchor log stands.
+    pub struct AnchorStatus {
+        /// The version of its program.
+        pub version: String,
+        /// The hash of its genesis.
+        pub genesis: Hash,
+        /// The first epoch that it lacks.
+        pub next: Epoch,
+        /// How many rivals it has recorded. Any at all means that more than f validators lied.
+        pub rivals: u64,
+    }
+}
+
+impl EpochSummary {
+    /// The summary of the batch with this header.
+    pub fn new(header: &BatchHeader, lag_ms: Option<u64>) -> Self {
+        Self {
+            epoch: header.epoch,
+            hash: header.hash(),
+            entries: header.entries.count,
+            results: header.results.count,
+            totals: header.totals,
+            digests: header.digests,
+            lag_ms,
+        }
+    }
+}
