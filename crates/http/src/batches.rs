@@ -1,0 +1,185 @@
+//! The routes that a validator and the anchor log answer alike.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use axum::extract::State;
+use serde::Deserialize;
+use tidemark_types::api::{BatchReply, Offer, Problem, RequestCode, ResultReply};
+use tidemark_types::{Charter, Epoch, Genesis, Paged, ProjectId, RefusalCode};
+use tokio::sync::watch;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::{Cache, Json, Path, Pool, Query, Result, stream};
+
+/// The least that a client is told to wait for a batch.
+const POLL_MS: u64 = 250;
+
+/// Where a service keeps its final batches.
+pub trait Source: Send + Sync + 'static {
+    /// The network's genesis.
+    fn genesis(&self) -> &Genesis;
+
+    /// The first epoch whose batch is not on the disk. It moves the moment one is.
+    fn next(&self) -> watch::Receiver<Epoch>;
+
+    /// The header and results of a batch before [`next`](Self::next). It may block.
+    fn outline(&self, epoch: Epoch) -> Result<Offer>;
+
+    /// Fails if the service may lack batches that it once reported, or that its peers have.
+    fn vouch(&self) -> Result<()>;
+}
+
+/// Reads batches for clients, within bounds.
+pub struct Reader {
+    source: Box<dyn Source>,
+    /// For whatever reads the disk at a client's whim.
+    pub pool: Pool,
+    /// Everyone wants the newest batch at once, and their wait is the lag. So it is written once,
+    /// on a thread that other reads cannot occupy.
+    newest: Cache<(Epoch, bool), Json>,
+    newest_pool: Pool,
+    genesis: OnceLock<Json>,
+}
+
+impl Reader {
+    /// A reader of this source.
+    pub fn new(source: impl Source) -> Arc<Self> {
+        Arc::new(Self {
+            source: Box::new(source),
+            pool: Pool::new(2),
+            newest: Cache::new(2),
+            newest_pool: Pool::new(2),
+            genesis: OnceLock::new(),
+        })
+    }
+
+    /// Follows the first epoch that has no batch here.
+    pub fn next(&self) -> watch::Receiver<Epoch> {
+        self.source.next()
+    }
+
+    /// Fails, saying when to ask again, unless this epoch's batch is here.
+    pub fn require(&self, epoch: Epoch) -> Result<()> {
+        if epoch < *self.next().borrow() {
+            return Ok(());
+        }
+        self.source.vouch()?;
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let wait = self.source.genesis().cutoff_ms(epoch).saturating_sub(now.as_millis() as u64);
+        let advice = format!("Epoch {epoch} has no batch here yet; wait, or follow /v1/stream.");
+        Err(Problem::new(RequestCode::NotFinal, advice).retry_after(wait.max(POLL_MS)).into())
+    }
+
+    /// A batch as a line of JSON. It blocks.
+    pub(crate) fn write(&self, epoch: Epoch, with_results: bool) -> Result<Json> {
+        let Offer { batch, results } = self.source.outline(epoch)?;
+        Ok(Json::of(&BatchReply::new(batch, with_results.then_some(results))))
+    }
+
+    pub(crate) async fn batch(self: &Arc<Self>, epoch: Epoch, results: bool) -> Result<Json> {
+        self.require(epoch)?;
+        let this = self.clone();
+        let write = move || this.write(epoch, results);
+        if epoch.next() == *self.next().borrow() {
+            self.newest.get((epoch, results), self.newest_pool.run(write)).await
+        } else {
+            self.pool.run(write).await
+        }
+    }
+}
+
+/// The routes for the genesis, batches, results and the stream.
+pub fn batch_routes(reader: Arc<Reader>) -> OpenApiRouter {
+    OpenApiRouter::new()
+        .routes(routes!(genesis))
+        .routes(routes!(latest_batch))
+        .routes(routes!(batch))
+        .routes(routes!(result))
+        .routes(routes!(stream::stream))
+        .with_state(reader)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Detail {
+    /// Whether to give the results as well as the signed header. By default, yes.
+    results: Option<bool>,
+}
+
+impl Detail {
+    pub fn results(&self) -> bool {
+        self.results.unwrap_or(true)
+    }
+}
+
+/// The genesis file. Check its hash against one that you trust.
+#[utoipa::path(get, path = "/v1/genesis", responses(
+    (status = 200, description = "The genesis file.", body = Charter),
+    (status = "default", description = "`busy`.", body = Problem),
+))]
+async fn genesis(State(reader): State<Arc<Reader>>) -> Result<Json> {
+    let this = reader.clone();
+    let write =
+        move || Ok(this.genesis.get_or_init(|| Json::of(this.source.genesis().charter())).clone());
+    reader.pool.run(write).await
+}
+
+/// The latest batch that this server has.
+#[utoipa::path(get, path = "/v1/batches/latest", params(Detail), responses(
+    (status = 200, description = "The batch.", body = BatchReply),
+    (status = "default", description = "`not_final`, `recovering` or `busy`.", body = Problem),
+))]
+async fn latest_batch(
+    State(reader): State<Arc<Reader>>,
+    Query(detail): Query<Detail>,
+) -> Result<Json> {
+    reader.source.vouch()?;
+    let epoch = reader.next().borrow().minus(1);
+    reader.batch(epoch, detail.results()).await
+}
+
+/// One epoch's batch.
+#[utoipa::path(get, path = "/v1/batches/{epoch}", params(("epoch" = Epoch, Path), Detail), responses(
+    (status = 200, description = "The batch.", body = BatchReply),
+    (status = "default", description = "`not_final`, `recovering` or `busy`.", body = Problem),
+))]
+async fn batch(
+    State(reader): State<Arc<Reader>>,
+    Path(epoch): Path<Epoch>,
+    Query(detail): Query<Detail>,
+) -> Result<Json> {
+    reader.batch(epoch, detail.results()).await
+}
+
+/// One project's result, with its proof.
+///
+/// A project that nobody submitted to reads as no-consensus with no submitters.
+#[utoipa::path(
+    get,
+    path = "/v1/batches/{epoch}/results/{project}",
+    params(("epoch" = Epoch, Path), ("project" = ProjectId, Path)),
+    responses(
+        (status = 200, description = "The result.", body = ResultReply),
+        (status = "default", description = "`unknown_project`, or as for the batch.", body = Problem),
+    ),
+)]
+async fn result(
+    State(reader): State<Arc<Reader>>,
+    Path((epoch, project)): Path<(Epoch, ProjectId)>,
+) -> Result<Json> {
+    if !reader.source.genesis().has_project(project) {
+        return Err(Problem::from(RefusalCode::UnknownProject).into());
+    }
+    reader.require(epoch)?;
+    let this = reader.clone();
+    let prove = move || {
+        let Offer { batch, results } = this.source.outline(epoch)?;
+        let proof = Paged::new(results).prove(|result| result.project.cmp(&project));
+        let result = batch.header.result(project, &proof).expect("stored results were checked");
+        Ok(Json::of(&ResultReply { result, batch, proof }))
+    };
+    reader.pool.run(prove).await
+}

@@ -1,0 +1,50 @@
+//! What the validator's and the anchor log's HTTP servers share.
+//!
+//! [`serve`] faces strangers, and bounds what each can cost. [`batch_routes`] are the routes that
+//! both services have, over any [`Source`] of batches. [`finish`] adds the OpenAPI description,
+//! which is generated from the same declarations that route the requests.
+
+mod batches;
+mod cache;
+mod clients;
+mod exchange;
+mod pool;
+mod reply;
+mod server;
+mod stream;
+
+use axum::Router;
+use axum::extract::DefaultBodyLimit;
+use axum::routing::get;
+pub use batches::{Reader, Source, batch_routes};
+pub use cache::Cache;
+pub use pool::Pool;
+pub use reply::{Error, Json, Path, Query, Result, malformed};
+pub use server::{Limits, listen, serve};
+use tidemark_types::api::{Problem, RequestCode};
+use utoipa::openapi::Info;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+/// Completes a service: `/livez`, `/openapi.json`, and a [`Problem`] for whatever matches no route.
+pub fn finish(title: &str, routes: OpenApiRouter) -> Router {
+    let (router, mut openapi) = routes.routes(routes!(livez)).split_for_parts();
+    openapi.info = Info::new(title, env!("CARGO_PKG_VERSION"));
+    let description = Json::of(&openapi);
+    let refuse = |code, message| move || async move { Error(Problem::new(code, message)) };
+    router
+        .route("/openapi.json", get(|| async { description }))
+        .fallback(refuse(RequestCode::NotFound, "There is no such route; see /openapi.json."))
+        .method_not_allowed_fallback(refuse(
+            RequestCode::WrongMethod,
+            "This route takes another method; see /openapi.json.",
+        ))
+        // By the time a handler runs, `serve` has read the body and applied its own limit.
+        .layer(DefaultBodyLimit::disable())
+}
+
+/// Whether the process answers at all.
+#[utoipa::path(get, path = "/livez", responses((status = 200, description = "It does.", body = String)))]
+async fn livez() -> &'static str {
+    "live\n"
+}

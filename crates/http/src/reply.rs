@@ -1,0 +1,88 @@
+//! Replies and extractors, such that every failure reaches the client as a [`Problem`].
+
+use std::fmt::Display;
+
+use axum::body::Bytes;
+use axum::extract::{self, FromRequestParts};
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidemark_types::RefusalCode;
+use tidemark_types::api::Problem;
+
+/// A handler's result.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// A problem as the reply to a whole request.
+#[derive(Debug)]
+pub struct Error(pub Problem);
+
+impl<P: Into<Problem>> From<P> for Error {
+    fn from(problem: P) -> Self {
+        Self(problem.into())
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.status).expect("every code has a real status");
+        let mut response = (status, Json::of(&self.0)).into_response();
+        if let Some(ms) = self.0.retry_after_ms {
+            response.headers_mut().insert(RETRY_AFTER, ms.div_ceil(1000).into());
+        }
+        response
+    }
+}
+
+/// The problem with input that does not parse.
+pub fn malformed(why: impl Display) -> Problem {
+    // Parsers quote their input, which must not come back at any length.
+    let why = why.to_string();
+    let advice = format!("This is malformed ({why:.200}); compare it with /openapi.json.");
+    Problem::new(RefusalCode::Malformed, advice)
+}
+
+/// A reply that is already written, so that a large one can be written off the runtime's threads.
+#[derive(Clone)]
+pub struct Json(pub(crate) Bytes);
+
+impl Json {
+    /// A value as one line of JSON.
+    pub fn of(value: &impl Serialize) -> Self {
+        let mut line = serde_json::to_vec(value).expect("our types have a JSON form");
+        line.push(b'\n');
+        Self(line.into())
+    }
+}
+
+impl IntoResponse for Json {
+    fn into_response(self) -> Response {
+        ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], self.0).into_response()
+    }
+}
+
+macro_rules! extractor {
+    ($(#[$doc:meta] $name:ident)*) => {$(
+        #[$doc]
+        pub struct $name<T>(pub T);
+
+        impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for $name<T> {
+            type Rejection = Error;
+
+            async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+                let parsed = extract::$name::from_request_parts(parts, state).await;
+                Ok(Self(parsed.map_err(|rejection| malformed(rejection.body_text()))?.0))
+            }
+        }
+    )*};
+}
+
+extractor! {
+    /// The parameters in a request's path.
+    Path
+    /// The parameters in a request's query string.
+    Query
+}

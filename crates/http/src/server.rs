@@ -1,0 +1,145 @@
+//! Accepts connections, speaks HTTP/1.1 or HTTP/2 on each, and closes those that go nowhere.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, sleep_until, timeout};
+
+use crate::clients::{Client, Clients, Seat};
+use crate::exchange::exchange;
+
+/// The most that a request's line and headers may take.
+const MAX_HEAD_BYTES: u32 = 16 * 1024;
+/// Requests at once on an HTTP/2 connection. Many submitters may share one.
+const MAX_STREAMS: u32 = 4096;
+/// How long answers under way get to finish when their connection is closed.
+const PARTING: Duration = Duration::from_secs(1);
+
+/// What clients may cost a server.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Open connections. Lowered to fit the process's limit on open files.
+    pub connections: usize,
+    /// One request's body.
+    pub body_bytes: usize,
+    /// All requests not yet answered and answers not yet sent, together.
+    pub held_bytes: usize,
+    /// For a new connection's first headers, and again for any request's body.
+    pub request_timeout: Duration,
+    /// For a connection that neither asks anything nor takes its answers.
+    pub idle_timeout: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 30_000,
+            body_bytes: 1 << 20,
+            held_bytes: 256 << 20,
+            request_timeout: Duration::from_secs(10),
+            idle_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+/// Listens with a backlog deep enough for every client to call at once, as they do after a restart.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(16_384)
+}
+
+/// Serves `router` until `stop` resolves.
+pub async fn serve(
+    listener: TcpListener,
+    router: Router,
+    limits: Limits,
+    stop: impl Future<Output = ()>,
+) {
+    let clients = Clients::new(limits.connections.min(room_for_sockets()), limits.held_bytes);
+    let mut http = Builder::new(TokioExecutor::new());
+    http.http1().max_buf_size(MAX_HEAD_BYTES as usize).header_read_timeout(None);
+    http.http2().max_header_list_size(MAX_HEAD_BYTES).max_concurrent_streams(MAX_STREAMS);
+    let server = Arc::new(Server { http, router, limits, stopping: watch::Sender::new(false) });
+
+    let mut connections = JoinSet::new();
+    let mut stop = pin!(stop);
+    loop {
+        tokio::select! {
+            () = &mut stop => break,
+            Some(_) = connections.join_next() => {}
+            accepted = listener.accept() => match accepted {
+                Ok((socket, from)) => {
+                    connections.spawn(server.clone().converse(socket, clients.admit(from.ip())));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "could not accept a client's connection");
+                    sleep(Duration::from_millis(50)).await;
+                }
+            },
+        }
+    }
+    drop(listener);
+    server.stopping.send_replace(true);
+    while connections.join_next().await.is_some() {}
+}
+
+/// Raises the limit on open files as far as is allowed, and keeps a quarter for peers and disks.
+fn room_for_sockets() -> usize {
+    const USUAL_LIMIT: u64 = 1024;
+    let files = rlimit::increase_nofile_limit(1 << 20).unwrap_or(USUAL_LIMIT);
+    (files / 4 * 3) as usize
+}
+
+struct Server {
+    http: Builder<TokioExecutor>,
+    router: Router,
+    limits: Limits,
+    stopping: watch::Sender<bool>,
+}
+
+impl Server {
+    async fn converse(self: Arc<Self>, socket: TcpStream, seat: Seat) {
+        if socket.set_nodelay(true).is_err() {
+            return;
+        }
+        let seat = Arc::new(seat);
+        let service = service_fn(|request| {
+            let answer = exchange(request, self.router.clone(), seat.clone(), self.limits);
+            async { Ok::<_, Infallible>(answer.await) }
+        });
+        let mut connection = pin!(self.http.serve_connection(TokioIo::new(socket), service));
+        let mut stopping = self.stopping.subscribe();
+        tokio::select! {
+            _ = &mut connection => return,
+            () = seat.client.evicted() => return,
+            () = self.stalled(&seat.client) => {}
+            _ = stopping.wait_for(|&stopping| stopping) => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        let _ = timeout(PARTING, connection).await;
+    }
+
+    /// Resolves once the client has gone too long without progress. This one rule covers dripped
+    /// headers, silence and unread answers, in both versions of HTTP.
+    async fn stalled(&self, client: &Client) {
+        sleep(self.limits.request_timeout).await;
+        while let Some(progress) = client.progress()
+            && progress.elapsed() < self.limits.idle_timeout
+        {
+            sleep_until(progress + self.limits.idle_timeout).await;
+        }
+    }
+}

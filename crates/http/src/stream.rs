@@ -1,0 +1,93 @@
+//! A stream of batches. Each follower has only a cursor into the archive, so one that falls behind
+//! costs no memory and skips nothing.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use serde::Deserialize;
+use tidemark_types::api::{BatchReply, Problem};
+use tidemark_types::{Epoch, RefusalCode};
+use tokio::time::timeout;
+use utoipa::IntoParams;
+
+use crate::batches::Detail;
+use crate::{Query, Reader, Result};
+
+/// The longest silence, so that both ends can tell a quiet stream from a dead one.
+const HEARTBEAT: Duration = Duration::from_secs(5);
+/// A follower that is behind gets about this much for each turn at the disk.
+const CHUNK_BYTES: usize = 256 * 1024;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Start {
+    /// The first epoch to send. By default, the next to become final.
+    from: Option<Epoch>,
+}
+
+/// Every batch from one epoch on, in order, each as soon as it is on this server's disk.
+///
+/// One JSON object a line, and an empty line after 5 s of silence. If the stream ends, ask again
+/// from the epoch after the last whole line.
+#[utoipa::path(get, path = "/v1/stream", params(Start, Detail), responses(
+    (status = 200, description = "Batches, without end.", body = BatchReply, content_type = "application/x-ndjson"),
+    (status = "default", description = "`malformed`.", body = Problem),
+))]
+pub(crate) async fn stream(
+    State(reader): State<Arc<Reader>>,
+    Query(start): Query<Start>,
+    Query(detail): Query<Detail>,
+) -> impl IntoResponse {
+    let epoch = start.from.unwrap_or_else(|| *reader.next().borrow());
+    let follower = Follower { reader, epoch, results: detail.results() };
+    let chunks = futures_util::stream::unfold(follower, |mut follower| async {
+        let chunk = match follower.advance().await {
+            Ok(Some(lines)) => lines,
+            Err(error) if !error.0.is(RefusalCode::Busy) => return None,
+            Ok(None) | Err(_) => Bytes::from_static(b"\n"),
+        };
+        Some((Ok::<_, Infallible>(chunk), follower))
+    });
+    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks))
+}
+
+struct Follower {
+    reader: Arc<Reader>,
+    /// The first epoch not yet sent.
+    epoch: Epoch,
+    results: bool,
+}
+
+impl Follower {
+    /// The next lines, or none if a heartbeat is due first.
+    async fn advance(&mut self) -> Result<Option<Bytes>> {
+        let Self { epoch: first, results, .. } = *self;
+        let mut next = self.reader.next();
+        let arrival = async { next.wait_for(|&next| next > first).await.map(|next| *next) };
+        let Ok(end) = timeout(HEARTBEAT, arrival).await else { return Ok(None) };
+        // The source has gone only if the process is stopping.
+        let end = end.map_err(|_| Problem::from(RefusalCode::Recovering))?;
+
+        let lines;
+        (lines, self.epoch) = if first.next() == end {
+            (self.reader.batch(first, results).await?.0, end)
+        } else {
+            let reader = self.reader.clone();
+            let write = move || {
+                let (mut lines, mut epoch) = (Vec::new(), first);
+                while epoch < end && lines.len() < CHUNK_BYTES {
+                    lines.extend_from_slice(&reader.write(epoch, results)?.0);
+                    epoch = epoch.next();
+                }
+                Ok((lines.into(), epoch))
+            };
+            self.reader.pool.run(write).await?
+        };
+        Ok(Some(lines))
+    }
+}

@@ -1,0 +1,194 @@
+//! Clients that are huge, slow, silent or many get an error or are dropped, and others are served.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::routing::{get, post};
+use tidemark_http::{Limits, listen, serve};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
+
+const LARGE: usize = 32 << 20;
+const SHORT: Duration = Duration::from_millis(300);
+/// Far longer than anything here should take, and far shorter than [`patient`] waits.
+const SOON: Duration = Duration::from_secs(20);
+
+fn patient() -> Limits {
+    let hour = Duration::from_secs(3600);
+    Limits { request_timeout: hour, idle_timeout: hour, ..Limits::default() }
+}
+
+async fn start(limits: Limits) -> SocketAddr {
+    let router = Router::new()
+        .route("/echo", post(|body: Bytes| async { body }))
+        .route("/large", get(|| async { vec![b'x'; LARGE] }));
+    let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(serve(listener, router, limits, std::future::pending()));
+    address
+}
+
+async fn send(address: SocketAddr, request: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(request.as_bytes()).await.unwrap();
+    socket
+}
+
+/// All that the server says before it closes the connection, which it must do soon.
+async fn until_closed(mut socket: TcpStream) -> String {
+    let mut said = Vec::new();
+    let _reset = timeout(SOON, socket.read_to_end(&mut said)).await.expect("still open");
+    String::from_utf8_lossy(&said).into_owned()
+}
+
+async fn echo(socket: &mut TcpStream) {
+    socket.write_all(b"POST /echo HTTP/1.1\r\ncontent-length: 1\r\n\r\n!").await.unwrap();
+    while timeout(SOON, socket.read_u8()).await.unwrap().unwrap() != b'!' {}
+}
+
+/// Asks for a large answer and takes only its first byte.
+async fn stop_reading(address: SocketAddr) -> TcpStream {
+    let mut socket = send(address, "GET /large HTTP/1.1\r\nconnection: close\r\n\r\n").await;
+    while socket.read_u8().await.unwrap() != b'x' {}
+    socket
+}
+
+#[tokio::test]
+async fn both_versions_of_http_are_served_on_one_port() {
+    let url = format!("http://{}/large", start(patient()).await);
+    let builder = || reqwest::Client::builder().no_proxy();
+    for client in [builder().http1_only(), builder().http2_prior_knowledge()] {
+        let response = client.build().unwrap().get(&url).send().await.unwrap();
+        assert_eq!(response.content_length(), Some(LARGE as u64));
+        assert_eq!(response.bytes().await.unwrap().len(), LARGE);
+    }
+}
+
+#[tokio::test]
+async fn a_body_announced_as_huge_is_refused_before_it_is_sent() {
+    let address = start(patient()).await;
+    let socket = send(address, "POST /echo HTTP/1.1\r\ncontent-length: 99999999999\r\n\r\n").await;
+    let answer = until_closed(socket).await;
+    assert!(answer.starts_with("HTTP/1.1 413") && answer.contains("too_large"), "{answer}");
+}
+
+#[tokio::test]
+async fn a_body_that_grows_past_the_limit_is_refused() {
+    let address = start(Limits { body_bytes: 10, ..patient() }).await;
+    let chunks = "6\r\nabcdef\r\n".repeat(2);
+    let request = format!("POST /echo HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n{chunks}");
+    assert!(until_closed(send(address, &request).await).await.starts_with("HTTP/1.1 413"));
+}
+
+#[tokio::test]
+async fn huge_headers_are_refused() {
+    let request = format!("GET /large HTTP/1.1\r\npadding: {}", "x".repeat(20_000));
+    let answer = until_closed(send(start(patient()).await, &request).await).await;
+    assert!(answer.starts_with("HTTP/1.1 431"), "{answer}");
+}
+
+#[tokio::test]
+async fn a_body_that_never_ends_gets_a_timeout() {
+    let address = start(Limits { request_timeout: SHORT, ..patient() }).await;
+    let socket = send(address, "POST /echo HTTP/1.1\r\ncontent-length: 9\r\n\r\nab").await;
+    let answer = until_closed(socket).await;
+    assert!(answer.starts_with("HTTP/1.1 408") && answer.contains("too_slow"), "{answer}");
+}
+
+#[tokio::test]
+async fn dripping_headers_does_not_keep_a_connection_open() {
+    let address = start(Limits { request_timeout: SHORT, ..patient() }).await;
+    let mut socket = send(address, "GET /large HTTP/1.1\r\npadding: ").await;
+    let drip = async {
+        while socket.write_all(b"x").await.is_ok() {
+            sleep(SHORT / 10).await;
+        }
+    };
+    timeout(SOON, drip).await.expect("still open");
+}
+
+#[tokio::test]
+async fn silent_connections_are_closed_whatever_they_began_with() {
+    let address = start(Limits { request_timeout: SHORT, idle_timeout: SHORT, ..patient() }).await;
+    for opening in ["", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "POST /echo HTTP/1.1\r\n\r\n"] {
+        until_closed(send(address, opening).await).await;
+    }
+}
+
+#[tokio::test]
+async fn a_reader_that_stops_is_dropped() {
+    let address = start(Limits { request_timeout: SHORT, idle_timeout: SHORT, ..patient() }).await;
+    let mut socket = stop_reading(address).await;
+    // Writing fails only once the server has closed its end.
+    let probe = async {
+        while socket.write_all(b"\r\n").await.is_ok() {
+            sleep(SHORT).await;
+        }
+    };
+    timeout(SOON, probe).await.expect("still open");
+}
+
+#[tokio::test]
+async fn when_memory_is_short_the_oldest_slow_reader_goes_and_small_requests_stay() {
+    let address = start(Limits { held_bytes: LARGE * 5 / 2, ..patient() }).await;
+    let head = "POST /echo HTTP/1.1\r\ncontent-length: 2\r\nconnection: close\r\n\r\n";
+    let mut submitter = send(address, &format!("{head}o")).await;
+    let oldest = stop_reading(address).await;
+    let (older, newest) = (stop_reading(address).await, stop_reading(address).await);
+
+    assert!(until_closed(oldest).await.len() < LARGE - 1);
+    assert_eq!(until_closed(older).await.len(), LARGE - 1);
+    assert_eq!(until_closed(newest).await.len(), LARGE - 1);
+    submitter.write_all(b"k").await.unwrap();
+    assert!(until_closed(submitter).await.ends_with("ok"));
+}
+
+#[tokio::test]
+async fn a_full_server_drops_idle_connections_and_not_busy_or_new_ones() {
+    let address = start(Limits { connections: 32, ..patient() }).await;
+    let mut busy = send(address, "").await;
+    let mut idle = Vec::new();
+    for _ in 0..200 {
+        let mut newcomer = send(address, "").await;
+        echo(&mut newcomer).await;
+        echo(&mut busy).await;
+        idle.push(newcomer);
+    }
+    for socket in idle.drain(..200 - 32) {
+        until_closed(socket).await;
+    }
+}
+
+#[cfg(target_os = "linux")] // Elsewhere loopback has one address.
+#[tokio::test]
+async fn a_full_server_drops_the_crowding_address_first() {
+    let address = start(Limits { connections: 32, ..patient() }).await;
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+    let mut quiet = socket.connect(address).await.unwrap();
+    let mut crowd = Vec::new();
+    for _ in 0..200 {
+        crowd.push(send(address, "").await);
+    }
+    until_closed(crowd.remove(0)).await;
+    echo(&mut quiet).await;
+}
+
+#[tokio::test]
+async fn ten_thousand_idle_connections_lock_nobody_out() {
+    // Both ends of every connection count against this process's files, so the server is made to
+    // keep fewer than it could.
+    let files = rlimit::increase_nofile_limit(1 << 20).unwrap() as usize;
+    assert!(files >= 16_000, "this test needs a hard limit of 16,000 open files (ulimit -Hn)");
+    let address = start(Limits { connections: files - 12_000, ..patient() }).await;
+    let mut idle = Vec::new();
+    for count in 1..=10_000 {
+        idle.push(send(address, "").await);
+        if count % 100 == 0 {
+            echo(&mut send(address, "").await).await;
+        }
+    }
+}
