@@ -1,0 +1,26 @@
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// Where the anchor log finds its files, and where it listens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The genesis file.
+    pub genesis: PathBuf,
+    /// The folder for the log.
+    pub data_dir: PathBuf,
+    /// Where to listen, for validators and readers alike.
+    pub listen: SocketAddr,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            genesis: "genesis.json".into(),
+            data_dir: "anchor-data".into(),
+            listen: ([127, 0, 0, 1], 7402).into(),
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! The log itself: what it accepts, and what it keeps.
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::thread;
+
+use parking_lot::Mutex;
+use tidemark_store::{Archive, Folder, Label};
+use tidemark_types::api::{Offer, Rival};
+use tidemark_types::{Epoch, Genesis, Hash, Invalid, SignedHeader, decode, encode};
+use tokio::sync::watch;
+
+/// One rival proves that more than f lied. Those liars could sign enough more to fill the disk.
+const MAX_RIVALS: usize = 1000;
+/// Fewer batches than this are not worth another thread.
+const BATCHES_A_THREAD: usize = 64;
+
+const OURS: &str = "the log decodes what it encoded";
+
+/// Why an offer was not taken in full. Any sound batches before the one named were.
+#[derive(Debug)]
+pub enum Rejection {
+    /// The batches are not one chain, or this one fails a check.
+    Invalid(Epoch, Invalid),
+    /// The offer starts after the epoch that the log needs next, which is this one.
+    OutOfOrder(Epoch),
+    /// This batch is signed by a quorum and contradicts the log.
+    Rival(Epoch),
+    /// The disk failed.
+    Disk(tidemark_store::Error),
+    /// The disk failed earlier, and nothing more may be written.
+    Stopped,
+}
+
+/// Final batches from epoch 0 on, each linked to the one before. Nothing in it is ever replaced.
+pub struct Log {
+    genesis: Genesis,
+    batches: Archive,
+    rivals: Archive,
+    /// Gone once a write has failed.
+    writer: Mutex<Option<Writer>>,
+    next: watch::Sender<Epoch>,
+    _folder: Folder,
+}
+
+struct Writer {
+    /// What the next batch must name as its previous.
+    tip: Hash,
+    /// The rejected headers on record.
+    rivals: HashSet<Hash>,
+}
+
+impl Log {
+    /// Opens the log in a folder, or starts an empty one.
+    pub fn open(genesis: Genesis, path: &Path) -> tidemark_store::Result<Self> {
+        let label = Label { format: "anchor log 1", genesis: genesis.hash().0, key: None };
+        let folder = Folder::open(path, label)?;
+        let batches = Archive::open(&folder, "batches")?;
+        let mut log = Self {
+            genesis,
+            next: watch::Sender::new(Epoch(batches.count())),
+            batches,
+            rivals: Archive::open(&folder, "rivals")?,
+            writer: Mutex::default(),
+            _folder: folder,
+        };
+        let tip = match log.next().0.checked_sub(1) {
+            Some(last) => log.read(Epoch(last))?.batch.header.hash(),
+            None => log.genesis.hash(),
+        };
+        let rivals = log.rivals()?.iter().map(|rival| rival.rejected.header.hash()).collect();
+        *log.writer.get_mut() = Some(Writer { tip, rivals });
+        Ok(log)
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The first epoch that is not anchored.
+    pub fn next(&self) -> Epoch {
+        *self.next.borrow()
+    }
+
+    /// Follows [`next`](Self::next), which moves only after a sync.
+    pub fn watch(&self) -> watch::Receiver<Epoch> {
+        self.next.subscribe()
+    }
+
+    /// How much of the disk the batches take.
+    pub fn bytes(&self) -> u64 {
+        self.batches.bytes()
+    }
+
+    /// An anchored batch.
+    pub fn read(&self, epoch: Epoch) -> tidemark_store::Result<Offer> {
+        let record = self.batches.read(epoch.0)?.expect("only anchored epochs are read");
+        Ok(decode(&record).expect(OURS))
+    }
+
+    pub fn rival_count(&self) -> u64 {
+        self.rivals.count()
+    }
+
+    /// Every rival on record, oldest first.
+    pub fn rivals(&self) -> tidemark_store::Result<Vec<Rival>> {
+        let records = (0..).map_while(|number| self.rivals.read(number).transpose());
+        records.map(|record| Ok(decode(&record?).expect(OURS))).collect()
+    }
+
+    /// Takes consecutive batches, of which the log may already hold any. On success all are on disk.
+    pub fn offer(&self, offers: &[Offer]) -> Result<(), Rejection> {
+        for (before, after) in offers.iter().zip(offers.iter().skip(1)) {
+            let (before, after) = (&before.batch.header, &after.batch.header);
+            if after.epoch != before.epoch.next() || after.previous != before.hash() {
+                return Err(Rejection::Invalid(after.epoch, Invalid::Coverage));
+            }
+        }
+        // Every validator offers the same batches at once. Checking them under the lock means that
+        // one offer is checked, and the rest find themselves repeats.
+        let mut slot = self.writer.lock();
+        let mut writer = slot.take().ok_or(Rejection::Stopped)?;
+        let outcome = self.extend(&mut writer, offers);
+        if !outcome.as_ref().is_err_and(Rejection::is_fatal) {
+            *slot = Some(writer);
+        }
+        outcome
+    }
+
+    fn extend(&self, writer: &mut Writer, offers: &[Offer]) -> Result<(), Rejection> {
+        let next = self.next();
+        let (repeats, fresh) =
+            offers.split_at(offers.partition_point(|offer| offer.batch.header.epoch < next));
+
+        // The offers are one chain, so if the last repeat is ours, so are those before it.
+        if let Some(Offer { batch: last, .. }) = repeats.last() {
+            let hash = last.header.hash();
+            if hash != writer.tip {
+                let anchored = self.read(last.header.epoch)?.batch;
+                if hash != anchored.header.hash() {
+                    return self.reject_rival(writer, anchored, last);
+                }
+            }
+        }
+
+        let Some(Offer { batch: first, .. }) = fresh.first() else { return Ok(()) };
+        if first.header.epoch > next {
+            return Err(Rejection::OutOfOrder(next));
+        }
+        if first.header.previous != writer.tip {
+            let before =
+                next.0.checked_sub(1).ok_or(Rejection::Invalid(next, Invalid::Coverage))?;
+            return self.reject_rival(writer, self.read(Epoch(before))?.batch, first);
+        }
+
+        // Keeping what is sound means that nobody can make us check the same batches twice.
+        let fault = self.first_fault(fresh);
+        let sound = &fresh[..fault.map_or(fresh.len(), |(epoch, _)| (epoch.0 - next.0) as usize)];
+        if let Some(last) = sound.last() {
+            self.batches.append(&sound.iter().map(encode).collect::<Vec<_>>())?;
+            writer.tip = last.batch.header.hash();
+            self.next.send_replace(Epoch(self.batches.count()));
+            tracing::info!(from = next.0, to = last.batch.header.epoch.0, hash = %writer.tip, "anchored");
+        }
+        fault.map_or(Ok(()), |(epoch, why)| Err(Rejection::Invalid(epoch, why)))
+    }
+
+    /// Checks signatures and results, on every core if there are many: an outage's gaps come at once.
+    fn first_fault(&self, offers: &[Offer]) -> Option<(Epoch, Invalid)> {
+        let check = |share: &[Offer]| {
+            share.iter().find_map(|Offer { batch, results }| {
+                let signed = batch.verify(&self.genesis);
+                let why = signed.and_then(|()| batch.header.verify_results(results)).err()?;
+                Some((batch.header.epoch, why))
+            })
+        };
+        if offers.len() <= BATCHES_A_THREAD {
+            return check(offers);
+        }
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let shares = offers.chunks(offers.len().div_ceil(cores).max(BATCHES_A_THREAD));
+        thread::scope(|scope| {
+            let threads: Vec<_> = shares.map(|share| scope.spawn(|| check(share))).collect();
+            threads.into_iter().find_map(|thread| thread.join().expect("checks do not panic"))
+        })
+    }
+
+    /// Rejects a header that contradicts the log, and keeps the pair if a quorum really signed it.
+    fn reject_rival(
+        &self,
+        writer: &mut Writer,
+        anchored: SignedHeader,
+        rejected: &SignedHeader,
+    ) -> Result<(), Rejection> {
+        let epoch = rejected.header.epoch;
+        rejected.verify(&self.genesis).map_err(|why| Rejection::Invalid(epoch, why))?;
+        let hash = rejected.header.hash();
+        if writer.rivals.len() < MAX_RIVALS && writer.rivals.insert(hash) {
+            self.rivals.append(&[encode(&Rival { anchored, rejected: rejected.clone() })])?;
+            tracing::error!(epoch = epoch.0, %hash, "rejected a rival batch that a quorum signed");
+        }
+        Err(Rejection::Rival(epoch))
+    }
+}
+
+impl Rejection {
+    /// Whether the process must stop. One damaged record is no reason to stop serving the rest.
+    pub fn is_fatal(&self) -> bool {
+        matches!(self, Self::Disk(error) if !matches!(error, tidemark_store::Error::Damaged { .. }))
+    }
+}
+
+impl From<tidemark_store::Error> for Rejection {
+    fn from(error: tidemark_store::Error) -> Self {
+        Self::Disk(error)
+    }
+}

@@ -1,0 +1,166 @@
+//! The anchor log's HTTP API.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::State;
+use tidemark_http::{Json, Pool, Reader, Result, Source, malformed};
+use tidemark_types::api::{AnchorReply, AnchorStatus, Offer, Problem, RequestCode, Rival};
+use tidemark_types::{Epoch, Genesis, RefusalCode};
+use tokio::sync::{mpsc, watch};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::log::{Log, Rejection};
+
+struct Service {
+    log: Arc<Log>,
+    reader: Arc<Reader>,
+    /// Apart from the readers' pool, so that no amount of reading delays anchoring.
+    offers: Pool,
+    failure: mpsc::Sender<tidemark_store::Error>,
+}
+
+/// Every route. A failure of the disk, after which the process must stop, is sent to `failure`.
+pub fn router(log: Log, failure: mpsc::Sender<tidemark_store::Error>) -> Router {
+    let log = Arc::new(log);
+    let reader = Reader::new(Batches(log.clone()));
+    let service = Service { log, reader: reader.clone(), offers: Pool::new(4), failure };
+    let routes = OpenApiRouter::new()
+        .routes(routes!(offer))
+        .routes(routes!(rivals))
+        .routes(routes!(status))
+        .routes(routes!(readyz))
+        .routes(routes!(metrics))
+        .with_state(Arc::new(service));
+    tidemark_http::finish("Tidemark anchor log", routes.merge(tidemark_http::batch_routes(reader)))
+}
+
+struct Batches(Arc<Log>);
+
+impl Source for Batches {
+    fn genesis(&self) -> &Genesis {
+        self.0.genesis()
+    }
+
+    fn next(&self) -> watch::Receiver<Epoch> {
+        self.0.watch()
+    }
+
+    fn outline(&self, epoch: Epoch) -> Result<Offer> {
+        Ok(self.0.read(epoch).map_err(unreadable)?)
+    }
+
+    /// What the log lacks is by definition not anchored.
+    fn vouch(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+fn unreadable(error: tidemark_store::Error) -> Problem {
+    tracing::error!(%error, "start the anchor log on an empty folder, and validators will refill it");
+    Problem::new(RequestCode::Unreadable, "The anchor log cannot read its disk; ask a validator.")
+}
+
+impl Service {
+    fn explain(&self, rejection: Rejection) -> Problem {
+        let fatal = rejection.is_fatal();
+        match rejection {
+            Rejection::Invalid(epoch, why) => Problem::new(
+                RequestCode::InvalidBatch,
+                format!(
+                    "The batch of epoch {epoch} is invalid ({why}); offer final batches, in order."
+                ),
+            ),
+            Rejection::OutOfOrder(next) => Problem::new(
+                RequestCode::OutOfOrder,
+                format!("The log needs epoch {next} next; offer batches from there on."),
+            ),
+            Rejection::Rival(epoch) => Problem::new(
+                RequestCode::Rival,
+                format!(
+                    "The batch of epoch {epoch} contradicts the log; stop, and see /v1/rivals."
+                ),
+            ),
+            Rejection::Disk(error) if !fatal => unreadable(error),
+            Rejection::Disk(error) => {
+                // One failure is enough to stop the process, and there is room for one.
+                let _ = self.failure.try_send(error);
+                self.explain(Rejection::Stopped)
+            }
+            Rejection::Stopped => {
+                Problem::new(RefusalCode::Busy, "The anchor log is stopping; offer again later.")
+                    .retry_after(1000)
+            }
+        }
+    }
+}
+
+/// Offers consecutive final batches. Repeats are a success, and an empty list only asks.
+#[utoipa::path(
+    post,
+    path = "/v1/batches",
+    request_body(
+        description = "The binary encoding of a list of (signed header, results).",
+        content_type = "application/octet-stream",
+    ),
+    responses(
+        (status = 200, description = "All of them are on the log's disk.", body = AnchorReply),
+        (status = "default", description = "`invalid_batch`, `out_of_order` or `rival`.", body = Problem),
+    ),
+)]
+async fn offer(State(service): State<Arc<Service>>, body: Bytes) -> Result<Json> {
+    let this = service.clone();
+    let take = move || {
+        let offers: Vec<Offer> = tidemark_types::decode(&body).map_err(malformed)?;
+        this.log.offer(&offers).map_err(|rejection| this.explain(rejection))?;
+        Ok(Json::of(&AnchorReply { next: this.log.next() }))
+    };
+    service.offers.run(take).await
+}
+
+/// The batches that a quorum signed and the log rejected. There should never be one.
+#[utoipa::path(get, path = "/v1/rivals", responses(
+    (status = 200, description = "The rivals, oldest first.", body = Vec<Rival>),
+    (status = "default", description = "`busy` or `unreadable`.", body = Problem),
+))]
+async fn rivals(State(service): State<Arc<Service>>) -> Result<Json> {
+    let log = service.log.clone();
+    service.reader.pool.run(move || Ok(Json::of(&log.rivals().map_err(unreadable)?))).await
+}
+
+/// Where the log stands.
+#[utoipa::path(get, path = "/v1/status", responses(
+    (status = 200, description = "The status.", body = AnchorStatus),
+))]
+async fn status(State(service): State<Arc<Service>>) -> Json {
+    Json::of(&AnchorStatus {
+        version: env!("CARGO_PKG_VERSION").into(),
+        genesis: service.log.genesis().hash(),
+        next: service.log.next(),
+        rivals: service.log.rival_count(),
+    })
+}
+
+/// Whether the log takes offers, which it does from the moment it answers.
+#[utoipa::path(get, path = "/readyz", responses((status = 200, description = "It does.", body = String)))]
+async fn readyz() -> &'static str {
+    "ready\n"
+}
+
+/// Metrics, in Prometheus's text format.
+#[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The metrics.", body = String)))]
+async fn metrics(State(service): State<Arc<Service>>) -> String {
+    let log = &service.log;
+    let gauges = [
+        ("tidemark_anchor_log_next_epoch", "The first epoch that is not anchored.", log.next().0),
+        ("tidemark_anchor_log_rivals", "Rival batches on record.", log.rival_count()),
+        ("tidemark_anchor_log_bytes", "The size of the anchored batches on disk.", log.bytes()),
+    ];
+    gauges.iter().fold(String::new(), |mut text, (name, help, value)| {
+        let _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} gauge\n{name} {value}");
+        text
+    })
+}
