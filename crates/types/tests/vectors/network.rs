@@ -1,0 +1,150 @@
+//! A network of four validators with one parcel and two batches, in which every fate occurs.
+
+use tidemark_types::merkle::Tree;
+use tidemark_types::*;
+
+pub struct Network {
+    pub genesis: Genesis,
+    pub submissions: Vec<Submission>,
+    pub parcel: AckedParcel,
+    pub batches: Vec<FinalBatch>,
+}
+
+fn validators() -> Vec<SecretKey> {
+    let mut keys: Vec<_> = (0..4).map(|index| SecretKey::from_seed([0xa0 + index; 32])).collect();
+    keys.sort_by_key(SecretKey::public);
+    keys
+}
+
+pub fn submitter(index: u32) -> SecretKey {
+    SecretKey::from_seed([index as u8 + 1; 32])
+}
+
+/// A claim about epoch 0.
+pub fn claim(project: u32, submitter: u32, content: &str) -> Claim {
+    Claim {
+        project: ProjectId(project),
+        epoch: Epoch(0),
+        submitter: SubmitterId(submitter),
+        hash: Hash::of(content.as_bytes()),
+    }
+}
+
+pub fn genesis() -> Genesis {
+    let member = |(name, key): (&str, SecretKey)| Member { name: name.into(), key: key.public() };
+    let charter = Charter {
+        start_ms: 1_800_000_000_000,
+        epoch_ms: 12_000,
+        limits: Limits {
+            window: 3,
+            late_window: 1,
+            parcel_submissions: 4096,
+            lane_parcels: 2048,
+            lane_submissions: 200_000,
+            submitter_quota: 64,
+            lead_parcels: 32,
+            lead_submissions: 25_000,
+            bar_epochs: 7200,
+        },
+        validators: ["ash", "birch", "cedar", "elm"]
+            .into_iter()
+            .zip(validators())
+            .map(member)
+            .collect(),
+        coin: b"opaque to clients".into(),
+        projects: 20,
+        submitters: (0..5).map(|index| submitter(index).public()).collect(),
+    };
+    Genesis::new(charter).unwrap()
+}
+
+pub fn sign(genesis: &Genesis, signers: &[u8], domain: Domain, hash: Hash) -> Quorum {
+    let keys = validators();
+    let signers: ValidatorSet = signers.iter().copied().map(ValidatorId).collect();
+    let signatures = signers.iter().map(|signer| keys[signer.index()].sign(genesis, domain, &hash));
+    Quorum { signers, signatures: signatures.collect() }
+}
+
+impl Network {
+    pub fn new() -> Self {
+        let genesis = genesis();
+        let submissions: Vec<_> = (0..5)
+            .map(|index| {
+                claim(1, index, if index == 3 { "b" } else { "a" })
+                    .sign(&genesis, &submitter(index))
+            })
+            .collect();
+        let header = ParcelHeader {
+            epoch: Epoch(0),
+            lane: ValidatorId(2),
+            height: Height(3),
+            previous: Hash::of(b"the parcel before"),
+            count: 5,
+            root: Tree::new(&submissions).root(),
+            shown: Some(Hash::of(b"a certificate")),
+            closes: false,
+        };
+        let parcel =
+            AckedParcel { header, acks: sign(&genesis, &[0, 2, 3], Domain::Ack, header.hash()) };
+
+        // Project 1 has a majority, in project 2 a conflict spoils one, and from 4 on each has a
+        // lone submitter. Both lists fill two pages.
+        let entry = |listing| move |claim| Entry { claim, listing };
+        let mut entries: Vec<_> =
+            submissions.iter().map(|s| s.claim).map(entry(Listing::Counted)).collect();
+        entries.push(entry(Listing::Counted)(claim(2, 0, "a")));
+        entries.extend([claim(2, 1, "a"), claim(2, 1, "b")].map(entry(Listing::Conflict)));
+        entries.extend((4..20).map(|project| claim(project, 0, "a")).map(entry(Listing::Counted)));
+        entries.sort_by_key(|entry| entry.claim);
+        let result = |project, backers, submitters| ProjectResult {
+            project: ProjectId(project),
+            hash: (2 * backers > submitters).then(|| Hash::of(b"a")),
+            backers,
+            submitters,
+        };
+        let mut results = vec![result(1, 4, 5), result(2, 1, 2)];
+        results.extend((4..20).map(|project| result(project, 1, 1)));
+
+        let first = batch(&genesis, Epoch(0), genesis.hash(), results, entries);
+        let late = vec![entry(Listing::Late)(claim(3, 4, "a"))];
+        let second = batch(&genesis, Epoch(1), first.header().hash(), Vec::new(), late);
+        Self { genesis, submissions, parcel, batches: vec![first, second] }
+    }
+}
+
+fn batch(
+    genesis: &Genesis,
+    epoch: Epoch,
+    previous: Hash,
+    results: Vec<ProjectResult>,
+    entries: Vec<Entry>,
+) -> FinalBatch {
+    let listed = |listing| entries.iter().filter(|entry| entry.listing == listing).count() as u32;
+    let totals = Totals {
+        late: listed(Listing::Late),
+        conflict: listed(Listing::Conflict),
+        no_consensus: results.iter().filter(|result| result.hash.is_none()).count() as u32,
+    };
+    let forker = ValidatorId(1);
+    let terms = |ahead| {
+        let epoch = epoch.plus(ahead);
+        Terms { epoch, barred: (epoch >= Epoch(3)).then_some(forker).into_iter().collect() }
+    };
+    let (results, entries) = (Paged::new(results), Paged::new(entries));
+    let header = BatchHeader {
+        epoch,
+        previous,
+        results: results.commitment(),
+        entries: entries.commitment(),
+        totals,
+        digests: [0, 2, 3].map(ValidatorId).into_iter().collect(),
+        schedule: Schedule {
+            agreements: epoch.0 + 1,
+            open: (1..=3).map(terms).collect(),
+            order: [2, 0, 3, 1].map(ValidatorId).into(),
+            bars: vec![Bar { lane: forker, until: Epoch(7200) }],
+        },
+    };
+    let signatures = sign(genesis, &[0, 1, 3], Domain::Batch, header.hash());
+    Batch { header, results, entries }.with_signatures(signatures)
+}

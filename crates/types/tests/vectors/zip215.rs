@@ -1,0 +1,168 @@
+//! The signatures on which Ed25519 libraries disagree. Validators that disagreed on one would split,
+//! so our verdicts, singly and in batches, are held against the reference for ZIP-215.
+
+use borsh::BorshSerialize;
+use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use serde_json::{Value, json};
+use sha2::{Digest, Sha512};
+use tidemark_types::{Checks, Domain, Genesis, Hash, PublicKey, Signature, encode};
+
+use crate::network;
+
+const PAYLOAD: Hash = Hash([7; 32]);
+
+/// The bytes that plain Ed25519 signs, put together as `docs/formats.md` says.
+pub fn message(genesis: &Genesis, domain: Domain, payload: &impl BorshSerialize) -> Vec<u8> {
+    let tag = domain.tag().as_bytes();
+    [&[tag.len() as u8], tag, &genesis.hash().0, &encode(payload)].concat()
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    why: &'static str,
+    key: PublicKey,
+    signature: Signature,
+    valid: bool,
+}
+
+fn case(why: &'static str, key: [u8; 32], r: [u8; 32], s: [u8; 32], valid: bool) -> Case {
+    let signature = Signature([r, s].concat().try_into().unwrap());
+    Case { why, key: PublicKey(key), signature, valid }
+}
+
+/// Every encoding of a point of small order: eight canonical, and six not.
+fn small_order() -> Vec<[u8; 32]> {
+    let past_the_prime = [0xed, 0xee].map(|low| {
+        let mut y = [0xff; 32];
+        y[0] = low;
+        y
+    });
+    let with_sign = |sign: u8| {
+        move |mut y: [u8; 32]| {
+            y[31] = y[31] & 0x7f | sign;
+            y
+        }
+    };
+    let ys = EIGHT_TORSION.iter().map(|point| point.compress().0).chain(past_the_prime);
+    let mut all: Vec<_> = ys.clone().map(with_sign(0)).chain(ys.map(with_sign(0x80))).collect();
+    all.sort_unstable();
+    all.dedup();
+    assert_eq!(all.len(), 14);
+    all
+}
+
+/// `s` plus the group's order: the same scalar, spelled as no signer would.
+fn unreduced(s: Scalar) -> [u8; 32] {
+    let (s, order_less_one) = (s.to_bytes(), (-Scalar::ONE).to_bytes());
+    let mut carry = 1;
+    std::array::from_fn(|index| {
+        let sum = u16::from(s[index]) + u16::from(order_less_one[index]) + carry;
+        carry = sum >> 8;
+        sum as u8
+    })
+}
+
+fn cases(genesis: &Genesis) -> Vec<Case> {
+    let message = message(genesis, Domain::Batch, &PAYLOAD);
+    let (secret, nonce) = (Scalar::from(0x5ec2e7u64), Scalar::from(0x2027u64));
+    let point = |scalar, torsion: usize| {
+        (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[torsion]).compress().0
+    };
+    let respond = |key: [u8; 32], r: [u8; 32], nonce: Scalar| {
+        let challenge = Sha512::digest([&r, &key, &*message].concat());
+        nonce + Scalar::from_bytes_mod_order_wide(&challenge.into()) * secret
+    };
+    let mut encodings = (2..).map(|y| std::array::from_fn(|index| if index == 0 { y } else { 0 }));
+    let off_curve = encodings.find(|y| CompressedEdwardsY(*y).decompress().is_none()).unwrap();
+
+    let (key, r) = (point(secret, 0), point(nonce, 0));
+    let s = respond(key, r, nonce);
+    let mut cases = vec![
+        case("s is not reduced", key, r, unreduced(s), false),
+        case(
+            "R is not on the curve",
+            key,
+            off_curve,
+            respond(key, off_curve, Scalar::ZERO).to_bytes(),
+            false,
+        ),
+        case("the key is not on the curve", off_curve, r, nonce.to_bytes(), false),
+    ];
+    for (key_torsion, r_torsion) in (0..8).flat_map(|key| (0..8).map(move |r| (key, r))) {
+        let (key, r) = (point(secret, key_torsion), point(nonce, r_torsion));
+        let s = respond(key, r, nonce);
+        let why = match (key_torsion, r_torsion) {
+            (0, 0) => "an ordinary signature",
+            (0, _) => "R is of mixed order",
+            _ => "the key is of mixed order",
+        };
+        cases.push(case(why, key, r, s.to_bytes(), true));
+        cases.push(case("s is off by one", key, r, (s + Scalar::ONE).to_bytes(), false));
+    }
+    for r in small_order() {
+        cases.push(case(
+            "R is of small order",
+            key,
+            r,
+            respond(key, r, Scalar::ZERO).to_bytes(),
+            true,
+        ));
+        for key in small_order() {
+            cases.push(case("R and the key are of small order", key, r, [0; 32], true));
+            cases.push(case("s is the group's order", key, r, unreduced(Scalar::ZERO), false));
+        }
+    }
+    cases
+}
+
+/// Enough of each kind to cover every encoding of a point of small order.
+pub fn vectors(genesis: &Genesis) -> Vec<Value> {
+    let message = const_hex::encode(message(genesis, Domain::Batch, &PAYLOAD));
+    let cases = cases(genesis);
+    let earlier =
+        |index: usize| cases[..index].iter().filter(|other| other.why == cases[index].why).count();
+    let published = cases
+        .iter()
+        .enumerate()
+        .filter(|&(index, case)| earlier(index) < if case.valid { 14 } else { 2 });
+    let vector = |(_, Case { why, key, signature, valid }): (_, &Case)| json!({ "why": why, "valid": valid, "key": key, "message": message, "signature": signature });
+    published.map(vector).collect()
+}
+
+fn checks<'a>(genesis: &Genesis, cases: impl IntoIterator<Item = &'a Case>) -> Checks {
+    let mut checks = Checks::new(genesis);
+    for case in cases {
+        checks.push(&case.key, Domain::Batch, &PAYLOAD, &case.signature);
+    }
+    checks
+}
+
+#[test]
+fn each_edge_case_gets_the_verdict_of_the_reference() {
+    let genesis = network::genesis();
+    let message = message(&genesis, Domain::Batch, &PAYLOAD);
+    for case in cases(&genesis) {
+        let reference = ed25519_zebra::VerificationKey::try_from(case.key.0)
+            .and_then(|key| key.verify(&case.signature.0.into(), &message));
+        let ours = case.key.verify(&genesis, Domain::Batch, &PAYLOAD, &case.signature);
+        assert_eq!((ours, reference.is_ok()), (case.valid, case.valid), "{case:?}");
+    }
+}
+
+#[test]
+fn each_edge_case_gets_the_same_verdict_in_a_batch_of_any_size() {
+    let genesis = network::genesis();
+    let cases = cases(&genesis);
+    let valid: Vec<_> = cases.iter().filter(|case| case.valid).collect();
+    for (index, case) in cases.iter().enumerate() {
+        for size in [3, 8, 17, 64, 400] {
+            let mut batch: Vec<_> = valid.iter().copied().cycle().skip(index).take(size).collect();
+            batch[index % size] = case;
+            assert_eq!(checks(&genesis, batch).all_pass(), case.valid, "{case:?} among {size}");
+        }
+    }
+    let expected: Vec<_> = cases.iter().map(|case| case.valid).collect();
+    assert_eq!(checks(&genesis, &cases).verdicts(), expected);
+}
