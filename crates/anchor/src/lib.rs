@@ -9,25 +9,25 @@ mod config;
 mod log;
 mod routes;
 
-use anyhow::Context;
+use anyhow::anyhow;
 pub use config::Config;
 use tidemark_http::Limits;
-use tidemark_types::Genesis;
 use tidemark_types::api::MAX_OFFER_BYTES;
+use tidemark_types::files::read_genesis;
 use tokio::sync::mpsc;
 
 use crate::log::Log;
 
 /// Runs the anchor log until `stop` resolves or its disk fails.
 pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
-    let genesis = read_genesis(config)
-        .with_context(|| format!("cannot use {} as the genesis", config.genesis.display()))?;
+    let genesis = read_genesis(&config.genesis)?;
     // The port comes before the folder, so that a taken port changes nothing on disk.
-    let listener = tidemark_http::listen(config.listen).with_context(|| {
-        format!("cannot listen on {}: free that port or choose another", config.listen)
+    let address = config.listen;
+    let listener = tidemark_http::listen(address).map_err(|error| {
+        anyhow!("cannot listen on {address} ({error}): free that port, or change `listen`")
     })?;
     let log = Log::open(genesis, &config.data_dir)?;
-    tracing::info!(address = %config.listen, next = log.next().0, "the anchor log is listening");
+    tracing::info!(%address, next = log.next().0, "the anchor log is listening");
 
     let (failure, mut failed) = mpsc::channel(1);
     let limits = Limits { body_bytes: MAX_OFFER_BYTES, held_bytes: 1 << 30, ..Limits::default() };
@@ -35,8 +35,4 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
         () = tidemark_http::serve(listener, routes::router(log, failure), limits, stop) => Ok(()),
         Some(error) = failed.recv() => Err(error.into()),
     }
-}
-
-fn read_genesis(config: &Config) -> anyhow::Result<Genesis> {
-    Ok(Genesis::new(serde_json::from_slice(&std::fs::read(&config.genesis)?)?)?)
 }

@@ -52,7 +52,7 @@ impl FateProof {
     }
 
     /// The claim's fate, if this batch lists it.
-    fn read(&self, claim: &Claim) -> Result<Option<Fate>, Invalid> {
+    pub fn read(&self, claim: &Claim) -> Result<Option<Fate>, Invalid> {
         let header: &BatchHeader = &self.batch.header;
         let Some(entry) = header.entry(claim, &self.entries)? else { return Ok(None) };
         Ok(Some(match entry.listing {

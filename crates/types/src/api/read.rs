@@ -48,6 +48,8 @@ json! {
         /// What the proofs establish; or `unknown`, where they stop short and the validator is
         /// missing batches or entries.
         pub fate: Fate,
+        /// Whether it is pending, and the validator has seen it in a parcel. This is no promise.
+        pub held: bool,
         /// One for each final batch from the submission's own epoch on, up to the one that lists it
         /// or the last that could have.
         pub proofs: Vec<FateProof>,

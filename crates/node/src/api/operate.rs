@@ -1,0 +1,51 @@
+//! What operators and their tools ask.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use tidemark_http::{Json, Result};
+use tidemark_types::api::{self, Problem, Status};
+use tidemark_types::{Evidence, RefusalCode};
+
+use super::Api;
+
+/// How this validator and its peers stand, and its latest epochs.
+#[utoipa::path(get, path = "/v1/status", responses(
+    (status = 200, description = "The status.", body = Status),
+))]
+pub(super) async fn status(State(api): State<Arc<Api>>) -> Json {
+    Json::of(&api.validator.status())
+}
+
+/// The newest proof against each validator that has forked its lane. Anyone can verify it.
+#[utoipa::path(get, path = "/v1/evidence", responses(
+    (status = 200, description = "The evidence.", body = Vec<Evidence>),
+    (status = "default", description = "`busy`.", body = Problem),
+))]
+pub(super) async fn evidence(State(api): State<Arc<Api>>) -> Result<Json> {
+    Ok(Json::of(&api.validator.evidence().await?))
+}
+
+/// Whether this validator can give receipts.
+#[utoipa::path(get, path = "/readyz", responses(
+    (status = 200, description = "It can.", body = String),
+    (status = 503, description = "`recovering` or `no_quorum`.", body = Problem),
+))]
+pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Result<&'static str> {
+    match api.validator.state() {
+        api::State::Ready => Ok("ready\n"),
+        api::State::NoQuorum => Err(RefusalCode::NoQuorum.retry_after(1000).into()),
+        _ => Err(RefusalCode::Recovering.retry_after(1000).into()),
+    }
+}
+
+/// Metrics, in the OpenMetrics text format.
+#[utoipa::path(get, path = "/metrics", responses(
+    (status = 200, description = "The metrics.", body = String, content_type = "application/openmetrics-text"),
+))]
+pub(super) async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
+    let format = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(CONTENT_TYPE, format)], api.validator.metrics())
+}

@@ -1,0 +1,162 @@
+//! Reading what only validators keep: a batch's entries, and so the fate of a submission.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use serde::Deserialize;
+use tidemark_http::{Error, Json, Path, Query, Result, Source};
+use tidemark_types::api::{self, EntriesReply, FateReply, Offer, Problem, RequestCode};
+use tidemark_types::{
+    Claim, Epoch, Fate, FateProof, FinalBatch, Genesis, Hash, ProjectId, RefusalCode, SubmitterId,
+};
+use tokio::sync::watch;
+use utoipa::IntoParams;
+
+use super::Api;
+use crate::Handle;
+
+/// The most entries in one reply: about 1.5 MB.
+const MAX_ENTRIES: u32 = 10_000;
+
+impl Source for Handle {
+    fn genesis(&self) -> &Genesis {
+        self.genesis()
+    }
+
+    fn next(&self) -> watch::Receiver<Epoch> {
+        self.next()
+    }
+
+    fn outline(&self, epoch: Epoch) -> Result<Offer> {
+        self.outline(epoch).ok_or_else(unreadable)
+    }
+
+    fn vouch(&self) -> Result<()> {
+        match self.state() {
+            api::State::Ready | api::State::NoQuorum => Ok(()),
+            api::State::Starting | api::State::Recovering | api::State::Behind => {
+                Err(RefusalCode::Recovering.retry_after(1000).into())
+            }
+        }
+    }
+}
+
+fn unreadable() -> Error {
+    let advice = "This validator cannot read that batch from its disk; ask another.";
+    Problem::new(RequestCode::Unreadable, advice).into()
+}
+
+impl Api {
+    async fn whole_batch(&self, epoch: Epoch) -> Result<Arc<FinalBatch>> {
+        if let Some(batch) = self.validator.recent(epoch) {
+            return Ok(batch);
+        }
+        let validator = self.validator.clone();
+        let expand = move || validator.batch(epoch).ok_or_else(unreadable);
+        self.expanded.get(epoch, self.reader.pool.run(expand)).await
+    }
+}
+
+/// What became of a submission, with proofs.
+///
+/// `absent` comes only with a proof from every batch that could have listed it. A validator that
+/// lacks one of those says `unknown`.
+#[utoipa::path(
+    get,
+    path = "/v1/submissions/{epoch}/{project}/{submitter}/{hash}",
+    params(
+        ("epoch" = Epoch, Path, description = "The epoch that the submission names."),
+        ("project" = ProjectId, Path),
+        ("submitter" = SubmitterId, Path),
+        ("hash" = Hash, Path),
+    ),
+    responses(
+        (status = 200, description = "The fate.", body = FateReply),
+        (status = "default", description = "`malformed` or `busy`.", body = Problem),
+    ),
+)]
+pub(super) async fn fate(State(api): State<Arc<Api>>, Path(claim): Path<Claim>) -> Result<Json> {
+    // In this order: a validator that was current had by then every batch that it knew of.
+    let current = api.validator.vouch().is_ok();
+    let next = *api.validator.next().borrow();
+
+    let window = claim.window(api.validator.genesis());
+    let mut proofs = Vec::new();
+    let mut epoch = claim.epoch;
+    let fate = loop {
+        if !window.contains(&epoch) {
+            break Fate::Absent;
+        }
+        if epoch >= next {
+            break if current { Fate::Pending } else { Fate::Unknown };
+        }
+        let proof = match api.whole_batch(epoch).await {
+            Ok(batch) => FateProof::new(&batch, &claim),
+            Err(error) if error.0.is(RequestCode::Unreadable) => None,
+            Err(error) => return Err(error),
+        };
+        let Some(proof) = proof else { break Fate::Unknown };
+        let listed = proof.read(&claim).expect("our own proofs hold");
+        proofs.push(proof);
+        match listed {
+            Some(fate) => break fate,
+            None => epoch = epoch.next(),
+        }
+    };
+    let held = fate == Fate::Pending && api.validator.holds(claim).await == Ok(true);
+    Ok(Json::of(&FateReply { fate, held, proofs }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Range {
+    /// How many entries to skip.
+    offset: Option<u32>,
+    /// The most entries to give. By default, and at most, 10,000.
+    limit: Option<u32>,
+}
+
+/// A run of a batch's entries, sorted by project, epoch, submitter and hash.
+#[utoipa::path(
+    get,
+    path = "/v1/batches/{epoch}/entries",
+    params(("epoch" = Epoch, Path), Range),
+    responses(
+        (status = 200, description = "The entries.", body = EntriesReply),
+        (status = "default", description = "`entries_lost`, or as for the batch.", body = Problem),
+    ),
+)]
+pub(super) async fn entries(
+    State(api): State<Arc<Api>>,
+    Path(epoch): Path<Epoch>,
+    Query(range): Query<Range>,
+) -> Result<Json> {
+    api.reader.require(epoch)?;
+    let batch = api.whole_batch(epoch).await?;
+    if batch.is_hollow() {
+        let advice = "That batch's entries were lost; only its header and results can be read.";
+        return Err(Problem::new(RequestCode::EntriesLost, advice).into());
+    }
+    let offset = range.offset.unwrap_or(0);
+    let limit = range.limit.unwrap_or(MAX_ENTRIES).min(MAX_ENTRIES);
+    let write = move || {
+        let entries = batch.entries.iter().skip(offset as usize).take(limit as usize);
+        let total = batch.header().entries.count;
+        Ok(Json::of(&EntriesReply { total, offset, entries: entries.copied().collect() }))
+    };
+    api.reader.pool.run(write).await
+}
+
+/// A whole batch in its compact binary form, at about three bytes an entry.
+#[utoipa::path(get, path = "/v1/batches/{epoch}/binary", params(("epoch" = Epoch, Path)), responses(
+    (status = 200, description = "Header, signatures, results and entries.", content_type = "application/octet-stream"),
+    (status = "default", description = "As for the batch.", body = Problem),
+))]
+pub(super) async fn binary(
+    State(api): State<Arc<Api>>,
+    Path(epoch): Path<Epoch>,
+) -> Result<Vec<u8>> {
+    api.reader.require(epoch)?;
+    let validator = api.validator.clone();
+    api.reader.pool.run(move || validator.bytes(epoch).ok_or_else(unreadable)).await
+}

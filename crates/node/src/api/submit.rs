@@ -1,0 +1,86 @@
+//! Submitting.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::extract::State;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tidemark_http::{Json, Query, Result, malformed};
+use tidemark_types::api::{MAX_SUBMISSIONS, Problem, SubmitReply, SubmitRequest};
+use tidemark_types::{Receipt, RefusalCode, Submission};
+use utoipa::IntoParams;
+
+use super::Api;
+
+/// A [`SubmitRequest`] whose items are parsed one by one, so that a bad one fails alone.
+#[derive(Deserialize)]
+struct Envelope<'a> {
+    #[serde(borrow)]
+    submissions: Vec<&'a RawValue>,
+    #[serde(default)]
+    sole: bool,
+}
+
+impl Api {
+    /// Counts a refusal that the protocol never sees.
+    fn refuse(&self, problem: Problem) -> Problem {
+        if let Some(refusal) = problem.refusal() {
+            self.validator.count_refusal(refusal.code);
+        }
+        problem
+    }
+}
+
+/// Submits up to 256 submissions, and waits for a receipt or a refusal for each.
+///
+/// A refusal means "not promised", never "not included". Sending again is always safe.
+#[utoipa::path(post, path = "/v1/submissions", request_body = SubmitRequest, responses(
+    (status = 200, description = "An outcome for each, even if all are refusals.", body = SubmitReply),
+    (status = "default", description = "The request as a whole is `malformed` or `too_large`.", body = Problem),
+))]
+pub(super) async fn submit_many(State(api): State<Arc<Api>>, body: Bytes) -> Result<Json> {
+    let Envelope { submissions, sole } =
+        serde_json::from_slice(&body).map_err(|why| api.refuse(malformed(why)))?;
+    if submissions.len() > MAX_SUBMISSIONS {
+        let advice = format!("Send at most {MAX_SUBMISSIONS} submissions in one request.");
+        return Err(api.refuse(Problem::new(RefusalCode::TooLarge, advice)).into());
+    }
+    let parsed: Vec<serde_json::Result<Submission>> =
+        submissions.into_iter().map(|item| serde_json::from_str(item.get())).collect();
+
+    let sound: Vec<_> = parsed.iter().flatten().copied().collect();
+    let answers =
+        if sound.is_empty() { Vec::new() } else { api.validator.submit(sound, sole).await };
+    let mut answers = answers.into_iter();
+    let mut reply = SubmitReply::default();
+    for item in parsed {
+        reply.push(match item {
+            Ok(_) => answers.next().expect("an answer for each").map_err(Problem::from),
+            Err(why) => Err(api.refuse(malformed(why))),
+        });
+    }
+    Ok(Json::of(&reply))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Options {
+    /// "Sent only to you": no other validator is being asked right now.
+    sole: Option<bool>,
+}
+
+/// Submits one submission, and waits for a receipt that can be stored as it is.
+#[utoipa::path(post, path = "/v1/submission", params(Options), request_body = Submission, responses(
+    (status = 200, description = "The receipt.", body = Receipt),
+    (status = "default", description = "The refusal.", body = Problem),
+))]
+pub(super) async fn submit_one(
+    State(api): State<Arc<Api>>,
+    Query(options): Query<Options>,
+    body: Bytes,
+) -> Result<Json> {
+    let submission = serde_json::from_slice(&body).map_err(|why| api.refuse(malformed(why)))?;
+    let mut answers = api.validator.submit(vec![submission], options.sole == Some(true)).await;
+    Ok(Json::of(&answers.pop().expect("an answer for each")?))
+}
