@@ -1,0 +1,108 @@
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use quick_cache::sync::Cache;
+use tidemark_types::{Epoch, Genesis, Hash, Invalid, Receipt, ValidatorId};
+
+use crate::{Directory, Error, Server};
+
+/// Several seconds' worth of the parcels of a busy mesh.
+const REMEMBERED_QUORUMS: usize = 16_384;
+
+/// How a [`Client`] behaves.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// How long to keep trying for a receipt.
+    pub patience: Duration,
+    /// How many connections to use in turn with each server. One carries thousands of requests.
+    pub connections: NonZeroUsize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { patience: Duration::from_secs(15), connections: NonZeroUsize::MIN }
+    }
+}
+
+/// A way to reach one mesh. Clones share their connections, which are opened when first needed.
+#[derive(Clone)]
+pub struct Client {
+    genesis: Arc<Genesis>,
+    pub(crate) options: Options,
+    validators: Arc<[Server]>,
+    anchor: Server,
+    /// Hashes of signed headers, signatures included, that have been verified.
+    verified: Arc<Cache<Hash, ()>>,
+}
+
+impl Client {
+    /// A client with default options, for the genesis that the directory names.
+    pub fn open(directory: &Directory) -> Result<Self, Error> {
+        Self::new(Arc::new(directory.read_genesis()?), directory, Options::default())
+    }
+
+    /// A client for a genesis that has already been read.
+    pub fn new(
+        genesis: Arc<Genesis>,
+        directory: &Directory,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let (listed, expected) = (directory.validators.len(), genesis.committee().size());
+        if listed != expected {
+            return Err(Error::ValidatorCount { listed, expected });
+        }
+        let server = |url: &String| Server::new(url, options.connections);
+        Ok(Self {
+            genesis,
+            options,
+            validators: directory.validators.iter().map(server).collect::<Result<_, _>>()?,
+            anchor: server(&directory.anchor)?,
+            verified: Arc::new(Cache::new(REMEMBERED_QUORUMS)),
+        })
+    }
+
+    /// A client with connections of its own, which need not verify again what this one has.
+    pub fn sibling(&self, directory: &Directory) -> Result<Self, Error> {
+        let sibling = Self::new(self.genesis.clone(), directory, self.options)?;
+        Ok(Self { verified: self.verified.clone(), ..sibling })
+    }
+
+    /// What everything is verified against.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    /// The epoch in progress, by this machine's clock.
+    pub fn current_epoch(&self) -> Epoch {
+        self.genesis.epoch_at(unix_ms())
+    }
+
+    /// One validator, to ask directly.
+    ///
+    /// # Panics
+    /// If the genesis has no such validator.
+    pub fn validator(&self, validator: ValidatorId) -> &Server {
+        &self.validators[validator.index()]
+    }
+
+    /// The anchor log, to ask directly.
+    pub fn anchor(&self) -> &Server {
+        &self.anchor
+    }
+
+    /// Verifies a receipt. All of a parcel's receipts share their acks, which are checked once.
+    pub(crate) async fn verify(&self, receipt: &Receipt) -> Result<(), Invalid> {
+        receipt.verify_inclusion()?;
+        let key = match receipt {
+            Receipt::Acked { parcel, .. } => Hash::tagged("acked", parcel),
+            Receipt::Listed { batch, .. } => Hash::tagged("listed", batch),
+        };
+        self.verified.get_or_insert_async(&key, async { receipt.verify(&self.genesis) }).await
+    }
+}
+
+/// This machine's clock, in the milliseconds that a genesis counts.
+pub fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+}

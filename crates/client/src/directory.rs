@@ -1,0 +1,45 @@
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tidemark_types::{Genesis, files};
+
+use crate::Error;
+
+/// Where to find a mesh: the content of `mesh.json`. Only the genesis has to be trusted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Directory {
+    /// The genesis file. In `mesh.json`, a relative path starts from that file's folder.
+    pub genesis: PathBuf,
+    /// Each validator's base URL, in the order of the genesis.
+    pub validators: Vec<String>,
+    /// The anchor log's base URL.
+    pub anchor: String,
+}
+
+impl Directory {
+    /// Reads a `mesh.json`.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let json = fs::read(path).map_err(|error| unusable(path, error))?;
+        let mut directory: Self =
+            serde_json::from_slice(&json).map_err(|error| unusable(path, error))?;
+        directory.genesis = path.with_file_name("").join(directory.genesis);
+        Ok(directory)
+    }
+
+    /// Writes a `mesh.json`.
+    pub fn save(&self, path: &Path) -> Result<(), Error> {
+        let json = serde_json::to_string_pretty(self).map_err(|error| unusable(path, error))?;
+        fs::write(path, json + "\n").map_err(|error| unusable(path, error))
+    }
+
+    /// Reads and checks the genesis.
+    pub fn read_genesis(&self) -> Result<Genesis, Error> {
+        Ok(files::read_genesis(&self.genesis)?)
+    }
+}
+
+fn unusable(path: &Path, reason: impl ToString) -> Error {
+    Error::File { path: path.to_owned(), reason: reason.to_string() }
+}

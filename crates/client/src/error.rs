@@ -1,0 +1,40 @@
+use std::path::PathBuf;
+
+use tidemark_types::api::Problem;
+use tidemark_types::files::FileError;
+use tidemark_types::{Epoch, Invalid, PublicKey, Refusal};
+
+/// Why a client could not be made, or could not read something.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
+pub enum Error {
+    #[error("can't use {}: {reason}", path.display())]
+    File { path: PathBuf, reason: String },
+    #[error(transparent)]
+    Genesis(#[from] FileError),
+    #[error("the directory lists {listed} validators, but the genesis has {expected}")]
+    ValidatorCount { listed: usize, expected: usize },
+    #[error("{0:?} is not an http:// or https:// URL")]
+    Url(String),
+    #[error("the key {0} is not in this genesis's registry of submitters")]
+    Unregistered(PublicKey),
+    #[error("no answer from {url}: {reason}")]
+    Unreachable { url: String, reason: String },
+    #[error(transparent)]
+    Problem(#[from] Problem),
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+    #[error("two different batches for epoch {0} are signed by a quorum: more than f have lied")]
+    Rival(Epoch),
+}
+
+/// Why a submission got no receipt. It means "not promised", never "not included".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The reason that most validators gave.
+    #[error(transparent)]
+    Refused(Refusal),
+    /// No validator gave a receipt or a reason in time.
+    #[error("No validator gave a usable answer; check the addresses, and send it again.")]
+    Unanswered,
+}

@@ -1,0 +1,202 @@
+//! Whom to ask for a receipt, and when. It is given the time, and does no I/O.
+//!
+//! Any f + 1 validators include a sound one, so the first f + 1 are asked in a hurry: a failure is
+//! replaced at once, and silence doubles the number being asked. If all of those have been tried,
+//! the trouble is the mesh's, and more hurry would add to it. From then on it is one more validator
+//! after each of a growing series of pauses.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use tidemark_types::{Committee, ValidatorId, ValidatorSet};
+use tokio::time::Instant;
+
+/// Twice the round trip to a quorum across the world, so that a sound validator is seldom doubled.
+const FIRST_HEDGE: Duration = Duration::from_millis(700);
+/// Nine validators have then been asked by 1.6 s, which leaves a round trip before 2 s.
+const NEXT_HEDGE: Duration = Duration::from_millis(300);
+const FIRST_PAUSE: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+
+pub(crate) struct Failover {
+    committee: Committee,
+    /// Those that let this submitter down last time. They are chosen last, and never waited for.
+    suspects: ValidatorSet,
+    asked: ValidatorSet,
+    /// Those whose answer is still awaited.
+    waiting: ValidatorSet,
+    /// Those that were still silent when a hedge was due.
+    overdue: ValidatorSet,
+    /// For each that has failed, when it may be asked again.
+    not_before: BTreeMap<ValidatorId, Instant>,
+    /// How many to be waiting for at once, while in a hurry.
+    width: usize,
+    last_step: Instant,
+    pause: Duration,
+}
+
+impl Failover {
+    /// Starts with `first` having just been asked.
+    pub fn new(
+        committee: Committee,
+        first: ValidatorSet,
+        suspects: ValidatorSet,
+        now: Instant,
+    ) -> Self {
+        Self {
+            committee,
+            suspects,
+            asked: first,
+            waiting: first,
+            overdue: ValidatorSet::EMPTY,
+            not_before: BTreeMap::new(),
+            width: 1,
+            last_step: now,
+            // Clients that failed together should not all come back together.
+            pause: FIRST_PAUSE.mul_f32(rand::random_range(0.5..1.5)),
+        }
+    }
+
+    /// A validator to ask now, if any. Call it until there is none.
+    pub fn next(&mut self, now: Instant) -> Option<ValidatorId> {
+        let (in_a_hurry, due) = (self.in_a_hurry(), now >= self.wake_at());
+        if due {
+            self.overdue = self.overdue | self.waiting;
+            self.last_step = now;
+            if in_a_hurry {
+                self.width *= 2;
+            } else {
+                self.pause = LONGEST_PAUSE.min(2 * self.pause);
+            }
+        }
+        let wanted =
+            if in_a_hurry { (self.waiting - self.suspects).len() < self.width } else { due };
+        let validator = wanted.then(|| self.choose(now))??;
+        self.asked.insert(validator);
+        self.waiting.insert(validator);
+        if !self.in_a_hurry() {
+            self.last_step = now;
+        }
+        Some(validator)
+    }
+
+    /// Notes an answer that left something to do, and how long its sender should be left alone.
+    pub fn answered(&mut self, validator: ValidatorId, retry_after: Duration, now: Instant) {
+        self.waiting.remove(validator);
+        self.overdue.remove(validator);
+        self.not_before.insert(validator, now + retry_after);
+    }
+
+    /// When [`Self::next`] has something new to say, if no answer comes first.
+    pub fn wake_at(&self) -> Instant {
+        if self.in_a_hurry() {
+            return self.last_step + if self.width == 1 { FIRST_HEDGE } else { NEXT_HEDGE };
+        }
+        let pause = if self.waiting.is_empty() { self.pause } else { self.pause.max(FIRST_HEDGE) };
+        // A liar may name any retry time, but the soonest of f + 1 is no later than an honest one.
+        let agreed = self.not_before.len() > self.committee.faults();
+        let retry_at = self.not_before.values().min().filter(|_| agreed);
+        (self.last_step + pause).max(retry_at.copied().unwrap_or(self.last_step))
+    }
+
+    /// Those that have kept us waiting too long, and still do.
+    pub fn overdue(&self) -> ValidatorSet {
+        self.overdue
+    }
+
+    fn in_a_hurry(&self) -> bool {
+        self.asked.len() <= self.committee.faults()
+    }
+
+    /// At random, so that a dead validator's clients spread over all the others.
+    fn choose(&self, now: Instant) -> Option<ValidatorId> {
+        let fresh = self.committee.everyone() - self.asked;
+        let rested = self.not_before.iter().filter(|&(_, &at)| at <= now).map(|(&id, _)| id);
+        let again = rested.collect::<ValidatorSet>() - self.waiting;
+        [fresh - self.suspects, fresh, again]
+            .into_iter()
+            .find_map(|choice| choice.iter().choose(&mut rand::rng()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: ValidatorId = ValidatorId(0);
+
+    fn start(suspects: ValidatorSet) -> (Failover, Instant) {
+        let now = Instant::now();
+        (Failover::new(Committee::new(25).unwrap(), ValidatorSet::of(FIRST), suspects, now), now)
+    }
+
+    fn ask(failover: &mut Failover, now: Instant) -> Vec<ValidatorId> {
+        std::iter::from_fn(|| failover.next(now)).collect()
+    }
+
+    /// Has f + 1 validators fail in turn, each with the next retry time.
+    fn fail_nine(failover: &mut Failover, now: Instant, retry_ms: [u64; 9]) {
+        let mut asked = vec![FIRST];
+        for ms in retry_ms {
+            assert_eq!(asked.len(), 1, "a failure is replaced at once, by one");
+            failover.answered(asked[0], Duration::from_millis(ms), now);
+            asked = ask(failover, now);
+        }
+        assert_eq!(asked, []);
+    }
+
+    #[test]
+    fn silence_has_f_plus_one_asked_in_time_for_a_receipt_within_two_seconds() {
+        let (mut failover, start) = start(ValidatorSet::EMPTY);
+        let mut steps = Vec::new();
+        for _ in 0..4 {
+            let now = failover.wake_at();
+            assert_eq!(ask(&mut failover, now - Duration::from_millis(1)), []);
+            steps.push(((now - start).as_millis(), ask(&mut failover, now).len()));
+        }
+        assert_eq!(steps, [(700, 1), (1000, 2), (1300, 4), (1600, 1)]);
+    }
+
+    #[test]
+    fn after_f_plus_one_failures_the_mesh_is_asked_less_and_less_often() {
+        let (mut failover, start) = start(ValidatorSet::EMPTY);
+        fail_nine(&mut failover, start, [0; 9]);
+        let mut asks = 0;
+        while failover.wake_at() < start + Duration::from_secs(15) {
+            let now = failover.wake_at();
+            let [validator] = ask(&mut failover, now)[..] else { panic!("one at a time") };
+            failover.answered(validator, Duration::ZERO, now);
+            asks += 1;
+        }
+        assert!((6..=8).contains(&asks), "{asks}");
+    }
+
+    #[test]
+    fn retry_times_are_honoured_but_f_liars_cannot_stretch_them() {
+        let (mut failover, start) = start(ValidatorSet::EMPTY);
+        let mut retry_ms = [3_600_000; 9];
+        retry_ms[4] = 1_500;
+        fail_nine(&mut failover, start, retry_ms);
+        assert_eq!(failover.wake_at(), start + Duration::from_millis(1_500));
+    }
+
+    #[test]
+    fn a_suspect_is_not_waited_for_and_other_suspects_are_passed_over() {
+        let suspects: ValidatorSet = (0..24).map(ValidatorId).collect();
+        let (mut failover, now) = start(suspects);
+        assert_eq!(ask(&mut failover, now), [ValidatorId(24)]);
+        failover.answered(FIRST, Duration::ZERO, now);
+        assert_eq!(ask(&mut failover, now), []);
+    }
+
+    #[test]
+    fn a_dead_validators_clients_spread_over_all_the_others() {
+        let replacement = |_| {
+            let (mut failover, now) = start(ValidatorSet::EMPTY);
+            failover.answered(FIRST, Duration::ZERO, now);
+            failover.next(now).unwrap()
+        };
+        assert_eq!((0..2_000).map(replacement).collect::<ValidatorSet>().len(), 24);
+    }
+}

@@ -1,0 +1,39 @@
+//! Submits to a Tidemark mesh with failover, and reads from it trusting no server.
+//!
+//! Whatever a [`Client`] returns has been verified against the genesis. A server that is down,
+//! hangs or lies costs time, and the client goes on to another.
+//!
+//! ```no_run
+//! # use tidemark_client::{Client, Directory};
+//! # use tidemark_types::{Hash, ProjectId, SecretKey};
+//! # async fn snapshot(key: SecretKey) -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::open(&Directory::load("mesh.json".as_ref())?)?;
+//! let submitter = client.submitter(key)?;
+//! let epoch = client.current_epoch();
+//! let submission = submitter.sign(ProjectId(7), epoch, Hash::of(b"my snapshot"));
+//! let receipt = submitter.submit(&[submission]).await.remove(0)?;
+//!
+//! client.follow(receipt.deadline()).next().await?;
+//! println!("{:?}", client.check_promise(&receipt).await?);
+//! # Ok(()) }
+//! ```
+
+mod client;
+mod directory;
+mod error;
+mod failover;
+mod follow;
+mod promise;
+mod read;
+mod server;
+mod submit;
+mod submitter;
+
+pub use client::{Client, Options, unix_ms};
+pub use directory::Directory;
+pub use error::{Error, Failure};
+pub use follow::Follower;
+pub use promise::Verdict;
+pub use server::{BatchStream, Server};
+pub use submit::Suspects;
+pub use submitter::Submitter;

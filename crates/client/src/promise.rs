@@ -1,0 +1,67 @@
+//! Whether a receipt's promise was kept, judged with no trust in any validator.
+
+use serde::Serialize;
+use tidemark_types::{Epoch, Fate, FateProof, Receipt};
+
+use crate::{Client, Error};
+
+/// What the anchor log's batches say of a receipt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "verdict", rename_all = "snake_case")]
+pub enum Verdict {
+    /// An anchored batch lists the submission, by the receipt's deadline.
+    Kept {
+        /// That batch's epoch.
+        epoch: Epoch,
+        /// How it lists it.
+        fate: Fate,
+    },
+    /// The batches that would tell are not all anchored yet.
+    Pending,
+    /// Every batch up to the deadline is anchored, and none lists the submission.
+    Broken {
+        /// With the receipt, these prove it to anyone.
+        proofs: Vec<FateProof>,
+    },
+}
+
+impl Client {
+    /// Verifies a receipt, fetches proofs from any validator, and checks them against the anchor
+    /// log's headers.
+    pub async fn check_promise(&self, receipt: &Receipt) -> Result<Verdict, Error> {
+        self.verify(receipt).await?;
+        let conclusive = self.first_answer(self.shuffled_validators(), |server| async move {
+            self.conclude(receipt, self.fate_at(server, receipt.claim()).await?.proofs)
+        });
+        let Some((verdict, proofs)) = conclusive.await? else { return Ok(Verdict::Pending) };
+        for FateProof { batch, .. } in proofs {
+            let epoch = batch.header.epoch;
+            let Some(anchored) = self.anchor().header(epoch).await? else {
+                return Ok(Verdict::Pending);
+            };
+            anchored.verify(self.genesis())?;
+            if anchored.batch.header != batch.header {
+                return Err(Error::Rival(epoch));
+            }
+        }
+        Ok(verdict)
+    }
+
+    /// The verdict that one validator's proofs support, and the first few, which suffice for it.
+    fn conclude(
+        &self,
+        receipt: &Receipt,
+        proofs: Vec<FateProof>,
+    ) -> Result<Option<(Verdict, Vec<FateProof>)>, Error> {
+        for (last, proof) in proofs.iter().enumerate() {
+            let (epoch, proofs) = (proof.batch.header.epoch, &proofs[..=last]);
+            let verdict = match Fate::verify(self.genesis(), receipt.claim(), proofs)? {
+                Fate::Pending if epoch < receipt.deadline() => continue,
+                Fate::Pending | Fate::Absent => Verdict::Broken { proofs: proofs.to_vec() },
+                fate => Verdict::Kept { epoch, fate },
+            };
+            return Ok(Some((verdict, proofs.to_vec())));
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,129 @@
+//! Reading from whichever server can prove its answer.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
+use tidemark_types::api::{BatchReply, FateReply, ResultReply};
+use tidemark_types::{Claim, Epoch, Fate, Invalid, ProjectId};
+use tokio::time::timeout;
+
+use crate::{Client, Error, Server};
+
+/// How long a server may keep a reader waiting before the next is asked as well.
+const HEDGE: Duration = Duration::from_millis(500);
+
+impl Client {
+    /// An epoch's batch with its results, or none if it is not final yet.
+    pub async fn batch(&self, epoch: Epoch) -> Result<Option<BatchReply>, Error> {
+        let route = &format!("batches/{epoch}");
+        self.first_answer(self.all_servers(), |server| async move {
+            let reply: Option<BatchReply> = server.get_final(route).await?;
+            reply.map(|reply| self.checked_batch(reply, Some(epoch))).transpose()
+        })
+        .await
+    }
+
+    /// The anchor log's latest batch or, if it can't say, a validator's. Signatures prove that a
+    /// batch is final, but nothing can prove that it is the latest.
+    pub async fn latest(&self) -> Result<Option<BatchReply>, Error> {
+        self.first_answer(self.all_servers(), |server| async move {
+            let reply: Option<BatchReply> = server.get_final("batches/latest").await?;
+            reply.map(|reply| self.checked_batch(reply, None)).transpose()
+        })
+        .await
+    }
+
+    /// One project's result with its proof, or none if the epoch is not final yet.
+    pub async fn result(
+        &self,
+        epoch: Epoch,
+        project: ProjectId,
+    ) -> Result<Option<ResultReply>, Error> {
+        let route = &format!("batches/{epoch}/results/{project}");
+        self.first_answer(self.all_servers(), |server| async move {
+            let Some(reply) = server.get_final::<ResultReply>(route).await? else {
+                return Ok(None);
+            };
+            reply.batch.verify(self.genesis())?;
+            let header = &reply.batch.header;
+            if header.epoch != epoch || header.result(project, &reply.proof)? != reply.result {
+                return Err(Invalid::Coverage.into());
+            }
+            Ok(Some(reply))
+        })
+        .await
+    }
+
+    /// What became of a submission, with the proofs. Only `Pending` comes without one.
+    pub async fn fate(&self, claim: &Claim) -> Result<FateReply, Error> {
+        let settled = self.first_answer(self.shuffled_validators(), |server| async move {
+            let reply = self.fate_at(server, claim).await?;
+            Ok((reply.fate != Fate::Pending).then_some(reply))
+        });
+        Ok(settled.await?.unwrap_or(FateReply {
+            fate: Fate::Pending,
+            held: false,
+            proofs: Vec::new(),
+        }))
+    }
+
+    /// One validator's answer, if its proofs bear it out. "Unknown" is no answer.
+    pub(crate) async fn fate_at(&self, server: &Server, claim: &Claim) -> Result<FateReply, Error> {
+        let Claim { project, epoch, submitter, hash } = claim;
+        let route = format!("submissions/{epoch}/{project}/{submitter}/{hash}");
+        let reply: FateReply = server.get_json(&route).await?;
+        if Fate::verify(self.genesis(), claim, &reply.proofs)? != reply.fate {
+            return Err(Invalid::Coverage.into());
+        }
+        Ok(reply)
+    }
+
+    pub(crate) fn checked_batch(
+        &self,
+        reply: BatchReply,
+        wanted: Option<Epoch>,
+    ) -> Result<BatchReply, Error> {
+        if reply.results.is_none() || wanted.is_some_and(|epoch| epoch != reply.epoch) {
+            return Err(Invalid::Coverage.into());
+        }
+        reply.verify(self.genesis())?;
+        Ok(reply)
+    }
+
+    /// Asks servers in turn until one has the answer. "Not yet" can't be proved, so it is believed
+    /// only from f + 1, or when nobody is left to ask.
+    pub(crate) async fn first_answer<'a, T, F: Future<Output = Result<Option<T>, Error>>>(
+        &self,
+        servers: Vec<&'a Server>,
+        ask: impl Fn(&'a Server) -> F,
+    ) -> Result<Option<T>, Error> {
+        let mut servers = servers.into_iter();
+        let mut asking = FuturesUnordered::new();
+        let (mut not_yet, mut last_error) = (0, None);
+        while not_yet <= self.genesis().committee().faults() {
+            asking.extend(servers.next().map(&ask));
+            match timeout(HEDGE, asking.next()).await {
+                Ok(Some(Ok(Some(answer)))) => return Ok(Some(answer)),
+                Ok(Some(Ok(None))) => not_yet += 1,
+                Ok(Some(Err(error))) => last_error = Some(error),
+                Ok(None) => break,
+                Err(_) => {}
+            }
+        }
+        last_error.filter(|_| not_yet == 0).map_or(Ok(None), Err)
+    }
+
+    /// The anchor log, and then the validators.
+    pub(crate) fn all_servers(&self) -> Vec<&Server> {
+        [self.anchor()].into_iter().chain(self.shuffled_validators()).collect()
+    }
+
+    pub(crate) fn shuffled_validators(&self) -> Vec<&Server> {
+        let members = self.genesis().committee().members();
+        let mut validators: Vec<_> = members.map(|member| self.validator(member)).collect();
+        validators.shuffle(&mut rand::rng());
+        validators
+    }
+}

@@ -1,0 +1,211 @@
+//! HTTP/2 to one validator or anchor log. Nothing here is verified.
+
+use std::fmt::Display;
+use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::{Method, Request, Uri};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::{self, connect::HttpConnector};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use serde::de::DeserializeOwned;
+use tidemark_types::api::{AnchorStatus, BatchReply, Problem, RequestCode, Status};
+use tidemark_types::{Epoch, Invalid};
+use tokio::time::timeout;
+
+use crate::Error;
+
+/// Bounds what a hostile server can make us hold. It is ten times the largest honest reply.
+const MAX_REPLY_BYTES: usize = 64 << 20;
+/// How long a connection, or a read, may show no sign of life.
+const TIMEOUT: Duration = Duration::from_secs(8);
+
+type Connection = legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
+
+static CONNECTOR: LazyLock<HttpsConnector<HttpConnector>> = LazyLock::new(|| {
+    let mut tcp = HttpConnector::new();
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    tcp.set_connect_timeout(Some(TIMEOUT));
+    let tls = HttpsConnectorBuilder::new()
+        .with_provider_and_webpki_roots(rustls::crypto::aws_lc_rs::default_provider())
+        .expect("the provider supports the default versions of TLS");
+    tls.https_or_http().enable_http2().wrap_connector(tcp)
+});
+
+/// One validator or anchor log. What it says is passed on **unverified**.
+#[derive(Clone)]
+pub struct Server(Arc<Shared>);
+
+struct Shared {
+    url: String,
+    submissions: Uri,
+    connections: Vec<Connection>,
+    turn: AtomicUsize,
+}
+
+impl Server {
+    pub(crate) fn new(url: &str, connections: NonZeroUsize) -> Result<Self, Error> {
+        let url = url.trim_end_matches('/').to_owned();
+        let submissions = (format!("{url}/v1/submissions").parse().ok())
+            .filter(|uri: &Uri| matches!(uri.scheme_str(), Some("http" | "https")))
+            .ok_or_else(|| Error::Url(url.clone()))?;
+        let mut builder = legacy::Client::builder(TokioExecutor::new());
+        builder.http2_only(true).timer(TokioTimer::new());
+        builder.http2_keep_alive_interval(TIMEOUT / 2).http2_keep_alive_timeout(TIMEOUT);
+        let connections =
+            (0..connections.get()).map(|_| builder.build(CONNECTOR.clone())).collect();
+        Ok(Self(Arc::new(Shared { url, submissions, connections, turn: AtomicUsize::new(0) })))
+    }
+
+    /// Its base URL.
+    pub fn url(&self) -> &str {
+        &self.0.url
+    }
+
+    /// A validator's status.
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.get_json("status").await
+    }
+
+    /// The anchor log's status.
+    pub async fn anchor_status(&self) -> Result<AnchorStatus, Error> {
+        self.get_json("status").await
+    }
+
+    /// An epoch's batch without its results, or none if it is not final here.
+    pub async fn header(&self, epoch: Epoch) -> Result<Option<BatchReply>, Error> {
+        self.get_final(&format!("batches/{epoch}?results=false")).await
+    }
+
+    /// The latest batch without its results, if there is one.
+    pub async fn latest_header(&self) -> Result<Option<BatchReply>, Error> {
+        self.get_final("batches/latest?results=false").await
+    }
+
+    /// A validator's copy of a whole batch, for [`tidemark_types::FinalBatch::from_untrusted`].
+    pub async fn batch_bytes(&self, epoch: Epoch) -> Result<Bytes, Error> {
+        self.get(&format!("batches/{epoch}/binary")).await
+    }
+
+    /// Its batches from an epoch on, each as soon as it is final here.
+    pub async fn stream(&self, from: Epoch) -> Result<BatchStream, Error> {
+        let request = self.get_request(&format!("stream?from={from}"))?;
+        let body = self.in_time(self.exchange(request)).await??;
+        Ok(BatchStream { server: self.clone(), body, unread: Bytes::new(), line: Vec::new() })
+    }
+
+    /// Posts a `SubmitRequest`. The caller decides how long to wait.
+    pub(crate) async fn submit(&self, json: Bytes) -> Result<Bytes, Error> {
+        let mut request = Request::new(Full::new(json));
+        *request.method_mut() = Method::POST;
+        *request.uri_mut() = self.0.submissions.clone();
+        request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        self.read_all(self.exchange(request).await?).await
+    }
+
+    /// Reads something that exists only once its epoch is final.
+    pub(crate) async fn get_final<T: DeserializeOwned>(
+        &self,
+        route: &str,
+    ) -> Result<Option<T>, Error> {
+        match self.get_json(route).await {
+            Err(Error::Problem(problem)) if problem.is(RequestCode::NotFinal) => Ok(None),
+            answer => answer.map(Some),
+        }
+    }
+
+    pub(crate) async fn get_json<T: DeserializeOwned>(&self, route: &str) -> Result<T, Error> {
+        parse(&self.get(route).await?)
+    }
+
+    async fn get(&self, route: &str) -> Result<Bytes, Error> {
+        let request = self.get_request(route)?;
+        self.in_time(async { self.read_all(self.exchange(request).await?).await }).await?
+    }
+
+    fn get_request(&self, route: &str) -> Result<Request<Full<Bytes>>, Error> {
+        let url = format!("{}/v1/{route}", self.0.url);
+        Request::get(&url).body(Full::default()).map_err(|_| Error::Url(url))
+    }
+
+    /// The body of a success, or the problem that any other reply states.
+    async fn exchange(&self, request: Request<Full<Bytes>>) -> Result<Incoming, Error> {
+        let turn = self.0.turn.fetch_add(1, Ordering::Relaxed);
+        let connection = &self.0.connections[turn % self.0.connections.len()];
+        let response = connection.request(request).await.map_err(|error| self.failed(&error))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response.into_body());
+        }
+        let problem = parse::<Problem>(&self.read_all(response.into_body()).await?);
+        Err(problem.map_or_else(|_| self.unreachable(status), Error::Problem))
+    }
+
+    async fn read_all(&self, body: Incoming) -> Result<Bytes, Error> {
+        let body = Limited::new(body, MAX_REPLY_BYTES).collect().await;
+        Ok(body.map_err(|error| self.failed(&*error))?.to_bytes())
+    }
+
+    async fn in_time<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
+        timeout(TIMEOUT, work).await.map_err(|_| self.unreachable("it timed out"))
+    }
+
+    /// The innermost cause is the one that says "connection refused".
+    fn failed(&self, error: &dyn std::error::Error) -> Error {
+        error.source().map_or_else(|| self.unreachable(error), |cause| self.failed(cause))
+    }
+
+    fn unreachable(&self, reason: impl Display) -> Error {
+        Error::Unreachable { url: self.0.url.clone(), reason: reason.to_string() }
+    }
+}
+
+/// One server's stream of batches, **unverified**.
+pub struct BatchStream {
+    server: Server,
+    body: Incoming,
+    unread: Bytes,
+    line: Vec<u8>,
+}
+
+impl BatchStream {
+    /// Waits for the next batch. Nothing is lost if the wait is cancelled.
+    pub async fn next(&mut self) -> Result<BatchReply, Error> {
+        loop {
+            let end = self.unread.iter().position(|&byte| byte == b'\n');
+            let piece = self.unread.split_to(end.map_or(self.unread.len(), |end| end + 1));
+            self.line.extend_from_slice(&piece);
+            if self.line.len() > MAX_REPLY_BYTES {
+                return Err(Invalid::Encoding.into());
+            }
+            if end.is_none() {
+                self.unread = self.next_chunk().await?;
+                continue;
+            }
+            // A blank line is a heartbeat.
+            let line = std::mem::take(&mut self.line);
+            if !line.trim_ascii().is_empty() {
+                return parse(&line);
+            }
+        }
+    }
+
+    async fn next_chunk(&mut self) -> Result<Bytes, Error> {
+        match self.server.in_time(self.body.frame()).await? {
+            Some(Ok(frame)) => Ok(frame.into_data().unwrap_or_default()),
+            Some(Err(error)) => Err(self.server.failed(&error)),
+            None => Err(self.server.unreachable("its stream ended")),
+        }
+    }
+}
+
+pub(crate) fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
+    serde_json::from_slice(json).map_err(|_| Invalid::Encoding.into())
+}

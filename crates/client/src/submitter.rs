@@ -1,0 +1,48 @@
+use tidemark_types::{
+    Claim, Epoch, Hash, ProjectId, Receipt, SecretKey, Submission, SubmitterId, ValidatorId,
+    ValidatorSet,
+};
+
+use crate::{Client, Error, Failure, Suspects};
+
+/// One snapshotter: its key, and what it has learned of the validators.
+pub struct Submitter {
+    client: Client,
+    id: SubmitterId,
+    key: SecretKey,
+    first: ValidatorId,
+    suspects: Suspects,
+}
+
+impl Client {
+    /// The submitter with this key. It tries a validator drawn at random first.
+    pub fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
+        let public = key.public();
+        let id = self.genesis().submitter_with(&public).ok_or(Error::Unregistered(public))?;
+        let first = ValidatorId(rand::random_range(0..self.genesis().committee().size() as u8));
+        Ok(Submitter { client: self.clone(), id, key, first, suspects: Suspects::default() })
+    }
+}
+
+impl Submitter {
+    /// Its index in the registry.
+    pub fn id(&self) -> SubmitterId {
+        self.id
+    }
+
+    /// Tries this validator first, for one that is known to be near.
+    #[must_use]
+    pub fn preferring(self, first: ValidatorId) -> Self {
+        Self { first, ..self }
+    }
+
+    /// Signs a snapshot's hash.
+    pub fn sign(&self, project: ProjectId, epoch: Epoch, hash: Hash) -> Submission {
+        Claim { project, epoch, submitter: self.id, hash }.sign(self.client.genesis(), &self.key)
+    }
+
+    /// Gets a verified receipt for each submission, or the reason why not. Sending again is safe.
+    pub async fn submit(&self, submissions: &[Submission]) -> Vec<Result<Receipt, Failure>> {
+        self.client.submit(submissions, ValidatorSet::of(self.first), &self.suspects).await
+    }
+}
