@@ -22,6 +22,8 @@ pub struct Refusal {
     Hash,
     Serialize,
     Deserialize,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
     thiserror::Error,
     utoipa::ToSchema,
 )]

@@ -1,0 +1,66 @@
+//! `tidemark audit`.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use serde::Serialize;
+use tidemark_client::{Client, Directory};
+use tidemark_types::SubmitterId;
+
+use super::{Figures, Violation};
+use crate::record::{self, Record};
+
+/// Check a record of `tidemark load` against the five promises, and report its figures.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The record's folders. Shard 0's comes first.
+    #[arg(value_name = "DIR", required = true)]
+    record: Vec<PathBuf>,
+    /// Read the batches from this mesh into the record first. It is needed once, while the mesh runs.
+    #[arg(long, value_name = "FILE")]
+    mesh: Option<PathBuf>,
+    /// Allow batches to list submitters that the load did not play.
+    #[arg(long)]
+    other_traffic: bool,
+    /// Print the report as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    violations: Vec<Violation>,
+    #[serde(flatten)]
+    figures: Figures,
+}
+
+impl Args {
+    /// Runs the command. It fails if a promise was broken.
+    pub fn run(self) -> Result<ExitCode> {
+        if let Some(mesh) = &self.mesh {
+            let client = Client::open(&Directory::load(mesh)?)?;
+            tokio::runtime::Runtime::new()?.block_on(record::collect(&client, &self.record[0]))?;
+        }
+        let mut record = Record::open(&self.record)?;
+        if self.other_traffic {
+            let played: BTreeSet<_> =
+                record.sends.iter().map(|sent| sent.claim.submitter).collect();
+            let registry = (0..record.genesis.charter().submitters.len() as u32).map(SubmitterId);
+            record.conditions.other_submitters.extend(registry.filter(|id| !played.contains(id)));
+        }
+
+        let report =
+            Report { violations: super::violations(&record), figures: super::figures(&record) };
+        if self.json {
+            println!("{}", serde_json::to_string_pretty(&report)?);
+        } else if report.violations.is_empty() {
+            println!("{}Every promise was kept.", report.figures);
+        } else {
+            print!("{}", report.figures);
+            report.violations.iter().for_each(|violation| println!("{violation}"));
+        }
+        Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}

@@ -1,0 +1,212 @@
+//! The figures of `docs/benchmark.md` that clients and readers can measure.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+use tidemark_types::Epoch;
+
+use super::history::{self, History};
+use super::{Timeline, outage};
+use crate::record::{Outcome, Record, Sent};
+
+/// A submission sent this long before its cutoff, or longer, is expected to be on time.
+const LAST_MOMENT_MS: u64 = 500;
+
+/// What a run measured.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Figures {
+    /// How many epochs were measured.
+    pub epochs: usize,
+    /// From an epoch's cutoff until a reader had its batch from the anchor log.
+    pub lag_ms: Option<Spread>,
+    /// Distinct genuine submissions.
+    pub sent: u64,
+    /// Those that got a receipt.
+    pub receipted: u64,
+    /// The rest, by reason.
+    pub refusals: BTreeMap<&'static str, u64>,
+    /// How the clients fared whose first validator was sound.
+    #[serde(flatten)]
+    pub sound: Clients,
+    /// How the others fared, if any validator was faulty.
+    pub others: Option<Clients>,
+    /// The longest wait for receipts and batches after a quorum's return, if it was ever lost.
+    pub resume_ms: Option<u64>,
+    /// Receipts whose last batch was not anchored by the end, so that they could not be judged.
+    pub unsettled: u64,
+    /// How far behind its schedule the load itself ran. The waits include this.
+    pub lateness_ms: Option<Spread>,
+    /// Each measured epoch's lag.
+    pub lag_by_epoch: Vec<EpochLag>,
+}
+
+/// How one group of clients fared. A figure is absent if there was nothing to measure.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Clients {
+    /// From the scheduled send until the client held a receipt.
+    pub receipt_ms: Option<Spread>,
+    /// Of those sent 500 ms or more before their cutoff, the share in their own epoch's batch.
+    pub on_time_share: Option<f64>,
+    /// The same for those sent in the last 500 ms.
+    pub last_moment_share: Option<f64>,
+}
+
+/// The middle and the slow end of some durations, in milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Spread {
+    /// The median.
+    pub p50: f64,
+    /// The least that 99% do not exceed.
+    pub p99: f64,
+    /// The longest.
+    pub max: f64,
+}
+
+/// One epoch's lag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct EpochLag {
+    /// The epoch, as the genesis counts.
+    pub epoch: Epoch,
+    /// From its cutoff until a reader had its batch.
+    pub lag_ms: u64,
+}
+
+impl Figures {
+    pub(super) fn of(record: &Record, timeline: &Timeline) -> Self {
+        let lag_by_epoch: Vec<_> = (record.anchored.iter())
+            .filter(|seen| record.measured.contains(&seen.epoch))
+            .map(|seen| EpochLag {
+                epoch: seen.epoch,
+                lag_ms: seen.at_ms.saturating_sub(record.genesis.cutoff_ms(seen.epoch)),
+            })
+            .collect();
+        let mut counts = Counts::default();
+        history::for_each(record, |history| counts.add(record, history));
+        Self {
+            epochs: lag_by_epoch.len(),
+            lag_ms: Spread::of_micros(lag_by_epoch.iter().map(|epoch| epoch.lag_ms * 1000)),
+            sent: counts.receipted + counts.refusals.values().sum::<u64>(),
+            receipted: counts.receipted,
+            sound: counts.clients(record, false),
+            others: (!record.conditions.faulty.is_empty()).then(|| counts.clients(record, true)),
+            resume_ms: outage::resume_ms(record, timeline),
+            unsettled: counts.unsettled,
+            lateness_ms: Spread::of_micros(record.sends.iter().map(|s| s.lateness_us.into())),
+            refusals: counts.refusals,
+            lag_by_epoch,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Counts {
+    receipted: u64,
+    refusals: BTreeMap<&'static str, u64>,
+    unsettled: u64,
+    /// By whether the first validator was faulty.
+    on_time: [Share; 2],
+    last_moment: [Share; 2],
+}
+
+impl Counts {
+    fn add(&mut self, record: &Record, history: &History) {
+        let Some(sent) = history.first_send else { return };
+        if let Some(deadline) = history.deadline {
+            self.receipted += 1;
+            let anchored = record.batches.last().map(|batch| batch.header.epoch);
+            self.unsettled += u64::from(history.listed.is_none() && Some(deadline) > anchored);
+        } else {
+            let reason = match sent.outcome {
+                Outcome::Refused(code) => code.name(),
+                _ => "unanswered",
+            };
+            *self.refusals.entry(reason).or_default() += 1;
+        }
+
+        let epoch = history.claim.epoch;
+        let shares = match record.genesis.cutoff_ms(epoch).saturating_sub(sent.at_ms) {
+            _ if !record.measured.contains(&epoch) => return,
+            0 => return,
+            1..LAST_MOMENT_MS => &mut self.last_moment,
+            _ => &mut self.on_time,
+        };
+        let share = &mut shares[usize::from(first_is_faulty(record, sent))];
+        share.all += 1;
+        share.listed += u64::from(history.listed == Some(epoch));
+    }
+
+    fn clients(&self, record: &Record, faulty: bool) -> Clients {
+        let waits = record.sends.iter().filter_map(|sent| match sent.outcome {
+            Outcome::Receipt { wait_us, .. } => {
+                (!sent.forged && first_is_faulty(record, sent) == faulty).then_some(wait_us.into())
+            }
+            Outcome::Refused(_) | Outcome::Unanswered => None,
+        });
+        Clients {
+            receipt_ms: Spread::of_micros(waits),
+            on_time_share: self.on_time[usize::from(faulty)].value(),
+            last_moment_share: self.last_moment[usize::from(faulty)].value(),
+        }
+    }
+}
+
+fn first_is_faulty(record: &Record, sent: &Sent) -> bool {
+    record.conditions.faulty.contains(sent.first)
+}
+
+#[derive(Default)]
+struct Share {
+    listed: u64,
+    all: u64,
+}
+
+impl Share {
+    fn value(&self) -> Option<f64> {
+        (self.all > 0).then(|| self.listed as f64 / self.all as f64)
+    }
+}
+
+impl Spread {
+    fn of_micros(durations: impl Iterator<Item = u64>) -> Option<Self> {
+        let mut durations: Vec<_> = durations.collect();
+        let mut percentile = |percent: usize| {
+            let rank = (durations.len() * percent).div_ceil(100).checked_sub(1)?;
+            Some(*durations.select_nth_unstable(rank).1 as f64 / 1000.0)
+        };
+        Some(Self { p50: percentile(50)?, p99: percentile(99)?, max: percentile(100)? })
+    }
+}
+
+impl fmt::Display for Spread {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "p50 {:.0} ms, p99 {:.0} ms, max {:.0} ms", self.p50, self.p99, self.max)
+    }
+}
+
+/// A line for each figure that was measured.
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut line = |name: &str, value: Option<String>| match value {
+            Some(value) => writeln!(f, "{name:<22}{value}"),
+            None => Ok(()),
+        };
+        let text = |spread: Option<Spread>| spread.map(|spread| spread.to_string());
+        let percent = |share: Option<f64>| share.map(|share| format!("{:.3}%", 100.0 * share));
+        line("epochs", Some(self.epochs.to_string()))?;
+        line("lag", text(self.lag_ms))?;
+        line("receipted", Some(format!("{} of {}", self.receipted, self.sent)))?;
+        for (reason, count) in &self.refusals {
+            line(&format!("  {reason}"), Some(count.to_string()))?;
+        }
+        for (whose, clients) in [("", Some(&self.sound)), (", others", self.others.as_ref())] {
+            let Some(clients) = clients else { continue };
+            line(&format!("receipt wait{whose}"), text(clients.receipt_ms))?;
+            line(&format!("on time{whose}"), percent(clients.on_time_share))?;
+            line(&format!("last moment{whose}"), percent(clients.last_moment_share))?;
+        }
+        line("resumed within", self.resume_ms.map(|ms| format!("{ms} ms")))?;
+        line("unsettled receipts", (self.unsettled > 0).then(|| self.unsettled.to_string()))?;
+        line("load's own lateness", text(self.lateness_ms))
+    }
+}

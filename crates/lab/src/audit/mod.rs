@@ -1,0 +1,50 @@
+//! Checks a [`Record`] against the five promises, and measures it.
+//!
+//! The rules are pure functions of the record. They share no code with the protocol: majorities
+//! are counted afresh from the entries, and the entries are matched against what clients sent.
+//!
+//! | promise | rules |
+//! |---|---|
+//! | 1, one batch an epoch | `chain` |
+//! | 2, a receipt is honoured | `listing` |
+//! | 3, counted once, by strict majority | `listing`, `tally` |
+//! | 4, in order and for good | `chain` |
+//! | 5, pauses without a quorum and resumes with one | `outage` |
+
+mod args;
+mod chain;
+mod figures;
+mod history;
+mod listing;
+mod outage;
+mod tally;
+mod timeline;
+mod violation;
+
+pub use args::Args;
+pub use figures::{Clients, EpochLag, Figures, Spread};
+use timeline::Timeline;
+use violation::Findings;
+pub use violation::{Kind, Violation};
+
+use crate::record::Record;
+
+/// Every broken promise in the record, with its evidence.
+pub fn violations(record: &Record) -> Vec<Violation> {
+    let timeline = Timeline::of(record);
+    let mut findings = Findings::default();
+    chain::check(record, &timeline, &mut findings);
+    tally::check(record, &mut findings);
+    outage::check_batches(record, &timeline, &mut findings);
+    let listings = listing::Rules::new(record);
+    history::for_each(record, |history| {
+        listings.check(history, &mut findings);
+        outage::check_receipt(record, &timeline, history, &mut findings);
+    });
+    findings.into_violations()
+}
+
+/// The benchmark's figures, as far as clients and readers can see them.
+pub fn figures(record: &Record) -> Figures {
+    Figures::of(record, &Timeline::of(record))
+}

@@ -1,0 +1,145 @@
+//! Promise 5: nothing new without a quorum, and everything within two epoch lengths of its return.
+//!
+//! Work under way when a quorum is lost may still finish, and acks gathered before and after a
+//! change may add up. So only what both began and ended inside one phase without a quorum counts.
+
+use std::ops::Range;
+
+use tidemark_types::Epoch;
+
+use super::history::{self, History, Named};
+use super::timeline::Phase;
+use super::{Findings, Kind, Timeline};
+use crate::record::Record;
+
+pub(super) fn check_receipt(
+    record: &Record,
+    timeline: &Timeline,
+    history: &History,
+    findings: &mut Findings,
+) {
+    if let (Some(sent), Some(held_ms)) = (history.first_send, history.receipted_ms)
+        && let Some(outage) = outage_over(timeline, sent.at_ms, held_ms)
+        && !record.conditions.other_submitters.contains(&history.claim.submitter)
+    {
+        let (claim, sent_ms) = (Named(history.claim), sent.at_ms);
+        findings.add(
+            Kind::ReceiptWithoutQuorum,
+            format_args!(
+                "{claim} was first sent at {sent_ms} and receipted at {held_ms}, with no quorum \
+                 during {outage:?}"
+            ),
+        );
+    }
+}
+
+pub(super) fn check_batches(record: &Record, timeline: &Timeline, findings: &mut Findings) {
+    for seen in &record.anchored {
+        let cutoff_ms = record.genesis.cutoff_ms(seen.epoch);
+        let earliest_close_ms = cutoff_ms.saturating_sub(record.conditions.clock_skew_ms);
+        if let Some(outage) = outage_over(timeline, earliest_close_ms, seen.at_ms) {
+            findings.add(
+                Kind::BatchWithoutQuorum,
+                format_args!(
+                    "epoch {} ended at {cutoff_ms} and was anchored by {}, with no quorum during \
+                     {outage:?}",
+                    seen.epoch, seen.at_ms
+                ),
+            );
+        }
+    }
+    check_resumes(record, timeline, findings);
+    check_not_stalled(record, timeline, findings);
+}
+
+/// The phase without a quorum that covers both moments, if there is one.
+fn outage_over(timeline: &Timeline, from_ms: u64, to_ms: u64) -> Option<&Range<u64>> {
+    let phase = timeline.at(from_ms)?;
+    (!phase.any_quorum && phase.span.contains(&to_ms)).then_some(&phase.span)
+}
+
+fn can_anchor(phase: &Phase) -> bool {
+    phase.sound_quorum && phase.anchor_up
+}
+
+fn allowed_ms(record: &Record) -> u64 {
+    2 * u64::from(record.genesis.charter().epoch_ms)
+}
+
+/// The stretches in which something held again, having not held.
+fn returns(timeline: &Timeline, holds: fn(&Phase) -> bool) -> impl Iterator<Item = Range<u64>> {
+    timeline.spans(holds).into_iter().filter(|span| span.start > 0)
+}
+
+fn check_resumes(record: &Record, timeline: &Timeline, findings: &mut Findings) {
+    let mut check = |what: &str, span: &Range<u64>, waited_ms: u64| {
+        if waited_ms > allowed_ms(record) {
+            findings.add(
+                Kind::SlowResume,
+                format_args!(
+                    "{what} had not resumed {waited_ms} ms after healing at {}",
+                    span.start
+                ),
+            );
+        }
+    };
+    for span in returns(timeline, |phase| phase.sound_quorum) {
+        check("receipts", &span, wait_for_receipts(record, &span));
+    }
+    for span in returns(timeline, can_anchor) {
+        check("batches", &span, wait_for_batches(record, &span));
+    }
+}
+
+/// The longest wait, after a quorum's return, for both receipts and batches.
+pub(super) fn resume_ms(record: &Record, timeline: &Timeline) -> Option<u64> {
+    returns(timeline, |phase| phase.sound_quorum)
+        .map(|span| wait_for_receipts(record, &span).max(wait_for_batches(record, &span)))
+        .max()
+}
+
+/// How much of `span` passed before a fresh receipt. None did, if nobody asked for one.
+fn wait_for_receipts(record: &Record, span: &Range<u64>) -> u64 {
+    let genesis = &record.genesis;
+    let present = genesis.epoch_at(span.start);
+    let first_epoch = span.start..span.start + u64::from(genesis.charter().epoch_ms);
+    let asked = record.sends.iter().any(|sent| {
+        !sent.forged
+            && first_epoch.contains(&sent.at_ms)
+            && sent.claim.epoch == genesis.epoch_at(sent.at_ms)
+    });
+    if !asked {
+        return 0;
+    }
+    let held_ms = (record.sends.iter().filter_map(history::receipt))
+        .filter(|&(held_ms, deadline)| held_ms >= span.start && deadline >= present)
+        .fold(span.end, |first_ms, (held_ms, _)| first_ms.min(held_ms));
+    held_ms - span.start
+}
+
+/// How much of `span` passed before every epoch that had ended by its start was anchored.
+fn wait_for_batches(record: &Record, span: &Range<u64>) -> u64 {
+    let present = record.genesis.epoch_at(span.start);
+    if present <= record.measured.start {
+        return 0;
+    }
+    let seen = record.anchored.iter().find(|seen| seen.epoch.next() >= present);
+    seen.map_or(span.end, |seen| seen.at_ms.clamp(span.start, span.end)) - span.start
+}
+
+/// Every measured epoch, and every epoch that a receipt names, must be anchored in the end.
+fn check_not_stalled(record: &Record, timeline: &Timeline, findings: &mut Findings) {
+    let deadlines = record.sends.iter().filter_map(history::receipt).map(|(_, epoch)| epoch.next());
+    let owed_until = deadlines.fold(record.measured.end, Epoch::max);
+    let missing = record.anchored.last().map_or(record.measured.start, |seen| seen.epoch.next());
+    let last_chance = timeline.spans(can_anchor).pop().filter(|span| span.end == record.ended_ms);
+    if let Some(span) = last_chance.filter(|_| missing < owed_until) {
+        let waited_ms = span.end.saturating_sub(span.start.max(record.genesis.cutoff_ms(missing)));
+        if waited_ms > allowed_ms(record) {
+            findings.add(
+                Kind::Stalled,
+                format_args!("epoch {missing} was not anchored in {waited_ms} ms with a quorum"),
+            );
+        }
+    }
+}

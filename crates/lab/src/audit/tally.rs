@@ -1,0 +1,84 @@
+//! Promise 3 for one batch: counts the majorities again, from the entries alone.
+
+use std::collections::BTreeMap;
+
+use tidemark_types::{Entry, Epoch, Hash, Listing, ProjectId, ProjectResult};
+
+use super::history::Named;
+use super::{Findings, Kind};
+use crate::record::Record;
+
+pub(super) fn check(record: &Record, findings: &mut Findings) {
+    for batch in &record.batches {
+        let Some(entries) = &batch.entries else { continue };
+        let epoch = batch.header.epoch;
+        check_late_marks(epoch, entries, findings);
+
+        let mut on_time: Vec<_> = entries.iter().filter(|e| e.claim.epoch == epoch).collect();
+        on_time.sort_by_key(|entry| (entry.claim.project, entry.claim.submitter));
+        let counted: Vec<_> = on_time
+            .chunk_by(|a, b| a.claim.project == b.claim.project)
+            .map(|entries| count(entries, findings))
+            .collect();
+        compare(epoch, &batch.results, &counted, findings);
+    }
+}
+
+fn check_late_marks(epoch: Epoch, entries: &[Entry], findings: &mut Findings) {
+    for Entry { claim, listing } in entries {
+        if claim.epoch > epoch || (claim.epoch < epoch) != (*listing == Listing::Late) {
+            findings.add(
+                Kind::WrongLateMark,
+                format_args!("batch {epoch} lists {} as {listing:?}", Named(claim)),
+            );
+        }
+    }
+}
+
+/// One project's result, from its on-time entries in order of submitter.
+fn count(entries: &[&Entry], findings: &mut Findings) -> ProjectResult {
+    let mut submitters = 0;
+    let mut backers = BTreeMap::<Hash, u32>::new();
+    for own in entries.chunk_by(|a, b| a.claim.submitter == b.claim.submitter) {
+        submitters += 1;
+        let hash = own[0].claim.hash;
+        let conflict = own.iter().any(|entry| entry.claim.hash != hash);
+        if !conflict {
+            *backers.entry(hash).or_default() += 1;
+        }
+        for entry in own.iter().filter(|entry| (entry.listing == Listing::Conflict) != conflict) {
+            let (claim, listing, hashes) = (Named(&entry.claim), entry.listing, own.len());
+            findings.add(
+                Kind::WrongConflictMark,
+                format_args!("{claim} is listed as {listing:?}, as one of {hashes} on time"),
+            );
+        }
+    }
+    let best = backers.into_iter().max_by_key(|&(_, backers)| backers);
+    ProjectResult {
+        project: entries[0].claim.project,
+        hash: best.filter(|&(_, backers)| 2 * backers > submitters).map(|(hash, _)| hash),
+        backers: best.map_or(0, |(_, backers)| backers),
+        submitters,
+    }
+}
+
+fn compare(
+    epoch: Epoch,
+    stated: &[ProjectResult],
+    counted: &[ProjectResult],
+    findings: &mut Findings,
+) {
+    let mut projects = BTreeMap::<ProjectId, [Vec<&ProjectResult>; 2]>::new();
+    for (side, results) in [stated, counted].into_iter().enumerate() {
+        for result in results {
+            projects.entry(result.project).or_default()[side].push(result);
+        }
+    }
+    for [stated, counted] in projects.values().filter(|[stated, counted]| stated != counted) {
+        findings.add(
+            Kind::WrongResult,
+            format_args!("batch {epoch} states {stated:?}, but its entries give {counted:?}"),
+        );
+    }
+}

@@ -1,0 +1,126 @@
+//! When the mesh had a quorum, worked out from what was done to it.
+
+use std::ops::Range;
+
+use tidemark_types::{Committee, ValidatorId, ValidatorSet};
+
+use crate::record::Record;
+use crate::workload::Action;
+
+/// A stretch of time in which nothing was done to the mesh.
+pub(super) struct Phase {
+    pub span: Range<u64>,
+    /// Whether any quorum was running and connected, liars and lost disks included. If not,
+    /// progress is forbidden.
+    pub any_quorum: bool,
+    /// Whether a quorum of honest validators with their memory was. If so, progress is owed.
+    pub sound_quorum: bool,
+    pub anchor_up: bool,
+}
+
+pub(super) struct Timeline {
+    /// From time 0 to the end of the record, with no holes.
+    pub phases: Vec<Phase>,
+    /// The validators that lost a disk at any time.
+    pub ever_forgot: ValidatorSet,
+}
+
+enum Change<'a> {
+    Fault(&'a Action),
+    Whole(ValidatorId),
+}
+
+impl Timeline {
+    pub(super) fn of(record: &Record) -> Self {
+        let faults = record.conditions.faults.iter().map(|f| (f.at_ms, Change::Fault(&f.action)));
+        let recoveries = record.recoveries.iter().map(|r| (r.at_ms, Change::Whole(r.validator)));
+        let mut changes: Vec<_> = faults.chain(recoveries).collect();
+        changes.sort_by_key(|(at_ms, _)| *at_ms);
+
+        let mut mesh = Mesh::default();
+        let mut timeline = Self { phases: Vec::new(), ever_forgot: ValidatorSet::EMPTY };
+        let mut from_ms = 0;
+        let phase = |mesh: &Mesh, span| {
+            let committee = record.genesis.committee();
+            Phase {
+                span,
+                any_quorum: mesh.has_quorum(committee, ValidatorSet::EMPTY),
+                sound_quorum: mesh.has_quorum(committee, mesh.forgot | record.conditions.liars),
+                anchor_up: !mesh.anchor_down,
+            }
+        };
+        for (at_ms, change) in changes {
+            if matches!(change, Change::Whole(validator) if !mesh.forgot.contains(validator)) {
+                continue;
+            }
+            let at_ms = at_ms.min(record.ended_ms);
+            timeline.phases.push(phase(&mesh, from_ms..at_ms));
+            from_ms = at_ms;
+            match change {
+                Change::Fault(action) => mesh.apply(action),
+                Change::Whole(validator) => mesh.forgot.remove(validator),
+            }
+            timeline.ever_forgot = timeline.ever_forgot | mesh.forgot;
+        }
+        timeline.phases.push(phase(&mesh, from_ms..record.ended_ms));
+        timeline.phases.retain(|phase| !phase.span.is_empty());
+        timeline
+    }
+
+    /// The phase in which a moment falls.
+    pub(super) fn at(&self, at_ms: u64) -> Option<&Phase> {
+        self.phases.get(self.phases.partition_point(|phase| phase.span.end <= at_ms))
+    }
+
+    /// The longest unbroken stretches in which something held.
+    pub(super) fn spans(&self, holds: impl Fn(&Phase) -> bool) -> Vec<Range<u64>> {
+        (self.phases.chunk_by(|a, b| holds(a) == holds(b)))
+            .filter(|run| holds(&run[0]))
+            .map(|run| run[0].span.start..run[run.len() - 1].span.end)
+            .collect()
+    }
+}
+
+#[derive(Default)]
+struct Mesh {
+    killed: ValidatorSet,
+    paused: ValidatorSet,
+    forgot: ValidatorSet,
+    sides: Vec<ValidatorSet>,
+    anchor_down: bool,
+}
+
+impl Mesh {
+    fn apply(&mut self, action: &Action) {
+        match action {
+            Action::Kill { validators } => {
+                self.killed = self.killed | set(validators);
+                self.paused = self.paused - set(validators);
+            }
+            Action::Restart { validators } => self.killed = self.killed - set(validators),
+            Action::Wipe { validators }
+            | Action::Rollback { validators }
+            | Action::Damage { validators } => {
+                self.killed = self.killed - set(validators);
+                self.forgot = self.forgot | set(validators);
+            }
+            Action::Pause { validators } => self.paused = self.paused | set(validators),
+            Action::Resume { validators } => self.paused = self.paused - set(validators),
+            Action::Partition { sides } => self.sides = sides.iter().map(|s| set(s)).collect(),
+            Action::Heal => self.sides.clear(),
+            Action::KillAnchor => self.anchor_down = true,
+            Action::RestartAnchor | Action::WipeAnchor => self.anchor_down = false,
+            Action::AwaitWhole { .. } => {}
+        }
+    }
+
+    fn has_quorum(&self, committee: Committee, without: ValidatorSet) -> bool {
+        let up = committee.everyone() - self.killed - self.paused - without;
+        let unnamed = self.sides.iter().fold(up, |rest, &side| rest - side);
+        self.sides.iter().chain([&unnamed]).any(|&side| (side & up).len() >= committee.quorum())
+    }
+}
+
+fn set(validators: &[usize]) -> ValidatorSet {
+    validators.iter().filter_map(|&index| index.try_into().ok()).map(ValidatorId).collect()
+}

@@ -1,0 +1,128 @@
+//! `tidemark load`.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tidemark_client::{Directory, Options, unix_ms};
+use tidemark_types::{Epoch, Genesis};
+use tokio::sync::mpsc;
+
+use super::{Plan, Progress, Shard};
+use crate::workload::{self, Trace, Workload};
+
+/// Enough to make and sign the first requests.
+const HEAD_START_MS: u64 = 2_000;
+
+/// Send a workload or a trace to a running mesh, and keep a record for `tidemark audit`.
+#[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("traffic").required(true))]
+pub struct Args {
+    /// The mesh's directory.
+    #[arg(long, value_name = "FILE", env = "TIDEMARK_MESH", default_value = "mesh.json")]
+    mesh: PathBuf,
+    /// A named workload, with the mesh's own validators and epoch length.
+    #[arg(long, value_name = "NAME", group = "traffic")]
+    workload: Option<Workload>,
+    /// A folder with workload.json and trace.csv. Its faults are not played.
+    #[arg(long, value_name = "DIR", group = "traffic")]
+    trace: Option<PathBuf>,
+    /// How many epochs to play [default: 25, or the whole trace].
+    #[arg(long, value_name = "N")]
+    epochs: Option<u64>,
+    /// The share of the workload's submitters and projects to use.
+    #[arg(long, value_name = "SHARE", default_value_t = 1.0, conflicts_with = "trace")]
+    scale: f64,
+    /// Decides the workload's rows and the submitters' keys.
+    #[arg(long, value_name = "S", default_value_t = workload::DEFAULT_SEED)]
+    seed: u64,
+    /// The folder for the record.
+    #[arg(long, value_name = "DIR", default_value = "record")]
+    out: PathBuf,
+    /// Play only this part of the submitters, such as 0/4. Each part needs the same --first-epoch.
+    #[arg(long, value_name = "I/K", requires = "first_epoch")]
+    shard: Option<Shard>,
+    /// The mesh's epoch in which to begin [default: the next].
+    #[arg(long, value_name = "EPOCH")]
+    first_epoch: Option<Epoch>,
+    /// Spread the requests over this many connections or more.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    connections: usize,
+    /// How long a client keeps trying for a receipt.
+    #[arg(long, value_name = "MS", default_value_t = Options::default().patience.as_millis() as u64)]
+    patience_ms: u64,
+    /// Send nothing: print the submitters' keys, one a line, for a genesis to register.
+    #[arg(long, conflicts_with = "save_trace")]
+    print_registry: bool,
+    /// Send nothing: write the workload as a trace, for 25 validators and 12 s epochs.
+    #[arg(long, value_name = "DIR")]
+    save_trace: Option<PathBuf>,
+}
+
+impl Args {
+    /// Runs the command.
+    pub fn run(self) -> Result<ExitCode> {
+        if self.print_registry {
+            let keys = workload::registry(self.seed, self.trace(None)?.spec.submitters);
+            let mut out = std::io::BufWriter::new(std::io::stdout());
+            keys.iter().try_for_each(|key| writeln!(out, "{key}"))?;
+            out.flush()?;
+        } else if let Some(folder) = &self.save_trace {
+            self.trace(None)?.save(folder)?;
+        } else {
+            rlimit::increase_nofile_limit(u64::MAX)?;
+            tokio::runtime::Runtime::new()?.block_on(play(self.plan()?))?;
+            let (out, mesh) = (self.out.display(), self.mesh.display());
+            eprintln!("Done. To check the record: tidemark audit {out} --mesh {mesh}");
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn trace(&self, genesis: Option<&Genesis>) -> Result<Trace> {
+        let Some(workload) = self.workload else {
+            let mut trace =
+                Trace::open(self.trace.as_ref().context("name a workload or a trace")?)?;
+            trace.spec.epochs = trace.spec.epochs.min(self.epochs.unwrap_or(u64::MAX));
+            return Ok(trace);
+        };
+        let mut spec = workload.spec(25, self.epochs.unwrap_or(25)).scaled(self.scale);
+        if let Some(genesis) = genesis {
+            spec.validators = genesis.committee().size();
+            spec.epoch_ms = genesis.charter().epoch_ms.into();
+        }
+        Ok(Trace::generate(workload, spec, self.seed))
+    }
+
+    fn plan(&self) -> Result<Plan> {
+        let directory = Directory::load(&self.mesh)?;
+        let genesis = Arc::new(directory.read_genesis()?);
+        let trace = self.trace(Some(&genesis))?;
+        let next = genesis.epoch_at(unix_ms() + HEAD_START_MS).next();
+        let first_epoch = self.first_epoch.unwrap_or(next);
+        ensure!(genesis.start_ms(first_epoch) > unix_ms(), "epoch {first_epoch} has begun already");
+        let plan = Plan::new(genesis, vec![directory], trace, self.seed, first_epoch);
+        Ok(Plan {
+            record: Some(self.out.clone()),
+            shard: self.shard.unwrap_or(plan.shard),
+            connections: self.connections,
+            patience: Duration::from_millis(self.patience_ms),
+            ..plan
+        })
+    }
+}
+
+async fn play(plan: Plan) -> Result<()> {
+    let wait_ms = plan.genesis.start_ms(plan.first_epoch).saturating_sub(unix_ms());
+    eprintln!("Starting with epoch {}, in {} s.", plan.first_epoch, wait_ms.div_ceil(1000));
+    let (progress, mut news) = mpsc::channel(64);
+    let show = async {
+        while let Some(Progress { batch, lag_ms, sent, receipted }) = news.recv().await {
+            let epoch = batch.epoch;
+            eprintln!("epoch {epoch} anchored after {lag_ms} ms; {receipted} of {sent} receipted");
+        }
+    };
+    tokio::join!(super::run(plan, progress), show).0
+}

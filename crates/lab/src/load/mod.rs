@@ -1,0 +1,225 @@
+//! Replays a trace against a mesh, through the real client library, and records what it sees.
+//!
+//! The load is open-loop: requests go out on schedule whatever the replies, and a wait counts from
+//! the scheduled time. So that the load's own work is not mistaken for the mesh's, all that can be
+//! done early or late is kept off the threads that send:
+//!
+//! ```text
+//! trace → planner ─┬→ signer → sender ─┬→ recorder        reader ← anchor log, validators
+//!                  └→ signer → sender ─┘
+//! ```
+//!
+//! Each submitter belongs to one signer and sender. Every queue is bounded, which is what keeps the
+//! planner and the signers only a few seconds ahead.
+
+mod args;
+mod planner;
+mod reader;
+mod recorder;
+mod sender;
+mod signer;
+
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+pub use args::Args;
+use futures_util::future::try_join_all;
+use tidemark_client::{Client, Directory, Options, unix_ms};
+use tidemark_types::api::BatchReply;
+use tidemark_types::{Epoch, Genesis, SubmitterId};
+use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
+
+use self::reader::{Reader, Seen};
+use self::recorder::Tally;
+use crate::record::{Manifest, SendLog};
+use crate::workload::{Trace, submitter_key};
+
+/// How many slices of the trace may wait at each stage.
+const SLICES_AHEAD: usize = 64;
+/// Requests a second for each sender, on average. A burst or a fan-out brings ten times as many.
+const RATE_PER_SENDER: u64 = 800;
+
+/// What to send, where and when.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The network.
+    pub genesis: Arc<Genesis>,
+    /// How clients reach it. One whose first validator is `v` uses the directory at `v` modulo
+    /// their number, and the reader uses the first.
+    pub directories: Vec<Directory>,
+    /// The traffic.
+    pub trace: Trace,
+    /// What the submitters' keys are made from.
+    pub seed: u64,
+    /// The mesh's epoch that stands for the trace's epoch 0. It should be a second or more away.
+    pub first_epoch: Epoch,
+    /// The folder for the record, if one is to be kept.
+    pub record: Option<PathBuf>,
+    /// Which of the submitters this process plays.
+    pub shard: Shard,
+    /// The least number of connections to spread the requests over.
+    pub connections: usize,
+    /// How long a client keeps trying for a receipt.
+    pub patience: Duration,
+}
+
+/// One of several processes that share a trace, each playing every `count`-th submitter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shard {
+    index: u32,
+    count: u32,
+}
+
+/// News of one anchored epoch.
+#[derive(Clone, Debug)]
+pub struct Progress {
+    /// The batch, as the anchor log served it.
+    pub batch: BatchReply,
+    /// From its cutoff until the reader had it.
+    pub lag_ms: u64,
+    /// Genuine submissions that clients have finished with so far, retries included.
+    pub sent: u64,
+    /// Those that got a receipt.
+    pub receipted: u64,
+}
+
+impl Plan {
+    /// A plan to play every submitter, and keep no record.
+    pub fn new(
+        genesis: Arc<Genesis>,
+        directories: Vec<Directory>,
+        trace: Trace,
+        seed: u64,
+        first_epoch: Epoch,
+    ) -> Self {
+        Self {
+            genesis,
+            directories,
+            trace,
+            seed,
+            first_epoch,
+            record: None,
+            shard: Shard { index: 0, count: 1 },
+            connections: 1,
+            patience: Options::default().patience,
+        }
+    }
+
+    fn check(&self) -> Result<()> {
+        let (spec, charter) = (&self.trace.spec, self.genesis.charter());
+        ensure!(!self.directories.is_empty(), "the load needs a directory");
+        ensure!(
+            spec.epoch_ms == u64::from(charter.epoch_ms),
+            "the trace has epochs of {} ms, but the mesh's are {} ms",
+            spec.epoch_ms,
+            charter.epoch_ms
+        );
+        ensure!(spec.projects <= charter.projects, "the trace has more projects than the mesh");
+        let registered = |index| {
+            self.genesis.submitter_key(SubmitterId(index))
+                == Some(&submitter_key(self.seed, index).public())
+        };
+        ensure!(
+            registered(0) && registered(spec.submitters.saturating_sub(1)),
+            "the mesh's registry does not begin with the {} keys of seed {}; `tidemark load \
+             --print-registry` lists them",
+            spec.submitters,
+            self.seed
+        );
+        Ok(())
+    }
+
+    fn measured(&self) -> Range<Epoch> {
+        self.first_epoch..Epoch(self.first_epoch.0.saturating_add(self.trace.spec.epochs))
+    }
+
+    fn senders(&self) -> usize {
+        let spec = &self.trace.spec;
+        let rate = u64::from(spec.submitters / self.shard.count) * 1000 / spec.epoch_ms;
+        let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        ((rate / RATE_PER_SENDER) as usize).min(cores / 3).max(1)
+    }
+}
+
+impl FromStr for Shard {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (index, count) = text.split_once('/').context("write a shard as I/K, such as 0/4")?;
+        let shard = Self { index: index.parse()?, count: count.parse()? };
+        ensure!(shard.index < shard.count, "shards are numbered from 0 to K-1");
+        Ok(shard)
+    }
+}
+
+/// Plays the plan, and waits until all that it was promised is anchored or clearly will not be.
+/// Progress is dropped if nobody keeps up with it. Dropping the future stops the load.
+pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
+    plan.check()?;
+    let plan = Arc::new(plan);
+    let connections = plan.connections.div_ceil(plan.senders() * plan.genesis.committee().size());
+    let connections = NonZeroUsize::new(connections).unwrap_or(NonZeroUsize::MIN);
+    let options = Options { patience: plan.patience, connections };
+    let client = Client::new(plan.genesis.clone(), &plan.directories[0], options)?;
+
+    let tally = Arc::new(Tally::default());
+    let reader = Reader::new(&plan, &client);
+    let load = async {
+        send_all(&plan, &client, &tally).await?;
+        reader.wait_until(tally.owed_until().max(plan.measured().end)).await;
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        finished = load => finished?,
+        never = reader.run(&tally, &progress) => match never {},
+    }
+
+    let Some(folder) = &plan.record else { return Ok(()) };
+    let Seen { anchored, reports, recoveries } = reader.into_seen();
+    let manifest = Manifest {
+        genesis: plan.genesis.hash(),
+        shards: plan.shard.count,
+        measured: plan.measured(),
+        anchored,
+        reports,
+        recoveries,
+        ended_ms: unix_ms(),
+    };
+    manifest.save(folder, plan.shard.index)
+}
+
+/// Runs the threads until every request has had its answer.
+async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<Tally>) -> Result<()> {
+    let log = plan.record.as_ref().map(|folder| SendLog::create(folder, plan.shard.index));
+    let (log, tally) = (log.transpose()?, tally.clone());
+    let (to_recorder, finished) = mpsc::channel(recorder::BACKLOG);
+    // The senders stop when this is dropped, and each other thread when its neighbours have.
+    let (_running, stopped) = watch::channel(());
+
+    let mut to_signers = Vec::new();
+    for _ in 0..plan.senders() {
+        let (to_signer, unsigned) = mpsc::channel(SLICES_AHEAD);
+        let (to_sender, signed) = mpsc::channel(SLICES_AHEAD);
+        to_signers.push(to_signer);
+        let signing = plan.clone();
+        spawn_blocking(move || signer::run(&signing, unsigned, &to_sender));
+        let clients = plan.directories.iter().map(|directory| client.sibling(directory));
+        let clients = clients.collect::<Result<_, _>>()?;
+        sender::spawn(clients, signed, to_recorder.clone(), stopped.clone())?;
+    }
+    drop(to_recorder);
+
+    let planning = plan.clone();
+    let threads = [
+        spawn_blocking(move || planner::run(&planning, &to_signers)),
+        spawn_blocking(move || recorder::run(finished, log, &tally)),
+    ];
+    try_join_all(threads.map(|thread| async { thread.await? })).await?;
+    Ok(())
+}

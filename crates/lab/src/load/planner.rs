@@ -1,0 +1,87 @@
+//! Turns rows into requests, and deals them out to the signers a slice of time at a time.
+
+use std::mem;
+
+use anyhow::Result;
+use tidemark_types::{Claim, Epoch, ProjectId, SubmitterId, ValidatorId, ValidatorSet};
+use tokio::sync::mpsc;
+
+use super::Plan;
+use crate::workload::{Row, content_hash};
+
+const SLICE_MS: u64 = 50;
+
+/// What one submitter sends at one moment, to one validator or to several at once.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Request {
+    /// When, in Unix time.
+    pub at_ms: u64,
+    pub submitter: SubmitterId,
+    /// The validator in its first row, which the client is taken to be next to.
+    pub first: ValidatorId,
+    /// That one, and any others that it fans out to.
+    pub validators: ValidatorSet,
+    /// Each claim, and whether its signature is to be forged.
+    pub claims: Vec<(Claim, bool)>,
+}
+
+pub(super) fn run(plan: &Plan, signers: &[mpsc::Sender<Vec<Request>>]) -> Result<()> {
+    let shard = plan.shard;
+    let deal = |mut rows: Vec<Row>| -> Result<()> {
+        let mut hands: Vec<_> = signers.iter().map(|_| Vec::new()).collect();
+        rows.sort_by_key(|row| (row.at_ms, row.submitter));
+        for own in rows.chunk_by(|a, b| (a.at_ms, a.submitter) == (b.at_ms, b.submitter)) {
+            let signer = (own[0].submitter / shard.count) as usize % signers.len();
+            hands[signer].extend(requests(plan, own));
+        }
+        for (signer, hand) in signers.iter().zip(hands).filter(|(_, hand)| !hand.is_empty()) {
+            signer.blocking_send(hand)?;
+        }
+        Ok(())
+    };
+
+    let mut slice: Vec<Row> = Vec::new();
+    for row in plan.trace.rows()? {
+        let row = row?;
+        if slice.first().is_some_and(|first| row.at_ms - first.at_ms >= SLICE_MS) {
+            deal(mem::take(&mut slice))?;
+        }
+        if row.submitter % shard.count == shard.index {
+            slice.push(row);
+        }
+    }
+    deal(slice)
+}
+
+/// The requests for one submitter's rows at one moment. Rows that differ only in their validator
+/// are one submission fanned out, and submissions bound for the same validators share a request.
+fn requests(plan: &Plan, rows: &[Row]) -> Vec<Request> {
+    let size = plan.genesis.committee().size();
+    let mut submissions: Vec<(Row, ValidatorId, ValidatorSet)> = Vec::new();
+    for row in rows {
+        let validator = ValidatorId((row.validator % size) as u8);
+        let row = Row { validator: 0, ..*row };
+        match submissions.iter_mut().find(|(other, ..)| *other == row) {
+            Some((.., validators)) => *validators = *validators | ValidatorSet::of(validator),
+            None => submissions.push((row, validator, ValidatorSet::of(validator))),
+        }
+    }
+
+    let mut requests: Vec<Request> = Vec::new();
+    for (row, first, validators) in submissions {
+        // An epoch from before the genesis has no number, so nobody could name it.
+        let Some(epoch) = plan.first_epoch.0.checked_add_signed(row.epoch) else { continue };
+        let (project, epoch) = (ProjectId(row.project), Epoch(epoch));
+        let submitter = SubmitterId(row.submitter);
+        let hash = content_hash(project, epoch, row.variant);
+        let claim = (Claim { project, epoch, submitter, hash }, row.forged != 0);
+        match requests.iter_mut().find(|request| request.validators == validators) {
+            Some(request) => request.claims.push(claim),
+            None => {
+                let at_ms = plan.genesis.start_ms(plan.first_epoch).saturating_add(row.at_ms);
+                requests.push(Request { at_ms, submitter, first, validators, claims: vec![claim] });
+            }
+        }
+    }
+    requests
+}

@@ -1,0 +1,118 @@
+//! Watches the mesh as a consumer would, noting what each server says whether or not it verifies.
+
+use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures_util::future::{join, join_all};
+use parking_lot::Mutex;
+use tidemark_client::{Client, Error, unix_ms};
+use tidemark_types::api::State;
+use tidemark_types::{Epoch, ValidatorId};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{sleep, timeout};
+
+use super::recorder::Tally;
+use super::{Plan, Progress};
+use crate::record::{Recovery, Report, Sighting};
+
+/// Short, since the lag of an epoch in which the anchor log restarts includes it.
+const RECONNECT: Duration = Duration::from_millis(50);
+const POLL: Duration = Duration::from_secs(1);
+
+pub(super) struct Reader<'a> {
+    plan: &'a Plan,
+    client: &'a Client,
+    /// The first epoch that it has yet to be given.
+    next: watch::Sender<Epoch>,
+    seen: Mutex<Seen>,
+}
+
+#[derive(Default)]
+pub(super) struct Seen {
+    pub anchored: Vec<Sighting>,
+    pub reports: Vec<Report>,
+    pub recoveries: Vec<Recovery>,
+}
+
+impl<'a> Reader<'a> {
+    pub(super) fn new(plan: &'a Plan, client: &'a Client) -> Self {
+        Self { plan, client, next: watch::Sender::new(plan.first_epoch), seen: Mutex::default() }
+    }
+
+    pub(super) async fn run(&self, tally: &Tally, progress: &mpsc::Sender<Progress>) -> Infallible {
+        let follow = async {
+            loop {
+                // The anchor log being down is no error here: it shows as lag.
+                let Err(_) = self.follow(tally, progress).await;
+                sleep(RECONNECT).await;
+            }
+        };
+        let polled = self.plan.genesis.committee().members().filter(|_| self.keeps_notes());
+        join(follow, join_all(polled.map(|validator| self.poll(validator)))).await.0
+    }
+
+    /// Waits until every epoch before `end` is anchored, or one is so late that the audit can
+    /// call it stalled.
+    pub(super) async fn wait_until(&self, end: Epoch) {
+        let (genesis, spec) = (&self.plan.genesis, &self.plan.trace.spec);
+        let last_fault_ms = spec.faults.last().map_or(0, |fault| fault.at_ms);
+        let calm_ms = genesis.start_ms(self.plan.first_epoch) + last_fault_ms;
+        let mut next = self.next.subscribe();
+        while *next.borrow_and_update() < end {
+            let due_ms = calm_ms.max(genesis.cutoff_ms(*next.borrow())).saturating_sub(unix_ms());
+            let allowed = Duration::from_millis(due_ms + 3 * spec.epoch_ms) + self.plan.patience;
+            if timeout(allowed, next.changed()).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    pub(super) fn into_seen(self) -> Seen {
+        self.seen.into_inner()
+    }
+
+    /// One reader's notes serve a whole run.
+    fn keeps_notes(&self) -> bool {
+        self.plan.record.is_some() && self.plan.shard.index == 0
+    }
+
+    async fn follow(
+        &self,
+        tally: &Tally,
+        progress: &mpsc::Sender<Progress>,
+    ) -> Result<Infallible, Error> {
+        let genesis = &self.plan.genesis;
+        let from = *self.next.borrow();
+        let mut stream = self.client.anchor().stream(from).await?;
+        loop {
+            let batch = stream.next().await?;
+            let seen = Sighting::of(genesis, &batch, unix_ms());
+            if self.keeps_notes() {
+                self.seen.lock().anchored.push(seen);
+            }
+            let lag_ms = seen.at_ms.saturating_sub(genesis.cutoff_ms(seen.epoch));
+            let (sent, receipted) = (tally.sent.load(Relaxed), tally.receipted.load(Relaxed));
+            progress.try_send(Progress { batch, lag_ms, sent, receipted }).ok();
+            self.next.send_replace(seen.epoch.next());
+        }
+    }
+
+    async fn poll(&self, validator: ValidatorId) -> Infallible {
+        let server = self.client.validator(validator);
+        let mut last_hash = None;
+        loop {
+            let at_ms = unix_ms();
+            if server.status().await.is_ok_and(|status| status.state == State::Ready) {
+                self.seen.lock().recoveries.push(Recovery { validator, at_ms });
+            }
+            if let Ok(Some(latest)) = server.latest_header().await
+                && last_hash.replace(latest.batch.header.hash()) != last_hash
+            {
+                let seen = Sighting::of(&self.plan.genesis, &latest, unix_ms());
+                self.seen.lock().reports.push(Report::Final(validator, seen));
+            }
+            sleep(POLL).await;
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Counts finished sends and writes them down, so that no sender ever waits for the disk.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use tidemark_types::Epoch;
+use tokio::sync::mpsc::{Receiver, error::TryRecvError};
+
+use crate::record::{Outcome, SendLog, Sent};
+
+/// How many finished requests may wait to be recorded.
+pub(super) const BACKLOG: usize = 1 << 16;
+/// Looking now and then spares each request the cost of waking this thread.
+const NAP: Duration = Duration::from_millis(20);
+
+/// Running totals of the sends that have finished.
+#[derive(Default)]
+pub(super) struct Tally {
+    pub sent: AtomicU64,
+    pub receipted: AtomicU64,
+    owed_until: AtomicU64,
+}
+
+impl Tally {
+    /// The epoch after the last that a receipt names.
+    pub(super) fn owed_until(&self) -> Epoch {
+        Epoch(self.owed_until.load(Relaxed))
+    }
+
+    fn add(&self, sent: &Sent) {
+        let genuine = u64::from(!sent.forged);
+        self.sent.fetch_add(genuine, Relaxed);
+        if let Outcome::Receipt { deadline, .. } = sent.outcome {
+            self.receipted.fetch_add(genuine, Relaxed);
+            self.owed_until.fetch_max(deadline.next().0, Relaxed);
+        }
+    }
+}
+
+pub(super) fn run(
+    mut finished: Receiver<Vec<Sent>>,
+    mut log: Option<SendLog>,
+    tally: &Tally,
+) -> Result<()> {
+    loop {
+        match finished.try_recv() {
+            Ok(sends) => {
+                for sent in sends {
+                    tally.add(&sent);
+                    log.as_mut().map_or(Ok(()), |log| log.append(&sent))?;
+                }
+            }
+            Err(TryRecvError::Empty) => sleep(NAP),
+            Err(TryRecvError::Disconnected) => return log.map_or(Ok(()), SendLog::finish),
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! What clients and readers saw during a run: all that the audit is allowed to know.
+//!
+//! A [`Record`] is plain data. The load writes one to a folder as it goes, [`collect`] adds what
+//! the mesh holds afterwards, and the simulator fills one in memory. All times are Unix times.
+
+mod collect;
+mod files;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use collect::collect;
+pub(crate) use files::{Manifest, SendLog};
+use serde::{Deserialize, Serialize};
+use tidemark_types::api::BatchReply;
+use tidemark_types::{
+    BatchHeader, Claim, Entry, Epoch, FinalBatch, Genesis, Hash, ProjectResult, RefusalCode,
+    SubmitterId, ValidatorId, ValidatorSet,
+};
+
+use crate::workload::Fault;
+
+/// One run, as seen from outside.
+#[derive(Clone, Debug)]
+pub struct Record {
+    /// The network.
+    pub genesis: Arc<Genesis>,
+    /// The epochs that were under load, each of which is owed a batch.
+    pub measured: Range<Epoch>,
+    /// Every submission sent, in any order.
+    pub sends: Vec<Sent>,
+    /// What a reader following the anchor log was given, in order of arrival.
+    pub anchored: Vec<Sighting>,
+    /// What validators said of single epochs, during the run and after it.
+    pub reports: Vec<Report>,
+    /// When validators said that they were whole. Only those after a lost disk matter.
+    pub recoveries: Vec<Recovery>,
+    /// What the anchor log held at the end, in order.
+    pub batches: Vec<Batch>,
+    /// What was done to the mesh.
+    pub conditions: Conditions,
+    /// When the reader stopped waiting for batches.
+    pub ended_ms: u64,
+}
+
+/// One submission handed to a client, and how that ended. A retry is another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sent {
+    /// What it claimed.
+    pub claim: Claim,
+    /// Whether its signature was a forgery.
+    pub forged: bool,
+    /// The validator that the client tried first.
+    pub first: ValidatorId,
+    /// When it was due to be sent.
+    pub at_ms: u64,
+    /// How long after that the load got round to it.
+    pub lateness_us: u32,
+    /// What the client was left with.
+    pub outcome: Outcome,
+}
+
+/// What a client was left with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Outcome {
+    /// A receipt, which the client verified.
+    Receipt {
+        /// How long after the submission was due to be sent.
+        wait_us: u32,
+        /// The last batch in which the submission may appear.
+        deadline: Epoch,
+    },
+    /// No receipt, for this reason.
+    Refused(RefusalCode),
+    /// No validator gave a usable answer.
+    Unanswered,
+}
+
+/// A batch's header, as somebody served it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// When it arrived.
+    pub at_ms: u64,
+    /// Its epoch.
+    pub epoch: Epoch,
+    /// Its hash.
+    pub hash: Hash,
+    /// Whether a quorum's signatures came with it.
+    pub signed: bool,
+}
+
+impl Sighting {
+    /// Notes a reply's header, and whether a quorum's signatures cover the whole reply.
+    pub fn of(genesis: &Genesis, reply: &BatchReply, at_ms: u64) -> Self {
+        let header = &reply.batch.header;
+        let signed = reply.verify(genesis).is_ok();
+        Self { at_ms, epoch: header.epoch, hash: header.hash(), signed }
+    }
+}
+
+/// What one validator said of one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Report {
+    /// That this is its final batch.
+    Final(ValidatorId, Sighting),
+    /// That it is not final. Asked only after the run.
+    NotFinal(ValidatorId, Epoch),
+}
+
+/// A validator saying that it is whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// Who.
+    pub validator: ValidatorId,
+    /// When it was asked.
+    pub at_ms: u64,
+}
+
+/// An anchored batch and its contents.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    /// The header.
+    pub header: BatchHeader,
+    /// The results that the header commits to.
+    pub results: Vec<ProjectResult>,
+    /// The entries that the header commits to, unless no validator could supply them.
+    pub entries: Option<Vec<Entry>>,
+}
+
+impl From<&FinalBatch> for Batch {
+    fn from(batch: &FinalBatch) -> Self {
+        Self {
+            header: batch.header().clone(),
+            results: batch.results.to_vec(),
+            entries: (!batch.is_hollow()).then(|| batch.entries.to_vec()),
+        }
+    }
+}
+
+/// What was done to the mesh, as told by whoever did it. The default is "nothing".
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Conditions {
+    /// The faults as played: harm timed once it was done, and repair before it was begun.
+    pub faults: Vec<Fault>,
+    /// Validators that were crashed, slow or lying throughout. Their clients are reported apart.
+    pub faulty: ValidatorSet,
+    /// Those among them that lied, of whom nothing is expected.
+    pub liars: ValidatorSet,
+    /// Submitters whose keys others hold, so that batches may list what the load never sent.
+    pub other_submitters: Vec<SubmitterId>,
+    /// How far an honest validator's clock may have been ahead of the record's.
+    pub clock_skew_ms: u64,
+}

@@ -1,0 +1,168 @@
+//! Quarry's traffic and its three variations, an epoch at a time.
+
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Row, Spec, Workload};
+
+const MOST_PROJECTS: usize = 5;
+const FANOUT: usize = 9;
+const LAST_MOMENT_MS: u64 = 200;
+/// A burst lasts one second of twelve, and keeps that proportion in a shorter epoch.
+const BURSTS_PER_EPOCH: u64 = 12;
+/// In each epoch, one project in this many has its submitters split evenly between two hashes.
+const TIE_EVERY: u64 = 50;
+
+// Chances for each submitter and epoch.
+const LAST_MOMENT: f64 = 0.05;
+const IN_BURST: f64 = 0.5;
+const LATE: f64 = 0.01;
+const RETRY: f64 = 0.02;
+// Chances for each submission.
+const DISSENT: f64 = 0.02;
+const CONFLICT: f64 = 0.005;
+const FORGED: f64 = 0.005;
+
+// Variant 0 is the true hash, and 1 its rival in a tie.
+const DISSENTING_VARIANTS: std::ops::Range<u64> = 2..5;
+const CONFLICTING_VARIANT: u64 = 5;
+const FORGED_VARIANT: u64 = 6;
+
+/// What a submitter does the same way in every epoch.
+struct Habits {
+    projects: Vec<usize>,
+    validators: Vec<usize>,
+}
+
+pub(super) struct Generator {
+    workload: Workload,
+    spec: Spec,
+    rng: ChaCha8Rng,
+}
+
+impl Generator {
+    pub(super) fn new(workload: Workload, spec: Spec, seed: u64) -> Self {
+        Self { workload, spec, rng: ChaCha8Rng::seed_from_u64(seed) }
+    }
+
+    pub(super) fn rows(mut self) -> impl Iterator<Item = Row> {
+        let habits = self.habits();
+        // Retries and late rows that fall after their epoch's cutoff.
+        let mut spilled = Vec::new();
+        (0..self.spec.epochs).flat_map(move |epoch| {
+            let mut rows = std::mem::take(&mut spilled);
+            self.fill_epoch(epoch, &habits, &mut rows);
+            rows.sort_by_key(|row| row.at_ms);
+            let cutoff_ms = (epoch + 1) * self.spec.epoch_ms;
+            spilled = rows.split_off(rows.partition_point(|row| row.at_ms < cutoff_ms));
+            rows
+        })
+    }
+
+    fn habits(&mut self) -> Vec<Habits> {
+        let projects = Zipf::over(self.spec.projects as usize);
+        let validators = Zipf::over(self.spec.validators);
+        let fanout = if self.workload == Workload::Fanout { FANOUT } else { 1 };
+        let rng = &mut self.rng;
+        (0..self.spec.submitters)
+            .map(|_| Habits {
+                projects: projects.distinct(rng.random_range(1..=MOST_PROJECTS), rng),
+                validators: validators.distinct(fanout, rng),
+            })
+            .collect()
+    }
+
+    fn fill_epoch(&mut self, epoch: u64, habits: &[Habits], rows: &mut Vec<Row>) {
+        let epoch_ms = self.spec.epoch_ms;
+        let burst_ms = self.rng.random_range(0..=epoch_ms - self.burst_length_ms());
+        let mut tie_sides = vec![0; self.spec.projects as usize];
+        for (submitter, habits) in (0..).zip(habits) {
+            let at_ms = epoch * epoch_ms + self.offset_ms(burst_ms);
+            let retry_ms = self.rng.random_bool(RETRY).then(|| at_ms + self.delay_ms(epoch_ms / 6));
+            for &project in &habits.projects {
+                let mut send = |at_ms, variant, forged| {
+                    let (project, epoch) = (project as u32, epoch as i64);
+                    let row =
+                        Row { at_ms, submitter, project, epoch, variant, validator: 0, forged };
+                    rows.extend(
+                        habits.validators.iter().map(|&validator| Row { validator, ..row }),
+                    );
+                };
+                let variant = if (project as u64 + epoch) % TIE_EVERY == TIE_EVERY - 1 {
+                    tie_sides[project] ^= 1;
+                    tie_sides[project]
+                } else if self.rng.random_bool(DISSENT) {
+                    self.rng.random_range(DISSENTING_VARIANTS)
+                } else {
+                    0
+                };
+                send(at_ms, variant, 0);
+                if let Some(retry_ms) = retry_ms {
+                    send(retry_ms, variant, 0);
+                }
+                if self.rng.random_bool(CONFLICT) {
+                    send(at_ms + self.delay_ms(epoch_ms / 12), CONFLICTING_VARIANT, 0);
+                }
+                if self.rng.random_bool(FORGED) {
+                    // Either a vote that the submitter never cast, among its real ones, or a copy
+                    // of a real one that tries to get there first.
+                    if self.rng.random() {
+                        send(at_ms, FORGED_VARIANT, 1);
+                    } else {
+                        send(self.rng.random_range(epoch * epoch_ms..=at_ms), variant, 1);
+                    }
+                }
+            }
+        }
+    }
+
+    /// When in its epoch a submitter sends, or after it if the submitter is late.
+    fn offset_ms(&mut self, burst_ms: u64) -> u64 {
+        let epoch_ms = self.spec.epoch_ms;
+        let last_moment_ms = LAST_MOMENT_MS.min(epoch_ms / 2);
+        let draw: f64 = self.rng.random();
+        if draw < LAST_MOMENT {
+            epoch_ms - self.delay_ms(last_moment_ms)
+        } else if draw < LAST_MOMENT + LATE {
+            epoch_ms + self.delay_ms(epoch_ms / 2)
+        } else if self.workload == Workload::Burst && draw >= 1.0 - IN_BURST {
+            burst_ms + self.rng.random_range(0..self.burst_length_ms())
+        } else {
+            self.rng.random_range(0..epoch_ms - last_moment_ms)
+        }
+    }
+
+    fn burst_length_ms(&self) -> u64 {
+        self.spec.epoch_ms.div_ceil(BURSTS_PER_EPOCH)
+    }
+
+    fn delay_ms(&mut self, most: u64) -> u64 {
+        self.rng.random_range(1..=most.max(1))
+    }
+}
+
+/// Draws index k with a chance in proportion to 1/(k+1).
+struct Zipf {
+    count: usize,
+    weights: WeightedIndex<f64>,
+}
+
+impl Zipf {
+    fn over(count: usize) -> Self {
+        let weights = WeightedIndex::new((1..=count).map(|rank| 1.0 / rank as f64));
+        Self { count, weights: weights.expect("a checked spec has at least one of everything") }
+    }
+
+    fn distinct(&self, wanted: usize, rng: &mut ChaCha8Rng) -> Vec<usize> {
+        let mut drawn = Vec::with_capacity(wanted);
+        while drawn.len() < wanted.min(self.count) {
+            let index = self.weights.sample(rng);
+            if !drawn.contains(&index) {
+                drawn.push(index);
+            }
+        }
+        drawn
+    }
+}

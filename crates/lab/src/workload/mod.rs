@@ -1,0 +1,15 @@
+//! What the benchmark sends: the named workloads, and traces that anyone can replay.
+//!
+//! A [`Trace`] is a [`Spec`] and a stream of [`Row`]s in order of time. The rows are made or read
+//! as they are asked for, so a trace of any length takes the memory of one epoch.
+
+mod generate;
+mod keys;
+mod spec;
+#[cfg(test)]
+mod tests;
+mod trace;
+
+pub use keys::{DEFAULT_SEED, content_hash, registry, submitter_key};
+pub use spec::{Action, Fault, Spec, Workload};
+pub use trace::{Row, Trace};

@@ -1,0 +1,124 @@
+//! The size of a workload and the faults that go with it: the content of `workload.json`.
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+/// The workloads that need no trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Workload {
+    /// 40,000 submitters on 2,000 projects: 10,000 submissions a second.
+    Quarry,
+    /// Quarry, with half of each epoch sent inside one second.
+    Burst,
+    /// Quarry, with every client sending to 9 validators at once.
+    Fanout,
+    /// Quarry with ten times the submitters and projects.
+    Tenfold,
+}
+
+impl Workload {
+    /// This workload at its full size. A small machine lowers the fields before generating rows.
+    pub fn spec(self, validators: usize, epochs: u64) -> Spec {
+        let (name, size) = match self {
+            Self::Quarry => ("quarry", 1),
+            Self::Burst => ("burst", 1),
+            Self::Fanout => ("fanout", 1),
+            Self::Tenfold => ("tenfold", 10),
+        };
+        Spec {
+            name: name.to_owned(),
+            validators,
+            submitters: 40_000 * size,
+            projects: 2_000 * size,
+            epochs,
+            epoch_ms: 12_000,
+            faults: Vec::new(),
+        }
+    }
+}
+
+/// The mesh that a trace needs, how long it lasts, and what goes wrong meanwhile.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spec {
+    /// What reports call the workload.
+    pub name: String,
+    /// How many validators the mesh has.
+    pub validators: usize,
+    /// How many submitters are registered.
+    pub submitters: u32,
+    /// How many projects are registered.
+    pub projects: u32,
+    /// How many epochs are measured.
+    pub epochs: u64,
+    /// The length of an epoch.
+    pub epoch_ms: u64,
+    /// What to do to the mesh, timed from the start of the trace's epoch 0.
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+}
+
+impl Spec {
+    /// The same traffic from `share` as many submitters, on `share` as many projects.
+    #[must_use]
+    pub fn scaled(self, share: f64) -> Self {
+        let scale = |count: u32| ((f64::from(count) * share).round() as u32).max(1);
+        Self { submitters: scale(self.submitters), projects: scale(self.projects), ..self }
+    }
+
+    /// The time from the start of the first epoch to the cutoff of the last.
+    pub fn duration_ms(&self) -> u64 {
+        self.epochs.saturating_mul(self.epoch_ms)
+    }
+
+    pub(super) fn check(&self) -> Result<()> {
+        ensure!(
+            self.validators > 0 && self.submitters > 0 && self.projects > 0 && self.epoch_ms > 0,
+            "validators, submitters, projects and epoch_ms must each be at least 1"
+        );
+        Ok(())
+    }
+}
+
+/// One thing done to the mesh, and when.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fault {
+    /// In a trace, the time since the start of its epoch 0. In a record, Unix time.
+    pub at_ms: u64,
+    /// What is done.
+    #[serde(flatten)]
+    pub action: Action,
+}
+
+/// What can be done to a mesh. Validators are named by their index in the genesis.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant's sentence covers its one field")]
+pub enum Action {
+    /// End these validators without warning.
+    Kill { validators: Vec<usize> },
+    /// Start them again on their own disks.
+    Restart { validators: Vec<usize> },
+    /// Start them again on empty disks.
+    Wipe { validators: Vec<usize> },
+    /// Start them again on copies of their disks from an epoch or more before the kill.
+    Rollback { validators: Vec<usize> },
+    /// Start them again on corrupted disks.
+    Damage { validators: Vec<usize> },
+    /// Hold back the later faults until these validators have recovered from a lost disk.
+    AwaitWhole { validators: Vec<usize> },
+    /// Freeze them, with their connections left open.
+    Pause { validators: Vec<usize> },
+    /// Let them go on.
+    Resume { validators: Vec<usize> },
+    /// Cut the links between these sides, replacing the last partition. Validators on no side form
+    /// one more. Clients and the anchor log reach them all.
+    Partition { sides: Vec<Vec<usize>> },
+    /// End the partition.
+    Heal,
+    /// End the anchor log without warning.
+    KillAnchor,
+    /// Start the anchor log again on its own disk.
+    RestartAnchor,
+    /// Start the anchor log again on an empty disk.
+    WipeAnchor,
+}

@@ -1,0 +1,114 @@
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::fs;
+
+use super::*;
+
+fn rows_of(trace: &Trace) -> Vec<Row> {
+    trace.rows().unwrap().map(Result::unwrap).collect()
+}
+
+fn generated(workload: Workload, epochs: u64, share: f64, seed: u64) -> Trace {
+    Trace::generate(workload, workload.spec(25, epochs).scaled(share), seed)
+}
+
+fn share(rows: &[Row], counts: impl Fn(&Row) -> bool) -> f64 {
+    rows.iter().filter(|row| counts(row)).count() as f64 / rows.len() as f64
+}
+
+#[test]
+fn quarry_has_the_size_and_the_mix_that_the_contract_states() {
+    let mut rows = rows_of(&generated(Workload::Quarry, 2, 1.0, 1));
+    assert!(rows.is_sorted_by_key(|row| row.at_ms));
+    rows.retain(|row| row.epoch == 0);
+
+    let genuine = rows.iter().filter(|row| row.forged == 0);
+    let distinct: HashSet<_> =
+        genuine.clone().map(|row| (row.submitter, row.project, row.variant)).collect();
+    let voters: HashSet<_> = genuine.clone().map(|row| (row.submitter, row.project)).collect();
+    assert!((118_000..123_000).contains(&distinct.len()), "{}", distinct.len());
+    assert!(genuine.count() > distinct.len() + 1_000, "some are retries");
+    assert!(distinct.len() > voters.len() + 100, "some conflict");
+    assert!((0.045..0.055).contains(&share(&rows, |row| (11_800..12_000).contains(&row.at_ms))));
+    assert!((0.005..0.03).contains(&share(&rows, |row| row.at_ms >= 12_000)), "some are late");
+    assert!((0.002..0.01).contains(&share(&rows, |row| row.forged == 1)));
+    assert!(
+        share(&rows, |row| row.validator == 0) > 20.0 * share(&rows, |row| row.validator == 24)
+    );
+    assert!(share(&rows, |row| row.project == 0) > 20.0 * share(&rows, |row| row.project == 99));
+
+    let backers = |variant| distinct.iter().filter(|d| (d.1, d.2) == (49, variant)).count();
+    assert!(backers(0) > 50 && backers(0).abs_diff(backers(1)) <= 1, "project 49 ties");
+}
+
+#[test]
+fn burst_sends_half_of_each_epoch_in_one_second_at_a_different_point() {
+    let rows = rows_of(&generated(Workload::Burst, 3, 0.1, 1));
+    let busiest_second = |epoch| {
+        let times: Vec<_> = rows.iter().filter(|r| r.epoch == epoch).map(|r| r.at_ms).collect();
+        let within = |i: usize| times.partition_point(|&at| at < times[i] + 1_000) - i;
+        let first = (0..times.len()).max_by_key(|&i| within(i)).unwrap();
+        assert!(within(first) * 2 > times.len());
+        times[first] % 12_000 / 100
+    };
+    assert_eq!(BTreeSet::from([0, 1, 2].map(busiest_second)).len(), 3);
+}
+
+#[test]
+fn in_fanout_each_submitter_keeps_its_own_nine_validators() {
+    let mut validators: HashMap<u32, BTreeSet<usize>> = HashMap::new();
+    for row in rows_of(&generated(Workload::Fanout, 3, 0.01, 1)) {
+        validators.entry(row.submitter).or_default().insert(row.validator);
+    }
+    assert!(validators.values().all(|set| set.len() == 9));
+    assert!(validators.values().collect::<BTreeSet<_>>().len() > validators.len() / 2);
+}
+
+#[test]
+fn the_seed_decides_the_rows() {
+    let rows = |seed| rows_of(&generated(Workload::Quarry, 2, 0.01, seed));
+    assert_eq!(rows(1), rows(1));
+    assert_ne!(rows(1), rows(2));
+}
+
+#[test]
+fn a_saved_trace_replays_the_same_rows_and_can_be_cut_short() {
+    let folder = tempfile::tempdir().unwrap();
+    let trace = generated(Workload::Quarry, 3, 0.01, 1);
+    trace.save(folder.path()).unwrap();
+    let text = fs::read_to_string(folder.path().join("trace.csv")).unwrap();
+    assert!(text.starts_with("at_ms,submitter,project,epoch,variant,validator,forged\n"));
+
+    let mut opened = Trace::open(folder.path()).unwrap();
+    assert_eq!(opened.spec, trace.spec);
+    assert_eq!(rows_of(&opened), rows_of(&trace));
+    opened.spec.epochs = 2;
+    assert_eq!(rows_of(&opened), rows_of(&generated(Workload::Quarry, 2, 0.01, 1)));
+}
+
+fn written_by_hand(rows: &str) -> (tempfile::TempDir, Trace) {
+    let folder = tempfile::tempdir().unwrap();
+    let spec = r#"{"name": "mine", "validators": 4, "submitters": 2, "projects": 1, "epochs": 1,
+        "epoch_ms": 500, "seed": 7, "faults": [
+        {"at_ms": 9, "action": "heal", "validators": []},
+        {"at_ms": 5, "action": "partition", "sides": [[0], [1, 2, 3]]}]}"#;
+    fs::write(folder.path().join("workload.json"), spec).unwrap();
+    let header = "at_ms,submitter,project,epoch,variant,validator,forged\r\n";
+    fs::write(folder.path().join("trace.csv"), format!("{header}{rows}")).unwrap();
+    let trace = Trace::open(folder.path()).unwrap();
+    (folder, trace)
+}
+
+#[test]
+fn a_trace_may_have_extra_fields_earlier_epochs_and_stragglers() {
+    let (_folder, trace) = written_by_hand("0, 1, 0, -1, 0, 3, 0\r\n900,0,0,7,0,0,1\r\n");
+    let actions: Vec<_> = trace.spec.faults.iter().map(|fault| fault.action.clone()).collect();
+    assert_eq!(actions, [Action::Partition { sides: vec![vec![0], vec![1, 2, 3]] }, Action::Heal]);
+    assert_eq!(rows_of(&trace).iter().map(|row| row.epoch).collect::<Vec<_>>(), [-1, 7]);
+}
+
+#[test]
+fn a_row_out_of_order_is_reported_with_its_line() {
+    let (_folder, trace) = written_by_hand("5,0,0,0,0,0,0\n4,0,0,0,0,0,0\n");
+    let error = trace.rows().unwrap().find_map(Result::err).unwrap();
+    assert!(error.to_string().starts_with("line 3 of"), "{error}");
+}

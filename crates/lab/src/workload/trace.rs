@@ -1,0 +1,112 @@
+//! A trace, generated or kept in a folder as `workload.json` and `trace.csv`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::generate::Generator;
+use super::{Spec, Workload};
+
+const SPEC_FILE: &str = "workload.json";
+const ROWS_FILE: &str = "trace.csv";
+
+/// One submission sent to one validator: a line of `trace.csv`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    /// When it is sent, since the start of the trace's epoch 0.
+    pub at_ms: u64,
+    /// Who signs it.
+    pub submitter: u32,
+    /// The project that it names.
+    pub project: u32,
+    /// The epoch that it names, which is negative if it is from before the trace.
+    pub epoch: i64,
+    /// Equal project, epoch and variant mean an equal content hash.
+    pub variant: u64,
+    /// The validator to try first.
+    pub validator: usize,
+    /// 1 for a signature that parses and fails, otherwise 0.
+    pub forged: u8,
+}
+
+/// Traffic to replay.
+#[derive(Clone, Debug)]
+pub struct Trace {
+    /// Its size and its faults. Lowering `epochs` cuts the trace short.
+    pub spec: Spec,
+    source: Source,
+}
+
+#[derive(Clone, Debug)]
+enum Source {
+    Generated { workload: Workload, seed: u64 },
+    File { path: PathBuf, epochs: u64 },
+}
+
+impl Trace {
+    /// A named workload at the size of `spec`. One seed always gives the same rows.
+    pub fn generate(workload: Workload, spec: Spec, seed: u64) -> Self {
+        Self { spec, source: Source::Generated { workload, seed } }
+    }
+
+    /// The trace kept in `folder`.
+    pub fn open(folder: &Path) -> Result<Self> {
+        let spec_path = folder.join(SPEC_FILE);
+        let read_spec = || -> Result<Spec> {
+            let mut spec: Spec = serde_json::from_slice(&fs::read(&spec_path)?)?;
+            spec.check()?;
+            spec.faults.sort_by_key(|fault| fault.at_ms);
+            Ok(spec)
+        };
+        let spec = read_spec().with_context(|| format!("can't read {}", spec_path.display()))?;
+        let source = Source::File { path: folder.join(ROWS_FILE), epochs: spec.epochs };
+        let trace = Self { spec, source };
+        // A missing file or a wrong header should be reported before a mesh is started for it.
+        trace.rows()?.next().transpose()?;
+        Ok(trace)
+    }
+
+    /// Writes the trace to `folder`, for [`Trace::open`].
+    pub fn save(&self, folder: &Path) -> Result<()> {
+        fs::create_dir_all(folder)?;
+        fs::write(folder.join(SPEC_FILE), serde_json::to_vec_pretty(&self.spec)?)?;
+        let mut file = csv::Writer::from_path(folder.join(ROWS_FILE))?;
+        for row in self.rows()? {
+            file.serialize(row?)?;
+        }
+        Ok(file.flush()?)
+    }
+
+    /// The rows in order of time.
+    pub fn rows(&self) -> Result<Box<dyn Iterator<Item = Result<Row>> + Send>> {
+        match &self.source {
+            Source::Generated { workload, seed } => {
+                self.spec.check()?;
+                Ok(Box::new(Generator::new(*workload, self.spec.clone(), *seed).rows().map(Ok)))
+            }
+            Source::File { path, epochs } => {
+                // A whole trace may end with stragglers, sent after its last cutoff.
+                let end_ms = (self.spec.epochs < *epochs).then(|| self.spec.duration_ms());
+                let past_end = move |row: &Row| end_ms.is_some_and(|end| row.at_ms >= end);
+                let rows = read_rows(path.clone())?;
+                Ok(Box::new(rows.take_while(move |row| !row.as_ref().is_ok_and(past_end))))
+            }
+        }
+    }
+}
+
+fn read_rows(path: PathBuf) -> Result<impl Iterator<Item = Result<Row>>> {
+    let file = csv::ReaderBuilder::new()
+        .trim(csv::Trim::All)
+        .from_path(&path)
+        .with_context(|| format!("can't read {}", path.display()))?;
+    let mut previous_ms = 0;
+    Ok(file.into_deserialize().zip(2u64..).map(move |(row, line)| {
+        let row: Row = row.with_context(|| format!("can't read {}", path.display()))?;
+        ensure!(row.at_ms >= previous_ms, "line {line} of {} goes back in time", path.display());
+        previous_ms = row.at_ms;
+        Ok(row)
+    }))
+}
