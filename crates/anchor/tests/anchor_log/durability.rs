@@ -1,0 +1,54 @@
+use std::fs;
+
+use tidemark_types::api::{BatchReply, RequestCode};
+
+use crate::fixture::Network;
+
+#[tokio::test]
+async fn a_torn_or_lost_disk_is_refilled_from_where_it_stands() {
+    let network = Network::new(4);
+    let chain = network.chain(40, 3);
+    let records = network.config.data_dir.join("batches.records");
+    let (log, running) = network.start().await;
+    log.offer(&chain).await.unwrap();
+    running.stop().await;
+
+    let bytes = fs::read(&records).unwrap();
+    fs::write(&records, &bytes[..bytes.len() - 1]).unwrap();
+    let (log, running) = network.start().await;
+    assert_eq!(log.next().await, 39);
+    assert_eq!(log.offer(&chain[39..]).await, Ok(40));
+    running.stop().await;
+
+    fs::remove_dir_all(&network.config.data_dir).unwrap();
+    let (log, _running) = network.start().await;
+    assert_eq!(log.offer(&[]).await, Ok(0));
+    assert_eq!(log.offer(&chain).await, Ok(40));
+}
+
+#[tokio::test]
+async fn a_damaged_batch_is_never_served_and_the_log_goes_on() {
+    let network = Network::new(4);
+    let chain = network.chain(41, 3);
+    let (log, _running) = network.start().await;
+    log.offer(&chain[..40]).await.unwrap();
+
+    let records = network.config.data_dir.join("batches.records");
+    let mut bytes = fs::read(&records).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&records, bytes).unwrap();
+
+    assert!(log.get::<()>("/v1/batches/0").await.unwrap_err().is(RequestCode::Unreadable));
+    assert!(log.offer(&chain[..1]).await.unwrap_err().is(RequestCode::Unreadable));
+    assert!(log.get::<BatchReply>("/v1/batches/1").await.is_ok());
+    assert_eq!(log.offer(&chain[40..]).await, Ok(41));
+}
+
+#[tokio::test]
+async fn a_taken_port_changes_nothing_on_disk() {
+    let network = Network::new(4);
+    let _taken = std::net::TcpListener::bind(network.config.listen).unwrap();
+    let error = tidemark_anchor::run(&network.config, async {}).await.unwrap_err();
+    assert!(error.to_string().contains("free that port"), "{error}");
+    assert!(!network.config.data_dir.exists());
+}

@@ -1,0 +1,157 @@
+//! A network whose batches the tests sign themselves, and an anchor log for it.
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
+use tidemark_anchor::Config;
+use tidemark_types::api::{AnchorReply, AnchorStatus, Offer, Problem};
+use tidemark_types::files::write_genesis;
+use tidemark_types::*;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+
+/// No outgoing connection comes from this address, so none takes the port while the log restarts.
+const HOST: &str = if cfg!(target_os = "linux") { "127.0.0.74" } else { "127.0.0.1" };
+
+pub struct Network {
+    pub genesis: Genesis,
+    pub config: Config,
+    keys: Vec<SecretKey>,
+    _folder: TempDir,
+}
+
+impl Network {
+    pub fn new(validators: u8) -> Self {
+        let mut keys: Vec<_> = (0..validators).map(|i| SecretKey::from_seed([i; 32])).collect();
+        keys.sort_by_key(SecretKey::public);
+        let member = |key: &SecretKey| Member { name: key.public().to_string(), key: key.public() };
+        let charter = Charter {
+            start_ms: 0,
+            epoch_ms: 1000,
+            limits: Limits::for_submitters(0),
+            validators: keys.iter().map(member).collect(),
+            coin: Vec::new(),
+            projects: 100,
+            submitters: Vec::new(),
+        };
+        let folder = TempDir::new().unwrap();
+        let config = Config {
+            genesis: folder.path().join("genesis.json"),
+            data_dir: folder.path().join("data"),
+            listen: TcpListener::bind((HOST, 0)).unwrap().local_addr().unwrap(),
+        };
+        write_genesis(&config.genesis, &charter).unwrap();
+        Self { genesis: Genesis::new(charter).unwrap(), config, keys, _folder: folder }
+    }
+
+    /// Batches from epoch 0 on, each with a result for the first `projects` even projects.
+    pub fn chain(&self, epochs: u64, projects: u32) -> Vec<Offer> {
+        let mut previous = self.genesis.hash();
+        let batch = |epoch: u64| {
+            let result = |i: u32| ProjectResult {
+                project: ProjectId(2 * i),
+                hash: Some(Hash::of(&encode(&(epoch, i)))),
+                backers: 2,
+                submitters: 3,
+            };
+            let results: Vec<_> = (0..projects).map(result).collect();
+            let header = BatchHeader {
+                epoch: Epoch(epoch),
+                previous,
+                results: Commitment::of(&results),
+                entries: Commitment::of::<Entry>(&[]),
+                totals: Totals::default(),
+                digests: ValidatorSet::EMPTY,
+                schedule: Schedule::at_genesis(&self.genesis),
+            };
+            previous = header.hash();
+            let signers =
+                self.genesis.committee().members().take(self.genesis.committee().quorum());
+            let sign = |id: ValidatorId| {
+                (id, self.keys[id.index()].sign(&self.genesis, Domain::Batch, &previous))
+            };
+            let signatures = Quorum::gather(&self.genesis, &signers.map(sign).collect()).unwrap();
+            Offer { batch: SignedHeader { header, signatures }, results }
+        };
+        (0..epochs).map(batch).collect()
+    }
+
+    /// Runs the log in this process.
+    pub async fn start(&self) -> (Client, Running) {
+        let (stop, stopped) = oneshot::channel();
+        let config = self.config.clone();
+        let run = async move { tidemark_anchor::run(&config, async { _ = stopped.await }).await };
+        let running = Running { stop, task: tokio::spawn(run) };
+        (self.client().await, running)
+    }
+
+    /// A client, once the log answers.
+    pub async fn client(&self) -> Client {
+        let http = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
+        let http = http.timeout(Duration::from_secs(120)).build().unwrap();
+        let client = Client { http, url: format!("http://{}", self.config.listen) };
+        for _ in 0..3000 {
+            if client.request("/readyz").await.is_ok() {
+                return client;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        panic!("the anchor log did not start");
+    }
+}
+
+pub struct Running {
+    stop: oneshot::Sender<()>,
+    task: JoinHandle<anyhow::Result<()>>,
+}
+
+impl Running {
+    pub async fn stop(self) {
+        drop(self.stop);
+        self.task.await.unwrap().unwrap();
+    }
+}
+
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    url: String,
+}
+
+impl Client {
+    pub async fn request(&self, path: &str) -> reqwest::Result<reqwest::Response> {
+        self.http.get(format!("{}{path}", self.url)).send().await
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Problem> {
+        parse(self.request(path).await.unwrap()).await.unwrap()
+    }
+
+    pub async fn next(&self) -> u64 {
+        self.get::<AnchorStatus>("/v1/status").await.unwrap().next.0
+    }
+
+    /// Fails only if the log does not answer.
+    pub async fn post(&self, body: Vec<u8>) -> reqwest::Result<Result<u64, Problem>> {
+        let response = self.http.post(format!("{}/v1/batches", self.url)).body(body).send().await?;
+        Ok(parse(response).await?.map(|AnchorReply { next }| next.0))
+    }
+
+    pub async fn offer(&self, offers: &[Offer]) -> Result<u64, Problem> {
+        self.post(encode(&offers)).await.unwrap()
+    }
+}
+
+async fn parse<T: DeserializeOwned>(
+    response: reqwest::Response,
+) -> reqwest::Result<Result<T, Problem>> {
+    let (status, body) = (response.status(), response.bytes().await?);
+    if status.is_success() {
+        return Ok(Ok(serde_json::from_slice(&body).unwrap()));
+    }
+    let problem: Problem = serde_json::from_slice(&body).unwrap();
+    assert_eq!(problem.status, status.as_u16());
+    Ok(Err(problem))
+}

@@ -1,0 +1,6 @@
+//! The anchor log, through its HTTP API.
+
+mod durability;
+mod fixture;
+mod offering;
+mod reading;

@@ -1,0 +1,110 @@
+use std::collections::VecDeque;
+
+use tidemark_types::api::{BatchReply, RequestCode, ResultReply};
+use tidemark_types::{Charter, Epoch, ProjectId, ProjectResult, RefusalCode};
+
+use crate::fixture::{Client, Network};
+
+struct Follower {
+    response: reqwest::Response,
+    unread: VecDeque<u8>,
+}
+
+impl Follower {
+    async fn new(log: &Client, query: &str) -> Self {
+        let response = log.request(&format!("/v1/stream{query}")).await.unwrap();
+        Self { response, unread: VecDeque::new() }
+    }
+
+    async fn line(&mut self) -> Vec<u8> {
+        loop {
+            if let Some(end) = self.unread.iter().position(|&byte| byte == b'\n') {
+                return self.unread.drain(..=end).collect();
+            }
+            self.unread.extend(self.response.chunk().await.unwrap().unwrap());
+        }
+    }
+
+    async fn batch(&mut self) -> BatchReply {
+        loop {
+            let line = self.line().await;
+            if line != b"\n" {
+                return serde_json::from_slice(&line).unwrap();
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn batches_and_results_can_be_verified_against_the_genesis() {
+    let network = Network::new(4);
+    let (log, _running) = network.start().await;
+    let chain = network.chain(3, 40);
+    log.offer(&chain).await.unwrap();
+    assert_eq!(&log.get::<Charter>("/v1/genesis").await.unwrap(), network.genesis.charter());
+
+    let first: BatchReply = log.get("/v1/batches/0").await.unwrap();
+    assert_eq!(first.verify(&network.genesis), Ok(()));
+    assert_eq!(first.results.as_ref(), Some(&chain[0].results));
+    let latest = log.get("/v1/batches/latest?results=false").await;
+    assert_eq!(latest, Ok(BatchReply::new(chain[2].batch.clone(), None)));
+
+    for expected in [chain[1].results[20], ProjectResult::unsubmitted(ProjectId(31))] {
+        let path = format!("/v1/batches/1/results/{}", expected.project);
+        let ResultReply { result, batch, proof } = log.get(&path).await.unwrap();
+        assert_eq!((result, &batch), (expected, &chain[1].batch));
+        assert_eq!(batch.header.result(expected.project, &proof), Ok(expected));
+    }
+}
+
+#[tokio::test]
+async fn every_failed_read_says_why() {
+    let network = Network::new(4);
+    let (log, _running) = network.start().await;
+    let problem = async |path| log.get::<()>(path).await.unwrap_err();
+
+    for path in ["/v1/batches/0", "/v1/batches/latest", "/v1/batches/18446744073709551615"] {
+        let problem = problem(path).await;
+        assert!(problem.is(RequestCode::NotFinal) && problem.retry_after_ms.is_some());
+    }
+    for path in ["/v1/batches/-1", "/v1/batches/%ff", "/v1/stream?from=x"] {
+        assert!(problem(path).await.is(RefusalCode::Malformed));
+    }
+    assert!(problem("/v1/batches/0/results/100").await.is(RefusalCode::UnknownProject));
+    assert!(problem("/v1/batches").await.is(RequestCode::WrongMethod));
+    assert!(problem("/v2/batches/0").await.is(RequestCode::NotFound));
+}
+
+#[tokio::test]
+async fn a_stream_resumes_from_any_epoch_and_skips_none() {
+    let network = Network::new(4);
+    let (log, _running) = network.start().await;
+    let chain = network.chain(400, 40);
+    log.offer(&chain[..200]).await.unwrap();
+
+    let mut followers = Vec::new();
+    for (first, query) in [(0, "?from=0"), (199, "?from=199"), (200, ""), (300, "?from=300")] {
+        followers.push((first, Follower::new(&log, query).await));
+    }
+    for offers in [&chain[200..201], &chain[201..399], &chain[399..]] {
+        log.offer(offers).await.unwrap();
+    }
+    for (first, mut follower) in followers {
+        for offer in chain[first..].iter().cloned() {
+            assert_eq!(follower.batch().await, BatchReply::new(offer.batch, Some(offer.results)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_quiet_stream_beats_and_then_delivers_a_new_batch_before_the_next_beat() {
+    let network = Network::new(4);
+    let (log, _running) = network.start().await;
+    let chain = network.chain(1, 3);
+    let mut follower = Follower::new(&log, "?results=false").await;
+
+    assert_eq!(follower.line().await, b"\n");
+    log.offer(&chain).await.unwrap();
+    let reply: BatchReply = serde_json::from_slice(&follower.line().await).unwrap();
+    assert_eq!((reply.epoch, reply.results), (Epoch(0), None));
+}
