@@ -1,5 +1,6 @@
 //! What a validator reports about itself, for logs, metrics and tests. Nothing here changes what it does.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidemark_types::{Epoch, ValidatorId};
 
@@ -21,7 +22,7 @@ pub enum Event {
 }
 
 /// How far a validator is from taking part.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
     /// It is asking its peers whether its disk is current.

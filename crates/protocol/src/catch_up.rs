@@ -1,0 +1,97 @@
+//! Taking final batches from peers. Signed batches are all that a returning validator needs.
+
+use tidemark_types::{Epoch, FinalBatch, Invalid, ValidatorId, ValidatorSet};
+
+use crate::context::Context;
+use crate::job::Work;
+use crate::ledger::Ledger;
+use crate::{Fault, Mark, Message};
+
+#[derive(Default)]
+pub(crate) struct CatchUp {
+    /// The epoch that peers have and we lack, and since when.
+    behind: Option<(Epoch, u64)>,
+    /// Peers that were asked and have not delivered. They are asked last.
+    unhelpful: ValidatorSet,
+    awaited: ValidatorSet,
+    next_at: u64,
+    checking: bool,
+    /// Peers that have the next batch only as a hollow one.
+    hollow: ValidatorSet,
+}
+
+impl CatchUp {
+    /// Asks one of the peers that are `ahead`. A validator that is `voting` is usually just about
+    /// to finish the batch itself, so it waits a little first.
+    pub fn advance(&mut self, cx: &mut Context, ledger: &Ledger, ahead: ValidatorSet, voting: bool) {
+        let epoch = ledger.next_epoch();
+        if self.behind.take_if(|(lacked, _)| *lacked != epoch).is_some() {
+            self.hollow = ValidatorSet::EMPTY;
+        }
+        if ahead.is_empty() || self.checking {
+            return;
+        }
+        let (_, since) = *self.behind.get_or_insert((epoch, cx.now));
+        let hold = if voting { cx.tuning.patience_ms } else { 0 };
+        if !cx.due(self.next_at.max(since + hold)) {
+            return;
+        }
+        if ahead.is_subset(self.unhelpful) {
+            self.unhelpful = self.unhelpful - ahead;
+        }
+        if let Some(peer) = (ahead - self.unhelpful).iter().min_by_key(|peer| (*peer < cx.me, *peer)) {
+            self.unhelpful.insert(peer);
+            self.awaited.insert(peer);
+            self.next_at = cx.now + 2 * cx.tuning.patience_ms;
+            cx.due(self.next_at);
+            cx.send(peer, Message::AskBatches(epoch));
+        }
+    }
+
+    pub fn on_batches(&mut self, cx: &mut Context, from: ValidatorId, batches: Vec<Vec<u8>>) {
+        if self.awaited.contains(from) && !self.checking {
+            self.awaited.remove(from);
+            self.checking = true;
+            cx.start(Work::CheckBatches(from, batches));
+        }
+    }
+
+    /// The checked batches that follow the ledger.
+    pub fn on_checked(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        from: ValidatorId,
+        batches: Result<Vec<FinalBatch>, Invalid>,
+    ) -> Vec<FinalBatch> {
+        self.checking = false;
+        let Ok(batches) = batches else {
+            cx.blame(from, Fault::BadHistory);
+            return Vec::new();
+        };
+        let mut previous = ledger.previous();
+        let mut run = Vec::new();
+        for batch in batches.into_iter().skip_while(|batch| batch.epoch() < ledger.next_epoch()) {
+            if batch.header().previous != previous {
+                break;
+            }
+            // Anyone can strip a batch of its entries. Only an honest peer's word says that they are lost.
+            if batch.is_hollow() {
+                if run.is_empty() && self.hollow.insert(from) {
+                    self.next_at = 0;
+                }
+                if !run.is_empty() || self.hollow.len() <= cx.committee().faults() {
+                    break;
+                }
+            }
+            previous = batch.header().hash();
+            run.push(batch);
+        }
+        if !run.is_empty() {
+            cx.mark(Mark::CaughtUp);
+            self.next_at = 0;
+            self.unhelpful.remove(from);
+        }
+        run
+    }
+}

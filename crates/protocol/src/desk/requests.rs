@@ -1,0 +1,85 @@
+//! Collects the answers to each request, and sees that it gets exactly one reply, in time.
+
+use std::collections::BTreeMap;
+
+use tidemark_types::{Receipt, Refusal, RefusalCode};
+
+use crate::context::Context;
+use crate::{Reply, Ticket};
+
+/// Where one submission's answer goes.
+#[derive(Clone, Copy)]
+pub(super) struct Slot {
+    request: u64,
+    index: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Requests {
+    /// In order of arrival, and so of deadline.
+    open: BTreeMap<u64, Pending>,
+    arrivals: u64,
+    unanswered: usize,
+}
+
+struct Pending {
+    ticket: Ticket,
+    answers: Vec<Option<Result<Receipt, Refusal>>>,
+    unanswered: usize,
+    deadline: u64,
+}
+
+impl Requests {
+    pub fn unanswered(&self) -> usize {
+        self.unanswered
+    }
+
+    pub fn open(&mut self, cx: &mut Context, ticket: Ticket, size: usize) -> impl Iterator<Item = Slot> + use<> {
+        let request = self.arrivals;
+        self.arrivals += 1;
+        self.unanswered += size;
+        if size == 0 {
+            cx.out.replies.push(Reply { ticket, answers: Vec::new() });
+        } else {
+            let deadline = cx.now + cx.tuning.request_ms;
+            self.open.insert(request, Pending { ticket, answers: vec![None; size], unanswered: size, deadline });
+        }
+        (0..size).map(move |index| Slot { request, index })
+    }
+
+    /// Whether anyone still waits for this answer.
+    pub fn awaits(&self, slot: Slot) -> bool {
+        self.open.contains_key(&slot.request)
+    }
+
+    pub fn answer(&mut self, cx: &mut Context, slot: Slot, answer: Result<Receipt, Refusal>) {
+        let Some(pending) = self.open.get_mut(&slot.request) else { return };
+        assert!(pending.answers[slot.index].replace(answer).is_none(), "a submission is answered once");
+        pending.unanswered -= 1;
+        self.unanswered -= 1;
+        if pending.unanswered == 0 {
+            let Pending { ticket, answers, .. } = self.open.remove(&slot.request).expect("it was just there");
+            cx.out.replies.push(Reply { ticket, answers: answers.into_iter().flatten().collect() });
+        }
+    }
+
+    pub fn expire(&mut self, cx: &mut Context) {
+        while self.open.first_key_value().is_some_and(|(_, oldest)| cx.due(oldest.deadline)) {
+            self.refuse_oldest(cx, RefusalCode::Busy.retry_after(cx.tuning.patience_ms));
+        }
+    }
+
+    pub fn refuse_all(&mut self, cx: &mut Context, refusal: Refusal) {
+        while !self.open.is_empty() {
+            self.refuse_oldest(cx, refusal);
+        }
+    }
+
+    fn refuse_oldest(&mut self, cx: &mut Context, refusal: Refusal) {
+        if let Some((_, Pending { ticket, answers, unanswered, .. })) = self.open.pop_first() {
+            self.unanswered -= unanswered;
+            let answers = answers.into_iter().map(|answer| answer.unwrap_or(Err(refusal))).collect();
+            cx.out.replies.push(Reply { ticket, answers });
+        }
+    }
+}

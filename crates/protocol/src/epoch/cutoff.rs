@@ -1,0 +1,82 @@
+//! The cutoff: closing our lane and sealing our digest, with no wait for a straggler and no
+//! dependence on any one clock.
+
+use std::sync::Arc;
+
+use tidemark_types::{Schedule, ValidatorSet};
+
+use super::OpenEpoch;
+use crate::context::Context;
+use crate::evidence::Dossier;
+use crate::{Digest, Event, Mark, Message, Stage};
+
+#[derive(Default)]
+pub(super) struct Cutoff {
+    /// When our own lane closed.
+    closed_at: Option<u64>,
+    /// When a quorum of closed lanes were held in full.
+    quorum_at: Option<u64>,
+}
+
+/// What a digest carries besides its tips.
+pub(crate) struct Sealing<'a> {
+    pub dossier: &'a Dossier,
+    pub schedule: &'a Schedule,
+    pub hint: ValidatorSet,
+}
+
+impl OpenEpoch {
+    /// Whether the epoch is over: by our clock, or by an honest validator's.
+    pub fn has_ended(&self, cx: &mut Context) -> bool {
+        cx.due_by_clock(cx.genesis.cutoff_ms(self.epoch)) || self.closed_lanes().len() > cx.committee().faults()
+    }
+
+    /// Whether our lane can take more in this epoch.
+    pub fn is_packing(&self, cx: &Context) -> bool {
+        !self.lane(cx.me).is_closed() && self.sealed.is_none()
+    }
+
+    fn closed_lanes(&self) -> ValidatorSet {
+        (0..).map(tidemark_types::ValidatorId).zip(&self.lanes).filter(|(_, lane)| lane.is_closed()).map(|(id, _)| id).collect()
+    }
+
+    /// Seals the digest when its time has come. A `silent` lane counts as closed once the epoch ends.
+    pub fn seal_if_due(&mut self, cx: &mut Context, silent: bool, sealing: &Sealing) {
+        if self.sealed.is_some() || !(self.lane(cx.me).is_closed() || silent && self.has_ended(cx)) {
+            return;
+        }
+        let closed_at = *self.cutoff.closed_at.get_or_insert_with(|| {
+            cx.report(Event::Stage(self.epoch, Stage::Closed));
+            cx.now
+        });
+        let closed = self.closed_lanes();
+        if closed.len() >= cx.committee().quorum() {
+            let quorum_at = *self.cutoff.quorum_at.get_or_insert(cx.now);
+            if closed == cx.committee().everyone() || cx.due(quorum_at + cx.tuning.grace_ms) {
+                self.seal(cx, sealing);
+            }
+        } else if cx.due(closed_at + u64::from(cx.genesis.charter().epoch_ms) / 2) {
+            // Sealing early is always safe, and after a rescue a quorum of lanes may never close.
+            cx.mark(Mark::SealedAlone);
+            self.seal(cx, sealing);
+        }
+    }
+
+    fn seal(&mut self, cx: &mut Context, sealing: &Sealing) {
+        let digest = Digest {
+            epoch: self.epoch,
+            owner: cx.me,
+            tips: self.lanes.iter().map(|lane| lane.tip()).collect(),
+            clock: cx.genesis.epoch_at(cx.unix_ms),
+            hint: sealing.hint,
+            evidence: sealing.dossier.unpunished(self.epoch, sealing.schedule, &cx.limits()),
+        };
+        let signed = Arc::new(digest.sign(&cx.genesis, &cx.key));
+        // All that it lists is held, so this same step offers it to the subset and writes it down.
+        self.list(cx, cx.me, signed.clone());
+        cx.broadcast(Message::Digest(signed.clone()));
+        cx.report(Event::Stage(self.epoch, Stage::Sealed));
+        self.sealed = Some(signed);
+        self.repeat_at = Some(cx.now + cx.tuning.repeat_ms);
+    }
+}

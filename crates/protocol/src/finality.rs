@@ -1,0 +1,160 @@
+//! Signing batches, in order. A quorum of signatures makes a batch final.
+//!
+//! A batch need not be stored before it is signed: the journal keeps all that it was computed
+//! from until the signed batch is in the archive.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tidemark_types::{Batch, Checks, Domain, FinalBatch, Hash, Quorum, Signature, ValidatorId, ValidatorSet};
+
+use crate::context::Context;
+use crate::epoch::OpenEpoch;
+use crate::job::Work;
+use crate::ledger::Ledger;
+use crate::reduce::{self, Reduction};
+use crate::subset::Outcome;
+use crate::{Event, Fault, Mark, Message, Stage};
+
+/// The most gaps signed in one message.
+const RUN: usize = 2048;
+
+type Signatures = Arc<[(Hash, Signature)]>;
+
+#[derive(Default)]
+pub(crate) struct Finality {
+    /// The batches that we have signed and that are not final, by hash.
+    drafts: BTreeMap<Hash, Draft>,
+    /// The outcome that was last reduced for the next epoch.
+    reduced: Option<Outcome>,
+    /// The messages that carried our signatures, and when to send them again.
+    sent: Vec<Signatures>,
+    repeat_at: u64,
+    /// Each peer's last few messages, which may be for batches that we have yet to compute.
+    received: BTreeMap<ValidatorId, VecDeque<Signatures>>,
+    /// Peers that sent a bad signature since the last batch became final.
+    liars: ValidatorSet,
+}
+
+struct Draft {
+    batch: Batch,
+    signatures: BTreeMap<ValidatorId, Signature>,
+}
+
+impl Finality {
+    /// Starts on whatever follows the ledger: a run of gaps, or the first open epoch once it is agreed.
+    pub fn advance(&mut self, cx: &mut Context, ledger: &Ledger, open: &mut OpenEpoch) {
+        if ledger.next_epoch() < open.epoch {
+            if self.drafts.is_empty() {
+                cx.mark(Mark::Gap);
+                self.sign(cx, gaps(ledger));
+            }
+        } else if let Some(outcome) = open.subset.outcome(&ledger.schedule().order)
+            && self.reduced.as_ref() != Some(&outcome)
+        {
+            cx.report(Event::Stage(open.epoch, Stage::Agreed));
+            cx.start(Work::Reduce(Box::new(reduction(cx, ledger, open, &outcome))));
+            self.reduced = Some(outcome);
+        }
+        if !self.sent.is_empty() && cx.due(self.repeat_at) {
+            self.repeat_at = cx.now + cx.tuning.repeat_ms;
+            self.repeat(cx, cx.peers());
+        }
+    }
+
+    pub fn repeat(&self, cx: &mut Context, to: ValidatorSet) {
+        self.sent.iter().for_each(|signatures| cx.multicast(to, Message::BatchSignatures(signatures.clone())));
+    }
+
+    pub fn on_reduced(&mut self, cx: &mut Context, ledger: &Ledger, batch: Batch) {
+        // The epoch may have become final meanwhile, by a peer's signed batch.
+        if batch.header.previous == ledger.previous() {
+            cx.report(Event::Stage(batch.header.epoch, Stage::Signed));
+            self.sign(cx, vec![batch]);
+        }
+    }
+
+    fn sign(&mut self, cx: &mut Context, batches: Vec<Batch>) {
+        let mut ours = Vec::new();
+        for batch in batches {
+            let hash = batch.header.hash();
+            let signature = cx.sign(Domain::Batch, &hash);
+            ours.push((hash, signature));
+            self.drafts.entry(hash).or_insert(Draft { batch, signatures: BTreeMap::from([(cx.me, signature)]) });
+        }
+        let ours = Signatures::from(ours);
+        cx.broadcast(Message::BatchSignatures(ours.clone()));
+        self.sent.push(ours);
+        self.repeat_at = cx.now + cx.tuning.repeat_ms;
+        for (peer, messages) in self.received.clone() {
+            messages.iter().for_each(|signatures| self.count(cx, peer, signatures));
+        }
+    }
+
+    pub fn on_signatures(&mut self, cx: &mut Context, from: ValidatorId, signatures: Signatures) {
+        let kept = self.received.entry(from).or_default();
+        if signatures.len() > RUN || kept.contains(&signatures) {
+            return;
+        }
+        kept.push_back(signatures.clone());
+        if kept.len() > cx.limits().window as usize + 1 {
+            kept.pop_front();
+        }
+        self.count(cx, from, &signatures);
+    }
+
+    fn count(&mut self, cx: &mut Context, from: ValidatorId, signatures: &[(Hash, Signature)]) {
+        let quorum = cx.committee().quorum();
+        let needs = |draft: &Draft| draft.signatures.len() < quorum && !draft.signatures.contains_key(&from);
+        let useful: Vec<_> = signatures.iter().filter(|(hash, _)| self.drafts.get(hash).is_some_and(needs)).collect();
+        if useful.is_empty() || self.liars.contains(from) {
+            return;
+        }
+        let key = cx.genesis.validator_key(from).expect("peers are members");
+        let mut checks = Checks::new(&cx.genesis);
+        useful.iter().for_each(|(hash, signature)| checks.push(key, Domain::Batch, hash, signature));
+        if !checks.all_pass() {
+            self.liars.insert(from);
+            return cx.blame(from, Fault::BadBatchSignature);
+        }
+        for (hash, signature) in useful {
+            self.drafts.entry(*hash).and_modify(|draft| _ = draft.signatures.insert(from, *signature));
+        }
+    }
+
+    /// The batches after the ledger that now have a quorum of signatures, in order.
+    pub fn take_final(&mut self, cx: &Context, ledger: &Ledger) -> Vec<FinalBatch> {
+        let signed = self.drafts.iter().filter(|(_, draft)| draft.signatures.len() >= cx.committee().quorum());
+        let successors: BTreeMap<_, _> = signed.map(|(hash, draft)| (draft.batch.header.previous, *hash)).collect();
+        let run = std::iter::successors(successors.get(&ledger.previous()), |hash| successors.get(hash));
+        let finalize = |Draft { batch, signatures }| Some(batch.with_signatures(Quorum::gather(&cx.genesis, &signatures)?));
+        run.filter_map(|hash| self.drafts.remove(hash).and_then(finalize)).collect()
+    }
+
+    /// Drops what the ledger has overtaken.
+    pub fn on_final(&mut self, ledger: &Ledger) {
+        self.drafts.retain(|_, draft| draft.batch.header.epoch >= ledger.next_epoch());
+        self.sent.retain(|signatures| signatures.last().is_some_and(|(hash, _)| self.drafts.contains_key(hash)));
+        self.reduced = None;
+        self.liars = ValidatorSet::EMPTY;
+    }
+}
+
+fn gaps(ledger: &Ledger) -> Vec<Batch> {
+    let gap = |epoch, previous| (epoch < ledger.first_open()).then(|| reduce::gap(epoch, previous, ledger.schedule().clone()));
+    let first = gap(ledger.next_epoch(), ledger.previous());
+    std::iter::successors(first, |batch| gap(batch.header.epoch.next(), batch.header.hash())).take(RUN).collect()
+}
+
+fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &Outcome) -> Reduction {
+    let digest = |(_, hash): &(_, Hash)| open.digest(hash).expect("an outcome names only offered digests").clone();
+    let digests: Vec<_> = outcome.digests.iter().map(digest).collect();
+    let tips = digests.iter().flat_map(|signed| signed.digest.listed()).map(|(lane, tip)| (lane, tip.hash));
+    let hints: Vec<_> = digests.iter().map(|signed| signed.digest.hint).collect();
+    Reduction {
+        ledger: ledger.clone(),
+        parcels: open.parcels_under(tips),
+        order: outcome.next_order(&ledger.schedule().order, &hints, cx.committee()),
+        digests,
+    }
+}

@@ -1,0 +1,163 @@
+//! Pulling the parcels that never came: the "pull" of push-pull gossip.
+//!
+//! A parcel is wanted if a digest lists it, or if a peer has held it for a whole heartbeat. One
+//! holder is asked at a time, and the next if that one does not deliver.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_types::{Epoch, Hash, Height, Parcel, ValidatorId, ValidatorSet};
+
+use super::Lane;
+use super::inbox::Verified;
+use crate::context::Context;
+use crate::{Message, Pull, Tip};
+
+/// An answer to a pull grows until it has this many submissions,
+pub(super) const PULL_SUBMISSIONS: usize = 32_768;
+/// or this many parcels.
+const PULL_PARCELS: usize = 256;
+
+/// A lane, and a tip in it; or no tip, for whatever follows the chain.
+pub(crate) type Target = (ValidatorId, Option<Tip>);
+
+/// The pulls of one epoch.
+#[derive(Default)]
+pub(crate) struct Repair {
+    wants: BTreeMap<(ValidatorId, Option<Hash>), Want>,
+}
+
+#[derive(Default)]
+struct Want {
+    rota: Rota,
+    /// Those whose answer is awaited. Nobody else's is read.
+    awaited: ValidatorSet,
+    /// The end of the fork that each holder has supplied. It may add to that one, and start no other.
+    forks: BTreeMap<ValidatorId, Hash>,
+}
+
+/// Chooses whom to ask for something: one holder at a time, each in turn.
+#[derive(Default)]
+pub(crate) struct Rota {
+    asked: ValidatorSet,
+    next_at: u64,
+}
+
+impl Rota {
+    /// The holder to ask now, unless the last one still has time to answer.
+    pub fn next(&mut self, cx: &mut Context, holders: ValidatorSet) -> Option<ValidatorId> {
+        let holders = holders & cx.peers();
+        if holders.is_empty() || !cx.due(self.next_at) {
+            return None;
+        }
+        if holders.is_subset(self.asked) {
+            self.asked = ValidatorSet::EMPTY;
+        }
+        // Each validator starts after itself, which spreads the asking over the holders.
+        let holder = (holders - self.asked).iter().min_by_key(|holder| (*holder < cx.me, *holder))?;
+        self.asked.insert(holder);
+        self.wait(cx);
+        Some(holder)
+    }
+
+    fn wait(&mut self, cx: &mut Context) {
+        self.next_at = cx.now + cx.tuning.patience_ms;
+        cx.due(self.next_at);
+    }
+}
+
+impl Repair {
+    /// Asks one of `holders` for a target, unless an answer is still to be expected.
+    pub fn want(&mut self, cx: &mut Context, epoch: Epoch, held: &Lane, (lane, tip): Target, holders: ValidatorSet) {
+        let want = self.wants.entry((lane, tip.map(|tip| tip.hash))).or_default();
+        if let Some(holder) = want.rota.next(cx, holders) {
+            let from = tip.map_or(held.next_height(), |tip| tip.height.min(held.next_height()));
+            want.ask(cx, holder, Pull { epoch, lane, tip: tip.map(|tip| tip.hash), from, searching: false });
+        }
+    }
+
+    /// Whether this answer was asked for. Each asking admits one answer.
+    pub fn admits(&mut self, holder: ValidatorId, pull: &Pull) -> bool {
+        let Some(want) = self.wants.get_mut(&(pull.lane, pull.tip)) else { return false };
+        let awaited = want.awaited.contains(holder);
+        want.awaited.remove(holder);
+        awaited
+    }
+
+    /// Whether a holder may add this parcel off the chain: only on the way to a tip that a digest lists.
+    pub fn admits_fork(&mut self, holder: ValidatorId, pull: &Pull, parcel: &Verified) -> bool {
+        let Some(want) = self.wants.get_mut(&(pull.lane, pull.tip)).filter(|_| pull.tip.is_some()) else { return false };
+        let end = want.forks.entry(holder).or_insert(parcel.header().previous);
+        let follows = *end == parcel.header().previous;
+        if follows {
+            *end = parcel.hash();
+        }
+        follows
+    }
+
+    /// Asks the same holder again. One that is making real `headway` keeps its turn.
+    pub fn go_on(&mut self, cx: &mut Context, holder: ValidatorId, pull: Pull, headway: bool) {
+        if let Some(want) = self.wants.get_mut(&(pull.lane, pull.tip)) {
+            want.ask(cx, holder, pull);
+            if headway {
+                want.rota.wait(cx);
+            }
+        }
+    }
+}
+
+impl Want {
+    fn ask(&mut self, cx: &mut Context, holder: ValidatorId, pull: Pull) {
+        self.awaited.insert(holder);
+        cx.send(holder, Message::Pull(Box::new(pull)));
+    }
+}
+
+/// Whether an answer is as large as answers get, so that there may be more.
+pub(crate) fn is_full<'a>(parcels: impl ExactSizeIterator<Item = &'a Parcel>) -> bool {
+    parcels.len() >= PULL_PARCELS || parcels.map(|parcel| parcel.submissions.len()).sum::<usize>() >= PULL_SUBMISSIONS
+}
+
+/// Whether parcels are the unbroken stretch that a pull asked for, and no larger than an answer.
+pub(crate) fn is_answer(pull: &Pull, parcels: &[Arc<Parcel>]) -> bool {
+    let places = parcels.iter().map(|parcel| parcel.header()).map(|h| (h.epoch, h.lane, u64::from(h.height.0)));
+    let asked = (u64::from(pull.from.0)..).map(|height| (pull.epoch, pull.lane, height));
+    parcels.split_last().is_some_and(|(_, rest)| !is_full(rest.iter().map(AsRef::as_ref)))
+        && places.eq(asked.take(parcels.len()))
+        && parcels.windows(2).all(|pair| pair[1].header().previous == pair[0].header().hash())
+}
+
+impl Lane {
+    /// The answer to a peer's pull.
+    pub fn answer(&self, pull: &Pull) -> Vec<Arc<Parcel>> {
+        let ancestry = self.ancestry(pull.tip.unwrap_or(self.previous()));
+        let mut stretch: Vec<_> = ancestry.take_while(|parcel| parcel.header().height >= pull.from).collect();
+        let mut answer: Vec<Arc<Parcel>> = Vec::new();
+        while !is_full(answer.iter().map(AsRef::as_ref))
+            && let Some(parcel) = stretch.pop()
+        {
+            answer.push(parcel.shared());
+        }
+        answer
+    }
+}
+
+/// How far each peer says that it holds each lane of one epoch.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// Each peer's last report, and the one before.
+    reports: BTreeMap<ValidatorId, [Vec<u32>; 2]>,
+}
+
+impl Progress {
+    pub fn report(&mut self, peer: ValidatorId, lanes: Vec<u32>) {
+        let [last, before] = self.reports.entry(peer).or_default();
+        *before = std::mem::replace(last, lanes);
+    }
+
+    /// The peers that held this parcel a heartbeat ago. Anything newer may still be on its way.
+    pub fn holders(&self, lane: ValidatorId, height: Height) -> ValidatorSet {
+        let held = |before: &Vec<u32>| before.get(lane.index()).is_some_and(|&parcels| parcels > height.0);
+        self.reports.iter().filter(|(_, [_, before])| held(before)).map(|(peer, _)| *peer).collect()
+    }
+}

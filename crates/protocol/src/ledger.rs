@@ -1,0 +1,71 @@
+//! The last few final batches. They say which epochs are open, and they are all the memory that
+//! deduplication needs, since nothing older can be submitted.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidemark_types::{Claim, Epoch, FinalBatch, Genesis, Hash, Receipt, Schedule, SignedHeader};
+
+#[derive(Clone)]
+pub(crate) struct Ledger {
+    recent: VecDeque<Arc<FinalBatch>>,
+    keep: usize,
+    next_epoch: Epoch,
+    previous: Hash,
+    schedule: Schedule,
+}
+
+impl Ledger {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            recent: VecDeque::new(),
+            keep: genesis.limits().late_window as usize,
+            next_epoch: Epoch(0),
+            previous: genesis.hash(),
+            schedule: Schedule::at_genesis(genesis),
+        }
+    }
+
+    pub fn push(&mut self, batch: Arc<FinalBatch>) {
+        self.next_epoch = batch.epoch().next();
+        self.previous = batch.header().hash();
+        self.schedule = batch.header().schedule.clone();
+        self.recent.push_back(batch);
+        if self.recent.len() > self.keep {
+            self.recent.pop_front();
+        }
+    }
+
+    /// The first epoch that is not final.
+    pub fn next_epoch(&self) -> Epoch {
+        self.next_epoch
+    }
+
+    /// What the next header must name as the one before it.
+    pub fn previous(&self) -> Hash {
+        self.previous
+    }
+
+    pub fn schedule(&self) -> &Schedule {
+        &self.schedule
+    }
+
+    pub fn first_open(&self) -> Epoch {
+        self.schedule.open[0].epoch
+    }
+
+    pub fn latest(&self) -> Option<Arc<SignedHeader>> {
+        self.recent.back().map(|batch| batch.signed.clone())
+    }
+
+    /// The recent batch that lists a claim.
+    pub fn listing(&self, claim: &Claim) -> Option<&FinalBatch> {
+        let candidates = self.recent.iter().rev().take_while(|batch| batch.epoch() >= claim.epoch);
+        candidates.map(AsRef::as_ref).find(|batch| batch.lists(claim))
+    }
+
+    pub fn receipt_for(&self, claim: &Claim) -> Option<Receipt> {
+        let batch = self.listing(claim)?;
+        Some(Receipt::Listed { claim: *claim, proof: batch.prove_entry(claim)?, batch: batch.signed.clone() })
+    }
+}

@@ -1,0 +1,222 @@
+//! The boundary between the protocol and whatever runs it.
+//!
+//! The shell feeds [`Input`]s in, takes a [`Step`] out, and carries it out. All that a step would
+//! say to the world is locked inside [`Unsynced`], which opens only by syncing the step's writes.
+//! So nothing leaves before what it depends on is on disk, and syncs come in groups.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_types::{Claim, Epoch, Evidence, FinalBatch, Receipt, Refusal, Submission, Terms, ValidatorId};
+
+use crate::{Channel, Done, Event, Job, Message, Packet, Phase, Record};
+
+/// What a shell drives: a [`Validator`](crate::Validator), or in tests a liar built around one.
+pub trait Machine: Send {
+    /// Takes in one input. Its effects appear in the next step.
+    fn handle(&mut self, now: Now, input: Input);
+
+    /// Does everything that has become possible. The step must be synced before the next is taken.
+    fn step(&mut self, now: Now) -> Step;
+
+    /// How the validator stands. Ask straight after syncing a step, or the answer runs ahead of the disk.
+    fn status(&self, now: Now) -> Status;
+
+    /// Whether a parcel of an open epoch carries this claim.
+    fn holds(&self, claim: &Claim) -> bool;
+
+    /// The newest evidence against each validator that has forked.
+    fn evidence(&self) -> Vec<Evidence>;
+}
+
+/// The time, by two clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    /// Milliseconds since the Unix epoch. It decides cutoffs, and may jump or be wrong.
+    pub unix_ms: u64,
+    /// Milliseconds since any fixed moment. It times waits, and never goes back.
+    pub steady_ms: u64,
+}
+
+/// Something that happens to a validator.
+#[derive(Debug)]
+pub enum Input {
+    /// A packet came from an authenticated peer.
+    Packet(ValidatorId, Packet),
+    /// A connection to a peer is new, so earlier packets may have been lost.
+    Connected(ValidatorId),
+    /// A client wants receipts. Every request gets exactly one [`Reply`].
+    Submit(Request),
+    /// A job has been run.
+    Done(Done),
+}
+
+/// Matches a reply to its request. The shell never uses one twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// A client's submissions.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// Comes back in the reply.
+    pub ticket: Ticket,
+    /// Unchecked submissions.
+    pub submissions: Vec<Submission>,
+    /// The client says that it has sent these to this validator only.
+    pub sole: bool,
+}
+
+/// The answer to a request.
+#[derive(Clone, Debug)]
+pub struct Reply {
+    /// The request's ticket.
+    pub ticket: Ticket,
+    /// One for each submission, in order.
+    pub answers: Vec<Result<Receipt, Refusal>>,
+}
+
+/// What the shell must do next.
+#[must_use]
+#[derive(Debug)]
+pub struct Step {
+    /// Work for other threads, which may start at once. Each result comes back as [`Input::Done`].
+    pub jobs: Vec<Job>,
+    /// For logs and metrics.
+    pub events: Vec<Event>,
+    /// The steady time by which to take another step, if no input comes first.
+    pub wake_at: u64,
+    /// The writes, and the output that waits for them.
+    pub unsynced: Unsynced,
+}
+
+/// Output that may not leave yet.
+#[must_use]
+#[derive(Debug)]
+pub struct Unsynced {
+    writes: Writes,
+    output: Output,
+}
+
+impl Unsynced {
+    /// Holds `output` back until `writes` are synced.
+    pub fn new(writes: Writes, output: Output) -> Self {
+        Self { writes, output }
+    }
+
+    /// Syncs the writes, and only then gives up the output. After an error the validator must stop.
+    pub fn sync<D: Disk>(self, disk: &mut D) -> Result<Output, D::Error> {
+        if !self.writes.batches.is_empty() || !self.writes.records.is_empty() {
+            disk.sync(&self.writes)?;
+        }
+        Ok(self.output)
+    }
+}
+
+/// A validator's stable storage: an archive of final batches, and a journal of records.
+pub trait Disk {
+    /// A failed write or sync.
+    type Error;
+
+    /// Makes the writes durable: the batches first, and only then the records.
+    fn sync(&mut self, writes: &Writes) -> Result<(), Self::Error>;
+}
+
+/// One step's writes.
+#[derive(Clone, Debug, Default)]
+pub struct Writes {
+    /// The next final batches, in order, for the archive. Once synced they may be reported and anchored.
+    pub batches: Vec<Arc<FinalBatch>>,
+    /// For the journal. A crash may keep any prefix of them.
+    pub records: Vec<Record>,
+    /// Once these writes are synced, the journal may drop any record of an *earlier* step whose
+    /// [`Record::epoch`] is below this one, or none.
+    pub prune_below: Option<Epoch>,
+}
+
+/// What a synced step says to the world.
+#[derive(Clone, Debug, Default)]
+pub struct Output {
+    /// For peers: at most one for each peer and channel. Any may be dropped, at a cost in time.
+    pub packets: Vec<Envelope>,
+    /// For clients.
+    pub replies: Vec<Reply>,
+    /// For peers that are behind, from the archive.
+    pub serves: Vec<Serve>,
+}
+
+/// An addressed packet.
+#[derive(Clone, Debug)]
+pub struct Envelope {
+    /// The peer.
+    pub to: ValidatorId,
+    /// Which of the connections to it.
+    pub channel: Channel,
+    /// What to send.
+    pub packet: Packet,
+}
+
+/// A peer's request for final batches.
+#[derive(Clone, Copy, Debug)]
+pub struct Serve {
+    /// The peer.
+    pub to: ValidatorId,
+    /// The first epoch that it lacks.
+    pub from: Epoch,
+}
+
+impl Serve {
+    /// An answer grows until it has this many bytes.
+    const BYTES: usize = 2 << 20;
+
+    /// Builds the answer from the archive's [compact batches](FinalBatch::to_bytes).
+    pub fn answer(self, mut read: impl FnMut(Epoch) -> Option<Vec<u8>>) -> Envelope {
+        let (mut batches, mut bytes, mut epoch) = (Vec::new(), 0, self.from);
+        while bytes < Self::BYTES
+            && let Some(batch) = read(epoch)
+        {
+            bytes += batch.len();
+            batches.push(batch);
+            epoch = epoch.next();
+        }
+        let packet = Packet { position: None, messages: vec![Message::Batches(batches)] };
+        Envelope { to: self.to, channel: Channel::Bulk, packet }
+    }
+}
+
+/// How a validator stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Which validator this is.
+    pub validator: ValidatorId,
+    /// How far it is from taking part.
+    pub phase: Phase,
+    /// Whether it and a quorum of serving validators hear each other.
+    pub quorum: bool,
+    /// Whether f + 1 peers are more than one batch ahead of it.
+    pub behind: bool,
+    /// The first epoch that is not final here.
+    pub next_epoch: Epoch,
+    /// The epoch in progress, by its corrected clock.
+    pub clock_epoch: Epoch,
+    /// What it adds to its own clock to follow its peers'. Zero unless its clock is badly wrong.
+    pub clock_correction_ms: i64,
+    /// The open epochs.
+    pub open: Vec<Terms>,
+    /// How many clients' submissions await an answer.
+    pub waiting: usize,
+    /// Every other validator.
+    pub peers: Vec<PeerStatus>,
+}
+
+/// How a peer looks from here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// The peer.
+    pub validator: ValidatorId,
+    /// Whether it was heard from just now, and says that it hears us.
+    pub reachable: bool,
+    /// The phase that it last reported.
+    pub phase: Option<Phase>,
+    /// The first epoch that it last reported as not final.
+    pub next_epoch: Epoch,
+}

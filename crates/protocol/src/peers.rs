@@ -1,0 +1,140 @@
+//! What heartbeats tell us of each peer: whether we reach it, how far it is, and what time it has.
+
+use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
+
+use crate::context::Context;
+use crate::{Event, Heartbeat, Now, PeerStatus, Phase};
+
+/// What one peer may make us do between two heartbeats, in units of about one signature.
+const ALLOWANCE: i64 = 2000;
+
+pub(crate) struct Peers {
+    /// By validator. Our own entry is never heard from.
+    peers: Vec<Peer>,
+    /// What we add to our clock.
+    correction_ms: i64,
+}
+
+#[derive(Default)]
+struct Peer {
+    last: Option<Report>,
+    spent: i64,
+}
+
+#[derive(Clone, Copy)]
+struct Report {
+    at: u64,
+    phase: Phase,
+    next_epoch: Epoch,
+    /// Its clock is ahead of ours by at least this much, since a heartbeat takes time to come,
+    least_lead_ms: i64,
+    /// and by at most this much, since ours took time to get there. None if it does not hear us.
+    most_lead_ms: Option<i64>,
+}
+
+impl Peers {
+    pub fn new(cx: &Context) -> Self {
+        Self { peers: cx.committee().members().map(|_| Peer::default()).collect(), correction_ms: 0 }
+    }
+
+    /// Notes a heartbeat, and says whether its sender has just begun to serve.
+    pub fn on_heartbeat(&mut self, now: Now, from: ValidatorId, heartbeat: &Heartbeat) -> bool {
+        let report = Report {
+            at: now.steady_ms,
+            phase: heartbeat.phase,
+            next_epoch: heartbeat.next_epoch,
+            least_lead_ms: heartbeat.unix_ms.checked_signed_diff(now.unix_ms).unwrap_or(i64::MAX),
+            most_lead_ms: heartbeat.your_lead_ms.map(i64::saturating_neg),
+        };
+        let before = self.peers[from.index()].last.replace(report);
+        report.phase == Phase::Serving && before.is_none_or(|before| before.phase != Phase::Serving)
+    }
+
+    /// Charges a peer for something that it asks of us, and says whether it can afford it.
+    pub fn afford(&mut self, peer: ValidatorId, cost: usize) -> bool {
+        let spent = &mut self.peers[peer.index()].spent;
+        let within = *spent < ALLOWANCE;
+        if within {
+            *spent += cost as i64;
+        }
+        within
+    }
+
+    /// Once a heartbeat: renews the allowances, and follows the peers' clocks if ours is far out.
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.peers.iter_mut().for_each(|peer| peer.spent = (peer.spent - ALLOWANCE).max(0));
+
+        let (mut least, mut most): (Vec<_>, Vec<_>) =
+            self.fresh(cx).filter_map(|(_, report)| Some((report.least_lead_ms, report.most_lead_ms?))).unzip();
+        if least.len() + 1 < cx.committee().quorum() {
+            return;
+        }
+        // An honest peer vouches for each bound. Delay can only loosen them, so it never moves a clock.
+        least.sort_unstable_by(|a, b| b.cmp(a));
+        most.sort_unstable();
+        let (least, most) = (least[cx.committee().faults()], most[cx.committee().faults()]);
+        let skew = cx.tuning.skew_ms as i64;
+        let correction = match (least, most) {
+            (ahead, _) if ahead > skew => ahead,
+            (_, behind) if behind < -skew => behind,
+            _ => 0,
+        };
+        if correction.abs_diff(self.correction_ms) > cx.tuning.heartbeat_ms {
+            self.correction_ms = correction;
+            cx.report(Event::ClockCorrected(correction));
+        }
+    }
+
+    pub fn correction_ms(&self) -> i64 {
+        self.correction_ms
+    }
+
+    /// What to tell a peer of its clock, if we hear it.
+    pub fn lead_ms(&self, cx: &Context, peer: ValidatorId) -> Option<i64> {
+        self.peers[peer.index()].last.filter(|report| report.is_fresh(cx)).map(|report| report.least_lead_ms)
+    }
+
+    /// The peers that we hear.
+    pub fn heard(&self, cx: &Context) -> ValidatorSet {
+        self.select(cx, |_| true)
+    }
+
+    /// The peers that we hear, that hear us, and that serve.
+    pub fn reachable(&self, cx: &Context) -> ValidatorSet {
+        self.select(cx, |report| report.phase == Phase::Serving && report.most_lead_ms.is_some())
+    }
+
+    /// The peers at which this epoch is final.
+    pub fn past(&self, cx: &Context, epoch: Epoch) -> ValidatorSet {
+        self.select(cx, |report| report.next_epoch > epoch)
+    }
+
+    pub fn statuses(&self, cx: &Context) -> Vec<PeerStatus> {
+        let reachable = self.select(cx, |report| report.most_lead_ms.is_some());
+        let status = |validator: ValidatorId| {
+            let last = self.peers[validator.index()].last;
+            PeerStatus {
+                validator,
+                reachable: reachable.contains(validator),
+                phase: last.map(|report| report.phase),
+                next_epoch: last.map_or(Epoch(0), |report| report.next_epoch),
+            }
+        };
+        cx.peers().iter().map(status).collect()
+    }
+
+    fn select(&self, cx: &Context, wanted: impl Fn(&Report) -> bool) -> ValidatorSet {
+        self.fresh(cx).filter(|(_, report)| wanted(report)).map(|(peer, _)| peer).collect()
+    }
+
+    fn fresh(&self, cx: &Context) -> impl Iterator<Item = (ValidatorId, Report)> {
+        let reports = cx.committee().members().zip(&self.peers).filter_map(|(id, peer)| Some((id, peer.last?)));
+        reports.filter(|(_, report)| report.is_fresh(cx))
+    }
+}
+
+impl Report {
+    fn is_fresh(&self, cx: &Context) -> bool {
+        cx.now < self.at + cx.tuning.silence_ms
+    }
+}

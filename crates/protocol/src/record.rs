@@ -1,0 +1,52 @@
+//! What a validator writes in its journal: all that it needs so as never to contradict itself.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidemark_types::{Epoch, Evidence, Parcel, ValidatorId};
+
+use crate::subset::Note;
+use crate::{SignedDigest, SignedPosition, Standing};
+
+/// One entry in the journal.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// A valid parcel, of any lane.
+    Parcel(Arc<Parcel>),
+    /// This validator's digest, or another's of which it holds every parcel.
+    Digest(Arc<SignedDigest>),
+    /// Its part in an epoch's common subset.
+    Note(Epoch, Note),
+    /// A fork.
+    Evidence(Box<Evidence>),
+    /// A peer's position, remembered on its behalf.
+    Witnessed(ValidatorId, SignedPosition),
+    /// Ends each step that binds this validator. A journal without one is an empty disk.
+    Standing(Standing),
+    /// The operator's order to go on although more than f validators have forgotten.
+    ///
+    /// It is appended offline, once the archive has been brought up to the anchor log's head, and
+    /// by *every* operator, those with intact disks too, with the whole mesh stopped. The validator
+    /// then drops its digests and votes for the open epochs, takes its disk to be current, and
+    /// packs nothing in any epoch in which it might have packed before. Receipts for those epochs
+    /// are honoured only if their parcels survive, and a batch that was final but not yet anchored
+    /// may be replaced.
+    Rescued,
+}
+
+impl Record {
+    /// What `init` writes: the one record that tells a first start from a lost disk.
+    pub fn first_start() -> Self {
+        Self::Standing(Standing::default())
+    }
+
+    /// The epoch that needs this record. The others are written afresh before each pruning.
+    pub fn epoch(&self) -> Option<Epoch> {
+        match self {
+            Self::Parcel(parcel) => Some(parcel.header().epoch),
+            Self::Digest(signed) => Some(signed.digest.epoch),
+            Self::Note(epoch, _) => Some(*epoch),
+            Self::Evidence(_) | Self::Witnessed(..) | Self::Standing(_) | Self::Rescued => None,
+        }
+    }
+}
