@@ -23,7 +23,13 @@ pub(crate) struct CatchUp {
 impl CatchUp {
     /// Asks one of the peers that are `ahead`. A validator that is `voting` is usually just about
     /// to finish the batch itself, so it waits a little first.
-    pub fn advance(&mut self, cx: &mut Context, ledger: &Ledger, ahead: ValidatorSet, voting: bool) {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        ahead: ValidatorSet,
+        voting: bool,
+    ) {
         let epoch = ledger.next_epoch();
         if self.behind.take_if(|(lacked, _)| *lacked != epoch).is_some() {
             self.hollow = ValidatorSet::EMPTY;
@@ -39,7 +45,9 @@ impl CatchUp {
         if ahead.is_subset(self.unhelpful) {
             self.unhelpful = self.unhelpful - ahead;
         }
-        if let Some(peer) = (ahead - self.unhelpful).iter().min_by_key(|peer| (*peer < cx.me, *peer)) {
+        if let Some(peer) =
+            (ahead - self.unhelpful).iter().min_by_key(|peer| (*peer < cx.me, *peer))
+        {
             self.unhelpful.insert(peer);
             self.awaited.insert(peer);
             self.next_at = cx.now + 2 * cx.tuning.patience_ms;

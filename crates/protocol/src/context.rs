@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use tidemark_types::{Committee, Domain, Genesis, Limits, SecretKey, Signature, ValidatorId, ValidatorSet};
+use tidemark_types::{
+    Committee, Domain, Genesis, Limits, SecretKey, Signature, ValidatorId, ValidatorSet,
+};
 
 use crate::{Event, Fault, Job, Mark, Message, Record, Reply, Serve, Writes};
 

@@ -1,7 +1,9 @@
 //! Digests: what each validator puts forward for an epoch. About a kilobyte, at any load.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidemark_types::{Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey, Signature, ValidatorId, ValidatorSet};
+use tidemark_types::{
+    Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey, Signature, ValidatorId, ValidatorSet,
+};
 
 /// All that one validator acked in an epoch, and perhaps more.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -66,8 +68,8 @@ impl SignedDigest {
         let (digest, size) = (&self.digest, genesis.committee().size());
         digest.tips.len() == size
             && digest.evidence.len() <= size
-            && genesis
-                .validator_key(digest.owner)
-                .is_some_and(|key| key.verify(genesis, Domain::Digest, &digest.hash(), &self.signature))
+            && genesis.validator_key(digest.owner).is_some_and(|key| {
+                key.verify(genesis, Domain::Digest, &digest.hash(), &self.signature)
+            })
     }
 }

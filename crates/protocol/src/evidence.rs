@@ -16,7 +16,8 @@ pub(crate) struct Dossier {
 impl Dossier {
     /// Keeps evidence if it is news, and says whether it was.
     pub fn keep(&mut self, evidence: Evidence) -> bool {
-        let news = self.newest.get(&evidence.lane()).is_none_or(|known| known.epoch() < evidence.epoch());
+        let news =
+            self.newest.get(&evidence.lane()).is_none_or(|known| known.epoch() < evidence.epoch());
         if news {
             self.newest.insert(evidence.lane(), evidence);
         }
@@ -38,8 +39,11 @@ impl Dossier {
 
     /// The evidence that a digest for this epoch should carry.
     pub fn unpunished(&self, epoch: Epoch, schedule: &Schedule, limits: &Limits) -> Vec<Evidence> {
-        let served = |lane| schedule.bars.iter().find(|bar| bar.lane == lane).map_or(epoch, |bar| bar.until);
-        self.all().filter(|evidence| bar_until(evidence, limits) > served(evidence.lane())).collect()
+        let served =
+            |lane| schedule.bars.iter().find(|bar| bar.lane == lane).map_or(epoch, |bar| bar.until);
+        self.all()
+            .filter(|evidence| bar_until(evidence, limits) > served(evidence.lane()))
+            .collect()
     }
 
     pub fn all(&self) -> impl Iterator<Item = Evidence> {

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidemark_types::{Batch, Checks, Domain, FinalBatch, Hash, Quorum, Signature, ValidatorId, ValidatorSet};
+use tidemark_types::{
+    Batch, Checks, Domain, FinalBatch, Hash, Quorum, Signature, ValidatorId, ValidatorSet,
+};
 
 use crate::context::Context;
 use crate::epoch::OpenEpoch;
@@ -63,7 +65,9 @@ impl Finality {
     }
 
     pub fn repeat(&self, cx: &mut Context, to: ValidatorSet) {
-        self.sent.iter().for_each(|signatures| cx.multicast(to, Message::BatchSignatures(signatures.clone())));
+        self.sent
+            .iter()
+            .for_each(|signatures| cx.multicast(to, Message::BatchSignatures(signatures.clone())));
     }
 
     pub fn on_reduced(&mut self, cx: &mut Context, ledger: &Ledger, batch: Batch) {
@@ -80,7 +84,9 @@ impl Finality {
             let hash = batch.header.hash();
             let signature = cx.sign(Domain::Batch, &hash);
             ours.push((hash, signature));
-            self.drafts.entry(hash).or_insert(Draft { batch, signatures: BTreeMap::from([(cx.me, signature)]) });
+            self.drafts
+                .entry(hash)
+                .or_insert(Draft { batch, signatures: BTreeMap::from([(cx.me, signature)]) });
         }
         let ours = Signatures::from(ours);
         cx.broadcast(Message::BatchSignatures(ours.clone()));
@@ -105,51 +111,79 @@ impl Finality {
 
     fn count(&mut self, cx: &mut Context, from: ValidatorId, signatures: &[(Hash, Signature)]) {
         let quorum = cx.committee().quorum();
-        let needs = |draft: &Draft| draft.signatures.len() < quorum && !draft.signatures.contains_key(&from);
-        let useful: Vec<_> = signatures.iter().filter(|(hash, _)| self.drafts.get(hash).is_some_and(needs)).collect();
+        let needs = |draft: &Draft| {
+            draft.signatures.len() < quorum && !draft.signatures.contains_key(&from)
+        };
+        let useful: Vec<_> = signatures
+            .iter()
+            .filter(|(hash, _)| self.drafts.get(hash).is_some_and(needs))
+            .collect();
         if useful.is_empty() || self.liars.contains(from) {
             return;
         }
         let key = cx.genesis.validator_key(from).expect("peers are members");
         let mut checks = Checks::new(&cx.genesis);
-        useful.iter().for_each(|(hash, signature)| checks.push(key, Domain::Batch, hash, signature));
+        useful
+            .iter()
+            .for_each(|(hash, signature)| checks.push(key, Domain::Batch, hash, signature));
         if !checks.all_pass() {
             self.liars.insert(from);
             return cx.blame(from, Fault::BadBatchSignature);
         }
         for (hash, signature) in useful {
-            self.drafts.entry(*hash).and_modify(|draft| _ = draft.signatures.insert(from, *signature));
+            self.drafts
+                .entry(*hash)
+                .and_modify(|draft| _ = draft.signatures.insert(from, *signature));
         }
     }
 
     /// The batches after the ledger that now have a quorum of signatures, in order.
     pub fn take_final(&mut self, cx: &Context, ledger: &Ledger) -> Vec<FinalBatch> {
-        let signed = self.drafts.iter().filter(|(_, draft)| draft.signatures.len() >= cx.committee().quorum());
-        let successors: BTreeMap<_, _> = signed.map(|(hash, draft)| (draft.batch.header.previous, *hash)).collect();
-        let run = std::iter::successors(successors.get(&ledger.previous()), |hash| successors.get(hash));
-        let finalize = |Draft { batch, signatures }| Some(batch.with_signatures(Quorum::gather(&cx.genesis, &signatures)?));
+        let signed = self
+            .drafts
+            .iter()
+            .filter(|(_, draft)| draft.signatures.len() >= cx.committee().quorum());
+        let successors: BTreeMap<_, _> =
+            signed.map(|(hash, draft)| (draft.batch.header.previous, *hash)).collect();
+        let run =
+            std::iter::successors(successors.get(&ledger.previous()), |hash| successors.get(hash));
+        let finalize = |Draft { batch, signatures }| {
+            Some(batch.with_signatures(Quorum::gather(&cx.genesis, &signatures)?))
+        };
         run.filter_map(|hash| self.drafts.remove(hash).and_then(finalize)).collect()
     }
 
     /// Drops what the ledger has overtaken.
     pub fn on_final(&mut self, ledger: &Ledger) {
         self.drafts.retain(|_, draft| draft.batch.header.epoch >= ledger.next_epoch());
-        self.sent.retain(|signatures| signatures.last().is_some_and(|(hash, _)| self.drafts.contains_key(hash)));
+        self.sent.retain(|signatures| {
+            signatures.last().is_some_and(|(hash, _)| self.drafts.contains_key(hash))
+        });
         self.reduced = None;
         self.liars = ValidatorSet::EMPTY;
     }
 }
 
 fn gaps(ledger: &Ledger) -> Vec<Batch> {
-    let gap = |epoch, previous| (epoch < ledger.first_open()).then(|| reduce::gap(epoch, previous, ledger.schedule().clone()));
+    let gap = |epoch, previous| {
+        (epoch < ledger.first_open())
+            .then(|| reduce::gap(epoch, previous, ledger.schedule().clone()))
+    };
     let first = gap(ledger.next_epoch(), ledger.previous());
-    std::iter::successors(first, |batch| gap(batch.header.epoch.next(), batch.header.hash())).take(RUN).collect()
+    std::iter::successors(first, |batch| gap(batch.header.epoch.next(), batch.header.hash()))
+        .take(RUN)
+        .collect()
 }
 
 fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &Outcome) -> Reduction {
-    let digest = |(_, hash): &(_, Hash)| open.digest(hash).expect("an outcome names only offered digests").clone();
+    let digest = |(_, hash): &(_, Hash)| {
+        open.digest(hash).expect("an outcome names only offered digests").clone()
+    };
     let digests: Vec<_> = outcome.digests.iter().map(digest).collect();
-    let tips = digests.iter().flat_map(|signed| signed.digest.listed()).map(|(lane, tip)| (lane, tip.hash));
+    let tips = digests
+        .iter()
+        .flat_map(|signed| signed.digest.listed())
+        .map(|(lane, tip)| (lane, tip.hash));
     let hints: Vec<_> = digests.iter().map(|signed| signed.digest.hint).collect();
     Reduction {
         ledger: ledger.clone(),

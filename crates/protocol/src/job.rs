@@ -40,10 +40,13 @@ impl Job {
                 let (genuine, forged) = desk::sift(genesis, waiters);
                 Finding::Submissions { genuine, forged }
             }
-            Work::CheckParcels(track, deliveries) => Finding::Parcels(track, inbox::check(genesis, deliveries)),
-            Work::CheckBatches(peer, batches) => {
-                Finding::Batches(peer, batches.iter().map(|bytes| FinalBatch::from_untrusted(genesis, bytes)).collect())
+            Work::CheckParcels(track, deliveries) => {
+                Finding::Parcels(track, inbox::check(genesis, deliveries))
             }
+            Work::CheckBatches(peer, batches) => Finding::Batches(
+                peer,
+                batches.iter().map(|bytes| FinalBatch::from_untrusted(genesis, bytes)).collect(),
+            ),
             Work::Reduce(reduction) => {
                 let (batch, forked) = reduction.run(genesis);
                 Finding::Reduced { batch: Box::new(batch), forked }
@@ -62,8 +65,12 @@ impl std::fmt::Debug for Job {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match &self.work {
             Work::CheckSubmissions(waiters) => write!(f, "check {} submissions", waiters.len()),
-            Work::CheckParcels(_, deliveries) => write!(f, "check {} deliveries of parcels", deliveries.len()),
-            Work::CheckBatches(peer, batches) => write!(f, "check {} batches from {peer}", batches.len()),
+            Work::CheckParcels(_, deliveries) => {
+                write!(f, "check {} deliveries of parcels", deliveries.len())
+            }
+            Work::CheckBatches(peer, batches) => {
+                write!(f, "check {} batches from {peer}", batches.len())
+            }
             Work::Reduce(_) => write!(f, "reduce"),
         }
     }

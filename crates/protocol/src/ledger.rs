@@ -66,6 +66,10 @@ impl Ledger {
 
     pub fn receipt_for(&self, claim: &Claim) -> Option<Receipt> {
         let batch = self.listing(claim)?;
-        Some(Receipt::Listed { claim: *claim, proof: batch.prove_entry(claim)?, batch: batch.signed.clone() })
+        Some(Receipt::Listed {
+            claim: *claim,
+            proof: batch.prove_entry(claim)?,
+            batch: batch.signed.clone(),
+        })
     }
 }

@@ -43,7 +43,8 @@ pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};
 pub use job::{Done, Job};
 pub use machine::{
-    Disk, Envelope, Input, Machine, Now, Output, PeerStatus, Reply, Request, Serve, Status, Step, Ticket, Unsynced, Writes,
+    Disk, Envelope, Input, Machine, Now, Output, PeerStatus, Reply, Request, Serve, Status, Step,
+    Ticket, Unsynced, Writes,
 };
 pub use message::{Channel, Heartbeat, Message, Packet, Pull, Recalled};
 pub use record::Record;

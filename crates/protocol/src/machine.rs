@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_types::{Claim, Epoch, Evidence, FinalBatch, Receipt, Refusal, Submission, Terms, ValidatorId};
+use tidemark_types::{
+    Claim, Epoch, Evidence, FinalBatch, Receipt, Refusal, Submission, Terms, ValidatorId,
+};
 
 use crate::{Channel, Done, Event, Job, Message, Packet, Phase, Record};
 

@@ -34,7 +34,10 @@ struct Report {
 
 impl Peers {
     pub fn new(cx: &Context) -> Self {
-        Self { peers: cx.committee().members().map(|_| Peer::default()).collect(), correction_ms: 0 }
+        Self {
+            peers: cx.committee().members().map(|_| Peer::default()).collect(),
+            correction_ms: 0,
+        }
     }
 
     /// Notes a heartbeat, and says whether its sender has just begun to serve.
@@ -64,8 +67,10 @@ impl Peers {
     pub fn tick(&mut self, cx: &mut Context) {
         self.peers.iter_mut().for_each(|peer| peer.spent = (peer.spent - ALLOWANCE).max(0));
 
-        let (mut least, mut most): (Vec<_>, Vec<_>) =
-            self.fresh(cx).filter_map(|(_, report)| Some((report.least_lead_ms, report.most_lead_ms?))).unzip();
+        let (mut least, mut most): (Vec<_>, Vec<_>) = self
+            .fresh(cx)
+            .filter_map(|(_, report)| Some((report.least_lead_ms, report.most_lead_ms?)))
+            .unzip();
         if least.len() + 1 < cx.committee().quorum() {
             return;
         }
@@ -91,7 +96,10 @@ impl Peers {
 
     /// What to tell a peer of its clock, if we hear it.
     pub fn lead_ms(&self, cx: &Context, peer: ValidatorId) -> Option<i64> {
-        self.peers[peer.index()].last.filter(|report| report.is_fresh(cx)).map(|report| report.least_lead_ms)
+        self.peers[peer.index()]
+            .last
+            .filter(|report| report.is_fresh(cx))
+            .map(|report| report.least_lead_ms)
     }
 
     /// The peers that we hear.
@@ -128,7 +136,11 @@ impl Peers {
     }
 
     fn fresh(&self, cx: &Context) -> impl Iterator<Item = (ValidatorId, Report)> {
-        let reports = cx.committee().members().zip(&self.peers).filter_map(|(id, peer)| Some((id, peer.last?)));
+        let reports = cx
+            .committee()
+            .members()
+            .zip(&self.peers)
+            .filter_map(|(id, peer)| Some((id, peer.last?)));
         reports.filter(|(_, report)| report.is_fresh(cx))
     }
 }

@@ -20,7 +20,9 @@ use crate::ledger::Ledger;
 use crate::{Fault, Mark, Message, Phase, Recalled, Record};
 
 /// How far a validator's journal is synced.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub struct Position {
     /// Counts its starts.
     pub incarnation: u64,
@@ -87,11 +89,19 @@ struct Goal {
 
 impl Recovery {
     /// `standing` is the last in the journal, if it has any.
-    pub fn new(cx: &Context, ledger: &Ledger, standing: Option<Standing>, rescued: bool, nonce: u64) -> Self {
-        let forgot = !rescued && standing.is_none_or(|standing| standing.next_epoch > ledger.next_epoch());
+    pub fn new(
+        cx: &Context,
+        ledger: &Ledger,
+        standing: Option<Standing>,
+        rescued: bool,
+        nonce: u64,
+    ) -> Self {
+        let forgot =
+            !rescued && standing.is_none_or(|standing| standing.next_epoch > ledger.next_epoch());
         let mut standing = standing.unwrap_or_default();
         if rescued {
-            (standing.sit_out, standing.silent) = (0, beyond_reach(cx, ledger.schedule().agreements));
+            (standing.sit_out, standing.silent) =
+                (0, beyond_reach(cx, ledger.schedule().agreements));
         }
         Self {
             standing,
@@ -109,7 +119,8 @@ impl Recovery {
 
     pub fn phase(&self, ledger: &Ledger) -> Phase {
         // Only its signers' word says that the highest batch shown can be had. The one before it can.
-        let behind = ledger.schedule().agreements + 1 < self.goal.agreements || ledger.next_epoch() < self.goal.next_epoch;
+        let behind = ledger.schedule().agreements + 1 < self.goal.agreements
+            || ledger.next_epoch() < self.goal.next_epoch;
         match self.stage {
             _ if self.has_forgotten(ledger) => Phase::Recovering,
             Stage::Recalling(_) | Stage::Announcing(_) => Phase::Starting,
@@ -144,13 +155,21 @@ impl Recovery {
         cx.multicast(peers - done, Message::Recall(self.nonce));
     }
 
-    pub fn on_recalled(&mut self, cx: &mut Context, ledger: &Ledger, from: ValidatorId, answer: &Recalled) {
+    pub fn on_recalled(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        from: ValidatorId,
+        answer: &Recalled,
+    ) {
         if answer.nonce != self.nonce {
             return;
         }
         let key = cx.key.public();
         let shown = answer.positions.iter().flatten();
-        if !shown.clone().all(|shown| key.verify(&cx.genesis, Domain::Position, &shown.position, &shown.signature)) {
+        if !shown.clone().all(|shown| {
+            key.verify(&cx.genesis, Domain::Position, &shown.position, &shown.signature)
+        }) {
             return cx.blame(from, Fault::BadHistory);
         }
         self.answered.insert(from);
@@ -176,7 +195,10 @@ impl Recovery {
                 }
             }
             Stage::Announcing(stored) if !answer.forgotten => {
-                if shown.clone().any(|shown| shown.position.incarnation == self.standing.position.incarnation) {
+                if shown
+                    .clone()
+                    .any(|shown| shown.position.incarnation == self.standing.position.incarnation)
+                {
                     stored.insert(from);
                 }
                 if stored.len() + 1 >= cx.committee().quorum() {
@@ -208,7 +230,8 @@ impl Recovery {
     fn incarnate(&mut self, cx: &mut Context, ledger: &Ledger) {
         if self.forgot {
             cx.mark(Mark::Forgot);
-            self.standing.sit_out = beyond_reach(cx, self.goal.agreements.max(ledger.schedule().agreements));
+            self.standing.sit_out =
+                beyond_reach(cx, self.goal.agreements.max(ledger.schedule().agreements));
         }
         self.highest += 1;
         self.standing.position = Position { incarnation: self.highest, step: 0 };
@@ -222,7 +245,8 @@ impl Recovery {
         self.standing.position.step += 1;
         self.standing.next_epoch = ledger.next_epoch();
         let position = self.standing.position;
-        self.signed = Some(SignedPosition { position, signature: cx.sign(Domain::Position, &position) });
+        self.signed =
+            Some(SignedPosition { position, signature: cx.sign(Domain::Position, &position) });
         cx.write(Record::Standing(self.standing));
     }
 
@@ -250,7 +274,10 @@ impl Witness {
     pub fn see(&mut self, peer: ValidatorId, seen: SignedPosition) {
         let [earlier, latest] = self.positions.entry(peer).or_default();
         if latest.is_none_or(|latest| seen.position > latest.position) {
-            *earlier = latest.replace(seen).filter(|old| old.position.incarnation < seen.position.incarnation).or(*earlier);
+            *earlier = latest
+                .replace(seen)
+                .filter(|old| old.position.incarnation < seen.position.incarnation)
+                .or(*earlier);
             self.unwritten.insert(peer);
         }
     }
@@ -263,14 +290,19 @@ impl Witness {
     /// whatever we do because of a peer's message is never on disk without that message's position.
     pub fn write_moved(&mut self, cx: &mut Context) {
         for peer in std::mem::take(&mut self.unwritten).iter() {
-            self.of(peer)[1].into_iter().for_each(|position| cx.write(Record::Witnessed(peer, position)));
+            self.of(peer)[1]
+                .into_iter()
+                .for_each(|position| cx.write(Record::Witnessed(peer, position)));
         }
     }
 
     pub fn write_all(&mut self, cx: &mut Context) {
         self.unwritten = ValidatorSet::EMPTY;
         for (peer, positions) in &self.positions {
-            positions.iter().flatten().for_each(|position| cx.write(Record::Witnessed(*peer, *position)));
+            positions
+                .iter()
+                .flatten()
+                .for_each(|position| cx.write(Record::Witnessed(*peer, *position)));
         }
     }
 }

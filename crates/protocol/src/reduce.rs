@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_types::{
-    Bar, Batch, BatchHeader, Claim, Entry, Epoch, Evidence, Genesis, Hash, Listing, Paged, ProjectResult, Schedule, Terms,
-    Totals, ValidatorId, ValidatorSet,
+    Bar, Batch, BatchHeader, Claim, Entry, Epoch, Evidence, Genesis, Hash, Listing, Paged,
+    ProjectResult, Schedule, Terms, Totals, ValidatorId, ValidatorSet,
 };
 
 use crate::SignedDigest;
@@ -27,17 +27,29 @@ impl Reduction {
     pub fn run(self, genesis: &Genesis) -> (Batch, bool) {
         let submissions = self.parcels.iter().flat_map(|parcel| &parcel.submissions);
         let entries = list(&self.ledger, submissions.map(|submission| submission.claim).collect());
-        let results = entries.chunk_by(|a, b| a.claim.project == b.claim.project).filter_map(tally).collect();
+        let results =
+            entries.chunk_by(|a, b| a.claim.project == b.claim.project).filter_map(tally).collect();
         let forks = self.forks();
         let owners = self.digests.iter().map(|signed| signed.digest.owner).collect();
         let schedule = self.schedule(genesis, &forks);
-        (assemble(self.ledger.next_epoch(), self.ledger.previous(), entries, results, owners, schedule), !forks.is_empty())
+        (
+            assemble(
+                self.ledger.next_epoch(),
+                self.ledger.previous(),
+                entries,
+                results,
+                owners,
+                schedule,
+            ),
+            !forks.is_empty(),
+        )
     }
 
     fn forks(&self) -> Vec<Evidence> {
         let mut places = BTreeMap::new();
         let clash = |parcel: &Verified| {
-            let first = places.insert((parcel.header().lane, parcel.header().height), parcel.signed)?;
+            let first =
+                places.insert((parcel.header().lane, parcel.header().height), parcel.signed)?;
             Some(Evidence { first, second: parcel.signed })
         };
         self.parcels.iter().filter_map(clash).collect()
@@ -54,15 +66,19 @@ impl Reduction {
         let after_last = before.open.last().expect("some epoch is always open").epoch.next();
         let epoch = after_last.max(clocks[genesis.committee().faults()]);
 
-        let mut bars: BTreeMap<_, _> = before.bars.iter().map(|bar| (bar.lane, bar.until)).collect();
+        let mut bars: BTreeMap<_, _> =
+            before.bars.iter().map(|bar| (bar.lane, bar.until)).collect();
         for evidence in forks.iter().chain(digests().flat_map(|digest| &digest.evidence)) {
             let until = bar_until(evidence, genesis.limits());
-            if bars.get(&evidence.lane()).is_none_or(|&served| until > served) && evidence.verify(genesis).is_ok() {
+            if bars.get(&evidence.lane()).is_none_or(|&served| until > served)
+                && evidence.verify(genesis).is_ok()
+            {
                 bars.insert(evidence.lane(), until);
             }
         }
         bars.retain(|_, until| *until > self.ledger.next_epoch());
-        let barred = bars.iter().filter(|(_, until)| **until > epoch).map(|(lane, _)| *lane).collect();
+        let barred =
+            bars.iter().filter(|(_, until)| **until > epoch).map(|(lane, _)| *lane).collect();
 
         Schedule {
             agreements: before.agreements + 1,
@@ -79,13 +95,17 @@ fn list(ledger: &Ledger, mut claims: Vec<Claim>) -> Vec<Entry> {
     claims.sort_unstable();
     claims.dedup();
     let mut entries = Vec::with_capacity(claims.len());
-    for hashes in claims.chunk_by(|a, b| (a.project, a.epoch, a.submitter) == (b.project, b.epoch, b.submitter)) {
+    for hashes in claims
+        .chunk_by(|a, b| (a.project, a.epoch, a.submitter) == (b.project, b.epoch, b.submitter))
+    {
         let listing = match hashes {
             [first, ..] if first.epoch < epoch => Listing::Late,
             [_] => Listing::Counted,
             _ => Listing::Conflict,
         };
-        let fresh = hashes.iter().filter(|claim| listing != Listing::Late || ledger.listing(claim).is_none());
+        let fresh = hashes
+            .iter()
+            .filter(|claim| listing != Listing::Late || ledger.listing(claim).is_none());
         entries.extend(fresh.map(|&claim| Entry { claim, listing }));
     }
     entries
@@ -128,7 +148,14 @@ fn assemble(
         no_consensus: results.iter().filter(|result| result.hash.is_none()).count() as u32,
     };
     let (results, entries) = (Paged::new(results), Paged::new(entries));
-    let header =
-        BatchHeader { epoch, previous, results: results.commitment(), entries: entries.commitment(), totals, digests, schedule };
+    let header = BatchHeader {
+        epoch,
+        previous,
+        results: results.commitment(),
+        entries: entries.commitment(),
+        totals,
+        digests,
+        schedule,
+    };
     Batch { header, results, entries }
 }

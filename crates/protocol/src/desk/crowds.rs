@@ -28,10 +28,14 @@ impl Crowds {
     pub fn defers(&self, submitter: SubmitterId, me: ValidatorId, present: ValidatorSet) -> bool {
         // The rank is a fixed scramble, so that each lane is first for its share of submitters.
         let rank = |lane: &ValidatorId| {
-            let mixed = (u64::from(submitter.0) << 8 | u64::from(lane.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let mixed = (u64::from(submitter.0) << 8 | u64::from(lane.0))
+                .wrapping_mul(0x9e37_79b9_7f4a_7c15);
             (mixed ^ mixed >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
         };
-        let first = self.by_submitter.get(&submitter).and_then(|(_, crowd)| (*crowd & present).iter().min_by_key(rank));
+        let first = self
+            .by_submitter
+            .get(&submitter)
+            .and_then(|(_, crowd)| (*crowd & present).iter().min_by_key(rank));
         first.is_some_and(|first| first != me)
     }
 }

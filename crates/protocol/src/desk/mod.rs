@@ -71,7 +71,8 @@ impl Desk {
     /// Takes a request, or answers all of it with `refusal`.
     pub fn admit(&mut self, cx: &mut Context, request: Request, refusal: Option<Refusal>) {
         let full = self.waiting() > 2 * cx.limits().lead_submissions as usize;
-        let refusal = refusal.or(full.then(|| RefusalCode::Busy.retry_after(cx.tuning.patience_ms)));
+        let refusal =
+            refusal.or(full.then(|| RefusalCode::Busy.retry_after(cx.tuning.patience_ms)));
         let slots = self.requests.open(cx, request.ticket, request.submissions.len());
         for (slot, submission) in slots.zip(request.submissions) {
             match screen(cx, &submission).or(refusal) {
@@ -90,7 +91,9 @@ impl Desk {
 
     pub fn on_checked(&mut self, cx: &mut Context, genuine: Vec<Waiter>, forged: Vec<Waiter>) {
         self.checking -= 1;
-        forged.into_iter().for_each(|waiter| self.requests.answer(cx, waiter.slot, Err(RefusalCode::BadSignature.into())));
+        forged.into_iter().for_each(|waiter| {
+            self.requests.answer(cx, waiter.slot, Err(RefusalCode::BadSignature.into()))
+        });
         self.requeue(genuine);
     }
 
@@ -101,7 +104,12 @@ impl Desk {
     }
 
     /// Refuses everything that is waiting. A refusal means "not promised", never "not included".
-    pub fn refuse_all(&mut self, cx: &mut Context, epochs: &mut BTreeMap<Epoch, OpenEpoch>, refusal: Refusal) {
+    pub fn refuse_all(
+        &mut self,
+        cx: &mut Context,
+        epochs: &mut BTreeMap<Epoch, OpenEpoch>,
+        refusal: Refusal,
+    ) {
         if self.waiting() > 0 {
             self.requests.refuse_all(cx, refusal);
             self.unchecked.clear();
@@ -128,7 +136,9 @@ impl Desk {
         self.requests.expire(cx);
 
         let ended = floor.ended(cx);
-        if let Some(epoch) = ended.filter(|&epoch| self.closing.is_none_or(|(noticed, _)| noticed != epoch)) {
+        if let Some(epoch) =
+            ended.filter(|&epoch| self.closing.is_none_or(|(noticed, _)| noticed != epoch))
+        {
             self.closing = Some((epoch, cx.now));
             self.check(cx);
         } else if ended.is_none() && self.waiting() > 0 && self.metronome.beats(cx, fill_ms(cx)) {
@@ -137,7 +147,8 @@ impl Desk {
 
         // What came before the cutoff gets into the closing parcel, unless checking it takes too long.
         let close = ended.filter(|_| {
-            self.checking == 0 || self.closing.is_some_and(|(_, since)| cx.due(since + 2 * cx.tuning.grace_ms))
+            self.checking == 0
+                || self.closing.is_some_and(|(_, since)| cx.due(since + 2 * cx.tuning.grace_ms))
         });
         if std::mem::take(&mut self.stirred) && ended.is_none() || close.is_some() {
             self.route(cx, floor, close);
@@ -157,7 +168,11 @@ impl Desk {
 impl Floor<'_> {
     /// The open epochs in which our lane can take more.
     fn packing(&self, cx: &Context) -> Vec<Epoch> {
-        self.epochs.range(self.silent_before..).filter(|(_, open)| open.is_packing(cx)).map(|(epoch, _)| *epoch).collect()
+        self.epochs
+            .range(self.silent_before..)
+            .filter(|(_, open)| open.is_packing(cx))
+            .map(|(epoch, _)| *epoch)
+            .collect()
     }
 
     /// The last epoch that has ended with our lane still open.
@@ -168,7 +183,9 @@ impl Floor<'_> {
 
 /// However long an epoch is, beats use only half of a lane's parcels.
 fn fill_ms(cx: &Context) -> u64 {
-    cx.tuning.fill_ms.max(2 * u64::from(cx.genesis.charter().epoch_ms) / u64::from(cx.limits().lane_parcels))
+    cx.tuning
+        .fill_ms
+        .max(2 * u64::from(cx.genesis.charter().epoch_ms) / u64::from(cx.limits().lane_parcels))
 }
 
 /// The refusal that a submission earns before its signature is looked at.
@@ -190,7 +207,10 @@ fn screen(cx: &Context, Submission { claim, .. }: &Submission) -> Option<Refusal
 pub(crate) fn sift(genesis: &Genesis, waiters: Vec<Waiter>) -> (Vec<Waiter>, Vec<Waiter>) {
     let mut checks = Checks::new(genesis);
     for waiter in &waiters {
-        waiter.submission.check(genesis, &mut checks).expect("unknown submitters were screened out");
+        waiter
+            .submission
+            .check(genesis, &mut checks)
+            .expect("unknown submitters were screened out");
     }
     let mut verdicts = checks.verdicts().into_iter();
     waiters.into_iter().partition(|_| verdicts.next() == Some(true))

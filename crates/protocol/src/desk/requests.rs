@@ -34,7 +34,12 @@ impl Requests {
         self.unanswered
     }
 
-    pub fn open(&mut self, cx: &mut Context, ticket: Ticket, size: usize) -> impl Iterator<Item = Slot> + use<> {
+    pub fn open(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        size: usize,
+    ) -> impl Iterator<Item = Slot> + use<> {
         let request = self.arrivals;
         self.arrivals += 1;
         self.unanswered += size;
@@ -42,7 +47,10 @@ impl Requests {
             cx.out.replies.push(Reply { ticket, answers: Vec::new() });
         } else {
             let deadline = cx.now + cx.tuning.request_ms;
-            self.open.insert(request, Pending { ticket, answers: vec![None; size], unanswered: size, deadline });
+            self.open.insert(
+                request,
+                Pending { ticket, answers: vec![None; size], unanswered: size, deadline },
+            );
         }
         (0..size).map(move |index| Slot { request, index })
     }
@@ -54,11 +62,15 @@ impl Requests {
 
     pub fn answer(&mut self, cx: &mut Context, slot: Slot, answer: Result<Receipt, Refusal>) {
         let Some(pending) = self.open.get_mut(&slot.request) else { return };
-        assert!(pending.answers[slot.index].replace(answer).is_none(), "a submission is answered once");
+        assert!(
+            pending.answers[slot.index].replace(answer).is_none(),
+            "a submission is answered once"
+        );
         pending.unanswered -= 1;
         self.unanswered -= 1;
         if pending.unanswered == 0 {
-            let Pending { ticket, answers, .. } = self.open.remove(&slot.request).expect("it was just there");
+            let Pending { ticket, answers, .. } =
+                self.open.remove(&slot.request).expect("it was just there");
             cx.out.replies.push(Reply { ticket, answers: answers.into_iter().flatten().collect() });
         }
     }
@@ -78,7 +90,8 @@ impl Requests {
     fn refuse_oldest(&mut self, cx: &mut Context, refusal: Refusal) {
         if let Some((_, Pending { ticket, answers, unanswered, .. })) = self.open.pop_first() {
             self.unanswered -= unanswered;
-            let answers = answers.into_iter().map(|answer| answer.unwrap_or(Err(refusal))).collect();
+            let answers =
+                answers.into_iter().map(|answer| answer.unwrap_or(Err(refusal))).collect();
             cx.out.replies.push(Reply { ticket, answers });
         }
     }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use tidemark_types::{Claim, Epoch, Receipt, Refusal, RefusalCode, Submission, SubmitterId, ValidatorSet};
+use tidemark_types::{
+    Claim, Epoch, Receipt, Refusal, RefusalCode, Submission, SubmitterId, ValidatorSet,
+};
 
 use super::{Desk, Floor, Waiter};
 use crate::Mark;
@@ -33,7 +35,8 @@ impl Desk {
     pub(super) fn route(&mut self, cx: &mut Context, floor: &mut Floor, close: Option<Epoch>) {
         let closes = |epoch| close.is_some_and(|close| epoch <= close);
         let packing = floor.packing(cx);
-        let mut to_pack: BTreeMap<Epoch, Vec<Waiter>> = packing.iter().map(|&epoch| (epoch, Vec::new())).collect();
+        let mut to_pack: BTreeMap<Epoch, Vec<Waiter>> =
+            packing.iter().map(|&epoch| (epoch, Vec::new())).collect();
         for waiter in std::mem::take(&mut self.queue) {
             if !self.requests.awaits(waiter.slot) {
                 continue;
@@ -44,7 +47,11 @@ impl Desk {
                     if place.lane != cx.me {
                         cx.mark(Mark::Borrowed);
                     }
-                    floor.epochs.get_mut(&epoch).expect("it was found there").wait_at(cx, place, waiter);
+                    floor
+                        .epochs
+                        .get_mut(&epoch)
+                        .expect("it was found there")
+                        .wait_at(cx, place, waiter);
                     // Its receipt may be ready now.
                     cx.wake_soon();
                 }
@@ -61,7 +68,14 @@ impl Desk {
         }
     }
 
-    fn choose(&self, cx: &Context, floor: &Floor, packing: &[Epoch], waiter: &Waiter, closing: bool) -> Route {
+    fn choose(
+        &self,
+        cx: &Context,
+        floor: &Floor,
+        packing: &[Epoch],
+        waiter: &Waiter,
+        closing: bool,
+    ) -> Route {
         let claim = &waiter.submission.claim;
         if let Some(receipt) = floor.ledger.receipt_for(claim) {
             return Route::Answer(Ok(receipt));
@@ -71,9 +85,14 @@ impl Desk {
         let target = packing.iter().copied().find(|&epoch| epoch >= earliest);
 
         // A copy serves only if its deadline is no later than a new parcel's would be.
-        let copies = floor.epochs.range(earliest..).take_while(|(epoch, _)| target.is_none_or(|target| **epoch <= target));
+        let copies = floor
+            .epochs
+            .range(earliest..)
+            .take_while(|(epoch, _)| target.is_none_or(|target| **epoch <= target));
         for (&epoch, open) in copies {
-            let trusted = |place: &Place| place.lane == cx.me || !waiter.wary && floor.reachable.contains(place.lane);
+            let trusted = |place: &Place| {
+                place.lane == cx.me || !waiter.wary && floor.reachable.contains(place.lane)
+            };
             if let Some(place) = open.find(claim).filter(trusted) {
                 return Route::Join(epoch, place);
             }
@@ -81,13 +100,22 @@ impl Desk {
 
         let now = cx.genesis.epoch_at(cx.unix_ms);
         let Some(target) = target.filter(|&target| target <= last && target <= now.next()) else {
-            let expired = last < now.max(earliest) || target.is_some_and(|target| last < target && target <= now.next());
-            let refusal = if expired { RefusalCode::TooLate.into() } else { RefusalCode::Busy.retry_after(cx.tuning.patience_ms) };
+            let expired = last < now.max(earliest)
+                || target.is_some_and(|target| last < target && target <= now.next());
+            let refusal = if expired {
+                RefusalCode::TooLate.into()
+            } else {
+                RefusalCode::Busy.retry_after(cx.tuning.patience_ms)
+            };
             return Route::Answer(Err(refusal));
         };
         let present = floor.reachable | ValidatorSet::of(cx.me);
         let patient = !waiter.sole && !closing && cx.now < waiter.since + cx.tuning.patience_ms;
-        if patient && self.crowds.defers(claim.submitter, cx.me, present) { Route::Defer } else { Route::Pack(target) }
+        if patient && self.crowds.defers(claim.submitter, cx.me, present) {
+            Route::Defer
+        } else {
+            Route::Pack(target)
+        }
     }
 
     /// Packs as many parcels as the lane has room for. What finds none goes back in the queue.
@@ -106,12 +134,22 @@ impl Desk {
                 draft.waiters.push((waiter, index));
             } else if let Some(place) = open.find(&claim).filter(|place| place.lane == cx.me) {
                 open.wait_at(cx, place, waiter);
-            } else if draft.usage.get(&claim.submitter).copied().unwrap_or(0) == lane.quota_left(claim.submitter) {
-                self.requests.answer(cx, waiter.slot, Err(RefusalCode::OverQuota.retry_after(next_epoch_ms)));
+            } else if draft.usage.get(&claim.submitter).copied().unwrap_or(0)
+                == lane.quota_left(claim.submitter)
+            {
+                self.requests.answer(
+                    cx,
+                    waiter.slot,
+                    Err(RefusalCode::OverQuota.retry_after(next_epoch_ms)),
+                );
             } else if room > 0 {
                 draft.add(waiter);
             } else if lane.is_full() && !close {
-                self.requests.answer(cx, waiter.slot, Err(RefusalCode::Busy.retry_after(next_epoch_ms)));
+                self.requests.answer(
+                    cx,
+                    waiter.slot,
+                    Err(RefusalCode::Busy.retry_after(next_epoch_ms)),
+                );
             } else {
                 self.queue.push(waiter);
             }

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use tidemark_types::merkle::Tree;
 use tidemark_types::{
-    AckedParcel, Certificate, Checks, Domain, Height, Quorum, Receipt, Signature, ValidatorId, ValidatorSet,
+    AckedParcel, Certificate, Checks, Domain, Height, Quorum, Receipt, Signature, ValidatorId,
+    ValidatorSet,
 };
 
 use super::OpenEpoch;
@@ -32,12 +33,19 @@ pub(super) struct Watch {
 
 enum State {
     /// Our own parcel. Acks are checked only once there are enough, as one batch.
-    Gathering { acks: BTreeMap<ValidatorId, Signature>, liars: ValidatorSet, asked: u32 },
+    Gathering {
+        acks: BTreeMap<ValidatorId, Signature>,
+        liars: ValidatorSet,
+        asked: u32,
+    },
     /// Another lane's parcel, whose owner has been asked for its acks.
     Borrowing,
     /// The owner sent acks that fail.
     Withheld,
-    Acked { parcel: Arc<AckedParcel>, tree: Tree },
+    Acked {
+        parcel: Arc<AckedParcel>,
+        tree: Tree,
+    },
 }
 
 /// What becomes of a submission that waited on a parcel.
@@ -53,17 +61,25 @@ impl Watch {
     fn certify(&mut self, cx: &mut Context, acks: Quorum) {
         let header = *self.parcel.header();
         cx.multicast(self.askers, Message::Quorum(header.epoch, header.height, acks.clone()));
-        self.state = State::Acked { parcel: Arc::new(AckedParcel { header, acks }), tree: self.parcel.tree() };
+        self.state = State::Acked {
+            parcel: Arc::new(AckedParcel { header, acks }),
+            tree: self.parcel.tree(),
+        };
     }
 
     /// Asks again for the acks that have not come, less and less often.
     fn chase(&mut self, cx: &mut Context) {
         if let State::Gathering { acks, liars, asked } = &mut self.state
-            && cx.due(self.since + (cx.tuning.patience_ms << (*asked).min(2)) * u64::from(*asked + 1))
+            && cx.due(
+                self.since + (cx.tuning.patience_ms << (*asked).min(2)) * u64::from(*asked + 1),
+            )
         {
             *asked += 1;
             let missing = cx.peers() - *liars - acks.keys().copied().collect();
-            cx.multicast(missing, Message::AskAck(self.parcel.header().epoch, self.parcel.header().height));
+            cx.multicast(
+                missing,
+                Message::AskAck(self.parcel.header().epoch, self.parcel.header().height),
+            );
         }
     }
 }
@@ -85,11 +101,23 @@ impl OpenEpoch {
                 cx.send(lane, Message::AskQuorum(self.epoch, height));
                 State::Borrowing
             };
-            Watch { parcel: parcel.clone(), state, waiters: Vec::new(), askers: ValidatorSet::EMPTY, since: cx.now }
+            Watch {
+                parcel: parcel.clone(),
+                state,
+                waiters: Vec::new(),
+                askers: ValidatorSet::EMPTY,
+                since: cx.now,
+            }
         }))
     }
 
-    pub fn on_ack(&mut self, cx: &mut Context, from: ValidatorId, height: Height, signature: Signature) {
+    pub fn on_ack(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorId,
+        height: Height,
+        signature: Signature,
+    ) {
         let Some(watch) = self.watch(cx, cx.me, height) else { return };
         let State::Gathering { acks, liars, .. } = &mut watch.state else { return };
         if liars.contains(from) || acks.insert(from, signature).is_some() {
@@ -97,9 +125,16 @@ impl OpenEpoch {
         }
         let Some(quorum) = Quorum::gather(&cx.genesis, acks) else { return };
         let mut checks = Checks::new(&cx.genesis);
-        quorum.check(&cx.genesis, Domain::Ack, watch.parcel.hash(), &mut checks).expect("it is a quorum of members");
-        let forgers: ValidatorSet =
-            quorum.signers.iter().zip(checks.verdicts()).filter(|(_, valid)| !valid).map(|(signer, _)| signer).collect();
+        quorum
+            .check(&cx.genesis, Domain::Ack, watch.parcel.hash(), &mut checks)
+            .expect("it is a quorum of members");
+        let forgers: ValidatorSet = quorum
+            .signers
+            .iter()
+            .zip(checks.verdicts())
+            .filter(|(_, valid)| !valid)
+            .map(|(signer, _)| signer)
+            .collect();
         if forgers.is_empty() {
             return watch.certify(cx, quorum);
         }
@@ -113,13 +148,19 @@ impl OpenEpoch {
         let epoch = self.epoch;
         let Some(watch) = self.watch(cx, cx.me, height) else { return };
         match &watch.state {
-            State::Acked { parcel, .. } => cx.send(from, Message::Quorum(epoch, height, parcel.acks.clone())),
+            State::Acked { parcel, .. } => {
+                cx.send(from, Message::Quorum(epoch, height, parcel.acks.clone()))
+            }
             _ => _ = watch.askers.insert(from),
         }
     }
 
     pub fn on_quorum(&mut self, cx: &mut Context, from: ValidatorId, height: Height, acks: Quorum) {
-        let Some(watch @ Watch { state: State::Borrowing, .. }) = self.watches.get_mut(&(from, height)) else { return };
+        let Some(watch @ Watch { state: State::Borrowing, .. }) =
+            self.watches.get_mut(&(from, height))
+        else {
+            return;
+        };
         if acks.verify(&cx.genesis, Domain::Ack, watch.parcel.hash()).is_ok() {
             watch.certify(cx, acks);
         } else {
@@ -130,9 +171,13 @@ impl OpenEpoch {
 
     /// The acks of the highest parcel of our lane that has a quorum of them.
     pub(super) fn last_certificate(&self, me: ValidatorId) -> Option<Certificate> {
-        self.watches.range((me, Height(0))..=(me, Height(u32::MAX))).rev().find_map(|(_, watch)| match &watch.state {
-            State::Acked { parcel, .. } => Some(Certificate { parcel: watch.parcel.hash(), acks: parcel.acks.clone() }),
-            _ => None,
+        self.watches.range((me, Height(0))..=(me, Height(u32::MAX))).rev().find_map(|(_, watch)| {
+            match &watch.state {
+                State::Acked { parcel, .. } => {
+                    Some(Certificate { parcel: watch.parcel.hash(), acks: parcel.acks.clone() })
+                }
+                _ => None,
+            }
         })
     }
 
@@ -149,21 +194,44 @@ impl OpenEpoch {
     pub fn settle(&mut self, cx: &mut Context) -> Vec<(Waiter, Verdict)> {
         let patience = cx.tuning.patience_ms;
         let mut settled = Vec::new();
-        for (&(lane, height), watch) in self.watches.iter_mut().filter(|(_, watch)| !watch.waiters.is_empty()) {
+        for (&(lane, height), watch) in
+            self.watches.iter_mut().filter(|(_, watch)| !watch.waiters.is_empty())
+        {
             match &watch.state {
-                State::Acked { parcel, tree } => settled.extend(watch.waiters.drain(..).map(|(waiter, index)| {
-                    let (submission, path) = (watch.parcel.submissions[index as usize], tree.path(index as usize));
-                    (waiter, Verdict::Receipt(Receipt::Acked { submission, index, path, parcel: parcel.clone() }))
-                })),
+                State::Acked { parcel, tree } => {
+                    settled.extend(watch.waiters.drain(..).map(|(waiter, index)| {
+                        let (submission, path) =
+                            (watch.parcel.submissions[index as usize], tree.path(index as usize));
+                        (
+                            waiter,
+                            Verdict::Receipt(Receipt::Acked {
+                                submission,
+                                index,
+                                path,
+                                parcel: parcel.clone(),
+                            }),
+                        )
+                    }))
+                }
                 State::Borrowing if !cx.due(watch.since + patience) => {}
                 State::Borrowing | State::Withheld => {
-                    settled.extend(watch.waiters.drain(..).map(|(waiter, _)| (waiter, Verdict::Withheld)));
+                    settled.extend(
+                        watch.waiters.drain(..).map(|(waiter, _)| (waiter, Verdict::Withheld)),
+                    );
                 }
                 State::Gathering { .. } => {
-                    let short = self.heard.values().filter(|signed| !signed.digest.reaches(lane, height)).count();
+                    let short = self
+                        .heard
+                        .values()
+                        .filter(|signed| !signed.digest.reaches(lane, height))
+                        .count();
                     // Liars may neither ack nor say so. One digest that falls short and a long wait must do.
-                    if short > cx.committee().faults() || (short > 0 && cx.due(watch.since + 2 * patience)) {
-                        settled.extend(watch.waiters.drain(..).map(|(waiter, _)| (waiter, Verdict::Missed)));
+                    if short > cx.committee().faults()
+                        || (short > 0 && cx.due(watch.since + 2 * patience))
+                    {
+                        settled.extend(
+                            watch.waiters.drain(..).map(|(waiter, _)| (waiter, Verdict::Missed)),
+                        );
                     } else {
                         watch.chase(cx);
                     }
@@ -175,6 +243,8 @@ impl OpenEpoch {
 
     /// Releases every waiting submission.
     pub fn dismiss(&mut self) -> impl Iterator<Item = Waiter> {
-        self.watches.values_mut().flat_map(|watch| watch.waiters.drain(..).map(|(waiter, _)| waiter))
+        self.watches
+            .values_mut()
+            .flat_map(|watch| watch.waiters.drain(..).map(|(waiter, _)| waiter))
     }
 }

@@ -28,7 +28,8 @@ pub(crate) struct Sealing<'a> {
 impl OpenEpoch {
     /// Whether the epoch is over: by our clock, or by an honest validator's.
     pub fn has_ended(&self, cx: &mut Context) -> bool {
-        cx.due_by_clock(cx.genesis.cutoff_ms(self.epoch)) || self.closed_lanes().len() > cx.committee().faults()
+        cx.due_by_clock(cx.genesis.cutoff_ms(self.epoch))
+            || self.closed_lanes().len() > cx.committee().faults()
     }
 
     /// Whether our lane can take more in this epoch.
@@ -37,12 +38,18 @@ impl OpenEpoch {
     }
 
     fn closed_lanes(&self) -> ValidatorSet {
-        (0..).map(tidemark_types::ValidatorId).zip(&self.lanes).filter(|(_, lane)| lane.is_closed()).map(|(id, _)| id).collect()
+        (0..)
+            .map(tidemark_types::ValidatorId)
+            .zip(&self.lanes)
+            .filter(|(_, lane)| lane.is_closed())
+            .map(|(id, _)| id)
+            .collect()
     }
 
     /// Seals the digest when its time has come. A `silent` lane counts as closed once the epoch ends.
     pub fn seal_if_due(&mut self, cx: &mut Context, silent: bool, sealing: &Sealing) {
-        if self.sealed.is_some() || !(self.lane(cx.me).is_closed() || silent && self.has_ended(cx)) {
+        if self.sealed.is_some() || !(self.lane(cx.me).is_closed() || silent && self.has_ended(cx))
+        {
             return;
         }
         let closed_at = *self.cutoff.closed_at.get_or_insert_with(|| {

@@ -48,7 +48,11 @@ impl OpenEpoch {
     }
 
     pub(super) fn list(&mut self, cx: &Context, source: ValidatorId, signed: Arc<SignedDigest>) {
-        self.digests.entry(signed.digest.hash()).or_insert(Listed { signed, source, state: State::New });
+        self.digests.entry(signed.digest.hash()).or_insert(Listed {
+            signed,
+            source,
+            state: State::New,
+        });
         self.stir(cx);
     }
 
@@ -57,7 +61,8 @@ impl OpenEpoch {
         if source == cx.me {
             self.sealed.get_or_insert_with(|| signed.clone());
         }
-        self.digests.insert(signed.digest.hash(), Listed { signed, source, state: State::Restored });
+        self.digests
+            .insert(signed.digest.hash(), Listed { signed, source, state: State::Restored });
         self.stir(cx);
     }
 
@@ -66,7 +71,9 @@ impl OpenEpoch {
     }
 
     pub(super) fn offer_digests(&mut self, cx: &mut Context) {
-        for (hash, listed) in self.digests.iter_mut().filter(|(_, listed)| listed.state != State::Offered) {
+        for (hash, listed) in
+            self.digests.iter_mut().filter(|(_, listed)| listed.state != State::Offered)
+        {
             let digest = &listed.signed.digest;
             if digest.listed().all(|(lane, tip)| self.lanes[lane.index()].holds(tip)) {
                 if listed.state == State::New {
@@ -85,16 +92,25 @@ impl OpenEpoch {
             let known = vouchers.entry(hash).or_default();
             *known = *known | holders;
         }
-        for (hash, holders) in vouchers.iter().filter(|(hash, _)| !self.digests.contains_key(hash)) {
+        for (hash, holders) in vouchers.iter().filter(|(hash, _)| !self.digests.contains_key(hash))
+        {
             if let Some(holder) = self.fetching.entry(*hash).or_default().next(cx, *holders) {
                 cx.send(holder, Message::AskDigest(self.epoch, *hash));
             }
         }
 
         let mut missing = BTreeMap::<_, ValidatorSet>::new();
-        for (hash, listed) in self.digests.iter().filter(|(_, listed)| listed.state != State::Offered) {
-            let holders = ValidatorSet::of(listed.source) | vouchers.get(hash).copied().unwrap_or_default();
-            for (lane, tip) in listed.signed.digest.listed().filter(|(lane, tip)| !self.lanes[lane.index()].holds(*tip)) {
+        for (hash, listed) in
+            self.digests.iter().filter(|(_, listed)| listed.state != State::Offered)
+        {
+            let holders =
+                ValidatorSet::of(listed.source) | vouchers.get(hash).copied().unwrap_or_default();
+            for (lane, tip) in listed
+                .signed
+                .digest
+                .listed()
+                .filter(|(lane, tip)| !self.lanes[lane.index()].holds(*tip))
+            {
                 let known = missing.entry((lane, tip)).or_default();
                 *known = *known | holders;
             }
@@ -103,7 +119,13 @@ impl OpenEpoch {
             // It may be in the inbox already. A liar could keep its queue full, so that excuse expires.
             let since = *self.missing_since.entry(tip.hash).or_insert(cx.now);
             if !checking.contains(lane) || cx.due(since + cx.tuning.grace_ms) {
-                self.repair.want(cx, self.epoch, &self.lanes[lane.index()], (lane, Some(tip)), holders);
+                self.repair.want(
+                    cx,
+                    self.epoch,
+                    &self.lanes[lane.index()],
+                    (lane, Some(tip)),
+                    holders,
+                );
             }
         }
     }

@@ -58,7 +58,10 @@ impl OpenEpoch {
         let members = cx.committee().members();
         Self {
             epoch: terms.epoch,
-            lanes: members.clone().map(|lane| Lane::new(cx.limits(), terms.barred.contains(lane))).collect(),
+            lanes: members
+                .clone()
+                .map(|lane| Lane::new(cx.limits(), terms.barred.contains(lane)))
+                .collect(),
             index: Index::default(),
             early: members.map(|_| BTreeMap::new()).collect(),
             muted: ValidatorSet::EMPTY,
@@ -85,7 +88,8 @@ impl OpenEpoch {
                 self.subset.restore(note);
                 self.stir(cx);
             }
-            Record::Evidence(_) | Record::Witnessed(..) | Record::Standing(_) | Record::Rescued => {}
+            Record::Evidence(_) | Record::Witnessed(..) | Record::Standing(_) | Record::Rescued => {
+            }
         }
     }
 

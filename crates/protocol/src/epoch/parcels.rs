@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tidemark_types::{
-    Certificate, Claim, Domain, Hash, Height, Parcel, ParcelHeader, SubmitterId, Submission, ValidatorId, ValidatorSet,
-    merkle,
+    Certificate, Claim, Domain, Hash, Height, Parcel, ParcelHeader, Submission, SubmitterId,
+    ValidatorId, ValidatorSet, merkle,
 };
 
 use super::OpenEpoch;
@@ -87,7 +87,8 @@ impl OpenEpoch {
             shown: shown.as_ref().map(Certificate::hash),
             closes,
         };
-        let parcel = Arc::new(Parcel { signed: header.sign(&cx.genesis, &cx.key), shown, submissions });
+        let parcel =
+            Arc::new(Parcel { signed: header.sign(&cx.genesis, &cx.key), shown, submissions });
         self.hold(cx, Verified::own(parcel.clone())).expect("the packer keeps the lane's rules");
         cx.broadcast(Message::Parcel(parcel));
         header.height
@@ -103,7 +104,13 @@ impl OpenEpoch {
     }
 
     /// What of a push is worth checking.
-    pub fn on_push(&self, cx: &Context, dossier: &Dossier, from: ValidatorId, parcel: Arc<Parcel>) -> Option<Delivery> {
+    pub fn on_push(
+        &self,
+        cx: &Context,
+        dossier: &Dossier,
+        from: ValidatorId,
+        parcel: Arc<Parcel>,
+    ) -> Option<Delivery> {
         let header = parcel.header();
         let welcome = header.lane == from
             && !self.muted.contains(from)
@@ -122,7 +129,9 @@ impl OpenEpoch {
         mut pull: Pull,
         mut parcels: Vec<Arc<Parcel>>,
     ) -> Option<Delivery> {
-        let sized = parcels.iter().all(|parcel| parcel.submissions.len() <= cx.limits().parcel_submissions as usize);
+        let sized = parcels
+            .iter()
+            .all(|parcel| parcel.submissions.len() <= cx.limits().parcel_submissions as usize);
         if !self.repair.admits(from, &pull) || !sized || !repair::is_answer(&pull, &parcels) {
             return None;
         }
@@ -132,11 +141,20 @@ impl OpenEpoch {
     }
 
     /// Takes in a delivery whose signatures have been checked.
-    pub fn on_checked(&mut self, cx: &mut Context, dossier: &mut Dossier, Checked { from, pull, parcels, .. }: Checked) {
+    pub fn on_checked(
+        &mut self,
+        cx: &mut Context,
+        dossier: &mut Dossier,
+        Checked { from, pull, parcels, .. }: Checked,
+    ) {
         let outcome = match (parcels, pull) {
             (Err(_), _) => Err(Fault::ForgedParcel),
-            (Ok(parcels), None) => self.join_pushed(cx, dossier, from, parcels).map_err(|_| Fault::InvalidParcel),
-            (Ok(parcels), Some(pull)) => self.join_pulled(cx, dossier, from, pull, parcels).map_err(|_| Fault::InvalidParcel),
+            (Ok(parcels), None) => {
+                self.join_pushed(cx, dossier, from, parcels).map_err(|_| Fault::InvalidParcel)
+            }
+            (Ok(parcels), Some(pull)) => {
+                self.join_pulled(cx, dossier, from, pull, parcels).map_err(|_| Fault::InvalidParcel)
+            }
         };
         if let Err(fault) = outcome {
             self.muted.insert(from);
@@ -158,7 +176,8 @@ impl OpenEpoch {
         // The newest are kept, so that a lane which has been pulled up to them flows again.
         let (early, limits) = (&mut self.early[lane.index()], cx.limits());
         while early.len() > limits.lead_parcels as usize
-            || early.values().map(|parcel| parcel.header().count).sum::<u32>() > limits.lead_submissions
+            || early.values().map(|parcel| parcel.header().count).sum::<u32>()
+                > limits.lead_submissions
         {
             early.pop_first();
         }
@@ -166,7 +185,12 @@ impl OpenEpoch {
     }
 
     /// Adds the pushed parcels that the chain has now reached.
-    fn join_early(&mut self, cx: &mut Context, dossier: &mut Dossier, lane: ValidatorId) -> Result<(), Breach> {
+    fn join_early(
+        &mut self,
+        cx: &mut Context,
+        dossier: &mut Dossier,
+        lane: ValidatorId,
+    ) -> Result<(), Breach> {
         while let Some(first) = self.early[lane.index()].first_entry()
             && *first.key() <= self.lanes[lane.index()].next_height()
         {
@@ -202,7 +226,8 @@ impl OpenEpoch {
                 Fit::Forks => return Ok(()),
                 Fit::Orphan => {
                     // The holder's chain left ours further down.
-                    let from = Height(parcel.header().height.0.saturating_sub(cx.limits().lead_parcels));
+                    let from =
+                        Height(parcel.header().height.0.saturating_sub(cx.limits().lead_parcels));
                     self.repair.go_on(cx, holder, Pull { from, searching: true, ..pull }, false);
                     return Ok(());
                 }
@@ -228,7 +253,12 @@ impl OpenEpoch {
         lane.fit(parcel)
     }
 
-    fn extend(&mut self, cx: &mut Context, dossier: &Dossier, parcel: Verified) -> Result<(), Breach> {
+    fn extend(
+        &mut self,
+        cx: &mut Context,
+        dossier: &Dossier,
+        parcel: Verified,
+    ) -> Result<(), Breach> {
         let ParcelHeader { lane, height, count, .. } = *parcel.header();
         self.hold(cx, parcel)?;
         if count > 0 {
@@ -274,11 +304,20 @@ impl OpenEpoch {
     }
 
     /// Pulls the lanes in which peers have stayed ahead.
-    pub fn pull_overdue(&mut self, cx: &mut Context, dossier: &Dossier, reachable: ValidatorSet, checking: ValidatorSet) {
+    pub fn pull_overdue(
+        &mut self,
+        cx: &mut Context,
+        dossier: &Dossier,
+        reachable: ValidatorSet,
+        checking: ValidatorSet,
+    ) {
         for lane in (cx.peers() - checking).iter() {
             let held = &self.lanes[lane.index()];
             let holders = self.progress.holders(lane, held.next_height()) & reachable;
-            if !holders.is_empty() && !held.is_closed() && !dossier.shuns(lane, self.epoch, &cx.limits()) {
+            if !holders.is_empty()
+                && !held.is_closed()
+                && !dossier.shuns(lane, self.epoch, &cx.limits())
+            {
                 self.repair.want(cx, self.epoch, held, (lane, None), holders);
             }
         }

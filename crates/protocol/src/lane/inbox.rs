@@ -7,7 +7,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidemark_types::{Checks, Domain, Epoch, Genesis, Hash, Invalid, Parcel, ValidatorId, ValidatorSet};
+use tidemark_types::{
+    Checks, Domain, Epoch, Genesis, Hash, Invalid, Parcel, ValidatorId, ValidatorSet,
+};
 
 use crate::Pull;
 use crate::context::Context;
@@ -111,7 +113,9 @@ impl Inbox {
     pub fn push(&mut self, cx: &Context, delivery: Option<Delivery>) {
         let Some(delivery) = delivery else { return };
         let queue = &mut self.queues[delivery.from.index()];
-        if queue.weight <= 2 * cx.limits().lead_submissions as usize + super::repair::PULL_SUBMISSIONS {
+        if queue.weight
+            <= 2 * cx.limits().lead_submissions as usize + super::repair::PULL_SUBMISSIONS
+        {
             queue.weight += delivery.weight();
             queue.deliveries.push_back(delivery);
         }
@@ -119,7 +123,8 @@ impl Inbox {
 
     /// The peers of whom something is still being checked.
     pub fn pending(&self) -> ValidatorSet {
-        self.busy | self.queues.iter().filter_map(|queue| Some(queue.deliveries.front()?.from)).collect()
+        self.busy
+            | self.queues.iter().filter_map(|queue| Some(queue.deliveries.front()?.from)).collect()
     }
 
     /// Starts whatever jobs there is room for.
@@ -128,7 +133,8 @@ impl Inbox {
             let mut batch = Vec::new();
             for peer in (cx.peers() - self.busy).iter() {
                 let mut room = LIGHT;
-                while let Some(delivery) = self.queues[peer.index()].pop_if(|weight| weight <= room) {
+                while let Some(delivery) = self.queues[peer.index()].pop_if(|weight| weight <= room)
+                {
                     room -= delivery.weight();
                     self.busy.insert(peer);
                     batch.push(delivery);
@@ -167,14 +173,23 @@ pub(crate) fn check(genesis: &Genesis, deliveries: Vec<Delivery>) -> Vec<Checked
     let together = check_parcels(genesis, deliveries.iter().flat_map(|delivery| &delivery.parcels));
     let alone = deliveries.len() == 1;
     let judge = |Delivery { from, epoch, pull, parcels }: Delivery| {
-        let verdict = if together.is_ok() || alone { together } else { check_parcels(genesis, &parcels) };
+        let verdict =
+            if together.is_ok() || alone { together } else { check_parcels(genesis, &parcels) };
         let verify = |parcel: Arc<Parcel>| Verified { hash: parcel.header().hash(), parcel };
-        Delivery { from, epoch, pull, parcels: verdict.map(|()| parcels.into_iter().map(verify).collect()) }
+        Delivery {
+            from,
+            epoch,
+            pull,
+            parcels: verdict.map(|()| parcels.into_iter().map(verify).collect()),
+        }
     };
     deliveries.into_iter().map(judge).collect()
 }
 
-fn check_parcels<'a>(genesis: &Genesis, parcels: impl IntoIterator<Item = &'a Arc<Parcel>>) -> Result<(), Invalid> {
+fn check_parcels<'a>(
+    genesis: &Genesis,
+    parcels: impl IntoIterator<Item = &'a Arc<Parcel>>,
+) -> Result<(), Invalid> {
     let mut checks = Checks::new(genesis);
     for parcel in parcels {
         if !parcel.matches_header() {
@@ -186,7 +201,9 @@ fn check_parcels<'a>(genesis: &Genesis, parcels: impl IntoIterator<Item = &'a Ar
         }
         for submission in &parcel.submissions {
             let claim = &submission.claim;
-            if !genesis.has_project(claim.project) || !claim.window(genesis).contains(&parcel.header().epoch) {
+            if !genesis.has_project(claim.project)
+                || !claim.window(genesis).contains(&parcel.header().epoch)
+            {
                 return Err(Invalid::Contents);
             }
             submission.check(genesis, &mut checks)?;

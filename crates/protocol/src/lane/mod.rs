@@ -73,7 +73,14 @@ pub(crate) enum Breach {
 
 impl Lane {
     pub fn new(limits: Limits, barred: bool) -> Self {
-        Self { limits, barred, held: BTreeMap::new(), chain: Vec::new(), usage: Usage::default(), fork_usage: None }
+        Self {
+            limits,
+            barred,
+            held: BTreeMap::new(),
+            chain: Vec::new(),
+            usage: Usage::default(),
+            fork_usage: None,
+        }
     }
 
     /// The height of the next parcel of the chain.
@@ -145,7 +152,8 @@ impl Lane {
         if parent.is_some_and(|link| link.parcel.header().closes) {
             return Err(Breach::AfterClose);
         }
-        let shown = self.shown_after(header.previous, parcel.shown.as_ref().map(|shown| shown.parcel))?;
+        let shown =
+            self.shown_after(header.previous, parcel.shown.as_ref().map(|shown| shown.parcel))?;
         // A lane can always be closed, however full or barred it is.
         let exempt = header.closes && header.count == 0;
         if !exempt && !(1..=self.room_after(before, shown)).contains(&header.count) {
@@ -159,18 +167,22 @@ impl Lane {
             self.chain.push(hash);
         } else {
             let cached = self.fork_usage.take().filter(|(end, _)| *end == header.previous);
-            let mut usage = cached.map_or_else(|| self.count_usage(header.previous), |(_, usage)| usage);
+            let mut usage =
+                cached.map_or_else(|| self.count_usage(header.previous), |(_, usage)| usage);
             charge(&mut usage, &parcel, quota)?;
             self.fork_usage = Some((hash, usage));
         }
-        let total = Extent { parcels: before.parcels + 1, submissions: before.submissions + header.count };
+        let total =
+            Extent { parcels: before.parcels + 1, submissions: before.submissions + header.count };
         self.held.insert(hash, Link { parcel, total, shown });
         Ok(())
     }
 
     /// How many submissions the chain's next parcel may carry, if it shows the acks of `showing`.
     pub fn room(&self, showing: Option<Hash>) -> u32 {
-        let shown = self.shown_after(self.previous(), showing).expect("the packer shows only its own parcels");
+        let shown = self
+            .shown_after(self.previous(), showing)
+            .expect("the packer shows only its own parcels");
         self.room_after(self.end().map_or_else(Extent::default, |link| link.total), shown)
     }
 
@@ -212,7 +224,10 @@ impl Lane {
     /// Two forks cannot both gather a quorum of acks, so the lead caps the size of every fork.
     fn room_after(&self, before: Extent, shown: Extent) -> u32 {
         let limits = &self.limits;
-        if self.barred || before.parcels >= limits.lane_parcels || before.parcels - shown.parcels >= limits.lead_parcels {
+        if self.barred
+            || before.parcels >= limits.lane_parcels
+            || before.parcels - shown.parcels >= limits.lead_parcels
+        {
             return 0;
         }
         let lead = limits.lead_submissions - (before.submissions - shown.submissions);

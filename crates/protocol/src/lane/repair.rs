@@ -54,7 +54,8 @@ impl Rota {
             self.asked = ValidatorSet::EMPTY;
         }
         // Each validator starts after itself, which spreads the asking over the holders.
-        let holder = (holders - self.asked).iter().min_by_key(|holder| (*holder < cx.me, *holder))?;
+        let holder =
+            (holders - self.asked).iter().min_by_key(|holder| (*holder < cx.me, *holder))?;
         self.asked.insert(holder);
         self.wait(cx);
         Some(holder)
@@ -68,11 +69,22 @@ impl Rota {
 
 impl Repair {
     /// Asks one of `holders` for a target, unless an answer is still to be expected.
-    pub fn want(&mut self, cx: &mut Context, epoch: Epoch, held: &Lane, (lane, tip): Target, holders: ValidatorSet) {
+    pub fn want(
+        &mut self,
+        cx: &mut Context,
+        epoch: Epoch,
+        held: &Lane,
+        (lane, tip): Target,
+        holders: ValidatorSet,
+    ) {
         let want = self.wants.entry((lane, tip.map(|tip| tip.hash))).or_default();
         if let Some(holder) = want.rota.next(cx, holders) {
             let from = tip.map_or(held.next_height(), |tip| tip.height.min(held.next_height()));
-            want.ask(cx, holder, Pull { epoch, lane, tip: tip.map(|tip| tip.hash), from, searching: false });
+            want.ask(
+                cx,
+                holder,
+                Pull { epoch, lane, tip: tip.map(|tip| tip.hash), from, searching: false },
+            );
         }
     }
 
@@ -86,7 +98,10 @@ impl Repair {
 
     /// Whether a holder may add this parcel off the chain: only on the way to a tip that a digest lists.
     pub fn admits_fork(&mut self, holder: ValidatorId, pull: &Pull, parcel: &Verified) -> bool {
-        let Some(want) = self.wants.get_mut(&(pull.lane, pull.tip)).filter(|_| pull.tip.is_some()) else { return false };
+        let Some(want) = self.wants.get_mut(&(pull.lane, pull.tip)).filter(|_| pull.tip.is_some())
+        else {
+            return false;
+        };
         let end = want.forks.entry(holder).or_insert(parcel.header().previous);
         let follows = *end == parcel.header().previous;
         if follows {
@@ -115,12 +130,16 @@ impl Want {
 
 /// Whether an answer is as large as answers get, so that there may be more.
 pub(crate) fn is_full<'a>(parcels: impl ExactSizeIterator<Item = &'a Parcel>) -> bool {
-    parcels.len() >= PULL_PARCELS || parcels.map(|parcel| parcel.submissions.len()).sum::<usize>() >= PULL_SUBMISSIONS
+    parcels.len() >= PULL_PARCELS
+        || parcels.map(|parcel| parcel.submissions.len()).sum::<usize>() >= PULL_SUBMISSIONS
 }
 
 /// Whether parcels are the unbroken stretch that a pull asked for, and no larger than an answer.
 pub(crate) fn is_answer(pull: &Pull, parcels: &[Arc<Parcel>]) -> bool {
-    let places = parcels.iter().map(|parcel| parcel.header()).map(|h| (h.epoch, h.lane, u64::from(h.height.0)));
+    let places = parcels
+        .iter()
+        .map(|parcel| parcel.header())
+        .map(|h| (h.epoch, h.lane, u64::from(h.height.0)));
     let asked = (u64::from(pull.from.0)..).map(|height| (pull.epoch, pull.lane, height));
     parcels.split_last().is_some_and(|(_, rest)| !is_full(rest.iter().map(AsRef::as_ref)))
         && places.eq(asked.take(parcels.len()))
@@ -131,7 +150,8 @@ impl Lane {
     /// The answer to a peer's pull.
     pub fn answer(&self, pull: &Pull) -> Vec<Arc<Parcel>> {
         let ancestry = self.ancestry(pull.tip.unwrap_or(self.previous()));
-        let mut stretch: Vec<_> = ancestry.take_while(|parcel| parcel.header().height >= pull.from).collect();
+        let mut stretch: Vec<_> =
+            ancestry.take_while(|parcel| parcel.header().height >= pull.from).collect();
         let mut answer: Vec<Arc<Parcel>> = Vec::new();
         while !is_full(answer.iter().map(AsRef::as_ref))
             && let Some(parcel) = stretch.pop()
@@ -157,7 +177,8 @@ impl Progress {
 
     /// The peers that held this parcel a heartbeat ago. Anything newer may still be on its way.
     pub fn holders(&self, lane: ValidatorId, height: Height) -> ValidatorSet {
-        let held = |before: &Vec<u32>| before.get(lane.index()).is_some_and(|&parcels| parcels > height.0);
+        let held =
+            |before: &Vec<u32>| before.get(lane.index()).is_some_and(|&parcels| parcels > height.0);
         self.reports.iter().filter(|(_, [_, before])| held(before)).map(|(peer, _)| *peer).collect()
     }
 }

@@ -27,12 +27,19 @@ impl Validator {
                 self.witness.write_moved(cx);
                 let (positions, latest) = (self.witness.of(from), self.ledger.latest());
                 let forgotten = self.recovery.has_forgotten(&self.ledger);
-                cx.send(from, Message::Recalled(Box::new(Recalled { nonce, positions, latest, forgotten })));
+                cx.send(
+                    from,
+                    Message::Recalled(Box::new(Recalled { nonce, positions, latest, forgotten })),
+                );
             }
             Message::Recalled(answer) => self.recovery.on_recalled(cx, &self.ledger, from, &answer),
-            Message::AskBatches(epoch) if epoch < self.ledger.next_epoch() => cx.out.serves.push(Serve { to: from, from: epoch }),
+            Message::AskBatches(epoch) if epoch < self.ledger.next_epoch() => {
+                cx.out.serves.push(Serve { to: from, from: epoch })
+            }
             Message::Batches(batches) => self.catch_up.on_batches(cx, from, batches),
-            Message::BatchSignatures(signatures) => self.finality.on_signatures(cx, from, signatures),
+            Message::BatchSignatures(signatures) => {
+                self.finality.on_signatures(cx, from, signatures)
+            }
             message => self.on_epoch_message(from, message),
         }
     }
@@ -53,11 +60,19 @@ impl Validator {
     /// Anything for an epoch that is not open here is dropped. Its sender will repeat it, or has the final batch.
     fn on_epoch_message(&mut self, from: ValidatorId, message: Message) {
         let serving = self.is_serving();
-        let Some(open) = message.epoch().filter(|_| serving).and_then(|epoch| self.epochs.get_mut(&epoch)) else { return };
+        let Some(open) =
+            message.epoch().filter(|_| serving).and_then(|epoch| self.epochs.get_mut(&epoch))
+        else {
+            return;
+        };
         let cx = &mut self.cx;
         match message {
-            Message::Parcel(parcel) => self.inbox.push(cx, open.on_push(cx, &self.dossier, from, parcel)),
-            Message::Pulled(pull, parcels) => self.inbox.push(cx, open.on_pulled(cx, from, *pull, parcels)),
+            Message::Parcel(parcel) => {
+                self.inbox.push(cx, open.on_push(cx, &self.dossier, from, parcel))
+            }
+            Message::Pulled(pull, parcels) => {
+                self.inbox.push(cx, open.on_pulled(cx, from, *pull, parcels))
+            }
             Message::Pull(pull) if cx.committee().contains(pull.lane) => {
                 let parcels = open.lane(pull.lane).answer(&pull);
                 let size: usize = parcels.iter().map(|parcel| 16 + parcel.submissions.len()).sum();
@@ -71,7 +86,9 @@ impl Validator {
             Message::Quorum(_, height, acks) => open.on_quorum(cx, from, height, acks),
             Message::Digest(signed) => open.on_digest(cx, from, signed),
             Message::AskDigest(_, hash) => {
-                open.digest(&hash).into_iter().for_each(|signed| cx.send(from, Message::Digest(signed.clone())));
+                open.digest(&hash)
+                    .into_iter()
+                    .for_each(|signed| cx.send(from, Message::Digest(signed.clone())));
             }
             Message::Ballot(_, ballot) => open.on_ballot(cx, from, *ballot),
             _ => {}
@@ -88,7 +105,10 @@ fn cost(message: &Message) -> usize {
         Message::AskBatches(_) => 400,
         Message::Recall(_) | Message::Recalled(_) => 100,
         Message::Digest(_) | Message::Ballot(..) | Message::BatchSignatures(_) => 8,
-        Message::AskAck(..) | Message::AskQuorum(..) | Message::AskDigest(..) | Message::Pull(_) => 4,
+        Message::AskAck(..)
+        | Message::AskQuorum(..)
+        | Message::AskDigest(..)
+        | Message::Pull(_) => 4,
         Message::Ack(..) | Message::Quorum(..) => 1,
         Message::Heartbeat(_) | Message::Parcel(_) | Message::Pulled(..) | Message::Batches(_) => 0,
     }

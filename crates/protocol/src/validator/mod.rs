@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_types::{
-    Claim, Epoch, Evidence, FinalBatch, Genesis, Refusal, RefusalCode, SecretKey, ValidatorId, ValidatorSet,
+    Claim, Epoch, Evidence, FinalBatch, Genesis, Refusal, RefusalCode, SecretKey, ValidatorId,
+    ValidatorSet,
 };
 
 use crate::catch_up::CatchUp;
@@ -22,8 +23,8 @@ use crate::peers::Peers;
 use crate::recovery::{Recovery, Witness};
 use crate::subset::CoinKey;
 use crate::{
-    Channel, Envelope, Event, Heartbeat, Input, Machine, Mark, Message, Now, Output, Packet, Phase, Record, Status, Step,
-    Tuning, Unsynced,
+    Channel, Envelope, Event, Heartbeat, Input, Machine, Mark, Message, Now, Output, Packet, Phase,
+    Record, Status, Step, Tuning, Unsynced,
 };
 
 /// What a validator is given at each start.
@@ -68,7 +69,11 @@ impl Validator {
     ///
     /// # Panics
     /// If the key is not a validator's in this genesis.
-    pub fn new(setup: Setup, recent: Vec<Arc<FinalBatch>>, records: impl IntoIterator<Item = Record>) -> Self {
+    pub fn new(
+        setup: Setup,
+        recent: Vec<Arc<FinalBatch>>,
+        records: impl IntoIterator<Item = Record>,
+    ) -> Self {
         let Setup { genesis, key, coin, nonce, workers, tuning } = setup;
         let me = genesis.validator_with(&key.public()).expect("the shell has checked the key");
         let mut ledger = Ledger::new(&genesis);
@@ -119,7 +124,9 @@ impl Validator {
 
     fn open_epochs(&mut self) {
         for terms in &self.ledger.schedule().open {
-            self.epochs.entry(terms.epoch).or_insert_with(|| OpenEpoch::new(&self.cx, *terms, self.coin.clone()));
+            self.epochs
+                .entry(terms.epoch)
+                .or_insert_with(|| OpenEpoch::new(&self.cx, *terms, self.coin.clone()));
         }
     }
 
@@ -133,7 +140,8 @@ impl Validator {
     }
 
     fn has_quorum(&self) -> bool {
-        self.peers.reachable(&self.cx).len() + usize::from(self.is_serving()) >= self.cx.committee().quorum()
+        self.peers.reachable(&self.cx).len() + usize::from(self.is_serving())
+            >= self.cx.committee().quorum()
     }
 
     /// Why no client can have a receipt just now.
@@ -186,9 +194,13 @@ impl Validator {
         self.inbox.dispatch(cx);
         let silent_before = self.recovery.silent_before(&self.ledger);
         let reachable = self.peers.reachable(cx);
-        self.desk.advance(cx, &mut Floor { epochs: &mut self.epochs, ledger: &self.ledger, reachable, silent_before });
+        self.desk.advance(
+            cx,
+            &mut Floor { epochs: &mut self.epochs, ledger: &self.ledger, reachable, silent_before },
+        );
 
-        let sealing = Sealing { dossier: &self.dossier, schedule: self.ledger.schedule(), hint: self.hint };
+        let sealing =
+            Sealing { dossier: &self.dossier, schedule: self.ledger.schedule(), hint: self.hint };
         let checking = self.inbox.pending();
         for open in self.epochs.values_mut() {
             open.seal_if_due(cx, open.epoch < silent_before, &sealing);
@@ -263,20 +275,29 @@ impl Validator {
         let cx = &mut self.cx;
         let writes = &cx.out.writes;
         // Remembering a peer's position must not move ours, or two validators would never fall quiet.
-        let binding = |record: &Record| !matches!(record, Record::Witnessed(..) | Record::Standing(_));
+        let binding =
+            |record: &Record| !matches!(record, Record::Witnessed(..) | Record::Standing(_));
         if !writes.batches.is_empty() || writes.records.iter().any(binding) {
             self.witness.write_moved(cx);
             self.recovery.bind(cx, &self.ledger);
         }
 
-        let Outbox { writes, messages, replies, serves, jobs, events, wake_at } = std::mem::take(&mut cx.out);
+        let Outbox { writes, messages, replies, serves, jobs, events, wake_at } =
+            std::mem::take(&mut cx.out);
         let mut packets = BTreeMap::<(Channel, ValidatorId), Vec<Message>>::new();
         for (to, message) in messages {
-            to.iter().for_each(|peer| packets.entry((message.channel(), peer)).or_default().push(message.clone()));
+            to.iter().for_each(|peer| {
+                packets.entry((message.channel(), peer)).or_default().push(message.clone())
+            });
         }
         let position = self.recovery.position();
-        let address = |((channel, to), messages)| Envelope { to, channel, packet: Packet { position, messages } };
-        let output = Output { packets: packets.into_iter().map(address).collect(), replies, serves };
+        let address = |((channel, to), messages)| Envelope {
+            to,
+            channel,
+            packet: Packet { position, messages },
+        };
+        let output =
+            Output { packets: packets.into_iter().map(address).collect(), replies, serves };
         let wake_at = wake_at.expect("a heartbeat is always to come");
         Step { jobs, events, wake_at, unsynced: Unsynced::new(writes, output) }
     }
@@ -286,7 +307,9 @@ impl Machine for Validator {
     fn handle(&mut self, now: Now, input: Input) {
         self.set_time(now);
         match input {
-            Input::Packet(from, packet) if self.cx.peers().contains(from) => self.on_packet(now, from, packet),
+            Input::Packet(from, packet) if self.cx.peers().contains(from) => {
+                self.on_packet(now, from, packet)
+            }
             Input::Packet(..) => {}
             Input::Connected(peer) => {
                 self.recovery.ask(&mut self.cx, ValidatorSet::of(peer));
@@ -316,7 +339,8 @@ impl Machine for Validator {
         }
         if self.recovery.has_started() {
             let ahead = self.peers.past(&self.cx, self.ledger.next_epoch());
-            let voting = phase == Phase::Serving && self.peers.past(&self.cx, self.ledger.first_open().next()).is_empty();
+            let voting = phase == Phase::Serving
+                && self.peers.past(&self.cx, self.ledger.first_open().next()).is_empty();
             self.catch_up.advance(&mut self.cx, &self.ledger, ahead, voting);
         }
         let period_ms = self.cx.tuning.heartbeat_ms;
@@ -333,9 +357,12 @@ impl Machine for Validator {
             validator: cx.me,
             phase: self.phase,
             quorum: self.has_quorum(),
-            behind: self.peers.past(cx, self.ledger.next_epoch().next()).len() > cx.committee().faults(),
+            behind: self.peers.past(cx, self.ledger.next_epoch().next()).len()
+                > cx.committee().faults(),
             next_epoch: self.ledger.next_epoch(),
-            clock_epoch: cx.genesis.epoch_at(now.unix_ms.saturating_add_signed(clock_correction_ms)),
+            clock_epoch: cx
+                .genesis
+                .epoch_at(now.unix_ms.saturating_add_signed(clock_correction_ms)),
             clock_correction_ms,
             open: self.ledger.schedule().open.clone(),
             waiting: self.desk.waiting(),
