@@ -168,7 +168,7 @@ impl Share {
 }
 
 impl Spread {
-    fn of_micros(durations: impl Iterator<Item = u64>) -> Option<Self> {
+    pub(crate) fn of_micros(durations: impl Iterator<Item = u64>) -> Option<Self> {
         let mut durations: Vec<_> = durations.collect();
         let mut percentile = |percent: usize| {
             let rank = (durations.len() * percent).div_ceil(100).checked_sub(1)?;

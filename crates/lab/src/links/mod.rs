@@ -30,7 +30,7 @@ impl Links {
     /// Starts the threads that will carry the traffic.
     pub fn start(conditions: Conditions) -> io::Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let shards = (0..cores.div_ceil(4)).map(|_| Shard::start()).collect::<io::Result<_>>()?;
+        let shards = (0..cores.div_ceil(8)).map(|_| Shard::start()).collect::<io::Result<_>>()?;
         Ok(Self { conditions: watch::Sender::new(conditions), shards, routes: AtomicUsize::new(0) })
     }
 

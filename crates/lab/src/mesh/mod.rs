@@ -1,4 +1,238 @@
-//! A mesh of real processes.
+//! A mesh of real processes on this machine, started as an operator would start them.
 
-pub mod ports;
-pub mod process;
+mod disk;
+mod liar;
+mod network;
+mod ports;
+mod process;
+mod wiring;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use tidemark_client::{Client, Directory, Options, unix_ms};
+use tidemark_types::Epoch;
+use tokio::time::{Instant, sleep};
+
+pub use self::disk::Disk;
+pub use self::liar::Liars;
+pub use self::network::{Addresses, Network, Node, SPARE_SUBMITTERS};
+use self::ports::Ports;
+use self::process::{Process, Tether};
+use crate::links::{Conditions, Links};
+use crate::load::Plan;
+use crate::workload::{Spec, Trace};
+
+const POLL: Duration = Duration::from_millis(100);
+/// Only a broken mesh takes this long, even with a hundred validators on two cores.
+const LONGEST_START: Duration = Duration::from_secs(180);
+/// A guess at the time to start. If it is too short, the load begins an epoch later.
+const USUAL_START_MS: u64 = 2_000;
+const KEYS_PER_MS: u64 = 1_000;
+/// The notice that the load generator needs.
+const NOTICE_MS: u64 = 2_000;
+
+/// How to run a network.
+pub struct Setup {
+    /// The `tidemark` program.
+    pub program: PathBuf,
+    /// The folder for each process's log.
+    pub logs: PathBuf,
+    /// The state of the links at first. Without it there are none, and processes connect directly.
+    pub conditions: Option<Conditions>,
+    /// The validators that run another program.
+    pub liars: Option<Liars>,
+}
+
+/// The processes of one [`Network`]. Dropping it kills them.
+pub struct Mesh {
+    /// The files.
+    pub network: Network,
+    /// The way in that no link delays.
+    pub directory: Directory,
+    /// The links, if the mesh was given conditions.
+    pub links: Option<Links>,
+    /// The way in for each region's clients.
+    regions: Vec<Directory>,
+    setup: Setup,
+    http: reqwest::Client,
+    running: Mutex<BTreeMap<Node, Process>>,
+    deaths: Mutex<Vec<String>>,
+    tether: Tether,
+    ports: Ports,
+}
+
+impl Mesh {
+    /// Starts every process for the first time, and returns when all are ready.
+    pub async fn start(network: Network, setup: Setup) -> Result<Self> {
+        // Each link takes two sockets here. If they don't fit, opening one says so.
+        let _ = rlimit::increase_nofile_limit(1 << 20);
+        fs::create_dir_all(&setup.logs)?;
+        let ports = Ports::claim()?;
+        let wiring::Wiring { directory, regions, links } =
+            wiring::wire(&network, &ports, setup.conditions.clone())?;
+        let mesh = Self {
+            network,
+            directory,
+            regions,
+            links,
+            setup,
+            http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?,
+            running: Mutex::default(),
+            deaths: Mutex::default(),
+            tether: Tether::new().context("can't start a shell to watch over the processes")?,
+            ports,
+        };
+        mesh.init().await?;
+        mesh.network.nodes().try_for_each(|node| mesh.launch(node))?;
+        for node in mesh.network.nodes() {
+            mesh.until_ready(node, LONGEST_START).await?;
+        }
+        Ok(mesh)
+    }
+
+    async fn init(&self) -> Result<()> {
+        let mut inits = Vec::new();
+        for node in (0..self.network.size()).map(Node::Validator) {
+            fs::write(self.log(node), "")?;
+            inits.push((node, self.spawn(node, self.tidemark("init"))?));
+        }
+        for (node, mut init) in inits {
+            while init.ended().is_none() {
+                sleep(POLL).await;
+            }
+            let done = init.ended().is_some_and(|status| status.success());
+            ensure!(done, "can't initialise {node}: {}", self.last_words(node));
+        }
+        Ok(())
+    }
+
+    /// The start time for a genesis made now, such that `first` begins about when the mesh is ready.
+    pub fn genesis_ms(spec: &Spec, first: Epoch) -> u64 {
+        let keys_read = spec.validators as u64 * u64::from(spec.submitters);
+        let ready_ms = unix_ms() + USUAL_START_MS + keys_read / KEYS_PER_MS;
+        (ready_ms + NOTICE_MS).saturating_sub(first.0 * spec.epoch_ms)
+    }
+
+    /// The first epoch that a load generator started now can fill from its beginning.
+    pub fn next_whole_epoch(&self) -> Epoch {
+        self.network.genesis.epoch_at(unix_ms() + NOTICE_MS).next()
+    }
+
+    /// A client that no link delays.
+    pub fn client(&self) -> Result<Client> {
+        Ok(Client::new(self.network.genesis.clone(), &self.directory, Options::default())?)
+    }
+
+    /// A plan to send this trace, with each region's clients going by their own links.
+    pub fn plan(&self, trace: Trace, seed: u64, first: Epoch) -> Plan {
+        Plan::new(self.network.genesis.clone(), self.regions.clone(), trace, seed, first)
+    }
+
+    /// Starts a process on whatever its disk holds. It must not be running.
+    pub fn launch(&self, node: Node) -> Result<()> {
+        let lying = self.setup.liars.as_ref().and_then(|liars| liars.command(node));
+        let process = self.spawn(node, lying.unwrap_or_else(|| self.tidemark(node.role())))?;
+        self.running.lock().insert(node, process);
+        Ok(())
+    }
+
+    fn tidemark(&self, subcommand: &str) -> Command {
+        let mut command = Command::new(&self.setup.program);
+        command.arg(subcommand);
+        command
+    }
+
+    fn spawn(&self, node: Node, mut command: Command) -> Result<Process> {
+        command.arg("--config").arg(self.network.config(node));
+        // Settings meant for some other validator would override the file.
+        for (name, _) in std::env::vars_os() {
+            if name.as_encoded_bytes().starts_with(b"TIDEMARK_") {
+                command.env_remove(name);
+            }
+        }
+        let process = self.tether.spawn(&mut command, &self.log(node));
+        process.with_context(|| format!("can't start {node}"))
+    }
+
+    /// Ends these processes together and without warning, if they are running.
+    pub fn kill(&self, nodes: &[Node]) {
+        self.notice_deaths();
+        let mut running = self.running.lock();
+        let mut doomed: Vec<_> = nodes.iter().filter_map(|node| running.remove(node)).collect();
+        doomed.iter_mut().for_each(Process::kill);
+    }
+
+    /// Freezes a process or wakes it, if it is running.
+    pub fn set_paused(&self, node: Node, paused: bool) -> Result<()> {
+        Ok(self
+            .running
+            .lock()
+            .get_mut(&node)
+            .map_or(Ok(()), |process| process.set_paused(paused))?)
+    }
+
+    /// The operating system's number for a process, if it is running.
+    pub fn process_id(&self, node: Node) -> Option<u32> {
+        self.running.lock().get(&node).map(Process::id)
+    }
+
+    /// A process's disk.
+    pub fn disk(&self, node: Node) -> Disk {
+        Disk(self.network.disk(node))
+    }
+
+    /// A sentence on each process that has ended without being killed from here, oldest first.
+    pub fn deaths(&self) -> Vec<String> {
+        self.notice_deaths();
+        self.deaths.lock().clone()
+    }
+
+    fn notice_deaths(&self) {
+        self.running.lock().retain(|&node, process| {
+            let Some(status) = process.ended() else { return true };
+            let death = format!("{node} ended unasked ({status}): {}", self.last_words(node));
+            self.deaths.lock().push(death);
+            false
+        });
+    }
+
+    /// Waits until a process says that it is whole, up to date and within reach of a quorum.
+    pub async fn until_ready(&self, node: Node, patience: Duration) -> Result<()> {
+        let deadline = Instant::now() + patience;
+        while self.get(node, "/readyz").await.is_err() {
+            self.notice_deaths();
+            if self.process_id(node).is_none() {
+                bail!("{node} is not running: {}", self.last_words(node));
+            }
+            ensure!(Instant::now() < deadline, "{node} is not ready after {patience:?}");
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    /// Reads a page from a process directly, past any link.
+    pub async fn get(&self, node: Node, path: &str) -> reqwest::Result<String> {
+        let address = match node {
+            Node::Anchor => self.ports.anchor(),
+            Node::Validator(index) => self.ports.api(index),
+        };
+        let response = self.http.get(network::url(address) + path).send().await?;
+        response.error_for_status()?.text().await
+    }
+
+    fn log(&self, node: Node) -> PathBuf {
+        self.setup.logs.join(format!("{node}.log"))
+    }
+
+    fn last_words(&self, node: Node) -> String {
+        let log = fs::read_to_string(self.log(node)).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(3)..].join(" | ")
+    }
+}

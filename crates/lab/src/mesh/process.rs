@@ -57,6 +57,11 @@ impl Process {
         Ok(())
     }
 
+    /// Sends it SIGKILL, without waiting.
+    pub fn kill(&mut self) {
+        let _ = self.0.kill();
+    }
+
     /// How it ended, if it has.
     pub fn ended(&mut self) -> Option<ExitStatus> {
         self.0.try_wait().ok().flatten()
@@ -65,7 +70,7 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let _ = self.0.kill();
+        self.kill();
         let _ = self.0.wait();
     }
 }

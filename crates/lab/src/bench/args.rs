@@ -1,0 +1,140 @@
+//! The command line of `tidemark bench`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+
+use crate::faults::{self, Faulty, How};
+use crate::interrupt;
+use crate::links::{Conditions, RoundTrips};
+use crate::mesh::Node;
+use crate::workload::{Trace, Workload};
+
+const VALIDATORS: usize = 25;
+const EPOCHS: u64 = 25;
+
+/// Start a fresh mesh, load it, audit the record, stop everything and report.
+///
+/// Exits with 1 if a promise was broken, a process ended unasked or a validator never recovered.
+#[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("traffic").required(true))]
+pub struct Args {
+    /// Send this workload.
+    #[arg(long, value_name = "NAME", group = "traffic")]
+    workload: Option<Workload>,
+    /// Replay the traffic and the faults in this folder.
+    #[arg(long, value_name = "DIR", group = "traffic")]
+    trace: Option<PathBuf>,
+    /// How many epochs to measure [default: 25, or the whole trace].
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    epochs: Option<u64>,
+    /// Draws the traffic, the submitters' keys, the faulty validators and the random faults.
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    pub(super) seed: u64,
+    /// How many validators to start [default: 25, or as the trace says].
+    #[arg(long, value_name = "N")]
+    validators: Option<usize>,
+    /// Delay every link by this table of round trips, such as data/world-rtt.csv.
+    #[arg(long, value_name = "FILE")]
+    rtt: Option<PathBuf>,
+    /// Make K validators crashed, slow or lying, from the second epoch on.
+    #[arg(long, value_name = "K:HOW")]
+    pub(super) faulty: Option<Faulty>,
+    /// Keep the report, the record, the logs and the plots in this folder.
+    #[arg(long, value_name = "DIR")]
+    pub(super) out: Option<PathBuf>,
+    /// Print the report as JSON, and nothing else, on standard output.
+    #[arg(long)]
+    json: bool,
+
+    /// Multiply the workload's submitters and projects, and so its rate, by this.
+    #[arg(long, value_name = "FACTOR", conflicts_with = "trace", help_heading = MORE)]
+    scale: Option<f64>,
+    /// The length of an epoch. Each carries as many submissions as before [default: 12000].
+    #[arg(long, value_name = "MS", conflicts_with = "trace", help_heading = MORE)]
+    epoch_ms: Option<u64>,
+    /// Play these faults: a JSON list like the one in a trace's workload.json.
+    #[arg(long, value_name = "FILE", conflicts_with = "trace", help_heading = MORE)]
+    faults: Option<PathBuf>,
+    /// Play random faults throughout, drawn by the seed.
+    #[arg(long, help_heading = MORE)]
+    pub(super) chaos: bool,
+    /// The liars' plan of attack; see `tidemark-liar --help`.
+    #[arg(long, value_name = "PLAN", requires = "faulty", help_heading = MORE)]
+    pub(super) liar_plan: Option<String>,
+    /// Add this delay to every link between validators, each way.
+    #[arg(long, value_name = "MS", default_value_t = 0, help_heading = MORE)]
+    stretch_ms: u64,
+    /// Where the validators keep their data during the run. On a memory file system syncs are free,
+    /// and the figures mean little.
+    #[arg(long, value_name = "DIR", env = "TMPDIR", default_value = "/var/tmp", help_heading = MORE)]
+    pub(super) scratch: PathBuf,
+}
+
+const MORE: &str = "Other experiments";
+
+impl Args {
+    /// Runs the benchmark and prints its report.
+    pub fn run(self) -> Result<ExitCode> {
+        let Some(report) = interrupt::run(super::run(&self))? else { bail!("interrupted") };
+        if self.json {
+            println!("{}", serde_json::to_string_pretty(&report)?);
+        } else {
+            print!("{report}");
+        }
+        Ok(if report.is_clean() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    /// What to send, checked against the other options.
+    pub(super) fn trace(&self) -> Result<Trace> {
+        let trace = match (&self.trace, self.workload) {
+            (Some(folder), _) => {
+                let mut trace = Trace::open(folder)?;
+                let (validators, epochs) = (trace.spec.validators, trace.spec.epochs);
+                let fits = self.validators.is_none_or(|asked| asked == validators);
+                ensure!(fits, "the trace is for {validators} validators");
+                trace.spec.epochs = self.epochs.map_or(epochs, |asked| asked.min(epochs));
+                if trace.spec.epochs < epochs {
+                    let end_ms = trace.spec.duration_ms();
+                    trace.spec.faults.retain(|fault| fault.at_ms < end_ms);
+                }
+                trace
+            }
+            (None, Some(workload)) => {
+                let (validators, epochs) = (self.validators, self.epochs);
+                let spec =
+                    workload.spec(validators.unwrap_or(VALIDATORS), epochs.unwrap_or(EPOCHS));
+                let mut spec = spec.scaled(self.scale.unwrap_or(1.0));
+                spec.epoch_ms = self.epoch_ms.unwrap_or(spec.epoch_ms);
+                spec.faults = self.faults.as_deref().map_or(Ok(Vec::new()), faults::read_script)?;
+                Trace::generate(workload, spec, self.seed)
+            }
+            (None, None) => bail!("give --workload or --trace"),
+        };
+        let size = trace.spec.validators;
+        let mut named = trace.spec.faults.iter().flat_map(|fault| faults::nodes(&fault.action));
+        if let Some(node) = named.find(|&node| node >= Node::Validator(size)) {
+            bail!("a fault names {node}, and the mesh has {size} validators");
+        }
+        let faulty = self.faulty.map_or(0, |faulty| faulty.count);
+        ensure!(faulty <= size, "{faulty} of {size} validators can't be faulty");
+        Ok(trace)
+    }
+
+    /// The state of the links at the start, or `None` if this run can do without them.
+    pub(super) fn conditions(&self, trace: &Trace) -> Result<Option<Conditions>> {
+        let needed = self.rtt.is_some()
+            || self.stretch_ms > 0
+            || self.chaos
+            || self.faulty.is_some_and(|faulty| faulty.how == How::Slow)
+            || faults::needs_links(&trace.spec.faults);
+        let round_trips = self.rtt.as_deref().map(RoundTrips::read).transpose()?;
+        Ok(needed.then(|| Conditions {
+            round_trips: round_trips.unwrap_or_default(),
+            stretch: Duration::from_millis(self.stretch_ms),
+            ..Default::default()
+        }))
+    }
+}

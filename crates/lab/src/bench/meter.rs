@@ -1,0 +1,192 @@
+//! What the validators use, read once a second from the operating system and from their metrics.
+//!
+//! A killed process takes its last fraction of a second with it. Without Linux's `/proc`, CPU and
+//! memory read as zero.
+
+use std::fs;
+
+use futures_util::future::join_all;
+use serde::Serialize;
+use tidemark_client::unix_ms;
+use tidemark_types::Epoch;
+
+use crate::clock::sleep_until_ms;
+use crate::mesh::{Mesh, Node};
+use crate::workload::Spec;
+
+const PERIOD_MS: u64 = 1000;
+const MB: f64 = 1e6;
+
+/// What the validators used in one epoch.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct EpochUsage {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// CPU seconds a second, summed over validators.
+    pub validator_cores: f64,
+    /// The most memory that any was seen to hold.
+    pub rss_mb: f64,
+    /// The largest data folder, at the cutoff.
+    pub disk_mb: f64,
+    /// What the busiest sent to its peers.
+    pub outbound_mb_per_s: f64,
+}
+
+/// What the validators used in a whole run.
+#[derive(Debug, Serialize)]
+pub struct Usage {
+    /// Copies received by validators from validators, for each distinct genuine submission.
+    pub deliveries_per_submission: f64,
+    /// CPU seconds a second, summed over validators.
+    pub validator_cores: f64,
+    /// The same for this process: the clients and the links.
+    pub bench_cores: f64,
+    /// The largest peak of any validator, as the operating system counts it.
+    pub validator_rss_mb: f64,
+    /// The course of the run.
+    pub usage_by_epoch: Vec<EpochUsage>,
+}
+
+/// Watches one mesh.
+#[derive(Default)]
+pub struct Meter {
+    gauges: Vec<Gauge>,
+    own_cpu_s: Counter,
+    epochs: Vec<EpochUsage>,
+}
+
+/// The readings of one validator, over all its runs.
+#[derive(Clone, Default)]
+struct Gauge {
+    cpu_s: Counter,
+    sent_bytes: Counter,
+    deliveries: Counter,
+    rss_bytes: f64,
+    peak_rss_bytes: f64,
+}
+
+/// Sums the growth of a count that starts from zero in each new process.
+#[derive(Clone, Default)]
+struct Counter {
+    last: Option<(u32, f64)>,
+    total: f64,
+}
+
+impl Counter {
+    fn read(&mut self, process: u32, count: Option<f64>) {
+        let Some(count) = count else { return };
+        self.total += match self.last.replace((process, count)) {
+            Some((same, before)) if same == process => count - before,
+            Some(_) => count,
+            None => 0.0,
+        };
+    }
+}
+
+impl Meter {
+    /// Takes readings from the start of `first` until it is dropped.
+    pub async fn watch(&mut self, mesh: &Mesh, first: Epoch) -> std::convert::Infallible {
+        let genesis = &mesh.network.genesis;
+        // Just ahead of the first submissions, so that none is missed.
+        sleep_until_ms(genesis.start_ms(first) - 100).await;
+        self.read(mesh).await;
+        let mut epoch = first;
+        loop {
+            let (before, begun_ms) = (self.gauges.clone(), unix_ms());
+            let mut usage = EpochUsage { epoch, ..Default::default() };
+            while unix_ms() < genesis.cutoff_ms(epoch) {
+                sleep_until_ms((unix_ms() + PERIOD_MS).min(genesis.cutoff_ms(epoch))).await;
+                self.read(mesh).await;
+                usage.rss_mb = usage.rss_mb.max(most(self.gauges.iter().map(|g| g.rss_bytes)) / MB);
+            }
+            let seconds = (unix_ms() - begun_ms).max(1) as f64 / 1000.0;
+            let rates = |of: fn(&Gauge) -> &Counter| {
+                let pairs = self.gauges.iter().zip(&before);
+                pairs.map(move |(now, before)| (of(now).total - of(before).total) / seconds)
+            };
+            usage.validator_cores = rates(|gauge| &gauge.cpu_s).sum();
+            usage.outbound_mb_per_s = most(rates(|gauge| &gauge.sent_bytes)) / MB;
+            let disks = (0..self.gauges.len()).map(|index| mesh.disk(Node::Validator(index)));
+            usage.disk_mb = most(disks.map(|disk| disk.bytes() as f64)) / MB;
+            self.epochs.push(usage);
+            epoch = epoch.next();
+        }
+    }
+
+    /// Takes one reading of every validator.
+    pub async fn read(&mut self, mesh: &Mesh) {
+        self.gauges.resize_with(mesh.network.size(), Gauge::default);
+        let read = async |(index, gauge): (usize, &mut Gauge)| {
+            let node = Node::Validator(index);
+            gauge.rss_bytes = 0.0;
+            let Some(process) = mesh.process_id(node) else { return };
+            gauge.cpu_s.read(process, cpu_seconds(process));
+            let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
+            let bytes = |name| field(&status, name).unwrap_or(0.0) * 1024.0;
+            gauge.rss_bytes = bytes("VmRSS:");
+            gauge.peak_rss_bytes = gauge.peak_rss_bytes.max(bytes("VmHWM:"));
+            let metrics = mesh.get(node, "/metrics").await.unwrap_or_default();
+            gauge.sent_bytes.read(process, field(&metrics, "tidemark_peer_sent_bytes_total"));
+            gauge.deliveries.read(process, field(&metrics, "tidemark_submission_deliveries_total"));
+        };
+        join_all(self.gauges.iter_mut().enumerate().map(read)).await;
+        self.own_cpu_s.read(std::process::id(), cpu_seconds(std::process::id()));
+    }
+
+    /// Charges all that was used, the work after the last cutoff included, to a load of this size.
+    pub fn usage(mut self, spec: &Spec, sent: u64) -> Usage {
+        let seconds = spec.duration_ms() as f64 / 1000.0;
+        let sum = |of: fn(&Gauge) -> f64| self.gauges.iter().map(of).sum::<f64>();
+        self.epochs.truncate(spec.epochs as usize);
+        Usage {
+            deliveries_per_submission: sum(|gauge| gauge.deliveries.total) / sent.max(1) as f64,
+            validator_cores: sum(|gauge| gauge.cpu_s.total) / seconds,
+            bench_cores: self.own_cpu_s.total / seconds,
+            validator_rss_mb: most(self.gauges.iter().map(|gauge| gauge.peak_rss_bytes)) / MB,
+            usage_by_epoch: self.epochs,
+        }
+    }
+}
+
+fn most(values: impl Iterator<Item = f64>) -> f64 {
+    values.fold(0.0, f64::max)
+}
+
+/// User and system time, of all threads.
+fn cpu_seconds(process: u32) -> Option<f64> {
+    let stat = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
+    let after_name = stat.rsplit_once(')')?.1.split_whitespace();
+    let ticks: Option<f64> = after_name.skip(11).take(2).map(|t| t.parse::<f64>().ok()).sum();
+    Some(ticks? / rustix::param::clock_ticks_per_second() as f64)
+}
+
+/// The number after `name` at the start of a line, summed over any Prometheus labels.
+fn field(text: &str, name: &str) -> Option<f64> {
+    let value = |line: &str| {
+        let rest = line.strip_prefix(name)?;
+        let rest = rest.rsplit_once('}').map_or(rest, |(_labels, rest)| rest);
+        rest.split_whitespace().next()?.parse::<f64>().ok()
+    };
+    text.lines().filter_map(value).reduce(|sum, value| sum + value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_count_carries_on_across_a_restart_and_a_missed_reading() {
+        let mut counter = Counter::default();
+        for (process, count) in [(1, Some(100.0)), (1, None), (1, Some(130.0)), (2, Some(5.0))] {
+            counter.read(process, count);
+        }
+        assert_eq!(counter.total, 35.0);
+    }
+
+    #[test]
+    fn a_metric_is_summed_over_its_labels_and_no_other() {
+        let text = "# HELP sent 9\nsent{to=\"a b\"} 1\nsent{to=\"c\"} 2\nsent_again 4\n";
+        assert_eq!(field(text, "sent"), Some(3.0));
+        assert_eq!(field(text, "received"), None);
+    }
+}

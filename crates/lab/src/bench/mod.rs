@@ -1,0 +1,162 @@
+//! `tidemark bench`: one run from a new genesis to a report, as `docs/benchmark.md` defines it.
+
+mod args;
+mod meter;
+mod plots;
+mod report;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tidemark_types::{Epoch, SubmitterId, ValidatorId, ValidatorSet};
+use tokio::sync::mpsc;
+
+pub use self::args::Args;
+use self::meter::Meter;
+use self::report::Report;
+use crate::audit;
+use crate::faults::{Chaos, How, Player};
+use crate::load::{self, Plan, Progress};
+use crate::mesh::{Liars, Mesh, Network, Node, SPARE_SUBMITTERS, Setup};
+use crate::record::{self, Conditions, Record};
+use crate::workload::{Action, Fault, Spec, Trace};
+
+/// Random faults end this many epochs before the load does, so that the last cure is put to the test.
+const CALM_EPOCHS: u64 = 3;
+
+async fn run(args: &Args) -> Result<Report> {
+    let trace = args.trace()?;
+    let spec = &trace.spec;
+    let scratch = tempfile::Builder::new().prefix("tidemark-").tempdir_in(&args.scratch);
+    let scratch = scratch.with_context(|| format!("can't write in {}", args.scratch.display()))?;
+    let out = args.out.as_deref().unwrap_or(scratch.path());
+    let record_dir = out.join("record");
+    ensure!(!record_dir.exists(), "{} holds an earlier run; choose another", out.display());
+
+    let faulty = args.faulty.map_or(Vec::new(), |f| f.validators(spec.validators, args.seed));
+    let mesh = start(args, &trace, &faulty, &scratch.path().join("mesh"), out.join("logs")).await?;
+    let first = mesh.next_whole_epoch();
+    let (player, mut meter) = (Player::new(&mesh, args.seed), Meter::default());
+    let load = async {
+        let plan = mesh.plan(trace.clone(), args.seed, first);
+        let plan = Plan { record: Some(record_dir.clone()), ..plan };
+        let (progress, anchored) = mpsc::channel(1024);
+        let load = async { tokio::join!(load::run(plan, progress), show(anchored, first, spec)).0 };
+        tokio::select! {
+            loaded = load => loaded?,
+            never = meter.watch(&mesh, first) => match never {},
+        }
+        meter.read(&mesh).await;
+        anyhow::Ok(())
+    };
+    let faults = async { Ok(play(args, spec, &faulty, &mesh, &player, first).await) };
+    let ((), played) = tokio::try_join!(load, faults)?;
+
+    eprintln!("reading the batches back, and auditing");
+    if mesh.process_id(Node::Anchor).is_none() {
+        player.play(&[Fault { at_ms: 0, action: Action::RestartAnchor }], 0).await?;
+    }
+    record::collect(&mesh.client()?, &record_dir).await?;
+    let faulty: ValidatorSet = faulty.iter().map(|&index| ValidatorId(index as u8)).collect();
+    let conditions = Conditions {
+        faults: player.played(),
+        faulty,
+        liars: if lying(args) { faulty } else { ValidatorSet::EMPTY },
+        other_submitters: (0..SPARE_SUBMITTERS).map(|i| SubmitterId(spec.submitters + i)).collect(),
+        clock_skew_ms: 0,
+    };
+    conditions.save(&record_dir)?;
+    let mut failures = mesh.deaths();
+    failures.extend(played.err().map(|error| format!("{error:#}")));
+    drop(mesh);
+
+    let record = Record::open(&[record_dir])?;
+    let figures = audit::figures(&record);
+    let report = Report {
+        workload: spec.name.clone(),
+        validators: spec.validators,
+        seed: args.seed,
+        faulty,
+        violations: audit::violations(&record),
+        failures,
+        usage: meter.usage(spec, figures.sent),
+        figures,
+    };
+    if let Some(out) = &args.out {
+        fs::write(out.join("report.json"), serde_json::to_vec_pretty(&report)?)?;
+        plots::draw(&out.join("plots"), &report, &record)?;
+    }
+    Ok(report)
+}
+
+fn lying(args: &Args) -> bool {
+    args.faulty.is_some_and(|faulty| faulty.how == How::Lying)
+}
+
+async fn start(
+    args: &Args,
+    trace: &Trace,
+    faulty: &[usize],
+    folder: &Path,
+    logs: PathBuf,
+) -> Result<Mesh> {
+    let spec = &trace.spec;
+    let conditions = args.conditions(trace)?;
+    let program = lying(args).then(Liars::program).transpose()?;
+    eprintln!(
+        "starting {} validators for {} epochs of {}",
+        spec.validators, spec.epochs, spec.name
+    );
+    // The mesh starts up during epoch 0.
+    let first = Epoch(1);
+    let network = Network::found(folder, spec, args.seed, || Mesh::genesis_ms(spec, first))?;
+    let liars = program.map(|program| Liars {
+        program,
+        validators: faulty.to_vec(),
+        from: first.next(),
+        seed: args.seed,
+        plan: args.liar_plan.clone(),
+    });
+    let setup = Setup { program: std::env::current_exe()?, logs, conditions, liars };
+    Mesh::start(network, setup).await
+}
+
+/// Plays the trace's faults, `--faulty` and `--chaos`, side by side.
+async fn play(
+    args: &Args,
+    spec: &Spec,
+    faulty: &[usize],
+    mesh: &Mesh,
+    player: &Player<'_>,
+    first: Epoch,
+) -> Result<()> {
+    let genesis = &mesh.network.genesis;
+    let start_ms = genesis.start_ms(first);
+    let afflict = async {
+        let Some(faulty) = args.faulty else { return Ok(()) };
+        player.afflict(faulty, genesis.cutoff_ms(first)).await
+    };
+    let chaos = async {
+        if !args.chaos {
+            return Ok(());
+        }
+        let end_ms = start_ms + spec.epochs.saturating_sub(CALM_EPOCHS) * spec.epoch_ms;
+        let chaos = Chaos::new(genesis.committee(), faulty, spec.epoch_ms, args.seed);
+        chaos.play(player, start_ms, end_ms).await
+    };
+    tokio::try_join!(player.play(&spec.faults, start_ms), afflict, chaos).map(drop)
+}
+
+async fn show(mut anchored: mpsc::Receiver<Progress>, first: Epoch, spec: &Spec) {
+    while let Some(Progress { batch, lag_ms, sent, receipted }) = anchored.recv().await {
+        let epoch = batch.batch.header.epoch;
+        let nth = epoch.next().0.saturating_sub(first.0);
+        if (1..=spec.epochs).contains(&nth) {
+            let of = spec.epochs;
+            eprintln!(
+                "epoch {epoch} ({nth}/{of}): lag {lag_ms} ms, {receipted} of {sent} receipted"
+            );
+        }
+    }
+}

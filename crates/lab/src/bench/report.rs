@@ -1,0 +1,53 @@
+//! What a run found. The names of its JSON fields are a contract: add to them, never change them.
+
+use std::fmt;
+
+use serde::Serialize;
+use tidemark_types::ValidatorSet;
+
+use super::meter::Usage;
+use crate::audit::{Figures, Violation};
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub workload: String,
+    pub validators: usize,
+    pub seed: u64,
+    pub faulty: ValidatorSet,
+    /// Broken promises.
+    pub violations: Vec<Violation>,
+    /// What went wrong short of that: a process that ended unasked, a validator that never recovered.
+    pub failures: Vec<String>,
+    #[serde(flatten)]
+    pub figures: Figures,
+    #[serde(flatten)]
+    pub usage: Usage,
+}
+
+impl Report {
+    pub fn is_clean(&self) -> bool {
+        self.violations.is_empty() && self.failures.is_empty()
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { workload, validators, seed, usage, .. } = self;
+        writeln!(f, "{workload} on {validators} validators, seed {seed}")?;
+        write!(f, "{}", self.figures)?;
+        let mut line = |name: &str, value: fmt::Arguments<'_>| writeln!(f, "{name:<22}{value}");
+        line("deliveries", format_args!("{:.2} a submission", usage.deliveries_per_submission))?;
+        line("validators' cores", format_args!("{:.2}", usage.validator_cores))?;
+        line("clients' and links'", format_args!("{:.2}", usage.bench_cores))?;
+        line("largest memory", format_args!("{:.0} MB", usage.validator_rss_mb))?;
+        if !self.faulty.is_empty() {
+            line("faulty", format_args!("{:?}", self.faulty))?;
+        }
+        self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
+        self.failures.iter().try_for_each(|failure| writeln!(f, "{failure}"))?;
+        if self.violations.is_empty() {
+            writeln!(f, "no promise was broken")?;
+        }
+        Ok(())
+    }
+}

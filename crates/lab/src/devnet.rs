@@ -1,0 +1,197 @@
+//! `tidemark devnet`: a whole network on this machine, to watch and to try things on.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use tidemark_client::unix_ms;
+use tidemark_types::files::write_key;
+use tidemark_types::{BatchHeader, Epoch};
+use tokio::sync::mpsc;
+
+use crate::interrupt;
+use crate::load::{self};
+use crate::mesh::{Mesh, Network, Node, SPARE_SUBMITTERS, Setup};
+use crate::workload::{self, Spec, Trace, Workload};
+
+/// The cores on which 25 validators and their clients carry Quarry's load with room to spare.
+const CORES_FOR_QUARRY: f64 = 16.0;
+/// Marks a folder as a devnet's, which the next devnet may replace, and is locked while one runs.
+const MARKER: &str = "DEVNET";
+/// Years, at any length of epoch.
+const ENDLESS: u64 = 1 << 31;
+
+/// Run a whole network on this machine, with demonstration traffic, until Ctrl-C.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// How many validators to start.
+    #[arg(long, value_name = "N", default_value_t = 25)]
+    validators: usize,
+    /// The length of an epoch.
+    #[arg(long, value_name = "MS", default_value_t = 12_000)]
+    epoch_ms: u64,
+    /// The share of Quarry's 10,000 submissions a second to send; 0 for none [default: 1, or less
+    /// on a small machine].
+    #[arg(long, value_name = "SHARE")]
+    load: Option<f64>,
+    /// Where to keep the keys, the data and the logs. An earlier devnet's are replaced.
+    #[arg(long, value_name = "DIR", default_value = "devnet")]
+    dir: PathBuf,
+    /// Stop after this many epochs.
+    #[arg(long, value_name = "N")]
+    epochs: Option<u64>,
+}
+
+impl Args {
+    /// Runs the devnet until it is interrupted.
+    pub fn run(self) -> Result<ExitCode> {
+        interrupt::run(self.serve())?;
+        println!("\nStopped. The logs and the data are in {}.", self.dir.display());
+        Ok(ExitCode::SUCCESS)
+    }
+
+    async fn serve(&self) -> Result<()> {
+        let _lock = claim(&self.dir)?;
+        let load = self.load.unwrap_or_else(bearable_load);
+        let quarry = Workload::Quarry.spec(self.validators, ENDLESS);
+        let submitters =
+            quarry.clone().scaled(load * self.epoch_ms as f64 / quarry.epoch_ms as f64);
+        // Without traffic of its own it still has Quarry's projects, for the user's.
+        let projects = if load > 0.0 { submitters.projects } else { quarry.projects };
+        let spec = Spec { epoch_ms: self.epoch_ms, projects, ..submitters };
+        let seed = rand::random();
+
+        println!("Starting {} validators and an anchor log...", self.validators);
+        let network = Network::found(&self.dir, &spec, seed, || Mesh::genesis_ms(&spec, Epoch(1)))?;
+        for spare in 0..SPARE_SUBMITTERS {
+            let key = workload::submitter_key(seed, spec.submitters + spare);
+            write_key(&self.dir.join(format!("submitter-{spare}.key")), &key)?;
+        }
+        let (program, logs) = (std::env::current_exe()?, self.dir.join("logs"));
+        let setup = Setup { program, logs, conditions: None, liars: None };
+        let mesh = Mesh::start(network, setup).await?;
+        let first = mesh.next_whole_epoch();
+        self.suggest(&mesh, first);
+
+        let traffic = async {
+            if load <= 0.0 {
+                return std::future::pending().await;
+            }
+            let trace = Trace::generate(Workload::Quarry, spec, seed);
+            let plan = mesh.plan(trace, seed, first);
+            load::run(plan, mpsc::channel(1).0).await
+        };
+        tokio::select! {
+            ended = traffic => ended,
+            ended = self.show_batches(&mesh, first) => ended,
+        }
+    }
+
+    fn suggest(&self, mesh: &Mesh, first: Epoch) {
+        let program = std::env::args().next().unwrap_or_default();
+        let (dir, page) = (self.dir.display(), &mesh.directory.validators[0]);
+        let last = Node::Validator(self.validators - 1);
+        let process = mesh.process_id(last).unwrap_or_default();
+        println!(
+            "
+Each validator has a status page, such as {page}. In another terminal, try:
+
+  export TIDEMARK_MESH={dir}/mesh.json
+  {program} status
+  {program} submit --key {dir}/submitter-0.key --project 0 --hash {hash} --out receipt.json
+  {program} verify receipt.json
+  {program} batch
+  kill -9 {process}    # {last}, which the mesh can do without; to bring it back:
+  {program} validator --config {dir}/{last}/validator.toml
+
+Ctrl-C stops everything. The first batch is due in {wait_s} s.
+",
+            hash = mesh.network.genesis.hash(),
+            wait_s = mesh.network.genesis.cutoff_ms(first).saturating_sub(unix_ms()) / 1000,
+        );
+    }
+
+    async fn show_batches(&self, mesh: &Mesh, first: Epoch) -> Result<()> {
+        let mut batches = mesh.client()?.follow(first);
+        let mut deaths_shown = 0;
+        println!("  epoch  submissions  results  no-consensus   late       lag  hash");
+        for _ in 0..self.epochs.unwrap_or(ENDLESS) {
+            let header = batches.next().await?.batch.header;
+            let lag_ms = unix_ms().saturating_sub(mesh.network.genesis.cutoff_ms(header.epoch));
+            println!("{}", line(&header, lag_ms));
+            for death in mesh.deaths().iter().skip(deaths_shown) {
+                println!("{death}");
+                deaths_shown += 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn line(header: &BatchHeader, lag_ms: u64) -> String {
+    format!(
+        "{:>7} {:>12} {:>8} {:>13} {:>6} {lag_ms:>6} ms  {:.16}{}",
+        header.epoch,
+        header.entries.count,
+        header.results.count,
+        header.totals.no_consensus,
+        header.totals.late,
+        header.hash().to_string(),
+        if header.is_gap() { " (a gap)" } else { "" },
+    )
+}
+
+/// Falls faster than the cores do: a thin load makes small parcels, which cost more a submission.
+fn bearable_load() -> f64 {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let share = (cores as f64 / CORES_FOR_QUARRY).powi(2).min(1.0);
+    if share < 1.0 {
+        println!(
+            "This machine has {cores} cores for every validator to share, so the load is lowered to \
+             {:.0} submissions a second. --load 1 sends all 10,000.",
+            10_000.0 * share
+        );
+    }
+    share
+}
+
+/// Empties the folder and locks it, provided that it is new, empty or an idle devnet's.
+fn claim(folder: &Path) -> Result<File> {
+    let (marker, name) = (folder.join(MARKER), folder.display());
+    fs::create_dir_all(folder).with_context(|| format!("can't make {name}"))?;
+    let ours = marker.exists() || fs::read_dir(folder)?.next().is_none();
+    ensure!(ours, "{name} holds something other than a devnet; choose another with --dir");
+    let lock = File::create(&marker)?;
+    ensure!(lock.try_lock().is_ok(), "a devnet is running in {name}; choose another with --dir");
+    for entry in fs::read_dir(folder)? {
+        match entry?.path() {
+            path if path == marker => {}
+            path if path.is_dir() => fs::remove_dir_all(path)?,
+            path => fs::remove_file(path)?,
+        }
+    }
+    Ok(lock)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_of_other_files_is_refused_and_left_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("thesis"), "only copy").unwrap();
+        assert!(claim(folder.path()).is_err());
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_running_devnet_keeps_its_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let _running = claim(folder.path()).unwrap();
+        fs::write(folder.path().join("mesh.json"), "{}").unwrap();
+        assert!(claim(folder.path()).is_err());
+        assert!(folder.path().join("mesh.json").exists());
+    }
+}

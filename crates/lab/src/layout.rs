@@ -1,0 +1,85 @@
+//! `tidemark layout`: the files of a network that is to be measured on separate machines.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use tidemark_client::unix_ms;
+
+use crate::mesh::{Addresses, Network};
+use crate::workload::Workload;
+
+/// Write the folders of a test network that runs on several machines, and start nothing.
+///
+/// One person makes every key, so this is for experiments. Real operators use `tidemark ceremony`.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The folder to write.
+    dir: PathBuf,
+    /// Each validator's host name, in order. A name may be repeated.
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
+    hosts: Vec<String>,
+    /// The anchor log's host name.
+    #[arg(long, value_name = "HOST")]
+    anchor: String,
+    /// Register this workload's submitters and projects.
+    #[arg(long, value_name = "NAME", default_value = "quarry")]
+    workload: Workload,
+    /// Multiply their numbers by this.
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    scale: f64,
+    /// Draws the submitters' keys. Give `tidemark load` the same.
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    seed: u64,
+    /// The length of an epoch.
+    #[arg(long, value_name = "MS", default_value_t = 12_000)]
+    epoch_ms: u64,
+    /// When epoch 0 begins, in milliseconds since the Unix epoch [default: now].
+    #[arg(long, value_name = "MS")]
+    start_ms: Option<u64>,
+    /// The anchor log's port. Validator i takes the two after 2i more: for peers, then for clients.
+    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..65_000))]
+    port: u16,
+}
+
+impl Args {
+    /// Writes the folders.
+    pub fn run(self) -> Result<ExitCode> {
+        let dir = self.dir.display();
+        ensure!(!self.dir.exists(), "{dir} exists already");
+        let mut spec = self.workload.spec(self.hosts.len(), 0).scaled(self.scale);
+        spec.epoch_ms = self.epoch_ms;
+        let start_ms = || self.start_ms.unwrap_or_else(unix_ms);
+        let network = Network::found(&self.dir, &spec, self.seed, start_ms)?;
+
+        let peer_port = |index: usize| self.port + 2 * index as u16 + 1;
+        let api_port = |index| peer_port(index) + 1;
+        let listen = |port| SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
+        let anchor = format!("{}:{}", self.anchor, self.port);
+        let hosts = self.hosts.iter().enumerate();
+        network.configure_anchor(listen(self.port))?;
+        for index in 0..self.hosts.len() {
+            let others = hosts.clone().filter(|&(peer, _)| peer != index);
+            let addresses = Addresses {
+                peer_listen: listen(peer_port(index)),
+                api_listen: listen(api_port(index)),
+                peers: others.map(|(i, host)| (i, format!("{host}:{}", peer_port(i)))).collect(),
+                anchor: anchor.clone(),
+            };
+            network.configure_validator(index, addresses)?;
+        }
+        let apis: Vec<_> = hosts.map(|(i, host)| format!("{host}:{}", api_port(i))).collect();
+        network.publish(&apis, &anchor)?;
+
+        println!(
+            "Copy {dir} to every machine. Then, on the anchor log's:
+  tidemark anchor --config {dir}/anchor/anchor.toml
+on the host of validator I:
+  tidemark init --config {dir}/validator-I/validator.toml
+  tidemark validator --config {dir}/validator-I/validator.toml
+and give {dir}/mesh.json to `tidemark load` and `tidemark audit`."
+        );
+        Ok(ExitCode::SUCCESS)
+    }
+}
