@@ -15,8 +15,10 @@ use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::de::DeserializeOwned;
-use tidemark_types::api::{AnchorStatus, BatchReply, Problem, RequestCode, Status};
-use tidemark_types::{Epoch, Invalid};
+use tidemark_types::api::{
+    AnchorReply, AnchorStatus, BatchReply, Offer, Problem, RequestCode, Status,
+};
+use tidemark_types::{Epoch, Invalid, encode};
 use tokio::time::timeout;
 
 use crate::Error;
@@ -51,6 +53,11 @@ struct Shared {
 }
 
 impl Server {
+    /// The server at this base URL, over one connection.
+    pub fn at(url: &str) -> Result<Self, Error> {
+        Self::new(url, NonZeroUsize::MIN)
+    }
+
     pub(crate) fn new(url: &str, connections: NonZeroUsize) -> Result<Self, Error> {
         let url = url.trim_end_matches('/').to_owned();
         let submissions = (format!("{url}/v1/submissions").parse().ok())
@@ -77,6 +84,19 @@ impl Server {
     /// The anchor log's status.
     pub async fn anchor_status(&self) -> Result<AnchorStatus, Error> {
         self.get_json("status").await
+    }
+
+    /// Offers the anchor log consecutive batches, or none, and learns which it needs next.
+    pub async fn offer(&self, offers: &[Offer]) -> Result<Epoch, Error> {
+        let mut request = self.get_request("batches")?;
+        *request.method_mut() = Method::POST;
+        *request.body_mut() = encode(&offers).into();
+        Ok(parse::<AnchorReply>(&self.fetch(request).await?)?.next)
+    }
+
+    /// A final epoch's batch with its results.
+    pub async fn batch(&self, epoch: Epoch) -> Result<BatchReply, Error> {
+        self.get_json(&format!("batches/{epoch}")).await
     }
 
     /// An epoch's batch without its results, or none if it is not final here.
@@ -126,7 +146,10 @@ impl Server {
     }
 
     async fn get(&self, route: &str) -> Result<Bytes, Error> {
-        let request = self.get_request(route)?;
+        self.fetch(self.get_request(route)?).await
+    }
+
+    async fn fetch(&self, request: Request<Full<Bytes>>) -> Result<Bytes, Error> {
         self.in_time(async { self.read_all(self.exchange(request).await?).await }).await?
     }
 
