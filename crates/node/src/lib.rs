@@ -1,5 +1,31 @@
 //! The shell around the protocol: peers, disk, workers, API and metrics. It decides nothing.
+//!
+//! ```text
+//!  peers ──► network thread ──┐             ┌──► workers: signature checks, the reduction
+//!                             ├─► inbox ─► driver: handle, step, sync ──► journal, archive
+//!  clients ──► API threads ───┘             └──► packets to the outbox, answers to clients
+//! ```
+//!
+//! Only the driver touches the protocol or writes the disk. The API, peers that are behind and the
+//! anchor log are all served from the archive, so they see a batch only once it is durable.
 
+mod anchoring;
+mod api;
 mod config;
+mod disk;
+mod driver;
+mod handle;
+mod history;
+mod identity;
+mod inbox;
+mod metrics;
+mod outbox;
+mod peers;
+mod report;
+mod rescue;
+mod run;
 
 pub use config::Config;
+pub use handle::Handle;
+pub use rescue::{Rescue, rescue};
+pub use run::{init, run, run_machine, terminated};

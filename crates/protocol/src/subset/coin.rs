@@ -28,6 +28,7 @@ const DOMAIN: &[u8] = b"tidemark/v1/coin";
 pub type CoinShare = [u8; 48];
 
 /// This validator's share of the coin's secret, with the public key of every share.
+#[derive(Clone)]
 pub struct CoinKey {
     genesis: Hash,
     sharing: Sharing<MinSig>,

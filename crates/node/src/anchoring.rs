@@ -1,0 +1,90 @@
+//! Offers every final batch to the anchor log, in order, from wherever the log stands.
+//!
+//! Every validator does so, so none can hold a batch back. Nothing else waits for this.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tidemark_client::{Error, Server};
+use tidemark_types::api::{MAX_OFFER_BYTES, Offer, RequestCode};
+use tidemark_types::{Epoch, encode};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+use tracing::{debug, info, warn};
+
+use crate::history::History;
+use crate::report::Report;
+
+/// How often an idle validator asks where the log stands, in case it has lost its disk.
+const POLL: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_millis(250);
+/// How long the log may fail before that is worth a warning. Processes start in any order.
+const TOLERANCE: Duration = Duration::from_secs(5);
+/// An offer grows until it has this many bytes: some hundreds of gaps, or a dozen full batches.
+const OFFER_BYTES: usize = MAX_OFFER_BYTES / 32;
+
+/// Keeps the log as full as `history`, for ever.
+pub async fn fill(log: Server, history: Arc<History>, report: Arc<Report>) {
+    let (mut needs, mut sound_at, mut warned) = (None, Instant::now(), false);
+    loop {
+        match advance(&log, needs.take(), &history).await {
+            Ok(next) => {
+                report.anchored(next);
+                (needs, sound_at) = (Some(next), Instant::now());
+                if std::mem::take(&mut warned) {
+                    info!(%next, "the anchor log answers again");
+                }
+            }
+            Err(error) => {
+                report.metrics.anchor_failures.inc();
+                let rival = matches!(error.downcast_ref(), Some(Error::Problem(p)) if p.is(RequestCode::Rival));
+                if !warned && (rival || sound_at.elapsed() > TOLERANCE) {
+                    warn!(%error, "cannot anchor: batches go on, and wait here");
+                    warned = true;
+                }
+                debug!(%error, "an offer failed");
+                sleep(RETRY).await;
+            }
+        }
+    }
+}
+
+/// One round with a log that last needed `needs`. If that is not known, it only asks.
+async fn advance(log: &Server, needs: Option<Epoch>, history: &Arc<History>) -> Result<Epoch> {
+    let Some(needs) = needs else { return Ok(log.offer(&[]).await?) };
+    let mut finals = history.watch();
+    tokio::select! {
+        biased;
+        () = async { drop(finals.wait_for(|&next| next > needs).await) } => {}
+        next = async { sleep(POLL).await; log.offer(&[]).await } => return Ok(next?),
+    }
+
+    let offers = match history.recent(needs) {
+        Some(newest) if history.next() == needs.next() => vec![Offer::from(&*newest)],
+        _ => {
+            let history = history.clone();
+            spawn_blocking(move || backlog(&history, needs)).await?
+        }
+    };
+    ensure!(!offers.is_empty(), "the archive cannot give back epoch {needs}");
+    let next = log.offer(&offers).await?;
+    if next > needs.plus(offers.len() as u32) && next < history.next() {
+        // Another validator is refilling the log faster, so uploading now would only repeat it.
+        sleep(RETRY).await;
+        return Ok(log.offer(&[]).await?);
+    }
+    Ok(next)
+}
+
+/// As many batches from this epoch on as make one offer.
+pub fn backlog(history: &History, from: Epoch) -> Vec<Offer> {
+    let mut bytes = 0;
+    let fits = |offer: &Offer| {
+        let before = bytes;
+        bytes += encode(offer).len();
+        before < OFFER_BYTES
+    };
+    let epochs = (from.0..history.next().0).map(Epoch);
+    epochs.map_while(|epoch| history.outline(epoch)).take_while(fits).collect()
+}

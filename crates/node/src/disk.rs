@@ -1,0 +1,68 @@
+//! A validator's data folder: the protocol's records in a journal, and its batches in an archive.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tidemark_protocol::{Disk, Record, Writes};
+use tidemark_store::{Error, Folder, Journal, Label};
+use tidemark_types::{Genesis, PublicKey, decode, encode};
+
+use crate::history::History;
+
+/// Raise the number with any change to the encoding of records or of batches.
+const FORMAT: &str = "validator 1";
+/// About an epoch of parcels at 10,000 submissions a second.
+const SEGMENT_BYTES: u64 = 16 << 20;
+
+/// Locks a validator's data folder, and opens its archive.
+pub fn open(path: &Path, genesis: &Genesis, key: PublicKey) -> Result<(Folder, Arc<History>)> {
+    let label = Label { format: FORMAT, genesis: genesis.hash().0, key: Some(key.0) };
+    let folder = Folder::open(path, label)?;
+    let history = History::open(&folder, genesis)?;
+    Ok((folder, Arc::new(history)))
+}
+
+/// The one writer of a data folder.
+pub struct Writer {
+    journal: Journal,
+    history: Arc<History>,
+}
+
+impl Writer {
+    /// Opens the journal, and returns the records in it.
+    pub fn open(folder: &Folder, history: Arc<History>) -> Result<(Self, Vec<Record>)> {
+        let (journal, groups) = Journal::open(folder, SEGMENT_BYTES)?;
+        let mut records = Vec::new();
+        for group in groups {
+            // It passed its checksum, so this is what some program meant to write.
+            let unknown = || Error::UnknownFormat(folder.path().to_owned());
+            records.extend(decode::<Vec<Record>>(&group).ok().with_context(unknown)?);
+        }
+        Ok((Self { journal, history }, records))
+    }
+
+    /// Syncs one record on an operator's behalf.
+    pub fn write(&mut self, record: Record) -> Result<(), Error> {
+        self.sync(&Writes { records: vec![record], ..Writes::default() })
+    }
+
+    pub fn journal_size(&self) -> u64 {
+        self.journal.bytes()
+    }
+}
+
+impl Disk for Writer {
+    type Error = Error;
+
+    fn sync(&mut self, Writes { batches, records, prune_below }: &Writes) -> Result<(), Error> {
+        if !batches.is_empty() {
+            self.history.append(batches)?;
+        }
+        if records.is_empty() {
+            return Ok(());
+        }
+        let needed_until = records.iter().filter_map(Record::epoch).max().unwrap_or_default();
+        self.journal.append(&encode(records), needed_until.0, prune_below.unwrap_or_default().0)
+    }
+}

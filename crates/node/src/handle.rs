@@ -1,0 +1,119 @@
+//! All that the API may do with a running validator.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tidemark_protocol::Machine;
+use tidemark_types::api::{Offer, State, Status};
+use tidemark_types::{
+    Claim, Epoch, Evidence, FinalBatch, Genesis, Receipt, Refusal, RefusalCode, Submission,
+};
+use tokio::sync::{oneshot, watch};
+
+use crate::history::History;
+use crate::inbox::{Call, Inbox};
+use crate::metrics::labelled;
+use crate::report::Report;
+
+/// What a client is told when the driver has no room for it, or has stopped.
+const BUSY: Refusal = Refusal { code: RefusalCode::Busy, retry_after_ms: Some(250) };
+
+/// A running validator. Whatever it shows is on disk.
+#[derive(Clone)]
+pub struct Handle {
+    pub(crate) inbox: Arc<Inbox>,
+    pub(crate) history: Arc<History>,
+    pub(crate) report: Arc<Report>,
+}
+
+impl Handle {
+    /// The network's genesis.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.report.genesis
+    }
+
+    /// A receipt or a refusal for each submission, in order.
+    pub async fn submit(
+        &self,
+        submissions: Vec<Submission>,
+        sole: bool,
+    ) -> Vec<Result<Receipt, Refusal>> {
+        let (count, start) = (submissions.len(), Instant::now());
+        let (answer, answers) = oneshot::channel();
+        self.inbox.call(Call { submissions, sole, answer });
+        let answers = answers.await.unwrap_or_else(|_| vec![Err(BUSY); count]);
+
+        let receipts = answers.iter().flatten().count();
+        if receipts > 0 {
+            self.report.metrics.receipts.inc_by(receipts as u64);
+            self.report.metrics.receipt_seconds.observe(start.elapsed().as_secs_f64());
+        }
+        let refusals = answers.iter().filter_map(|answer| answer.as_ref().err());
+        refusals.for_each(|refusal| self.count_refusal(refusal.code));
+        answers
+    }
+
+    /// Counts a refusal that did not come from [`submit`](Self::submit).
+    pub fn count_refusal(&self, code: RefusalCode) {
+        labelled(&self.report.metrics.refusals, "code", code.name()).inc();
+    }
+
+    /// Whether a parcel of an open epoch carries this claim.
+    pub async fn holds(&self, claim: Claim) -> Result<bool, Refusal> {
+        self.ask(move |machine| machine.holds(&claim)).await
+    }
+
+    /// The newest evidence against each validator that has forked.
+    pub async fn evidence(&self) -> Result<Vec<Evidence>, Refusal> {
+        self.ask(|machine| machine.evidence()).await
+    }
+
+    /// Whether the validator can give receipts.
+    pub fn state(&self) -> State {
+        self.report.state()
+    }
+
+    /// The validator's view of itself and of the mesh.
+    pub fn status(&self) -> Status {
+        Status { next: self.history.next(), ..self.report.status() }
+    }
+
+    /// The metrics, in the OpenMetrics text format.
+    pub fn metrics(&self) -> String {
+        self.report.render()
+    }
+
+    /// Follows the first epoch that has no batch here. It goes back only if the archive is damaged.
+    pub fn next(&self) -> watch::Receiver<Epoch> {
+        self.history.watch()
+    }
+
+    /// One of the last `late_window` batches, which are in memory.
+    pub fn recent(&self, epoch: Epoch) -> Option<Arc<FinalBatch>> {
+        self.history.recent(epoch)
+    }
+
+    /// A batch, unless it is not yet final or cannot be read. It blocks, for long if the batch is old.
+    pub fn batch(&self, epoch: Epoch) -> Option<Arc<FinalBatch>> {
+        self.history.batch(epoch)
+    }
+
+    /// As [`batch`](Self::batch), but only the header and results, which is much cheaper.
+    pub fn outline(&self, epoch: Epoch) -> Option<Offer> {
+        self.history.outline(epoch)
+    }
+
+    /// As [`batch`](Self::batch), but in the compact form, which is cheaper still.
+    pub fn bytes(&self, epoch: Epoch) -> Option<Vec<u8>> {
+        self.history.bytes(epoch)
+    }
+
+    async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&dyn Machine) -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let (answer, answered) = oneshot::channel();
+        self.inbox.ask(Box::new(move |machine| drop(answer.send(question(machine)))));
+        answered.await.map_err(|_| BUSY)
+    }
+}

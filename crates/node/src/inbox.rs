@@ -1,0 +1,123 @@
+//! Where every other thread leaves work for the driver.
+//!
+//! Nothing here grows without bound: a peer's packets hold its credit, clients are refused beyond a
+//! limit, and the protocol starts only so many jobs.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex};
+use tidemark_protocol::{Done, Machine, Packet};
+use tidemark_types::{Receipt, Refusal, Submission, ValidatorId, ValidatorSet};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+/// The most submissions that may wait for the driver.
+const MAX_QUEUED: usize = 65_536;
+/// The most that it takes in a turn, so that clients cannot keep it from its peers for long.
+const MAX_IN_TURN: usize = 8192;
+const MAX_QUESTIONS: usize = 1024;
+
+/// A client's submissions, and where their answers go.
+pub struct Call {
+    pub submissions: Vec<Submission>,
+    pub sole: bool,
+    pub answer: oneshot::Sender<Vec<Result<Receipt, Refusal>>>,
+}
+
+/// Reads something of the machine's, between steps.
+pub type Question = Box<dyn FnOnce(&dyn Machine) + Send>;
+
+/// What has come since the driver last looked.
+#[derive(Default)]
+pub struct Turn {
+    pub connected: ValidatorSet,
+    pub packets: Vec<(ValidatorId, Packet, OwnedSemaphorePermit)>,
+    pub done: Vec<Done>,
+    pub calls: Vec<Call>,
+    pub questions: Vec<Question>,
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    state: Mutex<State>,
+    filled: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    turn: Turn,
+    calls: VecDeque<Call>,
+    queued: usize,
+    pending: bool,
+    closed: bool,
+}
+
+impl Inbox {
+    pub fn connected(&self, peer: ValidatorId) {
+        self.put(|state| state.turn.connected.insert(peer));
+    }
+
+    pub fn packet(&self, from: ValidatorId, packet: Packet, credit: OwnedSemaphorePermit) {
+        self.put(|state| state.turn.packets.push((from, packet, credit)));
+    }
+
+    pub fn done(&self, done: Done) {
+        self.put(|state| state.turn.done.push(done));
+    }
+
+    /// Queues a call, or drops it if too many wait.
+    pub fn call(&self, call: Call) {
+        self.put(|state| {
+            if state.queued + call.weight() <= MAX_QUEUED {
+                state.queued += call.weight();
+                state.calls.push_back(call);
+            }
+        });
+    }
+
+    /// Queues a question, or drops it if too many wait.
+    pub fn ask(&self, question: Question) {
+        self.put(|state| {
+            if state.turn.questions.len() < MAX_QUESTIONS {
+                state.turn.questions.push(question);
+            }
+        });
+    }
+
+    /// Ends the driver's turns, and drops what waits and whatever comes later.
+    pub fn close(&self) {
+        self.put(|state| *state = State { closed: true, ..State::default() });
+    }
+
+    /// Waits until something has come or it is `deadline`. Gives nothing once closed.
+    pub fn take(&self, deadline: Instant) -> Option<Turn> {
+        let mut state = self.state.lock();
+        self.filled.wait_while_until(&mut state, |state| !state.pending, deadline);
+        let mut turn = std::mem::take(&mut state.turn);
+        let rest = state.queued.saturating_sub(MAX_IN_TURN);
+        while state.queued > rest
+            && let Some(call) = state.calls.pop_front()
+        {
+            state.queued -= call.weight();
+            turn.calls.push(call);
+        }
+        state.pending = state.closed || state.queued > 0;
+        (!state.closed).then_some(turn)
+    }
+
+    fn put<T>(&self, change: impl FnOnce(&mut State) -> T) {
+        let mut state = self.state.lock();
+        if !state.closed {
+            change(&mut state);
+            state.pending = true;
+            drop(state);
+            self.filled.notify_one();
+        }
+    }
+}
+
+impl Call {
+    fn weight(&self) -> usize {
+        self.submissions.len().max(1)
+    }
+}

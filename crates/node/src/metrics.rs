@@ -1,0 +1,130 @@
+//! What a validator counts, in Prometheus's terms. Every name starts with `tidemark_`.
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+/// A metric for each value of one label.
+type By<M> = Family<[(&'static str, String); 1], M>;
+type Seconds = Gauge<f64, std::sync::atomic::AtomicU64>;
+
+/// Declares each metric once: its field is its name, and its comment is its help.
+macro_rules! metrics {
+    ($(#[doc = $help:literal] $name:ident: $kind:ty $(= $new:expr)?,)*) => {
+        pub struct Metrics {
+            registry: Registry,
+            $(#[doc = $help] pub $name: $kind,)*
+        }
+
+        impl Default for Metrics {
+            fn default() -> Self {
+                let mut registry = Registry::with_prefix("tidemark");
+                $(
+                    let $name: $kind = metrics!(@new $($new)?);
+                    let help = $help.trim().trim_end_matches('.');
+                    registry.register(stringify!($name), help, $name.clone());
+                )*
+                Self { registry, $($name),* }
+            }
+        }
+    };
+    (@new) => { Default::default() };
+    (@new $new:expr) => { $new };
+}
+
+metrics! {
+    /// 1 for the state that the validator is in, and 0 for the others.
+    state: By<Gauge>,
+    /// The first epoch that is not final here.
+    next_epoch: Gauge,
+    /// The epoch in progress.
+    clock_epoch: Gauge,
+    /// What the validator adds to its clock to follow its peers'.
+    clock_correction_seconds: Seconds,
+    /// From an epoch's cutoff until its batch is final here.
+    lag_seconds: Histogram = Histogram::new(exponential_buckets(0.0625, 2.0, 12)),
+    /// From the latest epoch's cutoff until each of its stages.
+    stage_seconds: By<Seconds>,
+    /// Submissions listed in the batches that became final here.
+    entries: Counter,
+
+    /// Receipts given.
+    receipts: Counter,
+    /// Submissions refused, by code.
+    refusals: By<Counter>,
+    /// From a request's arrival until its answer, if that holds a receipt.
+    receipt_seconds: Histogram = Histogram::new(exponential_buckets(0.005, 2.0, 12)),
+    /// Clients' submissions that await an answer.
+    waiting_submissions: Gauge,
+
+    /// 1 for each peer that hears this validator and is heard by it.
+    peer_reachable: By<Gauge>,
+    /// How many peers those are.
+    peers_reachable: Gauge,
+    /// How many validators make a quorum.
+    quorum_size: Gauge,
+    /// Copies of submissions received from peers, repairs and repeats included.
+    submission_deliveries: Counter,
+    /// Bytes of packets written to peers, by channel.
+    peer_sent_bytes: By<Counter>,
+    /// Bytes of packets read from peers, by channel.
+    peer_received_bytes: By<Counter>,
+    /// Packets dropped because a peer's queue was full, by channel.
+    peer_dropped_packets: By<Counter>,
+    /// Things that no honest validator does, by the peer that did them.
+    peer_faults: By<Counter>,
+    /// Times that a lane was found to have forked, by its validator.
+    forks: By<Counter>,
+    /// Times that the protocol took a rare path, by path.
+    rare_paths: By<Counter>,
+
+    /// Steps of the protocol.
+    steps: Counter,
+    /// How long a step's writes took to reach the disk.
+    sync_seconds: Histogram = Histogram::new(exponential_buckets(0.000_125, 2.0, 15)),
+    /// The size of the journal.
+    journal_bytes: Gauge,
+    /// The size of the archive.
+    archive_bytes: Gauge,
+    /// Times that the archive was found damaged, and cut.
+    archive_cuts: Counter,
+
+    /// The first epoch that the anchor log lacks, as of its last answer.
+    anchor_next_epoch: Gauge,
+    /// Requests that the anchor log refused or did not answer.
+    anchor_failures: Counter,
+}
+
+/// The counters of one channel.
+pub struct Traffic {
+    pub sent: Counter,
+    pub received: Counter,
+    pub dropped: Counter,
+}
+
+impl Metrics {
+    pub fn traffic(&self, channel: &str) -> Traffic {
+        Traffic {
+            sent: labelled(&self.peer_sent_bytes, "channel", channel),
+            received: labelled(&self.peer_received_bytes, "channel", channel),
+            dropped: labelled(&self.peer_dropped_packets, "channel", channel),
+        }
+    }
+
+    /// Everything, in the OpenMetrics text format.
+    pub fn render(&self) -> String {
+        let mut text = String::new();
+        encode(&mut text, &self.registry).expect("writing to memory cannot fail");
+        text
+    }
+}
+
+/// The metric of a family that has this label.
+pub fn labelled<M: Clone>(family: &By<M>, label: &'static str, value: &str) -> M {
+    // The encoder escapes nothing, and validators choose their own names.
+    let value = value.replace(|c: char| c == '"' || c == '\\' || c.is_control(), "_");
+    family.get_or_create(&[(label, value)]).clone()
+}

@@ -1,0 +1,89 @@
+//! Between the protocol's packets and the links' bytes, in both directions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_protocol::{Channel, Envelope, Packet, Serve};
+use tidemark_types::{ValidatorId, decode, encode};
+use tokio::sync::{Notify, mpsc};
+use tokio::task::spawn_blocking;
+
+use crate::Handle;
+use crate::history::History;
+use crate::peers::{Arrival, Deliver, Peers};
+
+/// How many steps the driver may run ahead of the network's thread.
+const STEPS: usize = 64;
+
+/// Decodes what the links deliver, and leaves it for the driver.
+pub fn deliver_to(handle: Handle) -> Deliver {
+    Arc::new(move |arrival| match arrival {
+        Arrival::Connected(peer) => handle.inbox.connected(peer),
+        Arrival::Packet { from, bytes, credit } => match decode::<Packet>(bytes) {
+            Ok(packet) => {
+                handle.report.metrics.submission_deliveries.inc_by(packet.deliveries() as u64);
+                handle.inbox.packet(from, packet, credit);
+            }
+            Err(_) => handle.report.fault(from, &"sent a malformed packet"),
+        },
+    })
+}
+
+/// The driver's way to its peers.
+pub struct Outbox {
+    steps: mpsc::Sender<Vec<Envelope>>,
+    serves: Arc<Serves>,
+}
+
+/// Each peer's latest request for batches.
+#[derive(Default)]
+struct Serves {
+    waiting: Mutex<BTreeMap<ValidatorId, Serve>>,
+    asked: Notify,
+}
+
+impl Outbox {
+    /// Starts the tasks that empty it, on the current runtime.
+    pub fn start(peers: Peers, history: Arc<History>) -> Self {
+        let (peers, serves) = (Arc::new(peers), Arc::<Serves>::default());
+        let (steps, mut released) = mpsc::channel::<Vec<Envelope>>(STEPS);
+        tokio::spawn(serve_in_turn(serves.clone(), peers.clone(), history));
+        tokio::spawn(async move {
+            while let Some(envelopes) = released.recv().await {
+                envelopes.iter().for_each(|envelope| post(&peers, envelope));
+            }
+        });
+        Self { steps, serves }
+    }
+
+    /// Hands over a whole step at once, so that the network's thread is woken only once.
+    pub fn send(&self, envelopes: Vec<Envelope>) {
+        if !envelopes.is_empty() {
+            // This fails only while the validator stops.
+            let _ = self.steps.blocking_send(envelopes);
+        }
+    }
+
+    pub fn serve(&self, serve: Serve) {
+        self.serves.waiting.lock().insert(serve.to, serve);
+        self.serves.asked.notify_one();
+    }
+}
+
+fn post(peers: &Peers, Envelope { to, channel, packet }: &Envelope) {
+    peers.send(*to, *channel, || encode(packet));
+}
+
+/// Answers one peer at a time, round and round, and only those that have read the last answers.
+async fn serve_in_turn(serves: Arc<Serves>, peers: Arc<Peers>, history: Arc<History>) {
+    loop {
+        serves.asked.notified().await;
+        let round = std::mem::take(&mut *serves.waiting.lock());
+        for serve in round.into_values().filter(|serve| peers.has_room(serve.to, Channel::Bulk)) {
+            let (peers, history) = (peers.clone(), history.clone());
+            let answer = move || post(&peers, &serve.answer(|epoch| history.bytes(epoch)));
+            let _ = spawn_blocking(answer).await;
+        }
+    }
+}

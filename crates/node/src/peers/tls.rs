@@ -1,0 +1,196 @@
+//! TLS 1.3 with raw public keys (RFC 7250): each side proves a key of the genesis, and there are
+//! no certificates to issue or to expire.
+//!
+//! The application protocol names the format's version, the genesis and the channel, so two sides
+//! that differ on any of them never finish a handshake.
+
+use std::io;
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{aws_lc_rs, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
+    ServerConfig, SignatureScheme,
+};
+use tidemark_protocol::Channel;
+use tidemark_types::{Genesis, SecretKey, ValidatorId};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::{CHANNELS, name};
+
+/// The version of the framing and of the packets. Raise it with any change to either.
+const FORMAT: u32 = 1;
+
+/// What DER puts before the 32 bytes of an Ed25519 public key, and of a secret one (RFC 8410).
+const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+pub type Stream = tokio_rustls::TlsStream<TcpStream>;
+
+/// Both sides of the handshake, for one validator.
+pub struct Tls {
+    members: Arc<Members>,
+    /// By channel.
+    protocols: [Vec<u8>; 2],
+    connectors: [TlsConnector; 2],
+    acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub fn new(genesis: &Genesis, key: &SecretKey) -> Self {
+        let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, &key.seed()].concat());
+        let signer =
+            aws_lc_rs::sign::any_eddsa_type(&secret).expect("any 32 bytes are a secret key");
+        let public = [PUBLIC_PREFIX, &key.public().0].concat();
+        let identity = Arc::new(CertifiedKey::new(vec![public.into()], signer));
+        let keys = genesis
+            .charter()
+            .validators
+            .iter()
+            .map(|member| [PUBLIC_PREFIX, &member.key.0].concat());
+        let members = Arc::new(Members(keys.collect()));
+        let protocols = CHANNELS.map(|channel| {
+            format!("tidemark/{FORMAT}/{}/{}", genesis.hash(), name(channel)).into_bytes()
+        });
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let versions = [&rustls::version::TLS13];
+
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&versions)
+            .expect("the provider has TLS 1.3")
+            .with_client_cert_verifier(members.clone())
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity.clone())));
+        server.alpn_protocols = protocols.to_vec();
+        server.send_tls13_tickets = 0;
+
+        let mut client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&versions)
+            .expect("the provider has TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(members.clone())
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity)));
+        client.resumption = Resumption::disabled();
+        let connectors = protocols.clone().map(|protocol| {
+            client.alpn_protocols = vec![protocol];
+            Arc::new(client.clone()).into()
+        });
+        Self { members, protocols, connectors, acceptor: Arc::new(server).into() }
+    }
+
+    /// Shakes hands as the side that called, and insists that it is `peer` who answered.
+    pub async fn connect(
+        &self,
+        socket: TcpStream,
+        peer: ValidatorId,
+        channel: Channel,
+    ) -> io::Result<Stream> {
+        socket.set_nodelay(true)?;
+        let server = ServerName::from(socket.peer_addr()?.ip());
+        let stream = self.connectors[channel as usize].connect(server, socket).await?;
+        if self.other_side(stream.get_ref().1)? != (peer, channel) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "another validator answered"));
+        }
+        Ok(stream.into())
+    }
+
+    /// Shakes hands as the side that was called, and says who called for what.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(ValidatorId, Channel, Stream)> {
+        socket.set_nodelay(true)?;
+        let stream = self.acceptor.accept(socket).await?;
+        let (peer, channel) = self.other_side(stream.get_ref().1)?;
+        Ok((peer, channel, stream.into()))
+    }
+
+    fn other_side(&self, session: &CommonState) -> io::Result<(ValidatorId, Channel)> {
+        let key = session.peer_certificates().and_then(<[_]>::first);
+        let peer = key.and_then(|key| self.members.find(key).ok());
+        let agreed = |&channel: &Channel| {
+            session.alpn_protocol() == Some(self.protocols[channel as usize].as_slice())
+        };
+        let unnamed = || io::Error::new(io::ErrorKind::InvalidData, "no channel was named");
+        peer.zip(CHANNELS.into_iter().find(agreed)).ok_or_else(unnamed)
+    }
+}
+
+/// The validators' keys as TLS presents them, in the order of the genesis.
+#[derive(Debug)]
+struct Members(Vec<Vec<u8>>);
+
+impl Members {
+    fn find(&self, key: &CertificateDer) -> Result<ValidatorId, Error> {
+        let index = self.0.iter().position(|member| member == key.as_ref());
+        Ok(ValidatorId(index.ok_or(CertificateError::UnknownIssuer)? as u8))
+    }
+}
+
+/// The methods that the verifiers of clients and of servers have in common.
+macro_rules! ed25519_raw_keys_only {
+    () => {
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOfferedOrEnabled.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let algorithms = aws_lc_rs::default_provider().signature_verification_algorithms;
+            let key = key.as_ref().into();
+            verify_tls13_signature_with_raw_key(message, &key, signature, &algorithms)
+        }
+    };
+}
+
+impl ServerCertVerifier for Members {
+    ed25519_raw_keys_only!();
+
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.find(key).map(|_| ServerCertVerified::assertion())
+    }
+}
+
+impl ClientCertVerifier for Members {
+    ed25519_raw_keys_only!();
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.find(key).map(|_| ClientCertVerified::assertion())
+    }
+}

@@ -1,0 +1,122 @@
+//! Going on after more than f validators have lost their disks, which otherwise stops the mesh for good.
+//!
+//! The anchor log is the authority: the archive is made to end exactly where the log does, so the
+//! rescued mesh can only extend it. [`Record::Rescued`] says what is given up.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use tidemark_client::Server;
+use tidemark_protocol::Record;
+use tidemark_types::api::BatchReply;
+use tidemark_types::{Epoch, FinalBatch, Genesis, Hash};
+
+use crate::Config;
+use crate::anchoring::backlog;
+use crate::disk::{self, Writer};
+use crate::history::History;
+use crate::identity::Identity;
+
+/// What a rescue did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Rescue {
+    /// The first epoch that is not anchored, from which the validator will go on.
+    pub next: Epoch,
+    /// How many batches were added to the archive.
+    pub fetched: u64,
+    /// How many of those lack their entries.
+    pub hollow: u64,
+}
+
+/// Rescues a stopped validator. Batches that it lacks come from the validators' APIs at `sources`;
+/// one that none of them has is kept without its entries, if `allow_hollow`. It is safe to repeat.
+pub fn rescue(config: &Config, sources: &[String], allow_hollow: bool) -> Result<Rescue> {
+    let Identity { genesis, key, .. } = Identity::read(config)?;
+    let log = Server::at(&config.anchor)?;
+    let sources = sources.iter().map(|url| Server::at(url)).collect::<Result<_, _>>()?;
+    let (folder, history) = disk::open(&config.data_dir, &genesis, key.public())?;
+    let fetcher = Fetcher { genesis: &genesis, log: &log, sources };
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let rescue = runtime.block_on(async {
+        let next = anchor_surplus(&log, &history).await.context("cannot use the anchor log")?;
+        fetcher.fill(&history, next, allow_hollow).await
+    })?;
+    Writer::open(&folder, history)?.0.write(Record::Rescued)?;
+    Ok(rescue)
+}
+
+/// Anchors whatever is final here and not there, so that it cannot be replaced, and finds the log's end.
+async fn anchor_surplus(log: &Server, history: &History) -> Result<Epoch> {
+    let mut next = log.offer(&[]).await?;
+    while next < history.next() {
+        let before = next;
+        next = log.offer(&backlog(history, next)).await?;
+        ensure!(next > before, "it did not take epoch {before} from this validator's archive");
+    }
+    Ok(next)
+}
+
+struct Fetcher<'a> {
+    genesis: &'a Genesis,
+    log: &'a Server,
+    sources: Vec<Server>,
+}
+
+impl Fetcher<'_> {
+    async fn fill(&self, history: &History, next: Epoch, allow_hollow: bool) -> Result<Rescue> {
+        let mut previous = self.genesis.hash();
+        if let Some(last) = history.latest().last() {
+            previous = last.header().hash();
+            ensure!(
+                self.anchored(last.epoch()).await?.hash == previous,
+                "this validator's epoch {} is not the anchor log's: move its data folder aside, \
+                 and rescue it again",
+                last.epoch()
+            );
+        }
+        let mut rescue = Rescue { next, fetched: 0, hollow: 0 };
+        for epoch in (history.next().0..next.0).map(Epoch) {
+            let BatchReply { hash, batch, results, .. } = self.anchored(epoch).await?;
+            let linked = (batch.header.epoch, batch.header.previous) == (epoch, previous);
+            ensure!(linked, "the anchor log's epoch {epoch} does not follow the one before it");
+            let mut batch = FinalBatch::hollow(batch, results.context("results are missing")?);
+            if batch.is_hollow() {
+                match self.whole(epoch, hash).await {
+                    Some(whole) => batch = whole,
+                    None if allow_hollow => rescue.hollow += 1,
+                    None => bail!(
+                        "no validator gave the entries of epoch {epoch}: name one that has them \
+                         with --from or, only if every copy is lost, pass --without-entries"
+                    ),
+                }
+            }
+            history.append(&[Arc::new(batch)])?;
+            (previous, rescue.fetched) = (hash, rescue.fetched + 1);
+        }
+        Ok(rescue)
+    }
+
+    async fn anchored(&self, epoch: Epoch) -> Result<BatchReply> {
+        let read = async {
+            let reply = self.log.batch(epoch).await?;
+            reply.verify(self.genesis)?;
+            anyhow::Ok(reply)
+        };
+        read.await.with_context(|| format!("cannot read epoch {epoch} from the anchor log"))
+    }
+
+    /// The batch with this hash and all its entries, from whoever has it. No source is trusted.
+    async fn whole(&self, epoch: Epoch, hash: Hash) -> Option<FinalBatch> {
+        for source in &self.sources {
+            if let Ok(body) = source.batch_bytes(epoch).await
+                && let Ok(batch) = FinalBatch::from_untrusted(self.genesis, &body)
+                && batch.header().hash() == hash
+                && !batch.is_hollow()
+            {
+                return Some(batch);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,126 @@
+//! Starting a validator's threads, and stopping them.
+
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use tidemark_client::Server;
+use tidemark_protocol::{Machine, Record, Setup, Validator};
+use tidemark_types::FinalBatch;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+use tracing::info;
+
+use crate::disk::{self, Writer};
+use crate::driver::drive;
+use crate::identity::Identity;
+use crate::outbox::{Outbox, deliver_to};
+use crate::peers::Peers;
+use crate::report::Report;
+use crate::{Config, Handle, anchoring, api};
+
+/// More threads than this would only be woken more often.
+const MAX_THREADS: usize = 4;
+
+/// Marks a data folder as a validator's first. Without this mark an empty folder is taken for a lost
+/// disk, and the validator recovers before it takes part.
+pub fn init(config: &Config) -> Result<()> {
+    let identity = Identity::read(config)?;
+    let (folder, history) = disk::open(&config.data_dir, &identity.genesis, identity.key.public())?;
+    let (mut writer, records) = Writer::open(&folder, history.clone())?;
+    ensure!(
+        records.is_empty() && history.next().0 == 0,
+        "the data folder {} has been initialised or used already: just start the validator",
+        config.data_dir.display()
+    );
+    Ok(writer.write(Record::first_start())?)
+}
+
+/// Runs a validator until it is told to stop, or its disk fails.
+pub fn run(config: &Config) -> Result<()> {
+    run_machine(config, Validator::new, terminated())
+}
+
+/// Resolves on SIGTERM or SIGINT.
+pub async fn terminated() {
+    let listen = |kind| signal(kind).expect("these signals can be caught");
+    let (mut term, mut int) = (listen(SignalKind::terminate()), listen(SignalKind::interrupt()));
+    tokio::select! {
+        _ = term.recv() => {}
+        _ = int.recv() => {}
+    }
+}
+
+/// Runs the shell until `stop` resolves, around whatever `make` builds from the last batches and the
+/// journal's records. It blocks, and the calling thread serves the peers.
+pub fn run_machine<M: Machine>(
+    config: &Config,
+    mut make: impl FnMut(Setup, Vec<Arc<FinalBatch>>, Vec<Record>) -> M + Send,
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
+    let cores = || thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
+    let threads = config.threads.unwrap_or_else(cores).max(1);
+    // Clients have threads of their own, so that no flood of them can delay a vote.
+    let network = Builder::new_current_thread().enable_all().build()?;
+    let mut clients = Builder::new_multi_thread();
+    let clients =
+        clients.worker_threads(threads.div_ceil(2)).thread_name("api").enable_all().build()?;
+
+    // All that can be refused comes before the first write.
+    let identity = Identity::read(config)?;
+    let Identity { genesis, me, key, .. } = &identity;
+    let addresses = identity.addresses(config)?;
+    let anchor_log = Server::at(&config.anchor)?;
+    let peer_port = listen(&network, config.peer_listen, "peer_listen")?;
+    let api_port = listen(&clients, config.api_listen, "api_listen")?;
+    let (folder, history) = disk::open(&config.data_dir, genesis, key.public())?;
+    info!(validator = %me, genesis = %genesis.hash(), next = %history.next(), "starting");
+
+    let report = Arc::new(Report::new(genesis.clone(), *me));
+    let handle = Handle { inbox: Arc::default(), history: history.clone(), report: report.clone() };
+    let outbox = network.block_on(async {
+        tokio::spawn(anchoring::fill(anchor_log, history.clone(), report.clone()));
+        let deliver = deliver_to(handle.clone());
+        let peers = Peers::start(genesis, key, &addresses, peer_port, deliver, &report.metrics);
+        Outbox::start(peers, history)
+    });
+    let (serving, stop_serving) = oneshot::channel::<()>();
+    let api = clients.spawn(api::serve(api_port, handle.clone(), async { _ = stop_serving.await }));
+
+    let outcome = thread::scope(|scope| {
+        let (driving, driver_ended) = oneshot::channel::<()>();
+        let driver = thread::Builder::new().name("driver".into()).spawn_scoped(scope, || {
+            let _driving = driving;
+            let make = |recent, records| make(identity.setup(threads), recent, records);
+            drive(&folder, &handle, &outbox, threads, make)
+        })?;
+        network.block_on(async {
+            tokio::select! {
+                () = stop => info!("stopping"),
+                _ = driver_ended => {}
+            }
+        });
+        handle.inbox.close();
+        // A name lookup cannot be interrupted, and is not worth waiting for.
+        network.shutdown_background();
+        driver.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    });
+
+    // Those who were waiting have been refused by now; this lets them hear it.
+    drop(serving);
+    clients.block_on(api)?;
+    clients.shutdown_timeout(Duration::from_secs(1));
+    outcome
+}
+
+fn listen(runtime: &Runtime, address: SocketAddr, setting: &str) -> Result<TcpListener> {
+    let _entered = runtime.enter();
+    tidemark_http::listen(address).map_err(|error| {
+        anyhow!("cannot listen on {address} ({error}): free that port, or change `{setting}`")
+    })
+}
