@@ -26,6 +26,8 @@ mod epoch;
 mod event;
 mod evidence;
 mod finality;
+#[cfg(test)]
+mod fixtures;
 mod job;
 mod lane;
 mod ledger;

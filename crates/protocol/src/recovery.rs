@@ -44,7 +44,8 @@ pub struct SignedPosition {
 pub struct Standing {
     /// Its position.
     pub position: Position,
-    /// Where its archive ended. One that ends sooner has been damaged.
+    /// Where its archive ended. With one that ends sooner it has forgotten, which the highest epoch
+    /// here says outright.
     pub next_epoch: Epoch,
     /// It takes no part until its ledger has this many agreements.
     pub sit_out: u64,
@@ -173,10 +174,11 @@ impl Recovery {
             return cx.blame(from, Fault::BadHistory);
         }
         self.answered.insert(from);
-        shown.clone().for_each(|shown| self.compare(shown.position));
+        shown.clone().for_each(|shown| self.compare(cx, ledger, shown.position));
 
         match &mut self.stage {
-            Stage::Recalling(answers) if !answer.forgotten => {
+            _ if answer.forgotten || answer.nonce != self.nonce => {}
+            Stage::Recalling(answers) => {
                 let mut next_epoch = Epoch(0);
                 if let Some(latest) = &answer.latest {
                     let agreements = latest.header.schedule.agreements;
@@ -194,7 +196,7 @@ impl Recovery {
                     self.incarnate(cx, ledger);
                 }
             }
-            Stage::Announcing(stored) if !answer.forgotten => {
+            Stage::Announcing(stored) => {
                 if shown
                     .clone()
                     .any(|shown| shown.position.incarnation == self.standing.position.incarnation)
@@ -205,12 +207,12 @@ impl Recovery {
                     self.stage = Stage::Running;
                 }
             }
-            _ => {}
+            Stage::Running => {}
         }
     }
 
     /// Weighs a position that we once signed against the disk as we found it.
-    fn compare(&mut self, shown: Position) {
+    fn compare(&mut self, cx: &mut Context, ledger: &Ledger, shown: Position) {
         let recalling = matches!(self.stage, Stage::Recalling(_));
         let current = self.standing.position.incarnation;
         if shown <= self.found || !recalling && shown.incarnation == current {
@@ -224,6 +226,8 @@ impl Recovery {
         if !recalling && (news || shown.incarnation > current) {
             self.nonce = self.nonce.wrapping_add(1);
             self.stage = Stage::Recalling(BTreeMap::new());
+            // Our position has already passed the witness's, so only the disk can tell a later start.
+            self.bind(cx, ledger);
         }
     }
 
@@ -243,7 +247,8 @@ impl Recovery {
     /// Moves the position past everything written in this step.
     pub fn bind(&mut self, cx: &mut Context, ledger: &Ledger) {
         self.standing.position.step += 1;
-        self.standing.next_epoch = ledger.next_epoch();
+        let undecided = self.forgot && matches!(self.stage, Stage::Recalling(_));
+        self.standing.next_epoch = if undecided { Epoch(u64::MAX) } else { ledger.next_epoch() };
         let position = self.standing.position;
         self.signed =
             Some(SignedPosition { position, signature: cx.sign(Domain::Position, &position) });

@@ -287,8 +287,8 @@ impl OpenEpoch {
     }
 
     pub(super) fn restore_parcel(&mut self, cx: &Context, parcel: Verified) {
-        // A parcel can be in the journal twice, or without its ancestors, only around an epoch that
-        // this validator forgot. It sits that epoch out, so whatever does not fit can be dropped.
+        // Ancestors are missing only if the journal was pruned and the archive then damaged. The
+        // validator sits such an epoch out, so whatever does not fit can be dropped.
         if matches!(self.lane(parcel.header().lane).fit(&parcel), Fit::Extends | Fit::Forks) {
             self.add(cx, parcel).expect("the journal holds only valid parcels");
         }

@@ -10,6 +10,8 @@
 
 pub mod inbox;
 pub mod repair;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 

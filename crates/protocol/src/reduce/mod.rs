@@ -1,5 +1,8 @@
 //! The reduction: a batch is a pure function of the agreed digests, their parcels and the batches before it.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

@@ -1,0 +1,103 @@
+//! A small network, and parcels made to order, for this crate's unit tests.
+
+use std::sync::Arc;
+
+use tidemark_types::{
+    Certificate, Charter, Claim, Epoch, Genesis, Hash, Height, Limits, Member, Parcel,
+    ParcelHeader, ProjectId, Quorum, SecretKey, SubmitterId, ValidatorId, ValidatorSet, merkle,
+};
+
+use crate::lane::inbox::Verified;
+
+pub const LIMITS: Limits = Limits {
+    window: 3,
+    late_window: 2,
+    parcel_submissions: 4,
+    lane_parcels: 6,
+    lane_submissions: 12,
+    submitter_quota: 2,
+    lead_parcels: 3,
+    lead_submissions: 6,
+    bar_epochs: 10,
+};
+
+/// Four validators, twenty submitters and two projects.
+pub struct Network {
+    pub genesis: Genesis,
+    pub validators: Vec<SecretKey>,
+}
+
+fn submitter_key(submitter: u32) -> SecretKey {
+    SecretKey::from_seed([100 + submitter as u8; 32])
+}
+
+/// A claim about project 0, whose hash is one repeated byte.
+pub fn claim(submitter: u32, epoch: u64, hash: u8) -> Claim {
+    Claim {
+        project: ProjectId(0),
+        epoch: Epoch(epoch),
+        submitter: SubmitterId(submitter),
+        hash: Hash([hash; 32]),
+    }
+}
+
+impl Network {
+    pub fn new() -> Self {
+        let mut validators: Vec<_> = (0..4).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+        validators.sort_by_key(SecretKey::public);
+        let charter = Charter {
+            start_ms: 0,
+            epoch_ms: 1000,
+            limits: LIMITS,
+            validators: validators
+                .iter()
+                .map(|key| Member { name: String::new(), key: key.public() })
+                .collect(),
+            coin: Vec::new(),
+            projects: 2,
+            submitters: (0..20).map(|submitter| submitter_key(submitter).public()).collect(),
+        };
+        Self { genesis: Genesis::new(charter).unwrap(), validators }
+    }
+
+    /// A parcel of lane 0 in epoch 0, with these claims.
+    pub fn parcel(&self, after: Option<&Verified>, claims: &[Claim]) -> Verified {
+        let submissions: Vec<_> =
+            claims.iter().map(|c| c.sign(&self.genesis, &submitter_key(c.submitter.0))).collect();
+        let header = ParcelHeader {
+            epoch: Epoch(0),
+            lane: ValidatorId(0),
+            height: after.map_or(Height(0), |parent| Height(parent.header().height.0 + 1)),
+            previous: after.map_or(Hash::ZERO, Verified::hash),
+            count: claims.len() as u32,
+            root: merkle::Tree::new(&submissions).root(),
+            shown: None,
+            closes: false,
+        };
+        let signed = header.sign(&self.genesis, &self.validators[0]);
+        Verified::own(Arc::new(Parcel { signed, shown: None, submissions }))
+    }
+
+    /// A changed copy of a parcel, signed again.
+    pub fn edit(&self, parcel: &Verified, change: impl FnOnce(&mut Parcel)) -> Verified {
+        let mut parcel = Parcel::clone(parcel);
+        change(&mut parcel);
+        parcel.signed = parcel
+            .signed
+            .header
+            .sign(&self.genesis, &self.validators[parcel.header().lane.index()]);
+        Verified::own(Arc::new(parcel))
+    }
+
+    /// The parcel, showing a certificate for `earlier` that nobody has signed.
+    pub fn showing(&self, parcel: &Verified, earlier: &Verified) -> Verified {
+        self.edit(parcel, |parcel| {
+            let shown = Certificate { parcel: earlier.hash(), acks: no_signatures() };
+            (parcel.signed.header.shown, parcel.shown) = (Some(shown.hash()), Some(shown));
+        })
+    }
+}
+
+pub fn no_signatures() -> Quorum {
+    Quorum { signers: ValidatorSet::EMPTY, signatures: Vec::new() }
+}

@@ -1,0 +1,113 @@
+use std::ops::Range;
+
+use tidemark_types::{Claim, Epoch, ProjectId, ValidatorId};
+
+use super::inbox::{self, Delivery};
+use super::*;
+use crate::fixtures::{LIMITS, Network, claim};
+
+fn claims(submitters: Range<u32>) -> Vec<Claim> {
+    submitters.map(|submitter| claim(submitter, 0, 1)).collect()
+}
+
+/// A lane that holds one parcel for each range of submitters, and those parcels.
+fn lane_of<const N: usize>(net: &Network, parcels: [Range<u32>; N]) -> (Lane, [Verified; N]) {
+    let (mut lane, mut last) = (Lane::new(LIMITS, false), None);
+    let parcels = parcels.map(|submitters| {
+        let parcel = net.parcel(last.as_ref(), &claims(submitters));
+        lane.add(parcel.clone()).unwrap();
+        last.insert(parcel).clone()
+    });
+    (lane, parcels)
+}
+
+#[test]
+fn a_lane_stops_at_its_lead_in_parcels_until_it_shows_acks() {
+    let net = Network::new();
+    let (mut lane, [first, _, third]) = lane_of(&net, [0..1, 1..2, 2..3]);
+    let fourth = net.parcel(Some(&third), &claims(3..4));
+    assert_eq!(lane.add(fourth.clone()), Err(Breach::Room));
+    assert_eq!(lane.add(net.showing(&fourth, &first)), Ok(()));
+}
+
+#[test]
+fn a_lane_stops_at_its_lead_in_submissions() {
+    let net = Network::new();
+    let (mut lane, [first]) = lane_of(&net, [0..4; 1]);
+    assert_eq!(lane.add(net.parcel(Some(&first), &claims(4..7))), Err(Breach::Room));
+    assert_eq!(lane.add(net.parcel(Some(&first), &claims(4..6))), Ok(()));
+}
+
+#[test]
+fn acks_for_the_other_side_of_a_fork_buy_no_lead() {
+    let net = Network::new();
+    let (mut lane, [acked]) = lane_of(&net, [0..1; 1]);
+    let fork = net.parcel(None, &claims(1..2));
+    lane.add(fork.clone()).unwrap();
+    assert_eq!(
+        lane.add(net.showing(&net.parcel(Some(&fork), &claims(2..3)), &acked)),
+        Err(Breach::Shown)
+    );
+}
+
+#[test]
+fn a_fork_is_held_and_is_evidence_but_never_replaces_the_chain() {
+    let net = Network::new();
+    let (mut lane, [first, second]) = lane_of(&net, [0..1, 1..2]);
+    let fork = net.parcel(Some(&first), &claims(2..3));
+    assert_eq!(lane.fit(&fork), Fit::Forks);
+    assert_eq!(lane.contradiction(&fork).unwrap().verify(&net.genesis), Ok(()));
+    lane.add(fork.clone()).unwrap();
+    lane.add(net.parcel(Some(&fork), &claims(3..4))).unwrap();
+    assert_eq!(lane.tip().unwrap().hash, second.hash());
+}
+
+#[test]
+fn a_submitters_quota_is_counted_along_each_chain_apart() {
+    let net = Network::new();
+    let (mut lane, [first, second]) = lane_of(&net, [0..1, 0..1]);
+    assert_eq!(lane.add(net.parcel(Some(&second), &[claim(0, 0, 2)])), Err(Breach::Quota));
+    let fork = net.parcel(Some(&first), &[claim(0, 0, 2)]);
+    assert_eq!(lane.add(fork.clone()), Ok(()));
+    assert_eq!(lane.add(net.parcel(Some(&fork), &[claim(0, 0, 3)])), Err(Breach::Quota));
+}
+
+#[test]
+fn a_barred_lane_can_only_close_and_nothing_follows_a_close() {
+    let net = Network::new();
+    let mut lane = Lane::new(LIMITS, true);
+    assert_eq!(lane.add(net.parcel(None, &claims(0..1))), Err(Breach::Room));
+    let close =
+        |after| net.edit(&net.parcel(after, &[]), |parcel| parcel.signed.header.closes = true);
+    let closed = close(None);
+    assert_eq!(lane.add(closed.clone()), Ok(()));
+    assert_eq!(lane.add(close(Some(&closed))), Err(Breach::AfterClose));
+}
+
+#[test]
+fn one_bad_parcel_spoils_no_other_in_its_batch() {
+    let net = Network::new();
+    let good = net.parcel(None, &claims(0..3));
+    let forged = net.edit(&good, |parcel| {
+        parcel.submissions[1].claim.hash.0[0] ^= 1;
+        parcel.signed.header.root = parcel.tree().root();
+    });
+    let bad = [
+        forged,
+        net.edit(&good, |parcel| parcel.submissions.swap(0, 1)),
+        net.edit(&good, |parcel| parcel.signed.header.epoch = Epoch(3)),
+        net.parcel(None, &[claim(0, 1, 1)]),
+        net.parcel(None, &[Claim { project: ProjectId(2), ..claim(0, 0, 1) }]),
+        net.showing(&net.parcel(Some(&good), &claims(3..4)), &good),
+    ];
+    for bad in bad {
+        let deliver = |parcel: &Verified| Delivery {
+            from: ValidatorId(0),
+            epoch: Epoch(0),
+            pull: None,
+            parcels: vec![parcel.shared()],
+        };
+        let checked = inbox::check(&net.genesis, vec![deliver(&bad), deliver(&good)]);
+        assert!(checked[0].parcels.is_err() && checked[1].parcels.is_ok(), "{:?}", *bad);
+    }
+}

@@ -1,0 +1,114 @@
+use super::*;
+use crate::Digest;
+use crate::fixtures::{Network, claim, no_signatures};
+
+/// Reduces the next epoch from one parcel for each list of claims, under three digests with these clocks.
+fn reduce(
+    net: &Network,
+    ledger: &mut Ledger,
+    lanes: &[&[Claim]],
+    clocks: [u64; 3],
+    evidence: &[Evidence],
+) -> Batch {
+    let parcel = |(lane, claims): (u8, &&[Claim])| {
+        net.edit(&net.parcel(None, claims), |parcel| {
+            parcel.signed.header.lane = ValidatorId(lane % 4)
+        })
+    };
+    let digest = |(owner, clock): (u8, u64)| {
+        let digest = Digest {
+            epoch: ledger.next_epoch(),
+            owner: ValidatorId(owner),
+            tips: Vec::new(),
+            clock: Epoch(clock),
+            hint: ValidatorSet::EMPTY,
+            evidence: evidence.to_vec(),
+        };
+        Arc::new(digest.sign(&net.genesis, &net.validators[usize::from(owner)]))
+    };
+    let reduction = Reduction {
+        ledger: ledger.clone(),
+        digests: (0..).zip(clocks).map(digest).collect(),
+        parcels: (0..).zip(lanes).map(parcel).collect(),
+        order: ledger.schedule().order.clone(),
+    };
+    let (batch, _) = reduction.run(&net.genesis);
+    ledger.push(Arc::new(batch.clone().with_signatures(no_signatures())));
+    batch
+}
+
+fn first_batch(lanes: &[&[Claim]]) -> Batch {
+    let net = Network::new();
+    reduce(&net, &mut Ledger::new(&net.genesis), lanes, [1; 3], &[])
+}
+
+fn result(batch: &Batch) -> (Option<u8>, u32, u32) {
+    let result = batch.results[0];
+    (result.hash.map(|hash| hash.0[0]), result.backers, result.submitters)
+}
+
+#[test]
+fn a_strict_majority_wins_and_a_half_does_not() {
+    let claims = [claim(0, 0, 1), claim(1, 0, 1), claim(2, 0, 2), claim(3, 0, 3)];
+    assert_eq!(result(&first_batch(&[&claims[..3]])), (Some(1), 2, 3));
+    assert_eq!(result(&first_batch(&[&claims])), (None, 2, 4));
+}
+
+#[test]
+fn a_submission_in_several_lanes_counts_once() {
+    let repeated = claim(0, 0, 1);
+    let batch = first_batch(&[&[repeated], &[repeated, claim(1, 0, 2)], &[repeated]]);
+    assert_eq!((batch.entries.len(), result(&batch)), (2, (None, 1, 2)));
+}
+
+#[test]
+fn a_submitter_in_conflict_counts_once_and_backs_nothing() {
+    let batch = first_batch(&[&[claim(0, 0, 1), claim(1, 0, 1)], &[claim(0, 0, 2)]]);
+    assert_eq!((batch.header.totals.conflict, result(&batch)), (2, (None, 1, 2)));
+}
+
+#[test]
+fn a_late_submission_is_listed_once_and_changes_no_result() {
+    let net = Network::new();
+    let ledger = &mut Ledger::new(&net.genesis);
+    let (on_time, late) = (claim(0, 0, 1), claim(1, 0, 1));
+    reduce(&net, ledger, &[&[on_time]], [1; 3], &[]);
+    let second = reduce(&net, ledger, &[&[on_time, late]], [2; 3], &[]);
+    assert_eq!(*second.entries, [Entry { claim: late, listing: Listing::Late }]);
+    assert!(second.results.is_empty());
+    assert!(reduce(&net, ledger, &[&[on_time, late]], [3; 3], &[]).entries.is_empty());
+}
+
+#[test]
+fn the_mesh_jumps_as_far_as_an_honest_clock_and_no_further() {
+    let net = Network::new();
+    let opened = |clocks| {
+        reduce(&net, &mut Ledger::new(&net.genesis), &[], clocks, &[]).header.schedule.open[2]
+            .epoch
+            .0
+    };
+    assert_eq!(opened([1, u64::MAX, 1]), 3);
+    assert_eq!(opened([0, 41, 40]), 40);
+}
+
+#[test]
+fn a_fork_bars_its_lane_from_the_epoch_opened_next_and_false_evidence_does_not() {
+    let net = Network::new();
+    let barred = |batch: Batch| {
+        batch.header.schedule.open.iter().map(|terms| terms.barred.len()).collect::<Vec<_>>()
+    };
+    let carrying =
+        |evidence| reduce(&net, &mut Ledger::new(&net.genesis), &[], [1; 3], &[evidence]);
+    let (first, mut second) =
+        (net.parcel(None, &[claim(0, 0, 1)]).signed, net.parcel(None, &[claim(1, 0, 1)]).signed);
+    assert_eq!(barred(carrying(Evidence { first, second })), [0, 0, 1]);
+    assert_eq!(barred(carrying(Evidence { first, second: first })), [0, 0, 0]);
+    second.signature = first.signature;
+    assert_eq!(barred(carrying(Evidence { first, second })), [0, 0, 0]);
+
+    // The fifth parcel is lane 0's again, at the same height.
+    assert_eq!(
+        barred(first_batch(&[&[claim(0, 0, 1)], &[], &[], &[], &[claim(1, 0, 1)]])),
+        [0, 0, 1]
+    );
+}
