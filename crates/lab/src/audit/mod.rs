@@ -18,6 +18,8 @@ mod history;
 mod listing;
 mod outage;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod timeline;
 mod violation;
 

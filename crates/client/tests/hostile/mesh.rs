@@ -1,0 +1,235 @@
+//! Servers that hold every validator's key, and answer as a test tells them to.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::server::conn::http2;
+use hyper::service::service_fn;
+use hyper::{Request, Response};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tidemark_client::{Client, Directory, Options, Submitter, unix_ms};
+use tidemark_types::api::{Problem, SubmitReply, SubmitRequest};
+use tidemark_types::merkle::Tree;
+use tidemark_types::*;
+use tokio::net::{TcpListener, TcpSocket};
+
+/// The index of the anchor log among the servers.
+pub const ANCHOR: usize = usize::MAX;
+/// The epoch in progress when a test starts.
+pub const NOW: Epoch = Epoch(5);
+
+/// One request, as a server got it.
+#[derive(Clone)]
+pub struct Asked {
+    pub server: usize,
+    /// How many requests the whole mesh had had before it.
+    pub turn: usize,
+    /// The path and the query, after `/v1/`.
+    pub route: String,
+    pub submit: SubmitRequest,
+}
+
+pub enum Reply {
+    Body(u16, String),
+    Hang,
+}
+
+impl Reply {
+    pub fn json(value: &impl Serialize) -> Self {
+        Self::Body(200, serde_json::to_string(value).unwrap())
+    }
+
+    pub fn problem(problem: &Problem) -> Self {
+        Self::Body(problem.status, serde_json::to_string(problem).unwrap())
+    }
+
+    pub fn answers(answers: impl IntoIterator<Item = Result<Receipt, Refusal>>) -> Self {
+        let mut reply = SubmitReply::default();
+        answers.into_iter().for_each(|answer| reply.push(answer.map_err(Problem::from)));
+        Self::json(&reply)
+    }
+}
+
+/// A genesis with one submitter, and all its secrets.
+pub struct Network {
+    pub genesis: Arc<Genesis>,
+    keys: Vec<SecretKey>,
+}
+
+impl Network {
+    /// A network whose epoch [`NOW`] ends in `left_ms`.
+    pub fn new(size: u8, left_ms: u64) -> Self {
+        let epoch_ms = 600_000;
+        let mut keys: Vec<_> = (1..=size).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+        keys.sort_by_key(SecretKey::public);
+        let member = |key: &SecretKey| Member { name: key.public().to_string(), key: key.public() };
+        let charter = Charter {
+            start_ms: unix_ms() + left_ms - (NOW.0 + 1) * u64::from(epoch_ms),
+            epoch_ms,
+            limits: Limits::for_submitters(1),
+            validators: keys.iter().map(member).collect(),
+            coin: Vec::new(),
+            projects: 1_000,
+            submitters: vec![submitter_key().public()],
+        };
+        Self { genesis: Arc::new(Genesis::new(charter).unwrap()), keys }
+    }
+
+    fn quorum(&self, domain: Domain, hash: Hash) -> Quorum {
+        let signatures = self.keys.iter().map(|key| key.sign(&self.genesis, domain, &hash));
+        let signatures = self.genesis.committee().members().zip(signatures).collect();
+        Quorum::gather(&self.genesis, &signatures).unwrap()
+    }
+
+    /// Sound receipts from one parcel of `epoch`.
+    pub fn receipts(&self, submissions: &[Submission], epoch: Epoch) -> Vec<Receipt> {
+        let tree = Tree::new(submissions);
+        let header = ParcelHeader {
+            epoch,
+            lane: ValidatorId(0),
+            height: Height(0),
+            previous: Hash::ZERO,
+            count: submissions.len() as u32,
+            root: tree.root(),
+            shown: None,
+            closes: false,
+        };
+        let parcel =
+            Arc::new(AckedParcel { header, acks: self.quorum(Domain::Ack, header.hash()) });
+        let receipt = |(index, &submission): (u32, _)| {
+            let (path, parcel) = (tree.path(index as usize), parcel.clone());
+            Receipt::Acked { submission, index, path, parcel }
+        };
+        (0..).zip(submissions).map(receipt).collect()
+    }
+
+    /// Final batches from epoch 0, each listing the claims beside it.
+    pub fn chain(&self, listed: &[&[Claim]]) -> Vec<FinalBatch> {
+        let mut previous = self.genesis.hash();
+        let batch = |(epoch, claims): (u64, &&[Claim])| {
+            let entry = |&claim: &Claim| Entry {
+                claim,
+                listing: if claim.epoch.0 == epoch { Listing::Counted } else { Listing::Late },
+            };
+            let result = |&Claim { project, hash, .. }: &Claim| ProjectResult {
+                project,
+                hash: Some(hash),
+                backers: 1,
+                submitters: 1,
+            };
+            let entries = Paged::new(claims.iter().map(entry).collect());
+            let results =
+                Paged::new(claims.iter().filter(|c| c.epoch.0 == epoch).map(result).collect());
+            let header = BatchHeader {
+                epoch: Epoch(epoch),
+                previous,
+                results: results.commitment(),
+                entries: entries.commitment(),
+                totals: Totals::default(),
+                digests: self.genesis.committee().everyone(),
+                schedule: Schedule::at_genesis(&self.genesis),
+            };
+            previous = header.hash();
+            Batch { header, results, entries }.with_signatures(self.quorum(Domain::Batch, previous))
+        };
+        (0..).zip(listed).map(batch).collect()
+    }
+}
+
+pub fn submitter_key() -> SecretKey {
+    SecretKey::from_seed([0; 32])
+}
+
+type Script = dyn Fn(&Network, &Asked) -> Reply + Send + Sync;
+
+struct Shared {
+    network: Network,
+    script: Box<Script>,
+    log: Mutex<Vec<Asked>>,
+}
+
+pub struct Mesh {
+    pub client: Client,
+    shared: Arc<Shared>,
+    /// Bound but not listening, so that connections are refused and nobody else takes the port.
+    _dead: Vec<TcpSocket>,
+}
+
+impl Mesh {
+    /// Starts every server but the `dead` ones.
+    pub fn start(
+        network: Network,
+        dead: &[usize],
+        script: impl Fn(&Network, &Asked) -> Reply + Send + Sync + 'static,
+    ) -> Self {
+        let genesis = network.genesis.clone();
+        let shared = Arc::new(Shared { network, script: Box::new(script), log: Mutex::default() });
+        let mut sockets = Vec::new();
+        let mut start = |server| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+            let url = format!("http://{}", socket.local_addr().unwrap());
+            if dead.contains(&server) {
+                sockets.push(socket);
+            } else {
+                tokio::spawn(serve(socket.listen(64).unwrap(), server, shared.clone()));
+            }
+            url
+        };
+        let validators = (0..genesis.committee().size()).map(&mut start).collect();
+        let directory = Directory { genesis: "unused".into(), validators, anchor: start(ANCHOR) };
+        let options = Options { patience: Duration::from_secs(4), ..Options::default() };
+        let client = Client::new(genesis, &directory, options).unwrap();
+        Self { client, shared, _dead: sockets }
+    }
+
+    /// A submitter that knows nothing yet, and tries validator 0 first.
+    pub fn submitter(&self) -> Submitter {
+        self.client.submitter(submitter_key()).unwrap().preferring(ValidatorId(0))
+    }
+
+    /// Every request so far, in order.
+    pub fn log(&self) -> Vec<Asked> {
+        self.shared.log.lock().clone()
+    }
+}
+
+async fn serve(listener: TcpListener, server: usize, shared: Arc<Shared>) {
+    while let Ok((stream, _)) = listener.accept().await {
+        stream.set_nodelay(true).unwrap();
+        let shared = shared.clone();
+        let service = service_fn(move |request| answer(request, server, shared.clone()));
+        let builder = http2::Builder::new(TokioExecutor::new());
+        tokio::spawn(builder.serve_connection(TokioIo::new(stream), service));
+    }
+}
+
+async fn answer(
+    request: Request<Incoming>,
+    server: usize,
+    shared: Arc<Shared>,
+) -> Result<Response<Full<Bytes>>, Infallible> {
+    let route = request.uri().path_and_query().unwrap().as_str().replace("/v1/", "");
+    let body = request.into_body().collect().await.unwrap().to_bytes();
+    let nothing = SubmitRequest { submissions: Vec::new(), sole: false };
+    let submit = serde_json::from_slice(&body).unwrap_or(nothing);
+    let asked = {
+        let mut log = shared.log.lock();
+        let asked = Asked { server, turn: log.len(), route, submit };
+        log.push(asked.clone());
+        asked
+    };
+    match (shared.script)(&shared.network, &asked) {
+        Reply::Body(status, body) => {
+            Ok(Response::builder().status(status).body(body.into()).unwrap())
+        }
+        Reply::Hang => std::future::pending().await,
+    }
+}

@@ -1,0 +1,224 @@
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidemark_client::{Failure, Submitter, Suspects};
+use tidemark_types::*;
+
+use crate::mesh::{Asked, Mesh, NOW, Network, Reply};
+
+/// Less than the client waits before it hedges.
+const AT_ONCE: Duration = Duration::from_millis(650);
+
+fn network(size: u8) -> Network {
+    Network::new(size, 300_000)
+}
+
+fn sound(network: &Network, asked: &Asked) -> Reply {
+    Reply::answers(network.receipts(&asked.submit.submissions, NOW).into_iter().map(Ok))
+}
+
+fn refuse(asked: &Asked, refusal: impl Into<Refusal>) -> Reply {
+    Reply::answers(vec![Err(refusal.into()); asked.submit.submissions.len()])
+}
+
+fn snapshot(submitter: &Submitter, project: u32) -> Submission {
+    submitter.sign(ProjectId(project), NOW, Hash::of(b"snapshot"))
+}
+
+async fn submit_one(submitter: &Submitter) -> (Result<Receipt, Failure>, Duration) {
+    let start = Instant::now();
+    let answer = submitter.submit(&[snapshot(submitter, 0)]).await.remove(0);
+    (answer, start.elapsed())
+}
+
+#[tokio::test]
+async fn a_sound_validator_is_the_only_one_asked_and_is_told_so() {
+    let mesh = Mesh::start(network(4), &[], sound);
+    let submitter = mesh.submitter();
+    let submissions: Vec<_> = (0..300).map(|project| snapshot(&submitter, project)).collect();
+    let answers = submitter.submit(&submissions).await;
+    let claims: Vec<_> = answers.iter().map(|answer| *answer.as_ref().unwrap().claim()).collect();
+    assert_eq!(claims, Vec::from_iter(submissions.iter().map(|submission| submission.claim)));
+    let asked: Vec<_> = mesh.log().iter().map(|asked| (asked.server, asked.submit.sole)).collect();
+    assert_eq!(asked, [(0, true); 2], "300 take two requests");
+}
+
+#[tokio::test]
+async fn dead_validators_cost_no_wait() {
+    let mesh = Mesh::start(network(25), &Vec::from_iter(0..8), sound);
+    let (answer, took) = submit_one(&mesh.submitter()).await;
+    assert!(answer.is_ok() && took < AT_ONCE, "{answer:?} after {took:?}");
+    assert_eq!(mesh.log().len(), 1);
+}
+
+#[tokio::test]
+async fn a_receipt_comes_within_two_seconds_even_if_the_first_eight_asked_all_hang() {
+    let mesh = Mesh::start(network(25), &[], |network, asked| match asked.turn {
+        0..8 => Reply::Hang,
+        _ => sound(network, asked),
+    });
+    let (answer, took) = submit_one(&mesh.submitter()).await;
+    assert!(answer.is_ok() && took < Duration::from_secs(2), "{answer:?} after {took:?}");
+}
+
+#[tokio::test]
+async fn each_submitter_learns_for_itself_not_to_wait_for_a_validator_that_hangs() {
+    let mesh = Mesh::start(network(4), &[], |network, asked| match asked.server {
+        0 => Reply::Hang,
+        _ => sound(network, asked),
+    });
+    let submitter = mesh.submitter();
+    assert!(submit_one(&submitter).await.1 > AT_ONCE);
+    assert!(submit_one(&submitter).await.1 < AT_ONCE);
+    assert!(submit_one(&mesh.submitter()).await.1 > AT_ONCE);
+}
+
+#[tokio::test]
+async fn no_bad_reply_passes_for_a_receipt_even_after_a_good_one_for_the_same_parcel() {
+    type Spoil = fn(&mut Submission, &mut Vec<Hash>, &mut AckedParcel);
+    let spoilers: [Spoil; 5] = [
+        |submission, _, _| submission.signature.0[0] ^= 1,
+        |_, path, _| path.push(Hash::ZERO),
+        |_, _, parcel| parcel.header.lane = ValidatorId(1),
+        |_, _, parcel| parcel.acks.signatures[2].0[0] ^= 1,
+        |_, _, parcel| {
+            parcel.acks.signers.remove(ValidatorId(2));
+            parcel.acks.signatures.pop();
+        },
+    ];
+    for spoil in spoilers {
+        let mesh = Mesh::start(network(4), &[], move |network, asked| {
+            let mut receipts = network.receipts(&asked.submit.submissions, NOW);
+            if let (1, Receipt::Acked { submission, path, parcel, .. }) =
+                (asked.turn, &mut receipts[0])
+            {
+                spoil(submission, path, Arc::make_mut(parcel));
+            }
+            Reply::answers(receipts.into_iter().map(Ok))
+        });
+        let submitter = mesh.submitter();
+        let good = submit_one(&submitter).await.0.unwrap();
+        assert_eq!(submit_one(&submitter).await.0, Ok(good));
+        assert_eq!(mesh.log().len(), 3);
+    }
+}
+
+#[tokio::test]
+async fn garbage_an_error_page_or_a_short_reply_sends_the_client_on() {
+    let mesh = Mesh::start(network(10), &[], |network, asked| match asked.turn {
+        0 => Reply::Body(200, "{".into()),
+        1 => Reply::Body(502, "<html>".into()),
+        2 => Reply::answers([]),
+        _ => sound(network, asked),
+    });
+    let (answer, took) = submit_one(&mesh.submitter()).await;
+    assert!(answer.is_ok() && took < AT_ONCE, "{answer:?} after {took:?}");
+}
+
+#[tokio::test]
+async fn f_liars_cannot_refuse_a_good_submission() {
+    let lies = [
+        RefusalCode::BadSignature.into(),
+        RefusalCode::UnknownProject.into(),
+        RefusalCode::UnknownSubmitter.into(),
+        RefusalCode::TooLate.into(),
+        RefusalCode::TooEarly.retry_after(u64::MAX),
+    ];
+    for lie in lies {
+        let mesh = Mesh::start(network(7), &[], move |network, asked| match asked.turn {
+            0..2 => refuse(asked, lie),
+            _ => sound(network, asked),
+        });
+        let (answer, took) = submit_one(&mesh.submitter()).await;
+        assert!(answer.is_ok() && took < AT_ONCE, "{answer:?} after {took:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_is_final_once_f_plus_one_agree() {
+    let mesh = Mesh::start(network(7), &[], |_, asked| refuse(asked, RefusalCode::TooLate));
+    let (answer, _) = submit_one(&mesh.submitter()).await;
+    assert_eq!(answer, Err(Failure::Refused(RefusalCode::TooLate.into())));
+    assert_eq!(mesh.log().len(), 3);
+}
+
+#[tokio::test]
+async fn only_what_is_unsettled_goes_to_the_next_validator() {
+    let mesh = Mesh::start(network(4), &[], |network, asked| {
+        if asked.turn > 0 {
+            return sound(network, asked);
+        }
+        let receipt = network.receipts(&asked.submit.submissions, NOW).remove(0);
+        let busy = RefusalCode::Busy.retry_after(100);
+        Reply::answers([Ok(receipt), Err(RefusalCode::BadSignature.into()), Err(busy)])
+    });
+    let submitter = mesh.submitter();
+    let mut submissions = [0, 1, 2].map(|project| snapshot(&submitter, project));
+    submissions[1].signature = submissions[0].signature;
+    let answers = submitter.submit(&submissions).await;
+    assert!(answers[0].is_ok() && answers[2].is_ok());
+    assert_eq!(answers[1], Err(Failure::Refused(RefusalCode::BadSignature.into())));
+    assert_eq!(mesh.log()[1].submit.submissions, [submissions[2]]);
+}
+
+#[tokio::test]
+async fn a_retry_time_that_f_plus_one_give_is_waited_out() {
+    let mesh = Mesh::start(network(4), &[], |network, asked| match asked.turn {
+        0..2 => refuse(asked, RefusalCode::TooEarly.retry_after(1_000)),
+        _ => sound(network, asked),
+    });
+    let (answer, took) = submit_one(&mesh.submitter()).await;
+    assert!(answer.is_ok() && took >= Duration::from_secs(1), "{answer:?} after {took:?}");
+}
+
+#[tokio::test]
+async fn the_client_gives_up_with_the_commonest_reason_or_with_none() {
+    let refusal = RefusalCode::NoQuorum.retry_after(100);
+    let refusing = Mesh::start(network(4), &[], move |_, asked| match asked.turn {
+        0 => refuse(asked, RefusalCode::TooLate),
+        _ => refuse(asked, refusal),
+    });
+    let silent = Mesh::start(network(4), &[0, 1], |_, _| Reply::Hang);
+    let submitters = (refusing.submitter(), silent.submitter());
+    let (refused, unanswered) = tokio::join!(submit_one(&submitters.0), submit_one(&submitters.1));
+    assert_eq!(refused.0, Err(Failure::Refused(refusal)));
+    assert_eq!(unanswered.0, Err(Failure::Unanswered));
+}
+
+fn late(network: &Network, asked: &Asked) -> Reply {
+    Reply::answers(network.receipts(&asked.submit.submissions, NOW.next()).into_iter().map(Ok))
+}
+
+#[tokio::test]
+async fn a_late_receipt_is_bettered_while_there_is_time() {
+    let mesh = Mesh::start(network(4), &[], |network, asked| match asked.server {
+        0 => late(network, asked),
+        _ => sound(network, asked),
+    });
+    assert_eq!(submit_one(&mesh.submitter()).await.0.unwrap().deadline(), NOW);
+}
+
+#[tokio::test]
+async fn a_late_receipt_is_settled_for_at_the_cutoff() {
+    let mesh = Mesh::start(Network::new(4, 400), &[], |network, asked| match asked.server {
+        0 => late(network, asked),
+        _ => Reply::Hang,
+    });
+    let (answer, took) = submit_one(&mesh.submitter()).await;
+    assert_eq!(answer.unwrap().deadline(), NOW.next());
+    assert!(took < Duration::from_secs(2), "{took:?}");
+}
+
+#[tokio::test]
+async fn a_fan_out_is_not_marked_sole_and_ends_with_the_first_receipt() {
+    let mesh = Mesh::start(network(7), &[], |network, asked| match asked.turn {
+        0..2 => Reply::Hang,
+        _ => sound(network, asked),
+    });
+    let three = [1, 3, 5].map(ValidatorId).into_iter().collect();
+    let submission = snapshot(&mesh.submitter(), 0);
+    assert!(mesh.client.submit(&[submission], three, &Suspects::default()).await[0].is_ok());
+    let mut asked: Vec<_> = mesh.log().iter().map(|a| (a.server, a.submit.sole)).collect();
+    asked.sort_unstable();
+    assert_eq!(asked, [(1, false), (3, false), (5, false)]);
+}
