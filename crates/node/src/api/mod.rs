@@ -4,8 +4,11 @@
 //! on the reader's small pool, so no amount of reading delays a receipt.
 
 mod operate;
+mod page;
 mod read;
 mod submit;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
@@ -41,6 +44,6 @@ pub async fn serve(listener: TcpListener, validator: Handle, stop: impl Future<O
         .routes(routes!(operate::metrics))
         .with_state(Arc::new(api))
         .merge(tidemark_http::batch_routes(reader));
-    let router = tidemark_http::finish("Tidemark validator", routes);
+    let router = tidemark_http::finish("Tidemark validator", routes.merge(page::routes().into()));
     tidemark_http::serve(listener, router, Limits::default(), stop).await;
 }

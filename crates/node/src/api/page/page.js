@@ -1,0 +1,273 @@
+// Draws the status page from the public API. All text goes in as text, never as markup.
+
+const REFRESH_MS = 2000;
+const CHART_EPOCHS = 40;
+const DIGEST_EPOCHS = 20;
+const TABLE_ROWS = 6;
+
+const STATES = {
+  ready: ["good", ""],
+  starting: ["warn", "This validator is asking a quorum whether its disk is up to date."],
+  behind: ["warn", "This validator is fetching batches that its peers already have."],
+  recovering: ["warn", "This validator’s disk was empty, old or damaged. It is not yet whole again."],
+  no_quorum: ["bad", "This validator cannot reach a quorum, so it gives no receipts."],
+  unreachable: ["bad", "This validator is not answering. What is shown may be out of date."],
+};
+
+const FATES = {
+  backed: ["good", "It counted, and its hash is the project’s result."],
+  outvoted: ["warn", "It counted, and another hash won the majority."],
+  no_consensus: ["warn", "It counted, and no hash won a majority."],
+  late: ["warn", "It is listed in a later batch than its own, and changed no result."],
+  conflict: ["bad", "Its submitter also signed another hash, so it backed neither."],
+  pending: ["", "No batch lists it yet, but one still may."],
+  absent: ["bad", "No batch lists it, and none ever will."],
+  unknown: ["", "This validator lacks the batches that would tell. Ask another."],
+};
+
+// What is shown. `chosen` is the epoch that the reader picked, or null to follow the latest.
+const view = { status: null, chosen: null, batch: null, page: 0 };
+
+const $ = (id) => document.getElementById(id);
+const count = (number) => number.toLocaleString("en");
+const words = (code) => code.replaceAll("_", " ");
+const duration = (ms) => (ms == null ? "–" : ms < 1000 ? `${ms} ms` : `${+(ms / 1000).toFixed(2)} s`);
+const note = (text) => make("span.note", text);
+const pill = (tone, text) => make(`span.pill.${tone}`, text);
+const hash = (hex, digits) => Object.assign(make("code", hex.slice(0, digits)), { title: hex });
+const emptyRow = (text) => make("tr", Object.assign(make("td", note(text)), { colSpan: 7 }));
+
+/** An element from a "tag.class.class" description. */
+function make(description, ...children) {
+  const [tag, ...classes] = description.split(".");
+  const element = document.createElement(tag);
+  element.classList.add(...classes.filter(Boolean));
+  element.append(...children);
+  return element;
+}
+
+async function get(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(8000) });
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.message);
+  return body;
+}
+
+/** The last `length` items, padded at the front so that a young mesh is drawn at the same scale. */
+function last(items, length) {
+  return [...Array(length).fill(null), ...items].slice(-length);
+}
+
+function shownEpoch() {
+  return view.chosen ?? view.status.recent.at(-1)?.epoch;
+}
+
+function chooser(epoch, ...children) {
+  const button = make("button", ...children);
+  button.onclick = () => choose(epoch);
+  return button;
+}
+
+function choose(epoch) {
+  Object.assign(view, { chosen: epoch, page: 0 });
+  drawEpochs();
+  loadBatch();
+}
+
+function drawState(state) {
+  const [tone, explanation] = STATES[state];
+  Object.assign($("state"), { className: `pill ${tone}`, textContent: words(state) });
+  Object.assign($("trouble"), { className: tone, textContent: explanation, hidden: !explanation });
+  document.body.classList.toggle("stale", state === "unreachable");
+}
+
+function drawSummary() {
+  const { name, validator, version, genesis, epoch, next, anchor_next, peers, recent } = view.status;
+  document.title = `${name} · Tidemark`;
+  $("name").textContent = name;
+  $("identity").replaceChildren(`validator ${validator} · genesis `, hash(genesis, 12), ` · v${version}`);
+
+  const lags = recent.map((batch) => batch.lag_ms).filter((lag) => lag != null).sort((a, b) => a - b);
+  const size = peers.length + 1;
+  const quorum = size - Math.floor((size - 1) / 3);
+  const reachable = 1 + peers.filter((peer) => peer.reachable).length;
+  const before = (first) => (first ? `${first - 1}` : "–");
+  const waiting = next - anchor_next;
+  const anchoring = waiting > 0 ? `${count(waiting)} waiting to be anchored` : "every final batch is anchored";
+  const tile = (title, figure, detail, tone = "") =>
+    make("div", make("dt.note", title), make(`dd.figure.${tone}`, figure), make("dd.note", detail));
+  $("tiles").replaceChildren(
+    tile("Latest final epoch", before(next), `epoch ${epoch} is in progress`),
+    tile("Median lag", duration(lags[lags.length >> 1]), `worst of the last ${lags.length}: ${duration(lags.at(-1))}`),
+    tile("Validators reachable", `${reachable} of ${size}`, `a quorum is ${quorum}`,
+      reachable < quorum ? "bad" : reachable < size ? "warn" : ""),
+    tile("Anchored through", before(anchor_next),
+      anchor_next == null ? "no answer from the anchor log" : anchoring, waiting > 1 ? "warn" : ""),
+  );
+}
+
+function drawChart() {
+  const batches = last(view.status.recent, CHART_EPOCHS);
+  const worst = Math.max(10, ...batches.map((batch) => batch?.lag_ms ?? 0));
+  const unit = 10 ** Math.floor(Math.log10(worst));
+  const top = unit * Math.ceil(worst / unit);
+  const rule = (share) => {
+    const line = make("div.rule", note(duration(share * top)));
+    line.style.bottom = `${100 * share}%`;
+    return line;
+  };
+  const bar = (batch) => {
+    if (!batch) return Object.assign(make("button"), { disabled: true, ariaHidden: true });
+    const fill = make(batch.lag_ms == null ? "i.unmeasured" : "i");
+    fill.style.height = `${(100 * batch.lag_ms) / top}%`;
+    const button = chooser(batch.epoch, fill, batch.epoch % 10 ? "" : note(batch.epoch));
+    button.title = button.ariaLabel = `Epoch ${batch.epoch}: ${duration(batch.lag_ms)}`;
+    button.classList.toggle("chosen", batch.epoch === shownEpoch());
+    return button;
+  };
+  $("chart").replaceChildren(...[0, 0.5, 1].map(rule), ...batches.map(bar));
+}
+
+function drawEpochs() {
+  const row = ({ epoch, entries, results, totals, digests, lag_ms, hash: hex }) =>
+    make(
+      epoch === shownEpoch() ? "tr.chosen" : "tr",
+      make("td", chooser(epoch, epoch)),
+      make("td", digests.length ? count(entries) : note("gap")),
+      make("td", count(results)),
+      make("td.extra", count(totals.no_consensus)),
+      make("td.extra", count(totals.late)),
+      make("td", duration(lag_ms)),
+      make("td.extra", hash(hex, 8)),
+    );
+  const rows = view.status.recent.slice(-TABLE_ROWS).reverse().map(row);
+  $("epochs").replaceChildren(...(rows.length ? rows : [emptyRow("No epoch is final yet.")]));
+  drawChart();
+}
+
+function validators() {
+  const { validator, name, peers } = view.status;
+  return [{ validator, name, self: true }, ...peers].sort((a, b) => a.validator - b.validator);
+}
+
+function drawValidators() {
+  const batches = last(view.status.recent, DIGEST_EPOCHS);
+  const row = ({ validator, name, reachable, self }) => {
+    const cell = (batch) => {
+      if (!batch?.digests.length) return make("i");
+      const verdict = batch.digests.includes(validator) ? "counted" : "missed";
+      return Object.assign(make(`i.${verdict}`), { title: `Epoch ${batch.epoch}: ${verdict}` });
+    };
+    const state = self ? note("● this one") : reachable ? make("span.good", "● reachable") : make("span.bad", "○ unreachable");
+    const label = Object.assign(make("span", name), { title: `${name}, validator ${validator}` });
+    return make("li", label, state, make("span.digests", ...batches.map(cell)));
+  };
+  const byName = (a, b) => a.name.localeCompare(b.name, "en", { numeric: true });
+  $("validators").replaceChildren(...validators().sort(byName).map(row));
+}
+
+function drawEvidence(evidence) {
+  const item = ({ first: { header } }) =>
+    make(
+      "li",
+      make("strong.bad", validators().find(({ validator }) => validator === header.lane)?.name ?? header.lane),
+      ` signed two parcels at height ${header.height} of epoch ${header.epoch}. `,
+      Object.assign(make("a", "Proof"), { href: "v1/evidence" }),
+    );
+  const none = make("li", note("None: no validator has been caught forking."));
+  $("evidence").replaceChildren(...(evidence.length ? evidence.map(item) : [none]));
+}
+
+function drawResults() {
+  if (!view.batch) return;
+  const { epoch, results, hash: hex } = view.batch;
+  const matching = $("undecided").checked ? results.filter((result) => !result.hash) : results;
+  const pages = Math.max(1, Math.ceil(matching.length / TABLE_ROWS));
+  view.page = Math.min(view.page, pages - 1);
+  const first = view.page * TABLE_ROWS;
+  const rows = matching.slice(first, first + TABLE_ROWS).map((result) =>
+    make(
+      "tr",
+      make("td", result.project),
+      make("td", result.hash ? hash(result.hash, 16) : make("span.warn", "no consensus")),
+      make("td", `${count(result.backers)} of ${count(result.submitters)}`),
+    ),
+  );
+  $("batch-title").textContent = `Results of epoch ${epoch}`;
+  $("batch-note").replaceChildren("batch ", hash(hex, 12));
+  $("results").replaceChildren(...(rows.length ? rows : [emptyRow("None.")]));
+  $("range").textContent = rows.length ? `${first + 1}–${first + rows.length} of ${count(matching.length)}` : "";
+  $("previous").disabled = view.page === 0;
+  $("next").disabled = view.page === pages - 1;
+  $("follow").hidden = view.chosen == null;
+}
+
+async function loadBatch() {
+  const epoch = shownEpoch();
+  if (epoch == null) return;
+  try {
+    const batch = epoch === view.batch?.epoch ? view.batch : await get(`v1/batches/${epoch}`);
+    if (epoch !== shownEpoch()) return;
+    view.batch = batch;
+    drawResults();
+  } catch (error) {
+    $("results").replaceChildren(emptyRow(error.message));
+  }
+}
+
+function turnPage(step) {
+  // Whoever pages through a batch does not want it replaced under them.
+  Object.assign(view, { chosen: view.batch?.epoch, page: Math.max(0, view.page + step) });
+  drawResults();
+}
+
+async function lookUp({ project, epoch, submitter, hash: content }) {
+  epoch ||= Math.max(0, view.status.next - 1);
+  const proof = (href) => Object.assign(make("a", "Proof"), { href });
+  if (!submitter && !content) {
+    const path = `v1/batches/${epoch}/results/${project}`;
+    const { result } = await get(path);
+    const counts = `${count(result.backers)} of ${count(result.submitters)} submitters`;
+    return result.hash
+      ? [pill("good", "result"), `In epoch ${epoch}, ${counts} backed `, hash(result.hash, 64), " ", proof(path)]
+      : [pill("warn", "no consensus"), `In epoch ${epoch}, no hash had more than ${counts}. `, proof(path)];
+  }
+  if (!submitter || !content) throw new Error("A submission is named by its submitter and its hash: give both.");
+  const path = `v1/submissions/${epoch}/${project}/${submitter}/${encodeURIComponent(content.trim())}`;
+  const { fate, held, proofs } = await get(path);
+  const [tone, meaning] = FATES[fate];
+  const seen = held ? " This validator has seen it in a parcel. " : " ";
+  return [pill(tone, words(fate)), meaning, seen, proofs.length ? proof(path) : ""];
+}
+
+async function refresh() {
+  try {
+    const status = await get("v1/status");
+    // Drawing takes the focus and tooltips away, so it is done only when something has changed.
+    const changed = JSON.stringify(status) !== JSON.stringify(view.status);
+    view.status = status;
+    drawState(status.state);
+    if (changed) {
+      drawSummary();
+      drawEpochs();
+      drawValidators();
+    }
+    loadBatch();
+    // A busy validator may refuse this; the next refresh asks again.
+    get("v1/evidence").then(drawEvidence, () => {});
+  } catch {
+    drawState("unreachable");
+  }
+  setTimeout(refresh, REFRESH_MS);
+}
+
+$("previous").onclick = () => turnPage(-1);
+$("next").onclick = () => turnPage(1);
+$("undecided").onchange = drawResults;
+$("follow").onclick = () => choose(null);
+$("lookup").onsubmit = async (event) => {
+  event.preventDefault();
+  const fields = Object.fromEntries(new FormData(event.target));
+  $("answer").replaceChildren(...(await lookUp(fields).catch((error) => [make("span.bad", error.message)])));
+};
+refresh();

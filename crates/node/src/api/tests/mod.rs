@@ -1,0 +1,139 @@
+//! The API over a real archive and inbox, with the tests in the protocol's place.
+
+mod reading;
+mod submitting;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
+use tidemark_protocol::{Phase, Status};
+use tidemark_store::Folder;
+use tidemark_types::api::Problem;
+use tidemark_types::*;
+
+use crate::inbox::Turn;
+use crate::report::Report;
+use crate::{Handle, disk};
+
+struct Fixture {
+    handle: Handle,
+    /// The validators' keys, which are also the submitters'.
+    keys: Vec<SecretKey>,
+    url: String,
+    http: reqwest::Client,
+    _folder: (Folder, TempDir),
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let mut keys: Vec<_> = (0..4).map(|i| SecretKey::from_seed([i; 32])).collect();
+        keys.sort_by_key(SecretKey::public);
+        let member = |key: &SecretKey| Member { name: key.public().to_string(), key: key.public() };
+        let charter = Charter {
+            start_ms: 0,
+            epoch_ms: 1000,
+            limits: Limits { late_window: 2, ..Limits::for_submitters(4) },
+            validators: keys.iter().map(member).collect(),
+            coin: Vec::new(),
+            projects: 10,
+            submitters: keys.iter().map(SecretKey::public).collect(),
+        };
+        let genesis = Arc::new(Genesis::new(charter).unwrap());
+        let scratch = TempDir::new().unwrap();
+        let (folder, history) = disk::open(scratch.path(), &genesis, keys[0].public()).unwrap();
+        let report = Arc::new(Report::new(genesis, ValidatorId(0)));
+        let handle = Handle { inbox: Arc::default(), history, report };
+
+        let listener = tidemark_http::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(super::serve(listener, handle.clone(), std::future::pending()));
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let fixture = Self { handle, keys, url, http, _folder: (folder, scratch) };
+        fixture.enter(Phase::Serving, true);
+        fixture
+    }
+
+    fn genesis(&self) -> &Genesis {
+        self.handle.genesis()
+    }
+
+    fn enter(&self, phase: Phase, quorum: bool) {
+        self.handle.report.stands(&Status {
+            validator: ValidatorId(0),
+            phase,
+            quorum,
+            behind: false,
+            next_epoch: self.handle.history.next(),
+            clock_epoch: Epoch(0),
+            clock_correction_ms: 0,
+            open: Vec::new(),
+            waiting: 0,
+            peers: Vec::new(),
+        });
+    }
+
+    /// Waits for what the API asks of the protocol.
+    async fn turn(&self) -> Turn {
+        let (inbox, deadline) =
+            (self.handle.inbox.clone(), Instant::now() + Duration::from_secs(60));
+        tokio::task::spawn_blocking(move || inbox.take(deadline)).await.unwrap().unwrap()
+    }
+
+    fn quorum(&self, domain: Domain, hash: Hash) -> Quorum {
+        let sign =
+            |id: ValidatorId| (id, self.keys[id.index()].sign(self.genesis(), domain, &hash));
+        let signatures = self.genesis().committee().members().map(sign).collect();
+        Quorum::gather(self.genesis(), &signatures).unwrap()
+    }
+
+    /// The next batch, not yet archived.
+    fn batch(&self, entries: &[(Claim, Listing)], results: &[ProjectResult]) -> FinalBatch {
+        let entries = entries.iter().map(|&(claim, listing)| Entry { claim, listing });
+        let (entries, results) = (Paged::new(entries.collect()), Paged::new(results.to_vec()));
+        let header = BatchHeader {
+            epoch: self.handle.history.next(),
+            previous: Hash::ZERO,
+            results: results.commitment(),
+            entries: entries.commitment(),
+            totals: Totals::default(),
+            digests: self.genesis().committee().everyone(),
+            schedule: Schedule::at_genesis(self.genesis()),
+        };
+        let signatures = self.quorum(Domain::Batch, header.hash());
+        Batch { header, results, entries }.with_signatures(signatures)
+    }
+
+    fn archive(&self, batch: FinalBatch) {
+        self.handle.history.append(&[Arc::new(batch)]).unwrap();
+    }
+
+    async fn request(&self, path: &str) -> reqwest::Response {
+        self.http.get(format!("{}{path}", self.url)).send().await.unwrap()
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Problem> {
+        parse(self.request(path).await).await
+    }
+
+    async fn post(&self, path: &str, body: impl ToString) -> reqwest::Response {
+        self.http.post(format!("{}{path}", self.url)).body(body.to_string()).send().await.unwrap()
+    }
+}
+
+async fn parse<T: DeserializeOwned>(response: reqwest::Response) -> Result<T, Problem> {
+    let (status, body) = (response.status(), response.bytes().await.unwrap());
+    if status.is_success() {
+        return Ok(serde_json::from_slice(&body).unwrap());
+    }
+    let problem: Problem = serde_json::from_slice(&body).unwrap();
+    assert_eq!(problem.status, status.as_u16());
+    Err(problem)
+}
+
+/// A claim for epoch 0.
+fn claim(project: u32, submitter: u32, content: u8) -> Claim {
+    let (project, submitter) = (ProjectId(project), SubmitterId(submitter));
+    Claim { project, epoch: Epoch(0), submitter, hash: Hash([content; 32]) }
+}

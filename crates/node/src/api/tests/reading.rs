@@ -1,0 +1,120 @@
+use tidemark_types::api::{BatchReply, EntriesReply, FateReply, RequestCode};
+
+use super::*;
+
+impl Fixture {
+    /// The fate that the API gives, which must be the one that its proofs establish.
+    async fn fate(&self, claim: Claim) -> Fate {
+        // No protocol is running to say whether it holds a pending claim.
+        self.handle.inbox.close();
+        let Claim { project, epoch, submitter, hash } = claim;
+        let path = format!("/v1/submissions/{epoch}/{project}/{submitter}/{hash}");
+        let FateReply { fate, proofs, .. } = self.get(&path).await.unwrap();
+        let proved = if fate == Fate::Unknown { Fate::Pending } else { fate };
+        assert_eq!(Fate::verify(self.genesis(), &claim, &proofs), Ok(proved));
+        fate
+    }
+}
+
+#[tokio::test]
+async fn every_fate_comes_with_its_proof_however_old_the_batch() {
+    let api = Fixture::start();
+    let listed = [
+        (claim(0, 0, 1), Listing::Counted, Fate::Backed),
+        (claim(0, 1, 1), Listing::Counted, Fate::Backed),
+        (claim(0, 2, 2), Listing::Counted, Fate::Outvoted),
+        (claim(1, 0, 1), Listing::Counted, Fate::NoConsensus),
+        (claim(1, 1, 1), Listing::Conflict, Fate::Conflict),
+        (claim(1, 1, 2), Listing::Conflict, Fate::Conflict),
+    ];
+    let results = [
+        ProjectResult {
+            project: ProjectId(0),
+            hash: Some(Hash([1; 32])),
+            backers: 2,
+            submitters: 3,
+        },
+        ProjectResult { project: ProjectId(1), hash: None, backers: 1, submitters: 2 },
+    ];
+    let (late, never) = (claim(0, 3, 1), claim(0, 3, 2));
+
+    api.archive(api.batch(&listed.map(|(claim, listing, _)| (claim, listing)), &results));
+    api.archive(api.batch(&[], &[]));
+    assert_eq!((api.fate(late).await, api.fate(never).await), (Fate::Pending, Fate::Pending));
+    api.archive(api.batch(&[(late, Listing::Late)], &[]));
+    for _ in 0..3 {
+        assert_eq!((api.fate(late).await, api.fate(never).await), (Fate::Late, Fate::Absent));
+        for (claim, _, fate) in listed {
+            assert_eq!(api.fate(claim).await, fate);
+        }
+        api.archive(api.batch(&[], &[]));
+    }
+    assert_eq!(api.fate(Claim { epoch: Epoch(u64::MAX), ..never }).await, Fate::Pending);
+}
+
+#[tokio::test]
+async fn a_validator_that_may_lack_batches_serves_what_it_has_and_denies_nothing() {
+    let api = Fixture::start();
+    api.archive(api.batch(&[(claim(0, 0, 1), Listing::Conflict)], &[]));
+    for phase in [Phase::Starting, Phase::CatchingUp, Phase::Recovering] {
+        api.enter(phase, true);
+        assert_eq!(api.fate(claim(0, 0, 1)).await, Fate::Conflict);
+        assert_eq!(api.fate(claim(0, 1, 1)).await, Fate::Unknown);
+        assert!(api.get::<BatchReply>("/v1/batches/0").await.is_ok());
+        for path in ["/v1/batches/1", "/v1/batches/latest", "/v1/batches/1/binary", "/readyz"] {
+            assert!(api.get::<()>(path).await.unwrap_err().is(RefusalCode::Recovering));
+        }
+    }
+}
+
+#[tokio::test]
+async fn without_a_quorum_a_validator_is_live_and_not_ready() {
+    let api = Fixture::start();
+    assert_eq!(api.request("/readyz").await.status(), 200);
+    api.enter(Phase::Serving, false);
+    assert!(api.get::<()>("/readyz").await.unwrap_err().is(RefusalCode::NoQuorum));
+    assert_eq!(api.request("/livez").await.status(), 200);
+}
+
+#[tokio::test]
+async fn a_hollow_batch_never_proves_a_submission_absent() {
+    let api = Fixture::start();
+    let lost = api.batch(&[(claim(0, 0, 1), Listing::Counted)], &[]);
+    api.archive(FinalBatch::hollow(SignedHeader::clone(&lost.signed), Vec::new()));
+    for _ in 0..3 {
+        api.archive(api.batch(&[], &[]));
+        assert_eq!(api.fate(claim(0, 0, 1)).await, Fate::Unknown);
+    }
+    assert!(api.get::<()>("/v1/batches/0/entries").await.unwrap_err().is(RequestCode::EntriesLost));
+}
+
+#[tokio::test]
+async fn entries_can_be_read_in_pages_or_all_at_once() {
+    let api = Fixture::start();
+    let entries: Vec<_> = (0..25_000).map(|i| (claim(0, i, 1), Listing::Counted)).collect();
+    let batch = api.batch(&entries, &[]);
+    api.archive(batch.clone());
+
+    let mut read = Vec::new();
+    for expected in [10_000, 10_000, 5000, 0] {
+        let path = format!("/v1/batches/0/entries?offset={}&limit=99999", read.len());
+        let reply: EntriesReply = api.get(&path).await.unwrap();
+        assert_eq!((reply.total, reply.entries.len()), (25_000, expected));
+        read.extend(reply.entries);
+    }
+    assert_eq!(read, *batch.entries);
+
+    let bytes = api.request("/v1/batches/0/binary").await.bytes().await.unwrap();
+    assert_eq!(FinalBatch::from_untrusted(api.genesis(), &bytes), Ok(batch));
+}
+
+#[tokio::test]
+async fn the_description_defines_every_schema_that_it_names() {
+    let text = Fixture::start().request("/openapi.json").await.text().await.unwrap();
+    let description: serde_json::Value = serde_json::from_str(&text).unwrap();
+    let references: Vec<_> = text.split("\"$ref\":\"#").skip(1).collect();
+    assert!(!references.is_empty());
+    for reference in references.iter().filter_map(|rest| rest.split('"').next()) {
+        assert!(description.pointer(reference).is_some(), "{reference} is not defined");
+    }
+}

@@ -1,0 +1,97 @@
+use serde_json::json;
+use tidemark_types::api::{MAX_SUBMISSIONS, SubmitReply};
+
+use super::*;
+
+impl Fixture {
+    fn submission(&self, project: u32) -> Submission {
+        claim(project, 0, 1).sign(self.genesis(), &self.keys[0])
+    }
+
+    /// Packs the next request into one parcel and gives its receipts. Says whether it was `sole`.
+    async fn pack(&self) -> bool {
+        let call = self.turn().await.calls.remove(0);
+        let tree = merkle::Tree::new(&call.submissions);
+        let header = ParcelHeader {
+            epoch: Epoch(0),
+            lane: ValidatorId(0),
+            height: Height(0),
+            previous: Hash::ZERO,
+            count: call.submissions.len() as u32,
+            root: tree.root(),
+            shown: None,
+            closes: false,
+        };
+        let parcel =
+            Arc::new(AckedParcel { header, acks: self.quorum(Domain::Ack, header.hash()) });
+        let receipt = |(submission, index)| {
+            let path = tree.path(index as usize);
+            Ok(Receipt::Acked { submission, index, path, parcel: parcel.clone() })
+        };
+        call.answer.send(call.submissions.into_iter().zip(0..).map(receipt).collect()).unwrap();
+        call.sole
+    }
+}
+
+#[tokio::test]
+async fn malformed_items_fail_alone_and_the_rest_share_one_copy_of_their_acks() {
+    let api = Fixture::start();
+    let sent = [0, 1, 2, 3, 4].map(|project| api.submission(project));
+    let mut items = json!(sent);
+    items[0] = json!([[[null]]]);
+    items[3]["claim"]["epoch"] = json!(-1);
+
+    let request = api.post("/v1/submissions", json!({"submissions": items, "sole": true}));
+    let (response, sole) = tokio::join!(request, api.pack());
+    let reply: SubmitReply = parse(response).await.unwrap();
+    assert!(sole);
+    assert_eq!(reply.parcels.len(), 1);
+
+    let answers = reply.into_answers(&sent).unwrap();
+    for bad in [0, 3] {
+        assert!(answers[bad].as_ref().unwrap_err().is(RefusalCode::Malformed));
+    }
+    for good in [1, 2, 4] {
+        let receipt = answers[good].as_ref().unwrap();
+        assert_eq!((receipt.claim(), receipt.verify(api.genesis())), (&sent[good].claim, Ok(())));
+    }
+}
+
+#[tokio::test]
+async fn one_submission_gets_a_whole_receipt_and_may_name_its_content_by_cid() {
+    let api = Fixture::start();
+    let claim = Claim { hash: Hash::of(b"hello world"), ..claim(0, 0, 0) };
+    let mut body = json!(claim.sign(api.genesis(), &api.keys[0]));
+    body["claim"]["hash"] = json!("bafkreifzjut3te2nhyekklss27nh3k72ysco7y32koao5eei66wof36n5e");
+
+    let (response, sole) = tokio::join!(api.post("/v1/submission", body), api.pack());
+    let receipt: Receipt = parse(response).await.unwrap();
+    assert_eq!((receipt.claim(), receipt.verify(api.genesis()), sole), (&claim, Ok(()), false));
+}
+
+#[tokio::test]
+async fn a_refusal_has_its_status_and_says_when_to_retry() {
+    let api = Fixture::start();
+    let refusal = RefusalCode::TooEarly.retry_after(1500);
+    let refuse = async { api.turn().await.calls.remove(0).answer.send(vec![Err(refusal)]) };
+    let (response, _) = tokio::join!(api.post("/v1/submission", json!(api.submission(0))), refuse);
+
+    assert_eq!(response.status(), 425);
+    assert_eq!(response.headers()["retry-after"], "2");
+    assert_eq!(parse::<()>(response).await.unwrap_err().refusal(), Some(refusal));
+}
+
+#[tokio::test]
+async fn a_request_that_is_unreadable_or_too_long_is_refused_whole_and_briefly() {
+    let api = Fixture::start();
+    let problem = async |body: String| {
+        parse::<()>(api.post("/v1/submissions", body).await).await.unwrap_err()
+    };
+    let long = json!({"submissions": "x".repeat(100_000)}).to_string();
+    for body in [String::new(), "{}".into(), "[".repeat(100_000), long] {
+        let problem = problem(body).await;
+        assert!(problem.is(RefusalCode::Malformed) && problem.message.len() < 300);
+    }
+    let many = json!({"submissions": vec![api.submission(0); MAX_SUBMISSIONS + 1]});
+    assert!(problem(many.to_string()).await.is(RefusalCode::TooLarge));
+}
