@@ -1,0 +1,86 @@
+use anyhow::{Context, Result};
+use tidemark_client::Client;
+use tidemark_types::api::BatchReply;
+use tidemark_types::{BatchHeader, Epoch, ProjectId, ProjectResult};
+
+use crate::mesh::Mesh;
+use crate::output::Output;
+
+/// How many results fit a screen beside their batch's summary.
+const SHOWN: usize = 10;
+
+/// Show a batch, or one project's result in it, verified against the genesis.
+#[derive(clap::Args)]
+pub struct Batch {
+    /// The epoch [default: the latest].
+    epoch: Option<Epoch>,
+    /// Show only this project's result. With --json, its proof too.
+    #[arg(long, value_name = "N")]
+    project: Option<ProjectId>,
+    /// Go on with each later epoch as it comes.
+    #[arg(long)]
+    follow: bool,
+    #[command(flatten)]
+    mesh: Mesh,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Batch {
+    pub async fn run(self) -> Result<()> {
+        let client = self.mesh.client()?;
+        let first = match self.epoch {
+            Some(epoch) => client.batch(epoch).await?,
+            None => client.latest().await?,
+        };
+        let epoch = first.as_ref().map(|batch| batch.epoch).or(self.epoch).unwrap_or_default();
+        if !self.follow {
+            return self.show(&client, &first.with_context(|| not_final(epoch))?).await;
+        }
+        let mut batches = client.follow(epoch);
+        loop {
+            self.show(&client, &batches.next().await?).await?;
+        }
+    }
+
+    async fn show(&self, client: &Client, reply: &BatchReply) -> Result<()> {
+        let epoch = reply.epoch;
+        if let Some(project) = self.project {
+            let proved = client.result(epoch, project).await?.with_context(|| not_final(epoch))?;
+            return self.output.show(&proved, format!("Epoch {epoch}, {}", result(&proved.result)));
+        }
+        let mut lines = vec![summary(&reply.batch.header)];
+        if let (Some(results), false) = (&reply.results, self.follow) {
+            lines.extend(results.iter().take(SHOWN).map(|shown| format!("  {}", result(shown))));
+            if results.len() > SHOWN {
+                lines
+                    .push(format!("  and {} more: use --project or --json", results.len() - SHOWN));
+            }
+        }
+        self.output.show(reply, lines.join("\n"))
+    }
+}
+
+fn not_final(epoch: Epoch) -> String {
+    format!("epoch {epoch} is not final yet: add --follow to wait for it")
+}
+
+pub fn summary(header: &BatchHeader) -> String {
+    let BatchHeader { epoch, entries, results, totals, .. } = header;
+    let contents = if header.is_gap() {
+        "a gap".into()
+    } else {
+        format!(
+            "{} submissions ({} late, {} in conflict), {} results ({} no-consensus)",
+            entries.count, totals.late, totals.conflict, results.count, totals.no_consensus
+        )
+    };
+    format!("Epoch {epoch}, batch {}: {contents}", header.hash())
+}
+
+pub fn result(&ProjectResult { project, hash, backers, submitters }: &ProjectResult) -> String {
+    match hash {
+        Some(hash) => format!("project {project}: {hash}, backed by {backers} of {submitters}"),
+        None => format!("project {project}: no-consensus, at best {backers} of {submitters}"),
+    }
+}

@@ -1,0 +1,111 @@
+//! A server's local settings: flags override the environment, which overrides the file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, anyhow};
+use serde::de::DeserializeOwned;
+
+use crate::output::read;
+
+#[derive(clap::Args)]
+pub struct ValidatorFlags {
+    /// The TOML file. Paths in it start from its folder [default: validator.toml, if there is one].
+    #[arg(long, env = "TIDEMARK_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The network's genesis [default: genesis.json].
+    #[arg(long, env = "TIDEMARK_GENESIS", value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// This validator's secret key [default: validator.key].
+    #[arg(long, env = "TIDEMARK_KEY", value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// This validator's share of the coin's key [default: coin.share].
+    #[arg(long, env = "TIDEMARK_COIN_SHARE", value_name = "FILE")]
+    coin_share: Option<PathBuf>,
+    /// The folder for the journal and the archive [default: data].
+    #[arg(long, env = "TIDEMARK_DATA_DIR", value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Where to listen for peers [default: 0.0.0.0:7400].
+    #[arg(long, env = "TIDEMARK_PEER_LISTEN", value_name = "IP:PORT")]
+    peer_listen: Option<SocketAddr>,
+    /// Where to listen for clients [default: 127.0.0.1:7401].
+    #[arg(long, env = "TIDEMARK_API_LISTEN", value_name = "IP:PORT")]
+    api_listen: Option<SocketAddr>,
+    /// The anchor log [default: http://127.0.0.1:7402].
+    #[arg(long, env = "TIDEMARK_ANCHOR", value_name = "URL")]
+    anchor: Option<String>,
+    /// The most threads that check signatures [default: one a core, up to 4].
+    #[arg(long, env = "TIDEMARK_THREADS", value_name = "N")]
+    threads: Option<usize>,
+    /// Peers' addresses, separated by commas. Peers that are not named keep the file's.
+    #[arg(long, env = "TIDEMARK_PEERS", value_name = "NAME=HOST:PORT", value_delimiter = ',', value_parser = peer)]
+    peers: Vec<(String, String)>,
+}
+
+impl ValidatorFlags {
+    pub fn resolve(self) -> Result<tidemark_node::Config> {
+        let (home, mut file): (_, tidemark_node::Config) = load(self.config, "validator.toml")?;
+        file.peers.extend(self.peers);
+        Ok(tidemark_node::Config {
+            genesis: self.genesis.unwrap_or(home.join(file.genesis)),
+            key: self.key.unwrap_or(home.join(file.key)),
+            coin_share: self.coin_share.unwrap_or(home.join(file.coin_share)),
+            data_dir: self.data_dir.unwrap_or(home.join(file.data_dir)),
+            peer_listen: self.peer_listen.unwrap_or(file.peer_listen),
+            api_listen: self.api_listen.unwrap_or(file.api_listen),
+            anchor: self.anchor.unwrap_or(file.anchor),
+            threads: self.threads.or(file.threads),
+            ..file
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct AnchorFlags {
+    /// The TOML file. Paths in it start from its folder [default: anchor.toml, if there is one].
+    #[arg(long, env = "TIDEMARK_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The network's genesis [default: genesis.json].
+    #[arg(long, env = "TIDEMARK_GENESIS", value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// The folder for the log [default: anchor-data].
+    #[arg(long, env = "TIDEMARK_DATA_DIR", value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Where to listen, for validators and readers alike [default: 127.0.0.1:7402].
+    #[arg(long, env = "TIDEMARK_LISTEN", value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+}
+
+impl AnchorFlags {
+    pub fn resolve(self) -> Result<tidemark_anchor::Config> {
+        let (home, file): (_, tidemark_anchor::Config) = load(self.config, "anchor.toml")?;
+        Ok(tidemark_anchor::Config {
+            genesis: self.genesis.unwrap_or(home.join(file.genesis)),
+            data_dir: self.data_dir.unwrap_or(home.join(file.data_dir)),
+            listen: self.listen.unwrap_or(file.listen),
+        })
+    }
+}
+
+/// The file's folder and its settings.
+fn load<T: DeserializeOwned + Default>(
+    named: Option<PathBuf>,
+    usual: &str,
+) -> Result<(PathBuf, T)> {
+    let Some(path) = named.or_else(|| Path::new(usual).exists().then(|| usual.into())) else {
+        return Ok(Default::default());
+    };
+    let text = read(&path)?;
+    // The parser's own report quotes the line, which is a secret if this is a key file by mistake.
+    let settings = toml::from_slice(&text).map_err(|error| {
+        let before = &text[..error.span().map_or(0, |span| span.start)];
+        let line = before.split(|&byte| byte == b'\n').count();
+        anyhow!("line {line} of {} is wrong: {}", path.display(), error.message())
+    })?;
+    Ok((path.with_file_name(""), settings))
+}
+
+fn peer(text: &str) -> Result<(String, String), &'static str> {
+    let (name, address) = text.split_once('=').ok_or("expected NAME=HOST:PORT")?;
+    Ok((name.into(), address.into()))
+}

@@ -1,0 +1,246 @@
+//! Founding a network: keys, the ceremony's steps, and the genesis.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidemark_ceremony::{Acceptance, Card, Closing, Dealing, Letter, Message, Operator, Roster};
+use tidemark_types::files::{read_genesis, read_key, write_genesis, write_key, write_secret};
+use tidemark_types::{Charter, Genesis, Limits, PublicKey, SecretKey};
+
+use crate::output::{Output, read, write, write_json};
+
+/// Make a key for a validator or a submitter, and print its public half.
+#[derive(clap::Args)]
+pub struct Keygen {
+    /// Where to keep the secret. An existing file is never replaced.
+    file: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Keygen {
+    pub fn run(self) -> Result<()> {
+        let key = SecretKey::generate(&mut rand::rng());
+        write_key(&self.file, &key)?;
+        self.output.show(&json!({ "key": key.public() }), key.public())
+    }
+}
+
+/// Found a network with other operators, by passing public files.
+///
+/// Each takes these steps in order, and waits for everyone's file before the next. Any step can be
+/// repeated.
+#[derive(clap::Subcommand)]
+pub enum Ceremony {
+    /// Step 1: write this operator's card.
+    Card {
+        /// The validator's name: lower-case letters, digits and hyphens.
+        #[arg(long)]
+        name: String,
+        #[command(flatten)]
+        desk: Desk,
+    },
+    /// Step 2: deal a part of the coin's key to everyone who has a card.
+    Deal(Desk),
+    /// Step 3: check what everyone dealt to this operator.
+    Accept(Desk),
+    /// Step 4: gather everyone's acceptance of this operator's dealing.
+    Close(Desk),
+    /// Step 5: write the genesis, and this operator's share of the coin's key.
+    Finish(Finish),
+}
+
+/// One operator's key and its copy of the public files.
+#[derive(clap::Args)]
+pub struct Desk {
+    /// This validator's secret key, from `tidemark keygen`.
+    #[arg(long, env = "TIDEMARK_KEY", value_name = "FILE", default_value = "validator.key")]
+    key: PathBuf,
+    /// The folder of public files, everyone's and this operator's own.
+    #[arg(long, value_name = "DIR", default_value = "ceremony")]
+    dir: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Args)]
+pub struct Finish {
+    /// The registry: one submitter's public key on each line.
+    #[arg(long, value_name = "FILE")]
+    submitters: PathBuf,
+    /// How many projects there are.
+    #[arg(long, value_name = "N")]
+    projects: u32,
+    /// When epoch 0 begins, in UTC, such as 2027-03-01T12:00:00Z.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
+    start: SystemTime,
+    /// The length of an epoch.
+    #[arg(long, value_name = "MS", default_value_t = 12_000)]
+    epoch_ms: u32,
+    /// Where to write the genesis.
+    #[arg(long, env = "TIDEMARK_GENESIS", value_name = "FILE", default_value = "genesis.json")]
+    genesis: PathBuf,
+    /// Where to write the secret share.
+    #[arg(long, env = "TIDEMARK_COIN_SHARE", value_name = "FILE", default_value = "coin.share")]
+    coin_share: PathBuf,
+    #[command(flatten)]
+    desk: Desk,
+}
+
+impl Ceremony {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Card { name, desk } => desk.card(&name),
+            Self::Deal(desk) => desk.step::<Dealing>("accept", |_, operator| Ok(operator.deal())),
+            Self::Accept(desk) => desk.step::<Acceptance>("close", |roster, operator| {
+                Ok(operator.accept(&desk.letters(roster)?)?)
+            }),
+            Self::Close(desk) => desk.step::<Closing>("finish", |roster, operator| {
+                Ok(operator.close(&desk.letters(roster)?)?)
+            }),
+            Self::Finish(finish) => finish.run(),
+        }
+    }
+}
+
+impl Desk {
+    fn card(&self, name: &str) -> Result<()> {
+        let card = Card::new(name, &read_key(&self.key)?)?;
+        fs::create_dir_all(&self.dir)
+            .with_context(|| format!("cannot make {}", self.dir.display()))?;
+        let file = self.file(name, "card");
+        write_json(&file, &card)?;
+        self.output.show(&json!({ "file": file }), what_next(&file, "deal"))
+    }
+
+    fn step<M: Message>(
+        &self,
+        next: &str,
+        take: impl FnOnce(&Roster, &Operator) -> Result<Letter>,
+    ) -> Result<()> {
+        let roster = self.roster()?;
+        let operator = Operator::new(&roster, &read_key(&self.key)?)?;
+        let file = self.file(operator.name(), M::FILE);
+        write(&file, take(&roster, &operator)?)?;
+        let names: Vec<_> = roster.cards().iter().map(|card| card.name.as_str()).collect();
+        let text = format!(
+            "The {} cards are those of {}.\n{}",
+            names.len(),
+            names.join(", "),
+            what_next(&file, next)
+        );
+        self.output.show(&json!({ "file": file, "operators": names }), text)
+    }
+
+    fn roster(&self) -> Result<Roster> {
+        let mut cards = Vec::new();
+        for entry in fs::read_dir(&self.dir)
+            .with_context(|| format!("cannot read {}", self.dir.display()))?
+        {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "card") {
+                let card = serde_json::from_slice(&read(&path)?);
+                cards.push(card.with_context(|| format!("{} is not a card", path.display()))?);
+            }
+        }
+        Roster::new(cards)
+            .with_context(|| format!("cannot use the cards in {}", self.dir.display()))
+    }
+
+    fn letters<M: Message>(&self, roster: &Roster) -> Result<Vec<M>> {
+        let files = roster.cards().iter().map(|card| self.file(&card.name, M::FILE));
+        let letters = files.map(|file| file.exists().then(|| read(&file)).transpose());
+        Ok(roster.open(&letters.collect::<Result<Vec<_>>>()?)?)
+    }
+
+    fn file(&self, name: &str, kind: &str) -> PathBuf {
+        self.dir.join(name).with_extension(kind)
+    }
+}
+
+fn what_next(file: &Path, step: &str) -> String {
+    format!(
+        "Send {} to every operator. When you have all of theirs: tidemark ceremony {step}",
+        file.display()
+    )
+}
+
+impl Finish {
+    fn run(self) -> Result<()> {
+        let (desk, submitters) = (&self.desk, read_registry(&self.submitters)?);
+        let roster = desk.roster()?;
+        let operator = Operator::new(&roster, &read_key(&desk.key)?)?;
+        let outcome = operator.finish(&desk.letters(&roster)?, &desk.letters(&roster)?)?;
+        let genesis = Genesis::new(Charter {
+            start_ms: self.start.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?,
+            epoch_ms: self.epoch_ms,
+            limits: Limits::for_submitters(submitters.len()),
+            validators: roster.members(),
+            coin: outcome.coin,
+            projects: self.projects,
+            submitters,
+        })?;
+        ensure!(
+            !self.genesis.exists() || read_genesis(&self.genesis)?.hash() == genesis.hash(),
+            "{} already holds another genesis: move it aside if this one is to replace it",
+            self.genesis.display()
+        );
+        write_secret(&self.coin_share, &outcome.share)?;
+        write_genesis(&self.genesis, genesis.charter())?;
+        show(
+            &desk.output,
+            &genesis,
+            "\nCheck that every operator has this hash. Then: tidemark init",
+        )
+    }
+}
+
+fn read_registry(path: &Path) -> Result<Vec<PublicKey>> {
+    let text = read(path)?;
+    let key = |(line, text): (u32, &str)| {
+        text.trim()
+            .parse()
+            .with_context(|| format!("line {line} of {} is not a public key", path.display()))
+    };
+    (1..).zip(String::from_utf8_lossy(&text).trim_end().lines()).map(key).collect()
+}
+
+/// Check a genesis, and print its hash and what it holds.
+#[derive(clap::Args)]
+pub struct ShowGenesis {
+    /// The genesis.
+    #[arg(env = "TIDEMARK_GENESIS", default_value = "genesis.json")]
+    file: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl ShowGenesis {
+    pub fn run(self) -> Result<()> {
+        show(&self.output, &read_genesis(&self.file)?, "")
+    }
+}
+
+fn show(output: &Output, genesis: &Genesis, advice: &str) -> Result<()> {
+    let Charter { start_ms, epoch_ms, validators, projects, submitters, .. } = genesis.charter();
+    let (hash, quorum, submitters) =
+        (genesis.hash(), genesis.committee().quorum(), submitters.len());
+    let start =
+        humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_millis(*start_ms));
+    let mut text = format!(
+        "Epochs of {epoch_ms} ms from {start}; {submitters} submitters; {projects} projects.\n\
+         {} validators, of which {quorum} are a quorum:\n",
+        validators.len(),
+    );
+    for (index, member) in validators.iter().enumerate() {
+        text += &format!("{index:>4}  {}  {}\n", member.key, member.name);
+    }
+    let summary = json!({
+        "hash": hash, "start_ms": start_ms, "epoch_ms": epoch_ms, "validators": validators,
+        "quorum": quorum, "submitters": submitters, "projects": projects,
+    });
+    output.show(&summary, format!("{text}Genesis {hash}{advice}"))
+}

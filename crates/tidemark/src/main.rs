@@ -1,0 +1,91 @@
+//! The command line. It parses, calls the other crates and prints; it decides nothing.
+
+mod batch;
+mod config;
+mod found;
+mod mesh;
+mod output;
+mod serve;
+mod status;
+mod submit;
+mod verify;
+
+use std::io::ErrorKind;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Turns each epoch's signed submissions into one anchored batch. To see it work: tidemark devnet
+#[derive(Parser)]
+#[command(name = "tidemark", version)]
+enum Command {
+    Devnet(tidemark_lab::devnet::Args),
+
+    Submit(submit::Submit),
+    Verify(verify::Verify),
+    Batch(batch::Batch),
+    Status(status::Status),
+
+    Keygen(found::Keygen),
+    #[command(subcommand)]
+    Ceremony(found::Ceremony),
+    Genesis(found::ShowGenesis),
+    Init(serve::Init),
+    Validator(serve::Validator),
+    Anchor(serve::Anchor),
+    Rescue(serve::Rescue),
+
+    Bench(tidemark_lab::bench::Args),
+    Layout(tidemark_lab::layout::Args),
+    Load(tidemark_lab::load::Args),
+    Audit(tidemark_lab::audit::Args),
+}
+
+impl Command {
+    fn run(self) -> anyhow::Result<ExitCode> {
+        let success = |()| ExitCode::SUCCESS;
+        match self {
+            Self::Devnet(args) => args.run(),
+            Self::Submit(args) => mesh::block_on(args.run()),
+            Self::Verify(args) => mesh::block_on(args.run()),
+            Self::Batch(args) => mesh::block_on(args.run()).map(success),
+            Self::Status(args) => mesh::block_on(args.run()),
+            Self::Keygen(args) => args.run().map(success),
+            Self::Ceremony(step) => step.run().map(success),
+            Self::Genesis(args) => args.run().map(success),
+            Self::Init(args) => args.run().map(success),
+            Self::Validator(args) => args.run().map(success),
+            Self::Anchor(args) => args.run().map(success),
+            Self::Rescue(args) => args.run().map(success),
+            Self::Bench(args) => args.run(),
+            Self::Layout(args) => args.run(),
+            Self::Load(args) => args.run(),
+            Self::Audit(args) => args.run(),
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    Command::parse().run().unwrap_or_else(|error| {
+        // `head` has seen enough, which is not worth a message.
+        if !matches!(error.downcast_ref::<std::io::Error>(), Some(io) if io.kind() == ErrorKind::BrokenPipe) {
+            eprintln!("error: {error:#}");
+        }
+        ExitCode::FAILURE
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn no_two_flags_clash_and_every_command_says_what_it_does() {
+        Command::command().debug_assert();
+        for command in Command::command().get_subcommands() {
+            assert!(command.get_about().is_some(), "{}", command.get_name());
+        }
+    }
+}

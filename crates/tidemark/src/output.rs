@@ -1,0 +1,35 @@
+//! Readable by default, JSON for scripts.
+
+use std::fmt::Display;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+#[derive(clap::Args)]
+pub struct Output {
+    /// Print JSON, one value a line.
+    #[arg(long)]
+    json: bool,
+}
+
+impl Output {
+    /// Prints one of two forms of the same answer.
+    pub fn show(&self, value: &impl Serialize, text: impl Display) -> Result<()> {
+        let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
+        Ok(writeln!(std::io::stdout(), "{line}")?)
+    }
+}
+
+pub fn read(path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub fn write(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
+    std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    write(path, serde_json::to_string_pretty(value)? + "\n")
+}

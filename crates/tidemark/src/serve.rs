@@ -1,0 +1,126 @@
+//! Running a validator or the anchor log.
+
+use std::io::IsTerminal;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::config::{AnchorFlags, ValidatorFlags};
+use crate::output::Output;
+
+/// Prepare a validator's data folder, once, before the network's first start.
+///
+/// Never run it for a replaced disk: a validator that finds its folder empty recovers by itself.
+#[derive(clap::Args)]
+pub struct Init {
+    #[command(flatten)]
+    flags: ValidatorFlags,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Init {
+    pub fn run(self) -> Result<()> {
+        let config = self.flags.resolve()?;
+        tidemark_node::init(&config)?;
+        let text = format!("{} is ready. Next: tidemark validator", config.data_dir.display());
+        self.output.show(&json!({ "data_dir": config.data_dir }), text)
+    }
+}
+
+/// Run a validator, until SIGTERM or Ctrl-C.
+#[derive(clap::Args)]
+pub struct Validator {
+    #[command(flatten)]
+    flags: ValidatorFlags,
+    #[command(flatten)]
+    logs: Logs,
+}
+
+impl Validator {
+    pub fn run(self) -> Result<()> {
+        self.logs.start();
+        tidemark_node::run(&self.flags.resolve()?)
+    }
+}
+
+/// Run the anchor log, until SIGTERM or Ctrl-C.
+#[derive(clap::Args)]
+pub struct Anchor {
+    #[command(flatten)]
+    flags: AnchorFlags,
+    #[command(flatten)]
+    logs: Logs,
+}
+
+impl Anchor {
+    pub fn run(self) -> Result<()> {
+        self.logs.start();
+        let config = self.flags.resolve()?;
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        runtime.block_on(tidemark_anchor::run(&config, tidemark_node::terminated()))
+    }
+}
+
+/// Let a stopped validator go on after more than a third of the mesh lost their disks at once.
+#[derive(clap::Args)]
+pub struct Rescue {
+    #[command(flatten)]
+    flags: ValidatorFlags,
+    /// The API of a validator that may still have old batches. Repeat it for each.
+    #[arg(long, value_name = "URL")]
+    from: Vec<String>,
+    /// Keep just the anchor log's part of any batch whose entries none of those has.
+    #[arg(long)]
+    without_entries: bool,
+    /// Go ahead. Without this it only says what is at risk.
+    #[arg(long)]
+    accept_the_risk: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Rescue {
+    pub fn run(self) -> Result<()> {
+        ensure!(
+            self.accept_the_risk,
+            "a rescue keeps every anchored batch and gives up the rest: receipts for epochs that are \
+             not anchored may never be honoured, and a batch that was final but not anchored may be \
+             replaced. Agree on it with the other operators (docs/operators.md), then repeat this \
+             with --accept-the-risk"
+        );
+        let rescue =
+            tidemark_node::rescue(&self.flags.resolve()?, &self.from, self.without_entries)?;
+        let tidemark_node::Rescue { next, fetched, hollow } = rescue;
+        let text = format!(
+            "Fetched {fetched} batches, {hollow} of them without entries. This validator will go on \
+             from epoch {next}: start it once every operator has seen that same number."
+        );
+        self.output.show(&rescue, text)
+    }
+}
+
+#[derive(clap::Args)]
+struct Logs {
+    /// What to log on standard error: a level, or a list such as warn,tidemark_node=debug.
+    #[arg(long, env = "TIDEMARK_LOG", value_name = "FILTER", default_value = "info")]
+    log: Targets,
+    /// Log JSON, one event a line.
+    #[arg(long, env = "TIDEMARK_LOG_JSON")]
+    json: bool,
+}
+
+impl Logs {
+    fn start(self) {
+        let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+        let lines = if self.json {
+            lines.json().flatten_event(true).boxed()
+        } else {
+            lines.with_target(false).with_ansi(std::io::stderr().is_terminal()).boxed()
+        };
+        tracing_subscriber::registry().with(lines).with(self.log).init();
+    }
+}

@@ -1,0 +1,120 @@
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use futures_util::future::{join, join_all};
+use serde::Serialize;
+use serde_json::json;
+use tidemark_client::Client;
+use tidemark_types::api::{self, AnchorStatus, State};
+use tidemark_types::{Hash, ValidatorId};
+
+use crate::mesh::Mesh;
+use crate::output::Output;
+
+/// Show what each validator and the anchor log say of themselves.
+///
+/// Exits with 0 if a quorum of validators is ready, and 1 otherwise.
+#[derive(clap::Args)]
+pub struct Status {
+    #[command(flatten)]
+    mesh: Mesh,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Answer<T> {
+    Given(T),
+    Failed { error: String },
+}
+
+impl<T> From<Result<T>> for Answer<T> {
+    fn from(result: Result<T>) -> Self {
+        result.map_or_else(|error| Self::Failed { error: error.to_string() }, Self::Given)
+    }
+}
+
+impl Status {
+    pub async fn run(self) -> Result<ExitCode> {
+        let client = self.mesh.client()?;
+        let (genesis, epoch) = (client.genesis(), client.current_epoch());
+        let asked = genesis.committee().members().map(|id| validator(&client, id));
+        let (validators, anchor) = join(join_all(asked), anchor(&client)).await;
+        let validators: Vec<Answer<_>> = validators.into_iter().map(Answer::from).collect();
+        let anchor = Answer::from(anchor);
+
+        let members = &genesis.charter().validators;
+        let width =
+            members.iter().map(|member| member.name.len()).fold("anchor log".len(), usize::max);
+        let mut lines = vec![format!("{:width$}  state       peers  next epoch  last lag", "")];
+        for (member, answer) in members.iter().zip(&validators) {
+            lines.push(format!("{:width$}  {}", member.name, answer.describe(row)));
+        }
+        let log = |status: &AnchorStatus| {
+            let state = if status.rivals == 0 { "ready" } else { "SAW A RIVAL" };
+            format!("{state:17}{:>12}", status.next)
+        };
+        lines.push(format!("{:width$}  {}", "anchor log", anchor.describe(log)));
+
+        let is_ready = |answer: &&Answer<api::Status>| matches!(answer, Answer::Given(status) if status.state == State::Ready);
+        let (ready, quorum) =
+            (validators.iter().filter(is_ready).count(), genesis.committee().quorum());
+        lines.push(format!(
+            "\nEpoch {epoch}: {ready} of {} validators are ready, and {quorum} are needed.",
+            members.len()
+        ));
+        let report = json!({ "epoch": epoch, "ready": ready, "quorum": quorum, "validators": validators, "anchor": anchor });
+        self.output.show(&report, lines.join("\n"))?;
+        Ok(if ready >= quorum { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+impl<T> Answer<T> {
+    fn describe(&self, row: impl Fn(&T) -> String) -> String {
+        match self {
+            Self::Given(status) => row(status),
+            // A server chooses the words of its own refusal.
+            Self::Failed { error } => error.replace(char::is_control, " "),
+        }
+    }
+}
+
+async fn validator(client: &Client, id: ValidatorId) -> Result<api::Status> {
+    let status = client.validator(id).status().await?;
+    same_network(client, status.genesis)?;
+    ensure!(
+        status.validator == id,
+        "its URL leads to validator {}: check the order in the mesh file",
+        status.validator
+    );
+    Ok(status)
+}
+
+async fn anchor(client: &Client) -> Result<AnchorStatus> {
+    let status = client.anchor().anchor_status().await?;
+    same_network(client, status.genesis)?;
+    Ok(status)
+}
+
+fn same_network(client: &Client, genesis: Hash) -> Result<()> {
+    ensure!(genesis == client.genesis().hash(), "it runs another genesis, {genesis}");
+    Ok(())
+}
+
+fn row(status: &api::Status) -> String {
+    let state = match status.state {
+        State::Starting => "starting",
+        State::Recovering => "recovering",
+        State::Behind => "behind",
+        State::NoQuorum => "no quorum",
+        State::Ready => "ready",
+    };
+    let peers = status.peers.iter().filter(|peer| peer.reachable).count();
+    let lag = status.recent.last().and_then(|epoch| epoch.lag_ms);
+    format!(
+        "{state:10}{peers:>7}{:>12}{:>10}",
+        status.next,
+        lag.map_or("-".into(), |ms| format!("{ms} ms"))
+    )
+}

@@ -1,0 +1,156 @@
+//! Checking what validators hand out, trusting none of them.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use serde_json::json;
+use tidemark_client::{Client, Verdict};
+use tidemark_types::api::{BatchReply, ResultReply};
+use tidemark_types::files::read_genesis;
+use tidemark_types::{Claim, Evidence, Fate, Genesis, Invalid, Receipt};
+
+use crate::batch;
+use crate::mesh::Mesh;
+use crate::output::{Output, read};
+
+/// The exit code while the batch that will tell is not anchored. A usage error has 2.
+const PENDING: u8 = 3;
+const POLL: Duration = Duration::from_millis(500);
+
+/// Check a receipt and whether its promise was kept; or check a batch, a result or evidence.
+///
+/// Exits with 0 if all is well, 3 if it is too early to tell, and 1 otherwise.
+#[derive(clap::Args)]
+pub struct Verify {
+    /// The JSON file, as `submit`, `batch` or the API gave it.
+    file: PathBuf,
+    /// Use no network: check only the signatures and proofs, against this genesis.
+    #[arg(long, value_name = "GENESIS")]
+    offline: Option<PathBuf>,
+    /// Wait until the batch that will tell is anchored.
+    #[arg(long, conflicts_with = "offline")]
+    wait: bool,
+    #[command(flatten)]
+    mesh: Mesh,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "it is not a receipt, a batch, a result or evidence")]
+enum Document {
+    Receipt(Receipt),
+    Batch(BatchReply),
+    Result(ResultReply),
+    Evidence(Vec<Evidence>),
+}
+
+impl Verify {
+    pub async fn run(self) -> Result<ExitCode> {
+        let invalid = || format!("{} is not valid", self.file.display());
+        let document: Document =
+            serde_json::from_slice(&read(&self.file)?).with_context(invalid)?;
+        let check = |genesis: &Genesis| document.check(genesis).with_context(invalid);
+        let proves = if let Some(genesis) = &self.offline {
+            check(&read_genesis(genesis)?)?
+        } else {
+            let client = self.mesh.client()?;
+            let proves = check(client.genesis())?;
+            if let Document::Receipt(receipt) = &document {
+                return judge(&client, receipt, self.wait, &self.output).await;
+            }
+            proves
+        };
+        self.output.show(&json!({ "verdict": "valid" }), format!("Valid. {proves}"))?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Document {
+    /// What the document proves.
+    fn check(&self, genesis: &Genesis) -> Result<String, Invalid> {
+        match self {
+            Self::Receipt(receipt) => receipt.verify(genesis).map(|()| promise(receipt)),
+            Self::Batch(reply) => {
+                reply.verify(genesis).map(|()| batch::summary(&reply.batch.header))
+            }
+            Self::Result(ResultReply { result, batch, proof }) => {
+                batch.verify(genesis)?;
+                let shown = batch.header.result(result.project, proof)?;
+                let text = format!("Epoch {}, {}", batch.header.epoch, batch::result(result));
+                (shown == *result).then_some(text).ok_or(Invalid::Contents)
+            }
+            Self::Evidence(forks) => {
+                forks.iter().try_fold(format!("{} forks.", forks.len()), |text, fork| {
+                    fork.verify(genesis)?;
+                    let name = &genesis.charter().validators[fork.lane().index()].name;
+                    Ok(format!("{text} {name} forked its lane in epoch {}.", fork.epoch()))
+                })
+            }
+        }
+    }
+}
+
+/// What a valid receipt promises.
+pub fn promise(receipt: &Receipt) -> String {
+    let Claim { project, epoch, submitter, hash } = receipt.claim();
+    format!(
+        "Saved: submitter {submitter} says {hash} for project {project} in epoch {epoch}.\n\
+         A quorum promises that the batch of epoch {} or an earlier one lists it.",
+        receipt.deadline()
+    )
+}
+
+/// Says whether the anchor log's batches keep a receipt's promise.
+pub async fn judge(
+    client: &Client,
+    receipt: &Receipt,
+    wait: bool,
+    output: &Output,
+) -> Result<ExitCode> {
+    let mut verdict = client.check_promise(receipt).await?;
+    while wait && verdict == Verdict::Pending {
+        tokio::time::sleep(POLL).await;
+        verdict = client.check_promise(receipt).await?;
+    }
+    let deadline = receipt.deadline();
+    let (code, text) = match verdict {
+        Verdict::Kept { epoch, fate } => (
+            ExitCode::SUCCESS,
+            format!(
+                "Kept: the anchored batch of epoch {epoch} lists the submission. {}",
+                explain(fate)
+            ),
+        ),
+        Verdict::Pending => (
+            PENDING.into(),
+            format!(
+                "Pending: the receipt is valid, and epoch {deadline} is not anchored yet. Add --wait to wait for it."
+            ),
+        ),
+        Verdict::Broken { .. } => (
+            ExitCode::FAILURE,
+            format!(
+                "BROKEN: no anchored batch up to epoch {deadline} lists the submission. --json prints the proofs."
+            ),
+        ),
+    };
+    output.show(&verdict, text)?;
+    Ok(code)
+}
+
+fn explain(fate: Fate) -> &'static str {
+    match fate {
+        Fate::Backed => "It backed the project's result.",
+        Fate::Outvoted => "It was outvoted.",
+        Fate::NoConsensus => "It counted, and no hash had a majority.",
+        Fate::Late => "It was late, and changed no result.",
+        Fate::Conflict => "Its submitter signed another hash too, so it backed neither.",
+        Fate::Pending | Fate::Absent | Fate::Unknown => {
+            unreachable!("a listed submission's fate is known")
+        }
+    }
+}
