@@ -85,3 +85,57 @@ fn requests(plan: &Plan, rows: &[Row]) -> Vec<Request> {
     }
     requests
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mesh::Network;
+    use crate::workload::{Trace, Workload};
+
+    const ROW: Row =
+        Row { at_ms: 5, submitter: 0, project: 0, epoch: 0, variant: 0, validator: 2, forged: 0 };
+
+    fn plan(workload: Workload) -> Plan {
+        let folder = tempfile::tempdir().unwrap();
+        let spec = workload.spec(4, 2).scaled(0.005);
+        let network = Network::found(folder.path(), &spec, 1, || 1_000).unwrap();
+        Plan::new(network.genesis, Vec::new(), Trace::generate(workload, spec, 1), 1, Epoch(1))
+    }
+
+    /// Each request's first validator, how many it goes to, and its projects.
+    fn outline(rows: &[Row]) -> Vec<(u8, usize, Vec<u32>)> {
+        let outline = |request: Request| {
+            assert_eq!(request.at_ms, 13_005);
+            let projects = request.claims.iter().map(|(claim, _)| claim.project.0).collect();
+            (request.first.0, request.validators.len(), projects)
+        };
+        requests(&plan(Workload::Quarry), rows).into_iter().map(outline).collect()
+    }
+
+    #[test]
+    fn rows_for_the_same_validators_share_a_request_and_equal_rows_fan_out() {
+        let row = |project, validator| Row { project, validator, ..ROW };
+        let rows = [row(0, 2), row(1, 2), row(2, 3), row(2, 1), row(3, 1), row(3, 3), row(4, 0)];
+        assert_eq!(outline(&rows), [(2, 1, vec![0, 1]), (3, 2, vec![2, 3]), (0, 1, vec![4])]);
+    }
+
+    #[test]
+    fn a_row_may_name_any_epoch_since_the_genesis() {
+        let rows = [-2, -1, 900].map(|epoch| Row { epoch, project: (epoch + 2) as u32, ..ROW });
+        assert_eq!(outline(&rows), [(2, 1, vec![1, 902])]);
+    }
+
+    #[test]
+    fn shards_together_send_just_what_one_process_would() {
+        let whole = plan(Workload::Fanout);
+        let dealt = |shard: &str| {
+            let (signer, mut hands) = mpsc::channel(1 << 16);
+            run(&Plan { shard: shard.parse().unwrap(), ..whole.clone() }, &[signer]).unwrap();
+            std::iter::from_fn(move || hands.try_recv().ok()).flatten()
+        };
+        let mut merged: Vec<_> = ["0/3", "1/3", "2/3"].into_iter().flat_map(dealt).collect();
+        merged.sort_by_key(|request| (request.at_ms, request.submitter));
+        assert!(merged.len() > 300);
+        assert_eq!(merged, Vec::from_iter(dealt("0/1")));
+    }
+}
