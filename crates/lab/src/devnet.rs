@@ -100,7 +100,7 @@ Each validator has a status page, such as {page}. In another terminal, try:
   export TIDEMARK_MESH={dir}/mesh.json
   {program} status
   {program} submit --key {dir}/submitter-0.key --project 0 --hash {hash} --out receipt.json
-  {program} verify receipt.json
+  {program} verify receipt.json --wait
   {program} batch
   kill -9 {process}    # {last}, which the mesh can do without; to bring it back:
   {program} validator --config {dir}/{last}/validator.toml
