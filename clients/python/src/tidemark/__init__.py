@@ -1,0 +1,42 @@
+"""A client for Tidemark that trusts the genesis, and no single server."""
+
+from .client import Client, Submitter, Unavailable
+from .codec import Invalid, dump, load
+from .hashes import parse_hash, to_cid
+from .keys import SecretKey
+from .shapes import (
+    AckedReceipt,
+    Batch,
+    Claim,
+    Fate,
+    ListedReceipt,
+    ProjectResult,
+    Receipt,
+    Submission,
+    load_receipt,
+)
+from .transport import Refused
+from .verify import Genesis
+
+__all__ = [
+    "AckedReceipt",
+    "Batch",
+    "Claim",
+    "Client",
+    "Fate",
+    "Genesis",
+    "Invalid",
+    "ListedReceipt",
+    "ProjectResult",
+    "Receipt",
+    "Refused",
+    "SecretKey",
+    "Submission",
+    "Submitter",
+    "Unavailable",
+    "dump",
+    "load",
+    "load_receipt",
+    "parse_hash",
+    "to_cid",
+]

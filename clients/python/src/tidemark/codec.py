@@ -1,0 +1,105 @@
+"""The two forms of every value, Borsh and JSON, both read off its type annotations."""
+
+import dataclasses
+import enum
+import typing
+from collections.abc import Iterator
+from typing import Annotated, Any, TypeVar
+
+T = TypeVar("T")
+
+# The number is the width in bytes. A list with a width is a bitmap.
+U8 = Annotated[int, 1]
+U32 = Annotated[int, 4]
+U64 = Annotated[int, 8]
+Bytes32 = Annotated[bytes, 32]
+Bytes64 = Annotated[bytes, 64]
+ValidatorSet = Annotated[list[U8], 16]
+
+
+class Invalid(ValueError):
+    """Something that should prove itself does not."""
+
+
+def encode(value: Any, shape: Any = None) -> bytes:
+    """The one binary encoding of a value. A dataclass is its own shape."""
+    shape, width = _split(shape or type(value))
+    origin, arguments = typing.get_origin(shape), typing.get_args(shape)
+    if shape is bool:
+        return bytes([value])
+    if shape is int:
+        return int.to_bytes(value, width, "little")
+    if shape is str:
+        return encode(value.encode())
+    if shape is bytes:
+        return (b"" if width else encode(len(value), U32)) + bytes(value)
+    if origin is list and width:
+        return sum(1 << member for member in value).to_bytes(width, "little")
+    if origin is list:
+        return encode(len(value), U32) + b"".join(encode(item, arguments[0]) for item in value)
+    if type(None) in arguments:
+        return b"\0" if value is None else b"\1" + encode(value, arguments[0])
+    if isinstance(value, enum.Enum):
+        return bytes([list(shape).index(value)])
+    return b"".join(encode(getattr(value, name), field) for name, field in _fields(shape))
+
+
+def load(shape: type[T], json: Any) -> T:
+    """Reads parsed JSON from anywhere. Whatever it returns can be encoded."""
+    try:
+        return typing.cast(T, _load(shape, json))
+    except (KeyError, TypeError, ValueError) as error:
+        raise Invalid(f"not a {shape.__name__}: {error!r}") from error
+
+
+def dump(value: Any) -> Any:
+    """The JSON form of a value, ready for `json.dumps`."""
+    if dataclasses.is_dataclass(value):
+        return {field.name: dump(getattr(value, field.name)) for field in dataclasses.fields(value)}
+    if isinstance(value, list):
+        return [dump(item) for item in value]
+    return value.hex() if isinstance(value, bytes) else value
+
+
+def _load(shape: Any, json: Any) -> Any:
+    shape, width = _split(shape)
+    origin, arguments = typing.get_origin(shape), typing.get_args(shape)
+    if shape in (bool, int, str):
+        _expect(type(json) is shape and (not width or 0 <= json < 256**width), json)
+        return json
+    if shape is bytes:
+        data = bytes.fromhex(json)
+        _expect(width in (0, len(data)), json)
+        return data
+    if origin is list:
+        _expect(isinstance(json, list), json)
+        items = [_load(arguments[0], item) for item in json]
+        # A signer that was listed twice would count twice toward a quorum.
+        _expect(not width or items == sorted(set(items) & set(range(8 * width))), json)
+        return items
+    if type(None) in arguments:
+        return None if json is None else _load(arguments[0], json)
+    if origin is None and issubclass(shape, enum.Enum):
+        return shape(json)
+    return (origin or shape)(**{name: _load(field, json[name]) for name, field in _fields(shape)})
+
+
+def _expect(holds: bool, json: Any) -> None:
+    if not holds:
+        raise ValueError(f"unexpected {json!r:.80}")
+
+
+def _split(shape: Any) -> tuple[Any, int]:
+    if typing.get_origin(shape) is Annotated:
+        inner, width = typing.get_args(shape)
+        return inner, width
+    return shape, 0
+
+
+def _fields(shape: Any) -> Iterator[tuple[str, Any]]:
+    """A dataclass's fields in order, with its type argument filled in if it has one."""
+    for field in dataclasses.fields(typing.get_origin(shape) or shape):
+        declared: Any = field.type
+        if field.init:
+            generic = getattr(declared, "__parameters__", ())
+            yield field.name, declared[typing.get_args(shape)] if generic else declared

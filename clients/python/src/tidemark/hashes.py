@@ -1,0 +1,62 @@
+"""SHA-256 as Tidemark uses it: tagged hashes, Merkle trees, and content hashes as text."""
+
+import base64
+import re
+from hashlib import sha256
+from typing import Any
+
+from .codec import Invalid, encode
+
+_CID_PREFIX = bytes([0x01, 0x55, 0x12, 32])
+
+
+def parse_hash(text: str) -> bytes:
+    """The 32 bytes of a content hash, given as hex or as a raw SHA-256 CID."""
+    if re.fullmatch("[0-9a-fA-F]{64}", text):
+        return bytes.fromhex(text)
+    if re.fullmatch("bafkrei[a-h][a-z2-7]{50}[aeimquy4]", text):
+        return base64.b32decode(text[1:] + "======", casefold=True).removeprefix(_CID_PREFIX)
+    raise Invalid(f"{text!r} is neither 64 hex digits nor a raw SHA-256 CID (bafkrei...)")
+
+
+def to_cid(content_hash: bytes) -> str:
+    """The raw SHA-256 CID of a content hash."""
+    return "b" + base64.b32encode(_CID_PREFIX + content_hash).decode().rstrip("=").lower()
+
+
+def tagged(tag: str, value: Any) -> bytes:
+    """The hash of a value's encoding, behind a tag that keeps kinds of value apart."""
+    return sha256(encode(f"tidemark/v1/{tag}") + encode(value)).digest()
+
+
+def merkle_root(leaves: list[bytes]) -> bytes:
+    """The root of the tree over encoded leaves."""
+    level = [_leaf(leaf) for leaf in leaves] or [bytes(32)]
+    while len(level) > 1:
+        odd = level[-1:] if len(level) % 2 else []
+        level = [_node(*pair) for pair in zip(level[::2], level[1::2], strict=False)] + odd
+    return level[0]
+
+
+def check_path(leaf: bytes, index: int, leaves: int, path: list[bytes], root: bytes) -> None:
+    """Checks that an encoded leaf is number `index` of the `leaves` under `root`."""
+    if index >= leaves:
+        raise Invalid("the index is past the last leaf")
+    node, used = _leaf(leaf), 0
+    while leaves > 1:
+        if index ^ 1 < leaves:
+            if used == len(path):
+                raise Invalid("the Merkle path is too short")
+            node = _node(path[used], node) if index % 2 else _node(node, path[used])
+            used += 1
+        index, leaves = index // 2, (leaves + 1) // 2
+    if node != root or used != len(path):
+        raise Invalid("the contents do not match the signed header")
+
+
+def _leaf(encoded: bytes) -> bytes:
+    return sha256(b"\0" + encoded).digest()
+
+
+def _node(left: bytes, right: bytes) -> bytes:
+    return sha256(b"\1" + left + right).digest()

@@ -1,0 +1,234 @@
+"""The values of `docs/formats.md`. The order of fields is the order of their bytes."""
+
+from dataclasses import dataclass, field
+from enum import StrEnum, auto
+from typing import Any, Generic, TypeVar
+
+from .codec import U8, U32, U64, Bytes32, Bytes64, ValidatorSet, load
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Limits:
+    window: U32
+    late_window: U32
+    parcel_submissions: U32
+    lane_parcels: U32
+    lane_submissions: U32
+    submitter_quota: U32
+    lead_parcels: U32
+    lead_submissions: U32
+    bar_epochs: U32
+
+
+@dataclass(frozen=True)
+class Member:
+    name: str
+    key: Bytes32
+
+
+@dataclass(frozen=True)
+class Charter:
+    start_ms: U64
+    epoch_ms: U32
+    limits: Limits
+    validators: list[Member]
+    coin: bytes
+    projects: U32
+    submitters: list[Bytes32]
+
+
+@dataclass(frozen=True, order=True)
+class Claim:
+    """What a submitter says: a submission's identity."""
+
+    project: U32
+    epoch: U64
+    submitter: U32
+    hash: Bytes32
+
+
+@dataclass(frozen=True)
+class Submission:
+    claim: Claim
+    signature: Bytes64
+
+
+@dataclass(frozen=True)
+class Quorum:
+    signers: ValidatorSet
+    signatures: list[Bytes64]
+
+
+@dataclass(frozen=True)
+class ParcelHeader:
+    epoch: U64
+    lane: U8
+    height: U32
+    previous: Bytes32
+    count: U32
+    root: Bytes32
+    shown: Bytes32 | None
+    closes: bool
+
+
+@dataclass(frozen=True)
+class AckedParcel:
+    header: ParcelHeader
+    acks: Quorum
+
+
+class Listing(StrEnum):
+    COUNTED = auto()
+    LATE = auto()
+    CONFLICT = auto()
+
+
+@dataclass(frozen=True)
+class Entry:
+    claim: Claim
+    listing: Listing
+
+
+@dataclass(frozen=True)
+class ProjectResult:
+    """What an epoch's submitters said of one project. No hash means no-consensus."""
+
+    project: U32
+    hash: Bytes32 | None
+    backers: U32
+    submitters: U32
+
+
+@dataclass(frozen=True)
+class Commitment:
+    count: U32
+    root: Bytes32
+
+
+@dataclass(frozen=True)
+class Page(Generic[T]):
+    index: U32
+    items: list[T]
+    path: list[Bytes32]
+
+
+@dataclass(frozen=True)
+class Totals:
+    late: U32
+    conflict: U32
+    no_consensus: U32
+
+
+@dataclass(frozen=True)
+class Terms:
+    epoch: U64
+    barred: ValidatorSet
+
+
+@dataclass(frozen=True)
+class Bar:
+    lane: U8
+    until: U64
+
+
+@dataclass(frozen=True)
+class Schedule:
+    agreements: U64
+    open: list[Terms]
+    order: list[U8]
+    bars: list[Bar]
+
+
+@dataclass(frozen=True)
+class BatchHeader:
+    epoch: U64
+    previous: Bytes32
+    results: Commitment
+    entries: Commitment
+    totals: Totals
+    digests: ValidatorSet
+    schedule: Schedule
+
+
+@dataclass(frozen=True)
+class SignedHeader:
+    header: BatchHeader
+    signatures: Quorum
+
+
+@dataclass(frozen=True)
+class Batch:
+    """A final batch, with a result for each project that had a submitter on time."""
+
+    batch: SignedHeader
+    results: list[ProjectResult]
+
+    @property
+    def epoch(self) -> int:
+        return self.batch.header.epoch
+
+
+@dataclass(frozen=True)
+class AckedReceipt:
+    """The submission is in a parcel that a quorum has acked."""
+
+    kind: str = field(default="acked", init=False)
+    submission: Submission
+    index: U32
+    path: list[Bytes32]
+    parcel: AckedParcel
+
+    @property
+    def claim(self) -> Claim:
+        return self.submission.claim
+
+    @property
+    def deadline(self) -> int:
+        """The last batch in which the submission may appear."""
+        return self.parcel.header.epoch
+
+
+@dataclass(frozen=True)
+class ListedReceipt:
+    """The submission is already in a final batch."""
+
+    kind: str = field(default="listed", init=False)
+    claim: Claim
+    proof: list[Page[Entry]]
+    batch: SignedHeader
+
+    @property
+    def deadline(self) -> int:
+        """The batch that lists the submission."""
+        return self.batch.header.epoch
+
+
+Receipt = AckedReceipt | ListedReceipt
+
+
+def load_receipt(json: Any) -> Receipt:
+    """Reads a receipt of either kind from parsed JSON, without verifying it."""
+    if isinstance(json, dict) and json.get("kind") == "listed":
+        return load(ListedReceipt, json)
+    return load(AckedReceipt, json)
+
+
+class Fate(StrEnum):
+    """What became of a submission."""
+
+    BACKED = auto()
+    OUTVOTED = auto()
+    NO_CONSENSUS = auto()
+    LATE = auto()
+    CONFLICT = auto()
+    PENDING = auto()
+    ABSENT = auto()
+
+
+@dataclass(frozen=True)
+class FateProof:
+    batch: SignedHeader
+    entries: list[Page[Entry]]
+    results: list[Page[ProjectResult]]

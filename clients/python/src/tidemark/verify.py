@@ -1,0 +1,143 @@
+"""Everything that can be signed or checked offline, with the genesis alone."""
+
+import json
+import time
+from collections.abc import Callable
+from itertools import pairwise
+from pathlib import Path
+from typing import Any, TypeVar
+
+from .codec import U32, Invalid, encode, load
+from .hashes import check_path, merkle_root, tagged
+from .keys import SecretKey, is_valid
+from .shapes import (
+    AckedReceipt,
+    Batch,
+    BatchHeader,
+    Charter,
+    Claim,
+    Commitment,
+    Entry,
+    Fate,
+    FateProof,
+    Listing,
+    Page,
+    ProjectResult,
+    Quorum,
+    Receipt,
+    SignedHeader,
+    Submission,
+)
+
+T = TypeVar("T")
+_PAGE = 16
+
+
+class Genesis:
+    """One network. Each `verify_` method raises `Invalid` unless its argument proves itself."""
+
+    def __init__(self, charter: Charter) -> None:
+        self.charter = charter
+        self.hash = tagged("genesis", charter)
+        self.faults = (len(charter.validators) - 1) // 3
+
+    @classmethod
+    def read(cls, path: str | Path) -> "Genesis":
+        return cls(load(Charter, json.loads(Path(path).read_bytes())))
+
+    def current_epoch(self) -> int:
+        """The epoch in progress by this machine's clock."""
+        return max(0, int(time.time() * 1000) - self.charter.start_ms) // self.charter.epoch_ms
+
+    def message(self, domain: str, payload: bytes) -> bytes:
+        """The bytes that Ed25519 signs."""
+        tag = f"tidemark/v1/{domain}".encode()
+        return bytes([len(tag)]) + tag + self.hash + payload
+
+    def sign(self, claim: Claim, key: SecretKey) -> Submission:
+        return Submission(claim, key.sign(self.message("submission", encode(claim))))
+
+    def verify_receipt(self, receipt: Receipt) -> None:
+        if isinstance(receipt, AckedReceipt):
+            header = receipt.parcel.header
+            leaf = encode(receipt.submission)
+            check_path(leaf, receipt.index, header.count, receipt.path, header.root)
+            self._verify_quorum(receipt.parcel.acks, "ack", tagged("parcel-header", header))
+        else:
+            self.verify_header(receipt.batch)
+            if _entry(receipt.batch.header, receipt.claim, receipt.proof) is None:
+                raise Invalid("the batch does not list the submission")
+
+    def verify_header(self, signed: SignedHeader) -> None:
+        self._verify_quorum(signed.signatures, "batch", tagged("batch-header", signed.header))
+
+    def verify_batch(self, batch: Batch) -> None:
+        self.verify_header(batch.batch)
+        results = batch.results
+        pages = [_encode_page(results[at : at + _PAGE]) for at in range(0, len(results), _PAGE)]
+        if Commitment(len(results), merkle_root(pages)) != batch.batch.header.results:
+            raise Invalid("the results do not match the signed header")
+
+    def verify_fate(self, claim: Claim, proofs: list[FateProof]) -> Fate:
+        """The fate that proofs from consecutive batches establish, from the claim's epoch on."""
+        for epoch, proof in enumerate(proofs, start=claim.epoch):
+            header = proof.batch.header
+            if header.epoch != epoch:
+                raise Invalid("the proofs skip a batch")
+            self.verify_header(proof.batch)
+            entry = _entry(header, claim, proof.entries)
+            if entry is None:
+                if epoch == claim.epoch + self.charter.limits.late_window:
+                    return Fate.ABSENT
+            elif entry.listing != Listing.COUNTED:
+                return Fate.LATE if entry.listing == Listing.LATE else Fate.CONFLICT
+            elif winner := proven_result(header, claim.project, proof.results).hash:
+                return Fate.BACKED if winner == claim.hash else Fate.OUTVOTED
+            else:
+                return Fate.NO_CONSENSUS
+        return Fate.PENDING
+
+    def _verify_quorum(self, quorum: Quorum, domain: str, signed: bytes) -> None:
+        members, message = self.charter.validators, self.message(domain, signed)
+        if not len(quorum.signatures) == len(set(quorum.signers)) >= len(members) - self.faults:
+            raise Invalid("it is not signed by a quorum of validators")
+        for signer, signature in zip(quorum.signers, quorum.signatures, strict=True):
+            if signer >= len(members) or not is_valid(members[signer].key, message, signature):
+                raise Invalid("a signature does not verify against this genesis")
+
+
+def proven_result(
+    header: BatchHeader, project: int, proof: list[Page[ProjectResult]]
+) -> ProjectResult:
+    """The result that a proof shows under a header that the caller has verified."""
+    found = _find(header.results, proof, lambda result: result.project, project)
+    return found or ProjectResult(project, None, 0, 0)
+
+
+def _entry(header: BatchHeader, claim: Claim, proof: list[Page[Entry]]) -> Entry | None:
+    return _find(header.entries, proof, lambda entry: entry.claim, claim)
+
+
+def _find(
+    commitment: Commitment, proof: list[Page[T]], key: Callable[[T], Any], sought: Any
+) -> T | None:
+    pages = -(-commitment.count // _PAGE)
+    for page in proof:
+        check_path(_encode_page(page.items), page.index, pages, page.path, commitment.root)
+    items = [item for page in proof for item in page.items]
+    for item in items:
+        if key(item) == sought:
+            return item
+    # Absence needs an unbroken run of pages that passes the place, or the list's end, both ways.
+    if pages == 0 or (
+        proof
+        and all(a.index + 1 == b.index for a, b in pairwise(proof))
+        and (proof[0].index == 0 or key(items[0]) < sought)
+        and (proof[-1].index + 1 == pages or key(items[-1]) > sought)
+    ):
+        return None
+    raise Invalid("the proof does not cover what was asked")
+
+
+def _encode_page(items: list[T]) -> bytes:
+    return encode(len(items), U32) + b"".join(map(encode, items))

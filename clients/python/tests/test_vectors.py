@@ -1,0 +1,110 @@
+"""The package against `docs/vectors.json`, which the Rust code pins."""
+
+import json
+from collections.abc import Callable
+from hashlib import sha256
+from pathlib import Path
+from typing import Any, TypeVar
+
+import pytest
+
+from tidemark import Batch, Claim, Genesis, Invalid, SecretKey, dump, load, load_receipt
+from tidemark.codec import U32, encode
+from tidemark.hashes import check_path, merkle_root, parse_hash, tagged, to_cid
+from tidemark.keys import is_valid
+from tidemark.shapes import BatchHeader, Charter, FateProof, Page, ParcelHeader, ProjectResult
+from tidemark.verify import proven_result
+
+T = TypeVar("T")
+VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_bytes())
+GENESIS = Genesis(load(Charter, VECTORS["genesis"][0]["value"]))
+
+
+def each(section: str) -> pytest.MarkDecorator:
+    return pytest.mark.parametrize("case", VECTORS[section], ids=lambda case: case.get("why"))
+
+
+def verdict(check: Callable[[], T]) -> T | type[Invalid]:
+    try:
+        return check()
+    except Invalid:
+        return Invalid
+
+
+@pytest.mark.parametrize(
+    ("section", "shape", "tag"),
+    [
+        ("genesis", Charter, "genesis"),
+        ("parcel_headers", ParcelHeader, "parcel-header"),
+        ("batch_headers", BatchHeader, "batch-header"),
+    ],
+)
+def test_values_encode_and_hash_as_published(section: str, shape: type, tag: str) -> None:
+    for case in VECTORS[section]:
+        value: Any = load(shape, case["value"])
+        assert (encode(value).hex(), tagged(tag, value).hex()) == (case["encoding"], case["hash"])
+
+
+@each("submissions")
+def test_signing_gives_the_published_signature(case: Any) -> None:
+    claim = load(Claim, case["claim"])
+    assert GENESIS.message("submission", encode(claim)).hex() == case["message"]
+    signed = GENESIS.sign(claim, SecretKey(bytes.fromhex(case["seed"])))
+    assert signed.signature.hex() == case["signature"]
+
+
+@each("signatures")
+def test_edge_cases_get_the_validators_verdict(case: Any) -> None:
+    key, message, signature = (bytes.fromhex(case[x]) for x in ("key", "message", "signature"))
+    assert is_valid(key, message, signature) == case["valid"]
+
+
+@each("trees")
+def test_trees_have_the_published_roots_and_paths(case: Any) -> None:
+    leaves = [encode(number, U32) for number in range(case["leaves"])]
+    root = merkle_root(leaves)
+    assert root.hex() == case["root"]
+    for index, path in enumerate(case["paths"]):
+        check_path(leaves[index], index, len(leaves), list(map(bytes.fromhex, path)), root)
+
+
+@each("receipts")
+def test_only_sound_receipts_verify(case: Any) -> None:
+    receipt = load_receipt(case["receipt"])
+    assert dump(receipt) == case["receipt"]
+    assert (verdict(lambda: GENESIS.verify_receipt(receipt)) is None) == case["valid"]
+
+
+@each("batches")
+def test_only_sound_batches_verify(case: Any) -> None:
+    assert (verdict(lambda: GENESIS.verify_batch(load(Batch, case))) is None) == case["valid"]
+
+
+@each("results")
+def test_a_proof_shows_the_published_result_or_nothing(case: Any) -> None:
+    header = load(BatchHeader, VECTORS["batch_headers"][case["epoch"]]["value"])
+    proof = load(list[Page[ProjectResult]], case["proof"])
+    shown = verdict(lambda: dump(proven_result(header, case["project"], proof)))
+    assert shown == (case["result"] or Invalid)
+
+
+@each("fates")
+def test_proofs_establish_the_published_fate_or_nothing(case: Any) -> None:
+    claim, proofs = load(Claim, case["claim"]), load(list[FateProof], case["proofs"])
+    assert verdict(lambda: GENESIS.verify_fate(claim, proofs)) == (case["fate"] or Invalid)
+
+
+def test_one_signer_listed_three_times_is_no_quorum() -> None:
+    receipt = dump(load_receipt(VECTORS["receipts"][0]["receipt"]))
+    acks = receipt["parcel"]["acks"]
+    acks.update(signers=acks["signers"][:1] * 3, signatures=acks["signatures"][:1] * 3)
+    with pytest.raises(Invalid):
+        load_receipt(receipt)
+
+
+def test_a_raw_cid_is_the_same_hash_and_any_other_cid_is_none() -> None:
+    cid = "bafkreifzjut3te2nhyekklss27nh3k72ysco7y32koao5eei66wof36n5e"
+    digest = sha256(b"hello world").digest()
+    assert (parse_hash(cid), parse_hash(digest.hex()), to_cid(digest)) == (digest, digest, cid)
+    with pytest.raises(Invalid):
+        parse_hash(cid.replace("bafkrei", "bafybei"))
