@@ -1,0 +1,75 @@
+use serde_json::Value;
+
+use crate::desk::{error_of, eventually};
+use crate::network::{Network, terminate};
+
+const CID: &str = "bafkreifzjut3te2nhyekklss27nh3k72ysco7y32koao5eei66wof36n5e";
+const HEX: &str = "b94d27b9934d3e08a52e52d7da7dabfac484efe37a5380ee9088f7ace2efcde9";
+
+#[test]
+fn a_snapshotter_submits_reads_and_verifies_and_a_doctored_copy_fails() {
+    let network = Network::founded();
+    let (desk, _processes) = (&network.outsider, network.start());
+    let printed =
+        desk.run(&format!("submit --key 1.key --project 7 --hash {CID} --out receipt.json --wait"));
+    assert!(printed.contains(HEX) && printed.contains("Kept"), "{printed}");
+
+    let epoch = &desk.json("verify receipt.json")["epoch"];
+    assert!(desk.run(&format!("batch {epoch}")).contains("1 submissions"));
+    desk.write("batch.json", desk.run(&format!("batch {epoch} --json")));
+    desk.write("result.json", desk.run(&format!("batch {epoch} --project 7 --json")));
+    for (file, field) in [
+        ("receipt.json", "/submission/claim/project"),
+        ("batch.json", "/batch/header/totals/late"),
+        ("result.json", "/result/backers"),
+    ] {
+        assert!(desk.run(&format!("verify {file} --offline genesis.json")).starts_with("Valid."));
+        let mut doctored: Value = serde_json::from_str(&desk.read(file)).unwrap();
+        *doctored.pointer_mut(field).unwrap() = 9.into();
+        desk.write("doctored.json", doctored.to_string());
+        assert!(error_of(&mut desk.command("verify doctored.json")).contains("is not valid"));
+    }
+
+    let refusal = |line: &str| error_of(&mut desk.command(&format!("submit --hash {HEX} {line}")));
+    assert!(refusal("--key 1.key --project 10").contains("no such project"));
+    assert!(
+        refusal("--key ../ash/validator.key --project 1")
+            .contains("not in this genesis's registry")
+    );
+    assert!(error_of(&mut desk.command("batch 1000000")).contains("not final yet"));
+}
+
+#[test]
+fn a_promise_is_pending_until_the_anchor_log_has_its_batch() {
+    let network = Network::founded();
+    let (desk, mut processes) = (&network.outsider, network.start());
+    terminate(&mut processes[0]);
+    desk.run(&format!("submit --key 0.key --project 0 --hash {HEX} --out receipt.json"));
+
+    // An anchor log where no validator looks for it stays empty.
+    let elsewhere = network.ports.api(4);
+    let _empty = network.spawn(desk, &format!("anchor --listen {elsewhere} --data-dir empty"));
+    desk.write(
+        "empty.json",
+        desk.read("mesh.json").replace(&network.ports.anchor().to_string(), &elsewhere.to_string()),
+    );
+    let _anchor = network.spawn(desk, "anchor");
+    eventually("it is kept", || desk.attempt("verify receipt.json").status.success());
+    assert_eq!(desk.attempt("verify receipt.json --mesh empty.json").status.code(), Some(3));
+}
+
+#[test]
+fn status_names_who_is_down_and_fails_without_a_quorum() {
+    let network = Network::founded();
+    let (desk, mut processes) = (&network.outsider, network.start());
+    terminate(&mut processes[4]);
+    let table = desk.run("status");
+    assert!(
+        table.lines().any(|line| line.starts_with("elm") && line.contains("no answer")),
+        "{table}"
+    );
+    assert!(table.contains("3 of 4 validators are ready"), "{table}");
+
+    terminate(&mut processes[3]);
+    assert_eq!(desk.attempt("status").status.code(), Some(1));
+}

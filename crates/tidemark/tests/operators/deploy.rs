@@ -1,0 +1,60 @@
+//! The files in `deploy/` against the program that they are for.
+
+use std::collections::BTreeSet;
+
+use crate::desk::{Desk, error_of};
+use crate::network::{Network, get};
+
+const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
+const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
+const GUIDE: &str = include_str!("../../../../docs/operators.md");
+
+fn words<'a>(text: &'a str, prefix: &str) -> BTreeSet<&'a str> {
+    let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    words.filter(|word| word.starts_with(prefix) && word.len() > prefix.len()).collect()
+}
+
+#[test]
+fn alerts_dashboard_and_guide_use_only_series_that_a_fresh_mesh_serves() {
+    let network = Network::founded();
+    let _processes = network.start();
+    let scrape = |server| get(server, "/metrics").unwrap();
+    let scraped = scrape(network.ports.api(0)) + &scrape(network.ports.anchor());
+    // A series must be there before its first event, or `increase` would miss that event.
+    let samples: Vec<_> = scraped.lines().filter(|line| !line.starts_with('#')).collect();
+    let samples = samples.join("\n");
+    let served = words(&samples, "tidemark_");
+
+    serde_json::from_str::<serde_json::Value>(DASHBOARD).unwrap();
+    for text in [ALERTS, DASHBOARD, GUIDE] {
+        let used = words(text, "tidemark_");
+        assert!(!used.is_empty());
+        assert_eq!(used.difference(&served).collect::<Vec<_>>(), [&""; 0]);
+    }
+    for (selector, _) in ALERTS.split_whitespace().filter_map(|word| word.split_once('}')) {
+        if let Some(start) = selector.find("tidemark_") {
+            assert!(samples.contains(&selector[start..]), "nothing matches {selector}}}");
+        }
+    }
+}
+
+#[test]
+fn the_guide_explains_exactly_the_alerts_that_exist() {
+    assert_eq!(words(ALERTS, "Tidemark"), words(GUIDE, "Tidemark"));
+}
+
+#[test]
+fn each_unit_starts_a_command_that_accepts_its_example_settings() {
+    let root = tempfile::tempdir().unwrap();
+    let desk = Desk::new(root.path(), "etc");
+    let deploy = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+    for role in ["validator", "anchor"] {
+        let read = |file: String| std::fs::read_to_string(format!("{deploy}/{file}")).unwrap();
+        desk.write(&format!("{role}.toml"), read(format!("{role}.toml")));
+        let unit = read(format!("tidemark-{role}.service"));
+        let line =
+            unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/tidemark"));
+        let error = error_of(&mut desk.command(&line.unwrap().replace("/etc/tidemark/", "")));
+        assert!(error.contains("genesis.json"), "it should get as far as the genesis: {error}");
+    }
+}

@@ -1,0 +1,90 @@
+//! One person's folder, and the commands that they run in it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+pub struct Desk {
+    pub name: &'static str,
+    pub folder: PathBuf,
+}
+
+impl Desk {
+    pub fn new(root: &Path, name: &'static str) -> Self {
+        let folder = root.join(name);
+        fs::create_dir_all(&folder).unwrap();
+        Self { name, folder }
+    }
+
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark"));
+        command.args(line.split_whitespace()).current_dir(&self.folder).env_clear();
+        command
+    }
+
+    pub fn attempt(&self, line: &str) -> Output {
+        self.command(line).output().unwrap()
+    }
+
+    /// What a command that must succeed prints.
+    pub fn run(&self, line: &str) -> String {
+        let output = self.attempt(line);
+        assert!(output.status.success(), "{line}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    pub fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("{line} --json"))).unwrap()
+    }
+
+    /// Checks that a command fails with one line that holds `words`, and changes nothing on disk.
+    #[track_caller]
+    pub fn refuses(&self, line: &str, words: &str) {
+        let before = contents(&self.folder);
+        let error = error_of(&mut self.command(line));
+        assert!(error.contains(words), "{line}: {error}");
+        assert!(before == contents(&self.folder), "{line} changed the disk");
+    }
+
+    pub fn read(&self, file: &str) -> String {
+        fs::read_to_string(self.folder.join(file)).unwrap()
+    }
+
+    pub fn write(&self, file: &str, text: impl AsRef<[u8]>) {
+        fs::write(self.folder.join(file), text).unwrap();
+    }
+}
+
+/// The one line with which a command fails.
+#[track_caller]
+pub fn error_of(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert_eq!((output.status.code(), error.lines().count()), (Some(1), 1), "{command:?}: {error}");
+    error
+}
+
+/// Everything under a folder, with each file's bytes.
+pub fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut all = BTreeMap::new();
+    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            all.extend(contents(&path));
+        }
+        all.insert(path.clone(), fs::read(path).unwrap_or_default());
+    }
+    all
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}

@@ -1,0 +1,92 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use crate::desk::contents;
+use crate::network::{Network, terminate};
+
+#[test]
+fn strangers_found_a_mesh_that_keeps_a_promise_across_a_clean_stop_and_leaks_no_secret() {
+    let network = Network::founded();
+    for desk in &network.operators {
+        assert_eq!(desk.json("genesis")["hash"], network.outsider.json("genesis")["hash"]);
+    }
+
+    let mut processes = network.start();
+    network.outsider.run("submit --key 0.key --project 1 --file mesh.json --out receipt.json");
+    for process in &mut processes {
+        assert!(terminate(process).success());
+    }
+    let _processes = network.start();
+    assert_eq!(network.outsider.json("verify receipt.json --wait")["verdict"], "kept");
+
+    for desk in &network.operators {
+        let log = network.log(desk);
+        assert!(
+            log.lines().all(|line| serde_json::from_str::<serde_json::Value>(line).is_ok()),
+            "{log}"
+        );
+        assert!(log.contains("stopping"), "{log}");
+        for file in ["validator.key", "coin.share"] {
+            let path = desk.folder.join(file);
+            assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+            let hex = desk.read(file);
+            let hex = &hex[hex.len() - 65..][..64];
+            let raw = hex.parse::<tidemark_types::Hash>().unwrap().0;
+            for (other, bytes) in contents(desk.folder.parent().unwrap()) {
+                let holds =
+                    |secret: &[u8]| bytes.windows(secret.len()).any(|window| window == secret);
+                assert!(
+                    other == path || !(holds(&raw) || holds(hex.as_bytes())),
+                    "{other:?} holds {path:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_step_names_who_is_missing_or_wrong_and_can_be_taken_again() {
+    let network = Network::introduced();
+    let [ash, birch, cedar, _] = &network.operators;
+    for desk in [ash, birch, cedar] {
+        desk.run("ceremony deal");
+    }
+    network.exchange();
+    ash.refuses("ceremony accept", "error: elm's dealing is missing\n");
+
+    network.everyone("ceremony deal");
+    ash.write(
+        "ceremony/cedar.dealing",
+        fs::read(birch.folder.join("ceremony/birch.dealing")).unwrap(),
+    );
+    ash.refuses(
+        "ceremony accept",
+        "error: cedar's dealing is damaged, or was not signed by them\n",
+    );
+
+    network.exchange();
+    network.everyone("ceremony accept");
+}
+
+#[test]
+fn a_lost_share_comes_back_from_the_key_and_the_public_files() {
+    let network = Network::founded();
+    let ash = &network.operators[0];
+    let share = ash.read("coin.share");
+    fs::remove_file(ash.folder.join("coin.share")).unwrap();
+    ash.run(&network.finish);
+    assert_eq!(ash.read("coin.share"), share);
+}
+
+#[test]
+fn no_command_replaces_a_key_a_genesis_or_a_data_folder() {
+    let network = Network::founded();
+    let ash = &network.operators[0];
+    ash.refuses("keygen validator.key", "already holds another secret");
+    ash.refuses(
+        &network.finish.replace("--projects 10", "--projects 11"),
+        "already holds another genesis",
+    );
+    ash.refuses("init", "initialised or used already");
+    ash.refuses("rescue", "may never be honoured");
+}

@@ -1,0 +1,8 @@
+//! The program as `docs/operators.md` has people use it: each operator in a folder of their own.
+
+mod clients;
+mod deploy;
+mod desk;
+mod founding;
+mod network;
+mod settings;
