@@ -1,0 +1,96 @@
+//! Attacks on digests.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_protocol::{Digest, Message, Tip};
+use tidemark_types::{Epoch, Evidence, Hash, Height, ParcelHeader, ValidatorSet};
+
+use super::ballots;
+use super::kit::{Kit, Mail};
+
+/// The dupes get a digest that leaves out some lanes.
+pub(super) fn fork(kit: &mut Kit, mail: &mut Mail) {
+    rewrite(kit, mail, Kit::dupes, |kit, digest| {
+        let mut dice = kit.shared_dice("lanes left out", digest.epoch);
+        digest.tips.iter_mut().filter(|_| dice.percent(60)).for_each(|tip| *tip = None);
+    });
+}
+
+/// A receipt then rests on the one honest acker whose digest is sure to be agreed.
+pub(super) fn hoard(kit: &mut Kit, mail: &mut Mail) {
+    mail.retain(|letter| !matches!(letter.message, Message::Quorum(..)));
+    rewrite(kit, mail, everyone, |_, digest| digest.tips.fill(None));
+}
+
+pub(super) fn list_phantoms(kit: &mut Kit, mail: &mut Mail) {
+    rewrite(kit, mail, everyone, |kit, digest| {
+        let mut dice = kit.shared_dice("phantom", digest.epoch);
+        let lane = dice.one_of(kit.genesis.committee().everyone());
+        let tip = &mut digest.tips[lane.index()];
+        let height = Height(dice.magnitude(u32::MAX.into()) as u32 >> dice.pick(&[0, 30]));
+        // A real parcel at the wrong height is as good as none.
+        let hash = tip.filter(|_| dice.percent(30)).map_or(Hash(dice.bytes()), |real| real.hash);
+        *tip = Some(Tip { height, hash });
+    });
+    for letter in mail {
+        if let Message::Heartbeat(heartbeat) = &mut letter.message {
+            heartbeat.lanes.iter_mut().for_each(|(_, lanes)| lanes.fill(u32::MAX));
+        }
+    }
+}
+
+/// The two headers name an honest lane, and bear the liar's signature.
+pub(super) fn frame(kit: &mut Kit, mail: &mut Mail) {
+    rewrite(kit, mail, everyone, |kit, digest| {
+        let lane = kit.shared_dice("framed", digest.epoch).one_of(kit.honest());
+        let [first, second] = [false, true].map(|closes| {
+            let (epoch, previous, root) = (digest.epoch, Hash::ZERO, Hash::ZERO);
+            ParcelHeader {
+                epoch,
+                lane,
+                height: Height(0),
+                previous,
+                count: 0,
+                root,
+                shown: None,
+                closes,
+            }
+            .sign(&kit.genesis, &kit.key)
+        });
+        digest.evidence = vec![Evidence { first, second }];
+    });
+}
+
+pub(super) fn everyone(kit: &Kit, _: Epoch) -> ValidatorSet {
+    kit.genesis.committee().everyone()
+}
+
+/// Gives the victims another digest than the core's, and backs it in the ballots that they get.
+/// The `edit` must be the same each time, since the core repeats itself.
+pub(super) fn rewrite(
+    kit: &mut Kit,
+    mail: &mut Mail,
+    victims: impl Fn(&Kit, Epoch) -> ValidatorSet,
+    edit: impl Fn(&Kit, &mut Digest),
+) {
+    let mut made = BTreeMap::new();
+    for letter in mail.iter_mut() {
+        if let Message::Digest(signed) = &mut letter.message
+            && signed.digest.owner == kit.me
+            && victims(kit, signed.digest.epoch).contains(letter.peer)
+        {
+            let (epoch, real) = (signed.digest.epoch, signed.digest.hash());
+            let forgery = made.entry(real).or_insert_with(|| {
+                let mut digest = signed.digest.clone();
+                edit(kit, &mut digest);
+                Arc::new(digest.sign(&kit.genesis, &kit.key))
+            });
+            *signed = forgery.clone();
+            // Another attack may have rewritten it already.
+            let [_, shown] = kit.substitutes.entry((epoch, letter.peer)).or_insert([real; 2]);
+            *shown = forgery.digest.hash();
+        }
+    }
+    ballots::back_substitutes(kit, mail);
+}

@@ -1,0 +1,167 @@
+//! Attacks on lanes and receipts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_protocol::Message;
+use tidemark_types::{
+    Certificate, Epoch, Hash, Height, Parcel, ParcelHeader, Quorum, Submission, ValidatorSet,
+    merkle,
+};
+
+use super::kit::{Kit, Letter, Mail};
+
+/// The share of an epoch, at its end, in which liars replay and hold back.
+const ENDGAME: u64 = 8;
+
+/// From some parcel on, the dupes get another chain, made of replays.
+pub(super) fn fork(kit: &mut Kit, mail: &mut Mail) {
+    replace_parcels(kit, mail, Kit::dupes, |kit, real| {
+        let (header, forked) = (*real.header(), kit.forks.get(&real.header().epoch).copied());
+        let in_window =
+            |copy: &&Submission| copy.claim.window(&kit.genesis).contains(&header.epoch);
+        let copies: Vec<_> = kit.overheard.iter().filter(in_window).copied().collect();
+        if forked.is_none() && !header.closes && kit.dice.percent(60) {
+            return vec![real.clone()];
+        }
+        let submissions = Vec::from_iter((!copies.is_empty()).then(|| kit.dice.pick(&copies)));
+        let closes = header.closes || submissions.is_empty();
+        let parcel = match forked {
+            None => pack(kit, ParcelHeader { closes, ..header }, real.shown.clone(), submissions),
+            Some(last) if last.closes => return Vec::new(),
+            Some(last) => pack(kit, ParcelHeader { closes, ..after(&last) }, None, submissions),
+        };
+        kit.forks.insert(header.epoch, *parcel.header());
+        vec![parcel]
+    });
+}
+
+/// Honest validators get, in place of a parcel, something that breaks a rule and little else.
+pub(super) fn spoil(kit: &mut Kit, mail: &mut Mail) {
+    let victims = |kit: &Kit, _| kit.honest();
+    replace_parcels(kit, mail, victims, |kit, real| {
+        let (header, limits) = (*real.header(), *kit.genesis.limits());
+        let (Some(&oldest), Some(&newest)) = (kit.overheard.front(), kit.overheard.back()) else {
+            return vec![real.clone()];
+        };
+        let kind = kit.dice.roll(0..=9);
+        let with = |submissions| pack(kit, header, real.shown.clone(), submissions);
+        let run = |first: Parcel, length| {
+            let next = |last: &Parcel| Some(pack(kit, after(last.header()), None, vec![newest]));
+            std::iter::successors(Some(first), next).take(length).collect()
+        };
+        match kind {
+            0 => {
+                let mut forged = newest;
+                forged.claim.hash = header.hash();
+                vec![with(vec![forged])]
+            }
+            1 => vec![with(vec![oldest])],
+            2 => vec![with(vec![newest; limits.parcel_submissions as usize + 1])],
+            3 => vec![with(vec![newest; limits.submitter_quota as usize + 1])],
+            4 => vec![Parcel { submissions: vec![newest], ..real.clone() }],
+            5 => run(pack(kit, ParcelHeader { closes: true, ..header }, None, Vec::new()), 2),
+            6 => {
+                let first = pack(kit, ParcelHeader { closes: false, ..header }, None, vec![newest]);
+                run(first, limits.lead_parcels as usize + 1)
+            }
+            7 => {
+                let acks = Quorum { signers: ValidatorSet::EMPTY, signatures: Vec::new() };
+                let shown = Certificate { parcel: header.previous, acks };
+                vec![pack(kit, header, Some(shown), vec![newest])]
+            }
+            _ => vec![real.clone()],
+        }
+    });
+}
+
+/// The core would not pack a copy that it holds, so it is given the submissions before the parcel.
+pub(super) fn replay(kit: &mut Kit, mail: &mut Mail) {
+    for letter in mail {
+        if let Message::Parcel(parcel) = &letter.message
+            && kit.honest().contains(letter.peer)
+            && !parcel.header().closes
+            && kit.left_ms(parcel.header().epoch) < kit.epoch_ms() / ENDGAME
+        {
+            kit.submit(parcel.submissions.clone());
+            letter.delay_ms += 100;
+        }
+    }
+}
+
+pub(super) fn show_few(kit: &mut Kit, mail: &mut Mail) {
+    mail.retain(|letter| match &letter.message {
+        Message::Parcel(parcel) => !kit.dupes(parcel.header().epoch).contains(letter.peer),
+        Message::Pulled(..) => !kit.honest().contains(letter.peer),
+        _ => true,
+    });
+}
+
+/// Each liar picks its own few, so that most honest digests list something that most others lack.
+pub(super) fn show_at_the_last_moment(kit: &mut Kit, mail: &mut Mail) {
+    mail.retain_mut(|letter| match &letter.message {
+        _ if !kit.honest().contains(letter.peer) => true,
+        Message::Parcel(parcel) => {
+            let epoch = parcel.header().epoch;
+            let left_ms = kit.left_ms(epoch);
+            if left_ms >= kit.epoch_ms() / ENDGAME {
+                return true;
+            }
+            let mut dice = kit.shared_dice(&format!("audience of {}", kit.me), epoch);
+            letter.delay_ms += left_ms.saturating_sub(dice.roll(0..=150));
+            dice.some_of(kit.honest(), kit.honest().len().div_ceil(3)).contains(letter.peer)
+        }
+        Message::Pulled(..) => false,
+        _ => true,
+    });
+}
+
+pub(super) fn withhold_acks(kit: &mut Kit, mail: &mut Mail) {
+    let honest = kit.honest();
+    mail.retain(|letter| {
+        !(matches!(letter.message, Message::Ack(..)) && honest.contains(letter.peer))
+    });
+}
+
+/// Gives all the victims of an epoch the same stand-ins for each parcel that the core pushes.
+fn replace_parcels(
+    kit: &mut Kit,
+    mail: &mut Mail,
+    victims: impl Fn(&Kit, Epoch) -> ValidatorSet,
+    mut stand_ins: impl FnMut(&mut Kit, &Parcel) -> Vec<Parcel>,
+) {
+    let mut made = BTreeMap::<Hash, Vec<Arc<Parcel>>>::new();
+    for letter in std::mem::take(mail) {
+        match &letter.message {
+            Message::Parcel(real) if victims(kit, real.header().epoch).contains(letter.peer) => {
+                let make = || stand_ins(kit, real).into_iter().map(Arc::new).collect();
+                let parcels = made.entry(real.header().hash()).or_insert_with(make);
+                let messages = parcels.iter().cloned().map(Message::Parcel);
+                mail.extend(messages.map(|message| Letter { message, ..letter }));
+            }
+            _ => mail.push(letter),
+        }
+    }
+}
+
+/// The place that follows a parcel.
+fn after(header: &ParcelHeader) -> ParcelHeader {
+    let height = Height(header.height.0 + 1);
+    ParcelHeader { height, previous: header.hash(), closes: false, ..*header }
+}
+
+/// Signs a parcel for a place, whatever the rules say.
+pub(super) fn pack(
+    kit: &Kit,
+    place: ParcelHeader,
+    shown: Option<Certificate>,
+    submissions: Vec<Submission>,
+) -> Parcel {
+    let header = ParcelHeader {
+        count: submissions.len() as u32,
+        root: merkle::Tree::new(&submissions).root(),
+        shown: shown.as_ref().map(Certificate::hash),
+        ..place
+    };
+    Parcel { signed: header.sign(&kit.genesis, &kit.key), shown, submissions }
+}

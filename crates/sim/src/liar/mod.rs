@@ -1,0 +1,142 @@
+//! Validators that lie.
+//!
+//! A [`Liar`] is an honest [`Validator`] whose mail is tampered with, both ways. The honest core
+//! keeps it plausible, so that its peers go on listening. Each [`Attack`] is a function or two on
+//! that mail. Liars collude without talking: they draw their victims from a seed that they share.
+
+mod attack;
+mod ballots;
+mod digests;
+mod history;
+mod kit;
+mod lanes;
+mod noise;
+mod plot;
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+
+pub use attack::Attack;
+use kit::{Kit, Letter};
+pub use plot::{Plan, Plot};
+use tidemark_protocol::{
+    Channel, Envelope, Input, Machine, Message, Now, Packet, Record, Setup, Status, Step, Unsynced,
+    Validator,
+};
+use tidemark_types::{Claim, Evidence, FinalBatch, ValidatorId};
+
+use crate::disk::pry_open;
+
+/// A validator that plays its part in a [`Plot`].
+pub struct Liar {
+    core: Validator,
+    kit: Kit,
+    unread: Tray,
+    unsent: Tray,
+}
+
+impl Liar {
+    /// Restores a liar from its disk, as [`Validator::new`] does an honest validator.
+    pub fn new(
+        plot: Plot,
+        setup: Setup,
+        recent: Vec<Arc<FinalBatch>>,
+        records: Vec<Record>,
+    ) -> Self {
+        Self {
+            kit: Kit::new(plot, &setup, &recent),
+            core: Validator::new(setup, recent, records),
+            unread: Tray::default(),
+            unsent: Tray::default(),
+        }
+    }
+
+    /// Whether it is making this attack just now.
+    pub fn is_making(&self, attack: Attack) -> bool {
+        self.kit.attacks().contains(&attack)
+    }
+
+    fn read(&mut self, now: Now, Letter { peer, message, .. }: Letter) {
+        let packet = Packet { position: None, messages: vec![message] };
+        self.core.handle(now, Input::Packet(peer, packet));
+    }
+}
+
+impl Machine for Liar {
+    fn handle(&mut self, now: Now, input: Input) {
+        self.kit.now = now;
+        let Input::Packet(peer, Packet { position, messages }) = input else {
+            return self.core.handle(now, input);
+        };
+        self.core.handle(now, Input::Packet(peer, Packet { position, messages: Vec::new() }));
+        let mut mail = messages.into_iter().map(|message| Letter::new(peer, message)).collect();
+        self.kit.overhear(&mut mail);
+        for attack in self.kit.attacks() {
+            attack.on_hearing(&mut self.kit, &mut mail);
+        }
+        for request in mem::take(&mut self.kit.requests) {
+            self.core.handle(now, Input::Submit(request));
+        }
+        for letter in self.unread.pass(now, mail) {
+            self.read(now, letter);
+        }
+    }
+
+    fn step(&mut self, now: Now) -> Step {
+        self.kit.now = now;
+        for letter in self.unread.pass(now, Vec::new()) {
+            self.read(now, letter);
+        }
+        let Step { jobs, events, wake_at, unsynced } = self.core.step(now);
+        let (writes, mut output) = pry_open(unsynced);
+        let mut mail = self.kit.intercept(&writes, &mut output);
+        for attack in self.kit.attacks() {
+            attack.on_speaking(&mut self.kit, &mut mail);
+        }
+
+        let mut packets = BTreeMap::<(Channel, ValidatorId), Vec<Message>>::new();
+        for Letter { peer, message, .. } in self.unsent.pass(now, mail) {
+            packets.entry((message.channel(), peer)).or_default().push(message);
+        }
+        let position = self.kit.shown_position;
+        output.packets.extend(packets.into_iter().map(|((channel, to), messages)| Envelope {
+            to,
+            channel,
+            packet: Packet { position, messages },
+        }));
+        let wake_at = wake_at.min(self.unread.next_at()).min(self.unsent.next_at());
+        Step { jobs, events, wake_at, unsynced: Unsynced::new(writes, output) }
+    }
+
+    fn status(&self, now: Now) -> Status {
+        self.core.status(now)
+    }
+
+    fn holds(&self, claim: &Claim) -> bool {
+        self.core.holds(claim)
+    }
+
+    fn evidence(&self) -> Vec<Evidence> {
+        self.core.evidence()
+    }
+}
+
+/// Letters that are being held up, by the steady time at which they go on.
+#[derive(Default)]
+struct Tray(BTreeMap<u64, Vec<Letter>>);
+
+impl Tray {
+    /// Takes in more letters, and gives up all that are due.
+    fn pass(&mut self, now: Now, mail: Vec<Letter>) -> Vec<Letter> {
+        for letter in mail {
+            self.0.entry(now.steady_ms + letter.delay_ms).or_default().push(letter);
+        }
+        let later = self.0.split_off(&(now.steady_ms + 1));
+        mem::replace(&mut self.0, later).into_values().flatten().collect()
+    }
+
+    fn next_at(&self) -> u64 {
+        self.0.keys().next().copied().unwrap_or(u64::MAX)
+    }
+}

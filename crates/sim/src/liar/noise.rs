@@ -1,0 +1,113 @@
+//! Attacks that waste time and work.
+
+use std::sync::Arc;
+
+use tidemark_protocol::{Digest, Message, Pull};
+use tidemark_types::{Epoch, Hash, Height, ParcelHeader, Signature, ValidatorSet};
+
+use super::kit::{Kit, Letter, Mail};
+use super::{ballots, lanes};
+
+/// One bad signature spoils a whole batch check.
+pub(super) fn spoil_signatures(_: &mut Kit, mail: &mut Mail) {
+    let spoil = |signature: &mut Signature| signature.0[40] ^= 1;
+    for letter in mail {
+        match &mut letter.message {
+            Message::Ack(_, _, signature) => spoil(signature),
+            Message::Quorum(_, _, acks) => acks.signatures.iter_mut().take(1).for_each(spoil),
+            Message::BatchSignatures(signatures) => {
+                Arc::make_mut(signatures).iter_mut().for_each(|(_, signature)| spoil(signature));
+            }
+            _ => {}
+        }
+    }
+}
+
+pub(super) fn be_just_in_time(kit: &mut Kit, mail: &mut Mail) {
+    for letter in mail.iter_mut().filter(|letter| is_agreement(&letter.message)) {
+        letter.delay_ms += kit.shared_dice("lateness", kit.nearest_cutoff()).roll(50..=350);
+    }
+}
+
+/// It shows its part to too few, too late, or not at all.
+pub(super) fn abdicate(kit: &mut Kit, mail: &mut Mail) {
+    if kit.schedule.order[0] != kit.me {
+        return;
+    }
+    let epoch = kit.schedule.open[0].epoch;
+    mail.retain_mut(|letter| {
+        if !is_agreement(&letter.message) {
+            return true;
+        }
+        let mut dice = kit.shared_dice("abdication", epoch);
+        letter.delay_ms += dice.roll(0..=500);
+        dice.up_to(kit.honest(), kit.honest().len()).contains(letter.peer)
+    });
+}
+
+fn is_agreement(message: &Message) -> bool {
+    matches!(message, Message::Digest(_) | Message::Ballot(..) | Message::BatchSignatures(_))
+}
+
+pub(super) fn read_slowly(kit: &mut Kit, mail: &mut Mail) {
+    let period_ms = kit.epoch_ms() / 4;
+    mail.iter_mut().for_each(|letter| letter.delay_ms += period_ms - kit.now.steady_ms % period_ms);
+}
+
+/// A volley goes with some of the heartbeats.
+pub(super) fn flood(kit: &mut Kit, mail: &mut Mail) {
+    let is_heartbeat = |letter: &Letter| matches!(letter.message, Message::Heartbeat(_));
+    if mail.iter().any(is_heartbeat) && kit.dice.percent(20) {
+        let volley = volley(kit);
+        for peer in kit.honest().iter() {
+            mail.extend(volley.iter().map(|message| Letter::new(peer, message.clone())));
+        }
+    }
+}
+
+fn volley(kit: &mut Kit) -> Vec<Message> {
+    let committee = kit.genesis.committee();
+    let (open, last) = (kit.schedule.open[0].epoch, kit.dice.pick(&kit.schedule.open).epoch);
+    let future = last.plus(kit.dice.magnitude(u32::MAX.into()) as u32);
+    let (hash, height) =
+        (Hash(kit.dice.bytes()), Height(kit.dice.magnitude(u32::MAX.into()) as u32));
+    let (lane, owner) = (kit.dice.one_of(committee.everyone()), kit.me);
+
+    let (previous, root) = (hash, Hash::ZERO);
+    let place = ParcelHeader {
+        epoch: future,
+        lane: owner,
+        height,
+        previous,
+        count: 0,
+        root,
+        shown: None,
+        closes: true,
+    };
+    let tips = vec![None; committee.size()];
+    let digest = Digest {
+        epoch: future,
+        owner,
+        tips,
+        clock: future,
+        hint: ValidatorSet::EMPTY,
+        evidence: Vec::new(),
+    };
+    let pull = Pull { epoch: open, lane, tip: None, from: Height(0), searching: false };
+    let signature = Signature(kit.dice.bytes());
+    vec![
+        Message::Parcel(Arc::new(lanes::pack(kit, place, None, Vec::new()))),
+        Message::Digest(Arc::new(digest.sign(&kit.genesis, &kit.key))),
+        ballots::far_rounds(kit, last),
+        ballots::far_rounds(kit, future),
+        Message::BatchSignatures(vec![(hash, signature); 64].into()),
+        Message::Pull(Box::new(pull)),
+        Message::Pulled(Box::new(pull), Vec::new()),
+        Message::Ack(open, height, signature),
+        Message::AskAck(open, Height(0)),
+        Message::AskQuorum(open, Height(0)),
+        Message::AskDigest(open, hash),
+        Message::AskBatches(Epoch(open.0.saturating_sub(kit.dice.magnitude(8)))),
+        Message::Recall(kit.dice.roll(0..=u64::MAX)),
+    ]
+}

@@ -1,0 +1,91 @@
+//! What liars have agreed among themselves: who makes which attacks, and when.
+
+use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
+
+use super::Attack::{self, *};
+
+/// All that liars need in order to collude.
+#[derive(Clone, Debug)]
+pub struct Plot {
+    /// Fixes their choice of victims.
+    pub seed: u64,
+    /// All the liars.
+    pub accomplices: ValidatorSet,
+    /// They are honest until this epoch begins.
+    pub from: Epoch,
+    /// Who does what.
+    pub plan: Plan,
+}
+
+/// Who does what.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Plan {
+    /// Every attack at once, shared out so that as many liars as can stay plausible.
+    Mix,
+    /// One liar an epoch makes the attacks that cost most time. The rest keep their good names,
+    /// until an agreement depends on one of them.
+    Turns,
+    /// These attacks.
+    Only(Vec<Attack>),
+}
+
+/// A liar that is caught out is ignored, and then does no more harm than a crash. So the attacks
+/// that give a liar away are left to the last two crews.
+const CREWS: [&[Attack]; 4] = [
+    &[Replay, LastMoment, NoAcks, SplitVotes, BadShares, Abdicate],
+    &[Replay, ShowFew, Hoard, NoAcks, SplitVotes, JustInTime, FalseClock],
+    &[ForkLane, ForkDigest, NoAcks, SplitVotes, BadShares, Frame, Flood],
+    &[BadParcels, Phantom, BadSignatures, FalsePositions, FalseHistory, Flood, ReadSlowly],
+];
+
+/// The crew of each liar in turn.
+const ROSTER: [usize; 8] = [0, 1, 2, 3, 0, 1, 0, 0];
+
+impl Plan {
+    /// The attacks of one of the `accomplices`, around the cutoff of an epoch.
+    pub(super) fn attacks(
+        &self,
+        me: ValidatorId,
+        accomplices: ValidatorSet,
+        epoch: Epoch,
+    ) -> Vec<Attack> {
+        let rank = accomplices.iter().take_while(|other| *other < me).count();
+        let count = accomplices.len();
+        match self {
+            Self::Only(attacks) => attacks.clone(),
+            // Fewer liars than crews change crews from epoch to epoch.
+            Self::Mix if count < CREWS.len() => {
+                CREWS[(rank + epoch.0 as usize * count) % CREWS.len()].to_vec()
+            }
+            Self::Mix => CREWS[ROSTER[rank % ROSTER.len()]].to_vec(),
+            Self::Turns if epoch.0 as usize % count == rank => CREWS[0].to_vec(),
+            Self::Turns => vec![Abdicate],
+        }
+    }
+}
+
+impl std::str::FromStr for Plan {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let attack = |name| {
+            let named = Attack::ALL.iter().find(|attack| format!("{attack:?}") == name);
+            named.copied().ok_or_else(|| format!("expected mix, turns or any of {:?}", Attack::ALL))
+        };
+        match text {
+            "mix" => Ok(Self::Mix),
+            "turns" => Ok(Self::Turns),
+            _ => text.split(',').map(attack).collect::<Result<_, _>>().map(Self::Only),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_mix_has_every_attack() {
+        assert!(Attack::ALL.iter().all(|attack| CREWS.concat().contains(attack)));
+    }
+}

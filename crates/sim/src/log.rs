@@ -1,0 +1,114 @@
+//! What a run has to tell: its failures, and on request everything else.
+
+use std::fmt;
+
+use tidemark_lab::audit::Kind;
+use tidemark_protocol::{Message, Packet};
+use tidemark_types::ValidatorId;
+
+/// Something that must hold in every run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rule {
+    /// One of the five promises.
+    Audit(Kind),
+    /// An honest validator never says two things in one place, whatever happens to it between.
+    OneVoice,
+    /// It sends nothing before what that depends on is on its disk.
+    SyncFirst,
+    /// Its digest lists every parcel that it acks.
+    AcksListed,
+    /// It stores only parcels that keep their lane's rules.
+    ValidParcels,
+    /// It never accuses another honest validator.
+    NoSlander,
+    /// It gives every request one reply, and a fitting one.
+    Replies,
+    /// It notices when it has forgotten, and is whole and up to date soon after the storm.
+    Recovery,
+    /// Nothing that it is sent makes it panic.
+    NoPanic,
+}
+
+/// A broken rule.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    /// Which.
+    pub rule: Rule,
+    /// What was seen.
+    pub evidence: String,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.rule, self.evidence)
+    }
+}
+
+type Reader<'a> = &'a mut dyn FnMut(fmt::Arguments<'_>);
+
+pub(crate) struct Log<'a> {
+    pub now: u64,
+    pub failures: Vec<Failure>,
+    reader: Option<Reader<'a>>,
+}
+
+impl<'a> Log<'a> {
+    pub fn new(reader: Option<Reader<'a>>) -> Self {
+        Self { now: 0, failures: Vec::new(), reader }
+    }
+
+    pub fn note(&mut self, validator: ValidatorId, what: fmt::Arguments<'_>) {
+        self.note_mesh(format_args!("v{validator} {what}"));
+    }
+
+    pub fn note_mesh(&mut self, what: fmt::Arguments<'_>) {
+        if let Some(reader) = &mut self.reader {
+            reader(format_args!("{:>4}.{:03} {what}", self.now / 1000, self.now % 1000));
+        }
+    }
+
+    pub fn fail(&mut self, rule: Rule, evidence: fmt::Arguments<'_>) {
+        let failure = Failure { rule, evidence: format!("at {} ms, {evidence}", self.now) };
+        self.note_mesh(format_args!("FAILED {failure}"));
+        self.failures.push(failure);
+    }
+}
+
+/// A packet without its signatures and payloads.
+pub(crate) struct Brief<'a>(pub &'a Packet);
+
+impl fmt::Display for Brief<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for message in &self.0.messages {
+            match message {
+                Message::Parcel(_) => write!(f, "Parcel"),
+                Message::Pulled(pull, _) => write!(f, "Pulled({pull:?})"),
+                Message::Ack(epoch, height, _) => write!(f, "Ack(e{epoch} h{height})"),
+                Message::Quorum(epoch, height, _) => write!(f, "Quorum(e{epoch} h{height})"),
+                Message::Digest(signed) => write!(f, "{:?}", signed.digest),
+                Message::BatchSignatures(signatures) => {
+                    let first = signatures.first().map(|(hash, _)| hash);
+                    write!(f, "BatchSignatures({} from {first:?})", signatures.len())
+                }
+                Message::Batches(batches) => write!(f, "Batches({})", batches.len()),
+                Message::Recalled(recalled) => {
+                    let latest = recalled.latest.as_ref().map(|signed| signed.header.epoch);
+                    write!(f, "Recalled({:?}, {latest:?})", recalled.positions)
+                }
+                other => write!(f, "{other:?}"),
+            }?;
+            for header in message.parcels().iter().map(|parcel| parcel.header()) {
+                let end = if header.closes { " closes" } else { "" };
+                let (epoch, lane, height) = (header.epoch, header.lane, header.height);
+                write!(
+                    f,
+                    "[e{epoch} v{lane} h{height} x{} {:?}{end}]",
+                    header.count,
+                    header.hash()
+                )?;
+            }
+            write!(f, "; ")?;
+        }
+        Ok(())
+    }
+}

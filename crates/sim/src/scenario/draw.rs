@@ -1,0 +1,183 @@
+//! Draws a scenario from a seed.
+//!
+//! This is swarm testing (Groce and others): each seed first leaves out most kinds of trouble, and
+//! then has plenty of those that remain. With a little of everything, each kind would get in the
+//! way of the others, and no run would go deep.
+
+use tidemark_protocol::Channel;
+use tidemark_types::Committee;
+
+use super::{Aftermath, Blow, Choke, Harm, Role, Scenario, Traffic, Trigger, Weather};
+use crate::dice::Dice;
+use crate::founding::{EPOCH_MS, Founding};
+use crate::liar::Attack;
+
+/// The most that honest clocks differ: the same share of an epoch as 2 s is of 12 s.
+const SKEW_MS: u64 = EPOCH_MS / 6;
+
+type DrawHarm = fn(&mut Dice, Committee) -> Harm;
+
+impl Scenario {
+    /// The size of mesh that a seed stands for, unless one is given.
+    pub fn usual_size(seed: u64) -> usize {
+        match seed % 1000 {
+            999 => 25,
+            rest => [4, 4, 6, 7][rest as usize % 4],
+        }
+    }
+
+    /// The scenario of a seed, for a mesh of this size.
+    pub fn draw(size: usize, seed: u64) -> Self {
+        let dice = &mut Dice::new("scenario", (size as u64, seed));
+        let committee = Committee::new(size).expect("a mesh may have this size");
+        let storm_epochs = dice.pick(&[2, 3, 3, 4, 6]);
+        let mut scenario = Self {
+            roles: roles(dice, committee),
+            limits: dice.roll(0..=Founding::VARIANTS - 1),
+            skew_ms: dice.pick(&[0, 0, 100, SKEW_MS]),
+            weather: weather(dice),
+            blows: blows(dice, committee, storm_epochs),
+            traffic: traffic(dice),
+            ..Self::quiet(size, seed, storm_epochs * EPOCH_MS + dice.roll(0..=EPOCH_MS))
+        };
+        if dice.percent(12) {
+            scenario.add_outage(dice, committee, storm_epochs);
+        }
+        scenario
+    }
+
+    /// Stops the mesh for longer than its open epochs last, and moves the rest of the storm back.
+    fn add_outage(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
+        let start = moment(dice, storm_epochs - 1);
+        let (harm, epochs) = match dice.roll(0..=9) {
+            0 => (Harm::Crash(committee.everyone(), Aftermath::Intact), dice.magnitude(400)),
+            1..=6 => (Harm::Crash(committee.everyone(), Aftermath::Intact), dice.roll(3..=12)),
+            _ => {
+                let side = dice.some_of(committee.everyone(), committee.size() / 2);
+                (Harm::Partition(side), dice.roll(3..=6))
+            }
+        };
+        let length = epochs * EPOCH_MS;
+        for blow in self.blows.iter_mut().filter(|blow| blow.span.start > start) {
+            blow.span = blow.span.start + length..blow.span.end + length;
+        }
+        self.blows.push(Blow { span: start..start + length + dice.roll(0..=EPOCH_MS), harm });
+        self.calm_at += length;
+    }
+}
+
+fn roles(dice: &mut Dice, committee: Committee) -> Vec<Role> {
+    let faults = committee.faults() as u64;
+    let some = dice.roll(0..=faults);
+    let faulty = dice.pick(&[0, some, faults, faults]);
+    let shared = role(dice);
+    let mut roles = vec![Role::Honest; committee.size()];
+    for validator in dice.some_of(committee.everyone(), faulty as usize).iter() {
+        roles[validator.index()] = if dice.percent(70) { shared.clone() } else { role(dice) };
+    }
+    roles
+}
+
+fn role(dice: &mut Dice) -> Role {
+    match dice.roll(0..=9) {
+        0 => Role::WrongClock,
+        1 | 2 => Role::Twins,
+        _ => {
+            let count = dice.pick(&[1, 2, 2, 3, 4, 8]);
+            Role::Liar(dice.shuffled(Attack::ALL.iter().copied()).into_iter().take(count).collect())
+        }
+    }
+}
+
+fn weather(dice: &mut Dice) -> Weather {
+    Weather {
+        link_ms: dice.pick(&[2, 40, 40, 200, 600]),
+        loss: dice.pick(&[0, 0, 0, 2, 10, 30]),
+        duplicates: dice.pick(&[0, 0, 10]),
+        stragglers: dice.pick(&[0, 5, 30, 80]),
+        straggle_ms: dice.pick(&[100, 500, 2_000, 2 * EPOCH_MS]),
+        sync_ms: dice.pick(&[0, 2, 2, 30, 300]),
+        job_ms: dice.pick(&[0, 2, 2, 30, 1_000]),
+    }
+}
+
+fn traffic(dice: &mut Dice) -> Traffic {
+    let errands = dice.pick(&[2, 4, 6, 16]);
+    let mut share = || dice.pick(&[0, 0, 15, 60]);
+    Traffic {
+        errands,
+        last_moment: share().max(15),
+        fanned_out: share(),
+        resent: share(),
+        untimely: share(),
+        dissenting: share(),
+        forged: share() / 2,
+    }
+}
+
+fn blows(dice: &mut Dice, committee: Committee, storm_epochs: u64) -> Vec<Blow> {
+    let kinds: [DrawHarm; 8] = [crash, power_cut, amnesia, ambush, pause, partition, choke, choke];
+    let mut blows = Vec::new();
+    for kind in kinds {
+        for _ in 0..dice.pick(&[0, 0, 0, 0, 0, 1, 2, 6]) {
+            let start = moment(dice, storm_epochs);
+            let harm = kind(dice, committee);
+            let length = match harm {
+                Harm::Ambush(..) | Harm::Choke(_) => dice.roll(200..=2 * EPOCH_MS),
+                _ => dice.magnitude(2 * EPOCH_MS),
+            };
+            blows.push(Blow { span: start..start + length, harm });
+        }
+    }
+    blows
+}
+
+/// Nearly all that can go wrong happens in the moments around a cutoff.
+fn moment(dice: &mut Dice, epochs: u64) -> u64 {
+    let cutoff = dice.roll(1..=epochs) * EPOCH_MS;
+    match dice.roll(0..=3) {
+        0 => cutoff - dice.roll(0..=EPOCH_MS),
+        1 => cutoff - dice.magnitude(500),
+        _ => cutoff + dice.magnitude(2_000),
+    }
+}
+
+fn crash(dice: &mut Dice, committee: Committee) -> Harm {
+    Harm::Crash(dice.up_to(committee.everyone(), committee.faults() + 1), Aftermath::Intact)
+}
+
+fn power_cut(_: &mut Dice, committee: Committee) -> Harm {
+    Harm::Crash(committee.everyone(), Aftermath::Intact)
+}
+
+fn amnesia(dice: &mut Dice, committee: Committee) -> Harm {
+    Harm::Crash(dice.up_to(committee.everyone(), committee.faults()), lost_disk(dice))
+}
+
+fn ambush(dice: &mut Dice, committee: Committee) -> Harm {
+    let trigger = dice.pick(&[Trigger::Parcel, Trigger::Digest, Trigger::Votes, Trigger::Batch]);
+    let aftermath = if dice.percent(25) { lost_disk(dice) } else { Aftermath::Intact };
+    Harm::Ambush(dice.one_of(committee.everyone()), trigger, aftermath)
+}
+
+fn lost_disk(dice: &mut Dice) -> Aftermath {
+    dice.pick(&[Aftermath::Wiped, Aftermath::RolledBack, Aftermath::Damaged])
+}
+
+fn pause(dice: &mut Dice, committee: Committee) -> Harm {
+    Harm::Pause(dice.up_to(committee.everyone(), committee.faults() + 1))
+}
+
+fn partition(dice: &mut Dice, committee: Committee) -> Harm {
+    Harm::Partition(dice.up_to(committee.everyone(), committee.size() / 2))
+}
+
+fn choke(dice: &mut Dice, committee: Committee) -> Harm {
+    let delay_ms = dice.magnitude(EPOCH_MS);
+    Harm::Choke(Choke {
+        from: dice.up_to(committee.everyone(), committee.size()),
+        to: dice.up_to(committee.everyone(), committee.size()),
+        channel: dice.pick(&[None, None, Some(Channel::Bulk), Some(Channel::Control)]),
+        delay_ms: dice.pick(&[None, Some(delay_ms)]),
+    })
+}

@@ -1,0 +1,199 @@
+//! What happens in one run: who is faulty, how the network behaves, and what is done to the mesh.
+//!
+//! A run has a *storm*, in which all of this applies, and then a *calm*, in which every validator
+//! is up and the network is sound. Liars go on lying. Times count from the start of epoch 0.
+
+mod draw;
+
+use std::ops::Range;
+
+use tidemark_protocol::{Channel, Tuning};
+use tidemark_types::{ValidatorId, ValidatorSet};
+
+use crate::liar::Attack;
+
+/// Everything about a run but the dice that are thrown during it.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Fixes those dice.
+    pub seed: u64,
+    /// Each validator's part. At most f are not [`Role::Honest`].
+    pub roles: Vec<Role>,
+    /// Which set of limits the genesis has. 0 is the default, and the others are tight.
+    pub limits: u64,
+    /// The validators' timers.
+    pub tuning: Tuning,
+    /// How far apart honest clocks may be.
+    pub skew_ms: u64,
+    /// What is wrong all through the storm.
+    pub weather: Weather,
+    /// What is wrong for parts of it.
+    pub blows: Vec<Blow>,
+    /// What clients do in it.
+    pub traffic: Traffic,
+    /// When it ends.
+    pub calm_at: u64,
+}
+
+/// A validator's part in a run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It follows the protocol, though it may crash or forget.
+    Honest,
+    /// It follows the protocol, on a clock that is out by any amount, and jumps at each restart.
+    WrongClock,
+    /// It makes these attacks.
+    Liar(Vec<Attack>),
+    /// Two validators run with its key, each talking to a different part of the mesh.
+    Twins,
+}
+
+/// How networks, disks and processors behave. The default is the calm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Weather {
+    /// The longest usual delay of a link. Each has its own.
+    pub link_ms: u64,
+    /// How many packets in a hundred are lost.
+    pub loss: u64,
+    /// How many arrive twice.
+    pub duplicates: u64,
+    /// How many are held up while others overtake them.
+    pub stragglers: u64,
+    /// The longest that one is held up.
+    pub straggle_ms: u64,
+    /// The longest sync.
+    pub sync_ms: u64,
+    /// The longest job.
+    pub job_ms: u64,
+}
+
+impl Default for Weather {
+    fn default() -> Self {
+        Self {
+            link_ms: 40,
+            loss: 0,
+            duplicates: 0,
+            stragglers: 0,
+            straggle_ms: 0,
+            sync_ms: 2,
+            job_ms: 2,
+        }
+    }
+}
+
+/// A harm, and when it lasts. It ends with the storm at the latest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Blow {
+    /// From when until when.
+    pub span: Range<u64>,
+    /// What is done.
+    pub harm: Harm,
+}
+
+/// Something done to the mesh.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// They lose power, and start again when the blow ends.
+    Crash(ValidatorSet, Aftermath),
+    /// It loses power at its next sync of this kind, part way through or just after sending what
+    /// the sync released, and starts again at once: the likeliest way to contradict itself.
+    Ambush(ValidatorId, Trigger, Aftermath),
+    /// They are frozen, and their inputs queue up.
+    Pause(ValidatorSet),
+    /// Nothing passes between these validators and the rest.
+    Partition(ValidatorSet),
+    /// Some traffic is cut or delayed, in one direction only.
+    Choke(Choke),
+}
+
+/// What a crash leaves of a disk. Only f may be faulty or forgetful at once, so where a crash
+/// would make one too many, it leaves the disk intact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aftermath {
+    /// All that was synced.
+    Intact,
+    /// Nothing.
+    Wiped,
+    /// What it held at some earlier time.
+    RolledBack,
+    /// The journal up to a damaged record, or the archive up to a damaged batch.
+    Damaged,
+}
+
+/// A kind of sync.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trigger {
+    /// Of a parcel.
+    Parcel,
+    /// Of the validator's own digest.
+    Digest,
+    /// Of votes.
+    Votes,
+    /// Of a final batch.
+    Batch,
+}
+
+/// Traffic that does not flow as it should.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Choke {
+    /// The senders.
+    pub from: ValidatorSet,
+    /// The receivers.
+    pub to: ValidatorSet,
+    /// The channel, or none for both.
+    pub channel: Option<Channel>,
+    /// How late packets arrive, or none if they never do.
+    pub delay_ms: Option<u64>,
+}
+
+/// What clients do. All but the first are shares of their errands, in percent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// How many errands there are in an epoch.
+    pub errands: u64,
+    /// Sent around the cutoff.
+    pub last_moment: u64,
+    /// Sent to several validators at once.
+    pub fanned_out: u64,
+    /// Sent again later, whatever the answer.
+    pub resent: u64,
+    /// For another epoch than the current one.
+    pub untimely: u64,
+    /// For another hash than most submitters saw, which may put the submitter in conflict.
+    pub dissenting: u64,
+    /// With a bad signature, or for a submitter or project that does not exist.
+    pub forged: u64,
+}
+
+impl Scenario {
+    /// Honest validators on a sound network, with plain clients: a base for a scenario by hand.
+    pub fn quiet(size: usize, seed: u64, calm_at: u64) -> Self {
+        Self {
+            seed,
+            roles: vec![Role::Honest; size],
+            limits: 0,
+            tuning: Tuning::default(),
+            skew_ms: 0,
+            weather: Weather::default(),
+            blows: Vec::new(),
+            traffic: Traffic { errands: 6, ..Traffic::default() },
+            calm_at,
+        }
+    }
+
+    /// The validators whose role passes a test.
+    pub(crate) fn cast(&self, passes: impl Fn(&Role) -> bool) -> ValidatorSet {
+        let ids = (0..).map(ValidatorId).zip(&self.roles);
+        ids.filter(|(_, role)| passes(role)).map(|(id, _)| id).collect()
+    }
+
+    /// Those of whom nothing is expected.
+    pub(crate) fn liars(&self) -> ValidatorSet {
+        self.cast(|role| matches!(role, Role::Liar(_) | Role::Twins))
+    }
+
+    /// Those who count among the f from the start.
+    pub(crate) fn faulty(&self) -> ValidatorSet {
+        self.cast(|role| *role != Role::Honest)
+    }
+}

@@ -1,0 +1,75 @@
+//! Runs many scenarios, on every core.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::{fmt, time::Instant};
+
+use rayon::prelude::*;
+use tidemark_protocol::Mark;
+
+use crate::{Failure, Outcome, Rule, Scenario};
+
+/// What many runs came to.
+#[derive(Clone, Debug, Default)]
+pub struct Sweep {
+    /// How many runs there were of each size of mesh, and the microseconds that they took.
+    pub runs: BTreeMap<usize, (u64, u128)>,
+    /// The first failure of each run that failed, by seed and size.
+    pub failures: BTreeMap<(u64, usize), Failure>,
+    /// For each rare path, how many runs took it.
+    pub marks: BTreeMap<Mark, u64>,
+    /// How many receipts there were in all.
+    pub receipts: usize,
+    /// How many batches there were in all.
+    pub batches: usize,
+}
+
+/// Runs the scenario of each seed, and gives up soon after `enough` of them have failed.
+pub fn sweep(seeds: Range<u64>, enough: usize, scenario: impl Fn(u64) -> Scenario + Sync) -> Sweep {
+    let sum = parking_lot::Mutex::new(Sweep::default());
+    // Threads take seeds in order, so that the failures found first have low seeds.
+    seeds.take_while(|_| sum.lock().failures.len() < enough).par_bridge().for_each(|seed| {
+        let (scenario, began) = (scenario(seed), Instant::now());
+        let outcome = catch_unwind(AssertUnwindSafe(|| scenario.run())).unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<&str>().map(ToString::to_string);
+            let evidence = text.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default();
+            Outcome {
+                failures: vec![Failure { rule: Rule::NoPanic, evidence }],
+                ..Outcome::default()
+            }
+        });
+        sum.lock().add(&scenario, outcome, began);
+    });
+    sum.into_inner()
+}
+
+impl Sweep {
+    fn add(&mut self, scenario: &Scenario, outcome: Outcome, began: Instant) {
+        let size = scenario.roles.len();
+        let (runs, micros) = self.runs.entry(size).or_default();
+        *runs += 1;
+        *micros += began.elapsed().as_micros();
+        self.failures.extend(outcome.failures.first().map(|f| ((scenario.seed, size), f.clone())));
+        outcome.marks.into_keys().for_each(|mark| *self.marks.entry(mark).or_default() += 1);
+        self.receipts += outcome.receipts;
+        self.batches += outcome.batches;
+    }
+}
+
+impl fmt::Display for Sweep {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (size, (runs, micros)) in &self.runs {
+            let each_ms = micros / u128::from(*runs) / 1000;
+            writeln!(f, "{runs:>9} runs with {size} validators, {each_ms} ms each")?;
+        }
+        writeln!(f, "{:>9} receipts\n{:>9} batches", self.receipts, self.batches)?;
+        for (mark, runs) in &self.marks {
+            writeln!(f, "{runs:>9} runs reached {mark:?}")?;
+        }
+        for ((seed, size), failure) in &self.failures {
+            writeln!(f, "FAILED --trace {seed} --validators {size}  {failure}")?;
+        }
+        write!(f, "{:>9} failed", self.failures.len())
+    }
+}

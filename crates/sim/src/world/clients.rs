@@ -1,0 +1,254 @@
+//! Submitters, good and bad, and what they may expect of an answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidemark_lab::record::{Outcome, Sent};
+use tidemark_protocol::{Reply, Request, Ticket};
+use tidemark_types::{
+    Claim, Epoch, Hash, ProjectId, Receipt, Refusal, RefusalCode, Submission, SubmitterId,
+    ValidatorId, ValidatorSet,
+};
+
+use crate::dice::Dice;
+use crate::founding::{EPOCH_MS, Founding, SUBMITTERS};
+use crate::log::{Log, Rule};
+use crate::scenario::{Scenario, Traffic};
+
+/// How long after the storm the mesh must be as good as new.
+pub(super) const RESUME_MS: u64 = 2 * EPOCH_MS;
+/// How long after the storm clients go on.
+pub(super) const LAST_ERRAND_MS: u64 = RESUME_MS + EPOCH_MS / 2;
+
+/// A request that a client means to make.
+#[derive(Clone)]
+pub(super) struct Call {
+    pub to: ValidatorId,
+    /// Each with whether it is forged.
+    submissions: Vec<(Submission, bool)>,
+    sole: bool,
+    failovers: u32,
+}
+
+/// A request that awaits its reply.
+struct Open {
+    call: Call,
+    host: usize,
+    /// Where its submissions begin in the record.
+    first_send: usize,
+    /// Nothing stands in the way of a receipt, on time.
+    owed: bool,
+}
+
+pub(super) struct Clients {
+    founding: Arc<Founding>,
+    dice: Dice,
+    traffic: Traffic,
+    calm_at: u64,
+    tight_limits: bool,
+    liars: ValidatorSet,
+    open: BTreeMap<Ticket, Open>,
+    /// The hashes of the seals whose signatures have been checked.
+    verified: BTreeSet<Hash>,
+    pub sends: Vec<Sent>,
+    pub receipts: usize,
+}
+
+impl Clients {
+    pub fn new(scenario: &Scenario, founding: Arc<Founding>) -> Self {
+        Self {
+            founding,
+            dice: Dice::new("clients", scenario.seed),
+            traffic: scenario.traffic,
+            calm_at: scenario.calm_at,
+            tight_limits: scenario.limits != 0,
+            liars: scenario.liars(),
+            open: BTreeMap::new(),
+            verified: BTreeSet::new(),
+            sends: Vec::new(),
+            receipts: 0,
+        }
+    }
+
+    /// One submitter's errand: its calls and their times, and when the next errand is.
+    pub fn errand(&mut self, now: u64) -> (Vec<(u64, Call)>, Option<u64>) {
+        let calm = Traffic { errands: 4, ..Traffic::default() };
+        let traffic = if now < self.calm_at { self.traffic } else { calm };
+        let submitter = SubmitterId(self.dice.roll(0..=u64::from(SUBMITTERS) - 1) as u32);
+        let count = self.dice.pick(&[1, 1, 2, 3, 6]).min(traffic.errands / 2).max(1);
+        let submissions: Vec<_> =
+            (0..count).map(|_| self.submission(now, submitter, traffic)).collect();
+
+        let (dice, committee) = (&mut self.dice, self.founding.genesis.committee());
+        let mut times = vec![now];
+        if dice.percent(traffic.last_moment) {
+            let cutoff = (now / EPOCH_MS + 1) * EPOCH_MS;
+            times[0] = (cutoff + 100 - dice.magnitude(1_000)).max(now);
+        }
+        if dice.percent(traffic.resent) {
+            times.push(times[0] + dice.magnitude(3 * EPOCH_MS));
+        }
+        let most = if dice.percent(traffic.fanned_out) { committee.size().min(9) } else { 1 };
+        let mut calls = Vec::new();
+        for at in times.into_iter().filter(|at| *at <= self.calm_at + LAST_ERRAND_MS) {
+            for to in dice.up_to(committee.everyone(), most).iter() {
+                let submissions = submissions.clone();
+                calls.push((at, Call { to, submissions, sole: most == 1, failovers: 0 }));
+            }
+        }
+        let next_at = now + dice.roll(1..=2 * EPOCH_MS / traffic.errands);
+        (calls, (next_at < self.calm_at + LAST_ERRAND_MS).then_some(next_at))
+    }
+
+    fn submission(&mut self, now: u64, by: SubmitterId, traffic: Traffic) -> (Submission, bool) {
+        let (dice, genesis) = (&mut self.dice, &self.founding.genesis);
+        let mut epoch = Epoch(now / EPOCH_MS);
+        if dice.percent(traffic.untimely) {
+            epoch = epoch.plus(1).minus(dice.roll(0..=6) as u32);
+        }
+        let projects = genesis.charter().projects;
+        let project = ProjectId(dice.roll(0..=u64::from(projects) - 1) as u32);
+        let variant = if dice.percent(traffic.dissenting) { dice.roll(1..=2) } else { 0 };
+        let hash = Hash::tagged("snapshot", &(project, epoch, variant));
+        let claim = Claim { project, epoch, submitter: by, hash };
+        let mut submission = claim.sign(genesis, &self.founding.submitters[by.0 as usize]);
+        let forged = dice.percent(traffic.forged);
+        if forged {
+            match dice.roll(0..=5) {
+                0 => submission.claim.submitter = SubmitterId(u32::MAX),
+                1 => submission.claim.project = ProjectId(projects),
+                2 => submission.claim.hash = Hash(dice.bytes()),
+                _ => submission.signature.0[40] ^= 1,
+            }
+        }
+        (submission, forged)
+    }
+
+    /// Makes a call to a host that is up, and perhaps `sound`.
+    pub fn dial(
+        &mut self,
+        now: u64,
+        host: usize,
+        call: Call,
+        sound: bool,
+        log: &mut Log,
+    ) -> Request {
+        let first_send = self.sends.len();
+        let ticket = Ticket(first_send as u64);
+        log.note(call.to, format_args!("is given {ticket:?}: {:?}", claims(&call)));
+        self.sends.extend(call.submissions.iter().map(|&(submission, forged)| Sent {
+            claim: submission.claim,
+            forged,
+            first: call.to,
+            at_ms: self.founding.genesis.charter().start_ms + now,
+            lateness_us: 0,
+            outcome: Outcome::Unanswered,
+        }));
+        let submissions = call.submissions.iter().map(|(submission, _)| *submission).collect();
+        let request = Request { ticket, submissions, sole: call.sole };
+        let in_good_time = (EPOCH_MS / 6..EPOCH_MS * 2 / 3).contains(&(now % EPOCH_MS));
+        let owed = sound && !self.tight_limits && now > self.calm_at + RESUME_MS && in_good_time;
+        self.open.insert(ticket, Open { call, host, first_send, owed });
+        request
+    }
+
+    /// Takes a reply. Returns the call that tries elsewhere for what was refused.
+    pub fn hear(
+        &mut self,
+        now: u64,
+        host: usize,
+        reply: Reply,
+        log: &mut Log,
+    ) -> Option<(u64, Call)> {
+        let Reply { ticket, answers } = reply;
+        let expected =
+            |open: &Open| (open.host, open.call.submissions.len()) == (host, answers.len());
+        let Some(Open { mut call, first_send, owed, .. }) =
+            self.open.remove(&ticket).filter(expected)
+        else {
+            log.fail(Rule::Replies, format_args!("the reply to {ticket:?} fits no open request"));
+            return None;
+        };
+        let mut again = Vec::new();
+        for (index, (answer, sent)) in (first_send..).zip(answers.iter().zip(call.submissions)) {
+            let outcome = self.judge(self.sends[index], answer, now, owed);
+            log.note(call.to, format_args!("answers {ticket:?}: {outcome:?}"));
+            match outcome {
+                Ok(outcome) => self.sends[index].outcome = outcome,
+                Err(_) if self.liars.contains(call.to) => {}
+                Err(why) => log.fail(Rule::Replies, format_args!("{ticket:?} got {why}")),
+            }
+            self.receipts += usize::from(answer.is_ok());
+            if let Err(Refusal { retry_after_ms: Some(_), .. }) = answer {
+                again.push(sent);
+            }
+        }
+        call.submissions = again;
+        self.fail_over(now, call).filter(|(_, call)| !call.submissions.is_empty())
+    }
+
+    fn judge(
+        &mut self,
+        sent: Sent,
+        answer: &Result<Receipt, Refusal>,
+        now: u64,
+        owed: bool,
+    ) -> Result<Outcome, &'static str> {
+        use RefusalCode::{BadSignature, UnknownProject, UnknownSubmitter};
+        let genesis = self.founding.genesis.clone();
+        let owed = owed && !sent.forged && sent.claim.epoch == genesis.epoch_at(sent.at_ms);
+        match answer {
+            Ok(receipt) if *receipt.claim() != sent.claim || !self.verify(receipt) => {
+                Err("a receipt that does not verify")
+            }
+            Ok(receipt) if owed && receipt.deadline() != sent.claim.epoch => {
+                Err("a late receipt, in good time on a sound mesh")
+            }
+            Ok(receipt) => {
+                let wait_us = (genesis.charter().start_ms + now - sent.at_ms) * 1000;
+                let wait_us = wait_us.try_into().unwrap_or(u32::MAX);
+                Ok(Outcome::Receipt { wait_us, deadline: receipt.deadline() })
+            }
+            Err(_) if owed => Err("a refusal, in good time on a sound mesh"),
+            Err(Refusal { code: BadSignature | UnknownProject | UnknownSubmitter, .. })
+                if !sent.forged =>
+            {
+                Err("a genuine submission refused as forged")
+            }
+            Err(refusal) => Ok(Outcome::Refused(refusal.code)),
+        }
+    }
+
+    fn verify(&mut self, receipt: &Receipt) -> bool {
+        let seal = match receipt {
+            Receipt::Acked { parcel, .. } => Hash::tagged("parcel", parcel),
+            Receipt::Listed { batch, .. } => Hash::tagged("batch", batch),
+        };
+        let genesis = &self.founding.genesis;
+        let is_new = self.verified.insert(seal);
+        if is_new { receipt.verify(genesis) } else { receipt.verify_inclusion() }.is_ok()
+    }
+
+    /// The same call to another validator, unless the client has had enough.
+    pub fn fail_over(&mut self, now: u64, call: Call) -> Option<(u64, Call)> {
+        let others = self.founding.genesis.committee().everyone() - ValidatorSet::of(call.to);
+        let (at, to) = (now + self.dice.magnitude(1_000), self.dice.one_of(others));
+        let goes_on = call.failovers < 3 && at <= self.calm_at + LAST_ERRAND_MS;
+        goes_on.then_some((at, Call { to, failovers: call.failovers + 1, ..call }))
+    }
+
+    /// Gives up on the requests that a host had when it went down.
+    pub fn hang_up(&mut self, host: usize) {
+        self.open.retain(|_, open| open.host != host);
+    }
+
+    /// A request that an honest validator has yet to answer.
+    pub fn unanswered(&self) -> Option<(ValidatorId, Ticket)> {
+        let mut open = self.open.iter().map(|(ticket, open)| (open.call.to, *ticket));
+        open.find(|(validator, _)| !self.liars.contains(*validator))
+    }
+}
+
+fn claims(call: &Call) -> Vec<Claim> {
+    call.submissions.iter().map(|(submission, _)| submission.claim).collect()
+}

@@ -1,0 +1,66 @@
+//! One machine: a disk, a clock, and while it has power a process that drives a [`Machine`].
+
+use tidemark_protocol::{Input, Job, Machine, Now, Output, Writes};
+use tidemark_types::{ValidatorId, ValidatorSet};
+
+use crate::disk::Platter;
+use crate::scenario::{Aftermath, Trigger};
+
+pub(super) struct Host {
+    pub id: ValidatorId,
+    /// Whom it talks to: everyone, unless it is a twin.
+    pub reach: ValidatorSet,
+    pub platter: Platter,
+    /// Earlier states of the disk, to roll back to.
+    pub backups: Vec<Platter>,
+    /// What its clock showed when epoch 0 began.
+    pub origin_ms: u64,
+    /// How many times it has started. What was due to an earlier process is void.
+    pub life: u64,
+    pub process: Option<Process>,
+    /// How many blows keep it down, and how many keep it frozen.
+    pub crashes: u32,
+    pub pauses: u32,
+    pub ambush: Option<(Trigger, Aftermath)>,
+}
+
+pub(super) struct Process {
+    pub machine: Box<dyn Machine>,
+    pub started_at: u64,
+    /// When the next step is due. It waits for the sync under way, if there is one.
+    pub step_at: u64,
+    pub syncing: Option<(Writes, Output)>,
+    /// What has fallen due while it was frozen.
+    pub backlog: Vec<Local>,
+}
+
+/// Something that happens inside one process.
+pub(super) enum Local {
+    Input(Input),
+    Run(Job),
+    Step,
+    Synced,
+}
+
+impl Host {
+    pub fn new(id: ValidatorId, reach: ValidatorSet, origin_ms: u64) -> Self {
+        Self {
+            id,
+            reach,
+            platter: Platter::first_start(),
+            backups: vec![Platter::first_start()],
+            origin_ms,
+            life: 0,
+            process: None,
+            crashes: 0,
+            pauses: 0,
+            ambush: None,
+        }
+    }
+
+    /// The time by this host's clocks. The steady one begins anew with each process.
+    pub fn now(&self, now: u64) -> Now {
+        let started_at = self.process.as_ref().map_or(now, |process| process.started_at);
+        Now { unix_ms: self.origin_ms + now, steady_ms: now - started_at }
+    }
+}

@@ -1,0 +1,201 @@
+//! The mesh, its clients and its anchor log, in one thread and in simulated time.
+
+mod agenda;
+mod clients;
+mod host;
+mod nemesis;
+mod network;
+mod shell;
+mod verdict;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_lab::record::Record;
+use tidemark_protocol::{Input, Mark, Packet};
+use tidemark_types::{Committee, ValidatorId, ValidatorSet};
+
+use self::agenda::Agenda;
+use self::clients::{Call, Clients};
+use self::host::{Host, Local};
+use self::nemesis::Amnesia;
+use self::network::Network;
+use crate::dice::Dice;
+use crate::founding::Founding;
+use crate::log::{Failure, Log};
+use crate::scenario::{Role, Scenario};
+use crate::watch::Watch;
+
+/// How a run went.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// What was broken. A run stops at the first step that breaks anything.
+    pub failures: Vec<Failure>,
+    /// How often honest validators took each rare path.
+    pub marks: BTreeMap<Mark, u64>,
+    /// How many receipts clients got.
+    pub receipts: usize,
+    /// How many batches were anchored.
+    pub batches: usize,
+}
+
+impl Scenario {
+    /// Plays the scenario. The outcome depends on nothing else.
+    pub fn run(&self) -> Outcome {
+        World::new(self, Log::new(None)).run()
+    }
+
+    /// Plays the scenario, and tells all that happens, a line at a time.
+    pub fn trace(&self, mut line: impl FnMut(std::fmt::Arguments<'_>)) -> Outcome {
+        World::new(self, Log::new(Some(&mut line))).run()
+    }
+}
+
+enum Due {
+    /// Inside the process that a host had in one of its lives.
+    Local(usize, u64, Local),
+    /// A packet reaches a host.
+    Arrival(usize, ValidatorId, Packet),
+    /// A blow begins, or ends.
+    Begin(usize),
+    End(usize),
+    /// An ambushed host starts again.
+    Revive(usize),
+    Errand,
+    Call(Call),
+    /// Time to see whether the run is over.
+    Inspection,
+}
+
+struct World<'a> {
+    scenario: &'a Scenario,
+    founding: Arc<Founding>,
+    committee: Committee,
+    dice: Dice,
+    agenda: Agenda<Due>,
+    network: Network,
+    /// One for each validator, by index, and then the second of each pair of twins.
+    hosts: Vec<Host>,
+    clients: Clients,
+    amnesia: Amnesia,
+    watch: Watch,
+    /// What the audit will see.
+    record: Record,
+    marks: BTreeMap<Mark, u64>,
+    log: Log<'a>,
+}
+
+impl<'a> World<'a> {
+    fn new(scenario: &'a Scenario, log: Log<'a>) -> Self {
+        let founding = Founding::get(scenario.roles.len(), scenario.limits);
+        let mut dice = Dice::new("world", scenario.seed);
+        Self {
+            committee: founding.genesis.committee(),
+            agenda: Agenda::new(),
+            network: Network::new(scenario),
+            hosts: hosts(scenario, &founding, &mut dice),
+            clients: Clients::new(scenario, founding.clone()),
+            amnesia: Amnesia::default(),
+            watch: Watch::new(founding.clone(), scenario.liars()),
+            record: verdict::blank_record(scenario, &founding),
+            marks: BTreeMap::new(),
+            scenario,
+            founding,
+            dice,
+            log,
+        }
+    }
+
+    fn run(mut self) -> Outcome {
+        (0..self.hosts.len()).for_each(|host| self.start(host));
+        for (index, blow) in self.scenario.blows.iter().enumerate() {
+            if blow.span.start < self.scenario.calm_at {
+                self.agenda.add(blow.span.start, Due::Begin(index));
+                self.agenda.add(blow.span.end.min(self.scenario.calm_at), Due::End(index));
+            }
+        }
+        self.agenda.add(0, Due::Errand);
+        self.agenda.add(self.scenario.calm_at, Due::Inspection);
+
+        while self.log.failures.is_empty()
+            && let Some(due) = self.agenda.advance()
+        {
+            self.log.now = self.agenda.now();
+            match due {
+                Due::Local(host, life, local) => self.happen(host, life, local),
+                Due::Arrival(host, from, packet) => self.arrive(host, from, packet),
+                Due::Begin(blow) => self.begin(&self.scenario.blows[blow].harm),
+                Due::End(blow) => self.end(&self.scenario.blows[blow].harm),
+                Due::Revive(host) => self.revive(host),
+                Due::Errand => self.run_errand(),
+                Due::Call(call) => self.call(call),
+                Due::Inspection if self.inspect() => break,
+                Due::Inspection => {}
+            }
+        }
+        self.judge();
+        Outcome {
+            failures: self.log.failures,
+            marks: self.marks,
+            receipts: self.clients.receipts,
+            batches: self.record.batches.len(),
+        }
+    }
+
+    fn unix_ms(&self) -> u64 {
+        self.founding.genesis.charter().start_ms + self.agenda.now()
+    }
+
+    /// The validators that count among the f just now.
+    fn unsound(&self) -> ValidatorSet {
+        self.scenario.faulty() | self.amnesia.forgetful
+    }
+
+    fn arrive(&mut self, host: usize, from: ValidatorId, packet: Packet) {
+        let Host { id, life, .. } = self.hosts[host];
+        if self.network.connects(from, id) {
+            self.happen(host, life, Local::Input(Input::Packet(from, packet)));
+        }
+    }
+
+    fn run_errand(&mut self) {
+        let (calls, next_at) = self.clients.errand(self.agenda.now());
+        calls.into_iter().for_each(|(at, call)| self.agenda.add(at, Due::Call(call)));
+        next_at.into_iter().for_each(|at| self.agenda.add(at, Due::Errand));
+    }
+
+    fn call(&mut self, call: Call) {
+        let now = self.agenda.now();
+        let reached = self.hosts.iter().enumerate().filter(|(_, host)| host.id == call.to);
+        let index = self.dice.pick(&reached.map(|(index, _)| index).collect::<Vec<_>>());
+        let (life, up) = (self.hosts[index].life, self.hosts[index].process.is_some());
+        if up {
+            let sound = !self.unsound().contains(call.to);
+            let request = self.clients.dial(now, index, call, sound, &mut self.log);
+            self.happen(index, life, Local::Input(Input::Submit(request)));
+        } else if let Some((at, call)) = self.clients.fail_over(now, call) {
+            self.agenda.add(at, Due::Call(call));
+        }
+    }
+}
+
+fn hosts(scenario: &Scenario, founding: &Founding, dice: &mut Dice) -> Vec<Host> {
+    let committee = founding.genesis.committee();
+    let earliest_ms = founding.genesis.charter().start_ms - scenario.skew_ms / 2;
+    let mut host = |id| {
+        let between = dice.roll(0..=scenario.skew_ms);
+        let origin_ms = earliest_ms + dice.pick(&[0, between, scenario.skew_ms]);
+        Host::new(id, committee.everyone(), origin_ms)
+    };
+    let twins = scenario.cast(|role| *role == Role::Twins);
+    let mut hosts: Vec<_> = committee.members().chain(twins.iter()).map(&mut host).collect();
+
+    // All first twins share one part of the mesh and all second twins another, with some overlap.
+    let others = committee.everyone() - twins;
+    let firsts = dice.up_to(others, others.len() - 1);
+    let both = dice.up_to(others, others.len()) & dice.pick(&[ValidatorSet::EMPTY, others]);
+    for (index, host) in hosts.iter_mut().enumerate().filter(|(_, host)| twins.contains(host.id)) {
+        host.reach = twins | both | if index < committee.size() { firsts } else { others - firsts };
+    }
+    hosts
+}

@@ -1,0 +1,195 @@
+//! Deals a scenario's blows, and keeps them within the fault model.
+
+use std::mem;
+
+use tidemark_lab::record::Recovery;
+use tidemark_lab::workload::{Action, Fault};
+use tidemark_protocol::{Event, Mark, Phase, Record};
+use tidemark_types::{ValidatorId, ValidatorSet};
+
+use super::{Due, World};
+use crate::disk::Platter;
+use crate::log::Rule;
+use crate::scenario::{Aftermath, Harm, Trigger};
+
+/// Who has lost what they had synced.
+#[derive(Default)]
+pub(super) struct Amnesia {
+    /// They count among the f until they have noticed, and then say that they are whole.
+    pub forgetful: ValidatorSet,
+    /// Those of them that have yet to notice.
+    unaware: ValidatorSet,
+    /// Those of them that have no excuse for not noticing.
+    warned: ValidatorSet,
+}
+
+impl World<'_> {
+    pub(super) fn begin(&mut self, harm: &Harm) {
+        self.log.note_mesh(format_args!("begins: {harm:?}"));
+        match *harm {
+            Harm::Crash(victims, aftermath) => {
+                self.hosts_of(victims).into_iter().for_each(|host| self.crash(host, aftermath));
+            }
+            Harm::Ambush(victim, trigger, aftermath) => {
+                self.hosts[victim.index()].ambush = Some((trigger, aftermath));
+            }
+            Harm::Pause(victims) => {
+                self.hosts_of(victims).into_iter().for_each(|host| self.hosts[host].pauses += 1);
+                self.tell_audit(Action::Pause { validators: indexes(victims) });
+            }
+            Harm::Partition(side) => {
+                self.network.partitions.push(side);
+                self.tell_audit(Action::Partition { sides: vec![indexes(side)] });
+            }
+            Harm::Choke(_) => {}
+        }
+    }
+
+    pub(super) fn end(&mut self, harm: &Harm) {
+        self.log.note_mesh(format_args!("ends: {harm:?}"));
+        match *harm {
+            Harm::Crash(victims, _) => {
+                self.hosts_of(victims).into_iter().for_each(|host| self.revive(host));
+            }
+            Harm::Ambush(victim, ..) => self.hosts[victim.index()].ambush = None,
+            Harm::Pause(victims) => {
+                self.hosts_of(victims).into_iter().for_each(|host| self.thaw(host));
+                self.tell_audit(Action::Resume { validators: indexes(victims) });
+            }
+            Harm::Partition(side) => {
+                let partitions = &mut self.network.partitions;
+                let place = partitions.iter().position(|other| *other == side);
+                partitions.remove(place.expect("the partition began"));
+                self.tell_audit(Action::Heal);
+            }
+            Harm::Choke(_) => {}
+        }
+    }
+
+    fn hosts_of(&self, validators: ValidatorSet) -> Vec<usize> {
+        (0..self.hosts.len()).filter(|&host| validators.contains(self.hosts[host].id)).collect()
+    }
+
+    /// Where blows overlap the audit is told of less harm than was done, and so forbids less.
+    fn tell_audit(&mut self, action: Action) {
+        self.record.conditions.faults.push(Fault { at_ms: self.unix_ms(), action });
+    }
+
+    fn thaw(&mut self, index: usize) {
+        let host = &mut self.hosts[index];
+        host.pauses -= 1;
+        let backlog = host.process.as_mut().map(|process| mem::take(&mut process.backlog));
+        for local in backlog.into_iter().flatten() {
+            self.later(self.agenda.now(), index, local);
+        }
+    }
+
+    /// The ambush that the sync under way walks into, if there is one.
+    pub(super) fn ambush(&self, index: usize) -> Option<Aftermath> {
+        let host = &self.hosts[index];
+        let (trigger, aftermath) = host.ambush?;
+        let (writes, _) = host.process.as_ref()?.syncing.as_ref()?;
+        let triggers = |record: &Record| match record {
+            Record::Parcel(_) => trigger == Trigger::Parcel,
+            Record::Digest(signed) => trigger == Trigger::Digest && signed.digest.owner == host.id,
+            Record::Note(..) => trigger == Trigger::Votes,
+            _ => false,
+        };
+        let batch = trigger == Trigger::Batch && !writes.batches.is_empty();
+        (batch || writes.records.iter().any(triggers)).then_some(aftermath)
+    }
+
+    pub(super) fn spring(&mut self, index: usize, aftermath: Aftermath) {
+        if aftermath != Aftermath::Intact || self.dice.percent(60) {
+            self.hosts[index].ambush = None;
+        }
+        self.crash(index, aftermath);
+        let at = self.agenda.now() + self.dice.magnitude(200);
+        self.agenda.add(at.min(self.scenario.calm_at), Due::Revive(index));
+    }
+
+    fn crash(&mut self, index: usize, aftermath: Aftermath) {
+        let host = &mut self.hosts[index];
+        let id = host.id;
+        self.log.note(id, format_args!("loses power"));
+        host.crashes += 1;
+        if let Some((writes, _)) = host.process.take().and_then(|process| process.syncing) {
+            let torn = Platter::torn(writes, &mut self.dice);
+            self.write(index, &torn);
+        }
+        self.clients.hang_up(index);
+        if self.hosts_of(ValidatorSet::of(id)).iter().all(|&host| self.hosts[host].crashes > 0) {
+            self.tell_audit(Action::Kill { validators: vec![id.index()] });
+        }
+        let affordable = (self.unsound() | ValidatorSet::of(id)).len() <= self.committee.faults();
+        if aftermath != Aftermath::Intact && affordable && !self.scenario.liars().contains(id) {
+            self.make_forget(id, aftermath);
+        }
+    }
+
+    pub(super) fn revive(&mut self, index: usize) {
+        let host = &mut self.hosts[index];
+        host.crashes -= 1;
+        if host.crashes == 0 {
+            let validators = vec![host.id.index()];
+            self.tell_audit(Action::Restart { validators });
+            self.start(index);
+        }
+    }
+
+    fn make_forget(&mut self, id: ValidatorId, aftermath: Aftermath) {
+        let host = &mut self.hosts[id.index()];
+        let position = host.platter.position();
+        match aftermath {
+            Aftermath::RolledBack => host.platter = self.dice.pick(&host.backups),
+            Aftermath::Damaged if self.dice.percent(30) => {
+                let kept = self.dice.roll(0..=host.platter.archive.len() as u64);
+                host.platter.archive.truncate(kept as usize);
+            }
+            Aftermath::Damaged => {
+                let lost = self.dice.magnitude(host.platter.journal.len() as u64) as usize;
+                host.platter.journal.truncate(host.platter.journal.len() - lost);
+            }
+            _ => host.platter = Platter::default(),
+        }
+        let left = host.platter.position();
+        self.log.note(id, format_args!("is {aftermath:?}, from {position:?} to {left:?}"));
+
+        // Its start can go without f answers, and up to f - 1 more may come from the unsound.
+        let others = self.unsound() - ValidatorSet::of(id);
+        let witnesses = (self.committee.everyone() - others).iter().filter(|peer| {
+            self.hosts[peer.index()].platter.witnessed(id).is_some_and(|seen| Some(seen) > left)
+        });
+        if left.is_none() || witnesses.count() + others.len() >= 2 * self.committee.faults() {
+            self.amnesia.warned.insert(id);
+        } else {
+            self.amnesia.warned.remove(id);
+            self.watch.excuse(id);
+        }
+        self.amnesia.forgetful.insert(id);
+        self.amnesia.unaware.insert(id);
+    }
+
+    /// A rollback that goes unnoticed counts among the f for the rest of the run, as a lie would.
+    pub(super) fn follow_recovery(&mut self, id: ValidatorId, event: Event) {
+        let Amnesia { forgetful, unaware, warned } = &mut self.amnesia;
+        match event {
+            Event::Mark(Mark::Forgot) if !forgetful.contains(id) && self.watch.trusts(id) => {
+                self.log.fail(Rule::Recovery, format_args!("v{id} says it forgot, but did not"));
+            }
+            Event::Mark(Mark::Forgot) | Event::Phase(Phase::Recovering) => unaware.remove(id),
+            Event::Phase(Phase::Serving) if (*unaware & *warned).contains(id) => {
+                self.log.fail(Rule::Recovery, format_args!("v{id} serves, though it forgot"));
+            }
+            Event::Phase(Phase::Serving) if (*forgetful - *unaware).contains(id) => {
+                forgetful.remove(id);
+                self.record.recoveries.push(Recovery { validator: id, at_ms: self.unix_ms() });
+            }
+            _ => {}
+        }
+    }
+}
+
+fn indexes(validators: ValidatorSet) -> Vec<usize> {
+    validators.iter().map(ValidatorId::index).collect()
+}

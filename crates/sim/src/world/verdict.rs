@@ -1,0 +1,115 @@
+//! When a run is over, and whether it kept the promises, by the rules of the lab's audit.
+
+use std::mem;
+
+use tidemark_lab::audit::{self, Kind};
+use tidemark_lab::record::{Conditions, Outcome, Record, Report, Sighting};
+use tidemark_lab::workload::{Action, Fault};
+use tidemark_protocol::Phase;
+use tidemark_types::{Epoch, FinalBatch};
+
+use super::clients::LAST_ERRAND_MS;
+use super::{Due, World};
+use crate::founding::{EPOCH_MS, Founding};
+use crate::log::Rule;
+use crate::scenario::Scenario;
+
+pub(super) fn blank_record(scenario: &Scenario, founding: &Founding) -> Record {
+    let last_errand = Epoch((scenario.calm_at + LAST_ERRAND_MS) / EPOCH_MS);
+    Record {
+        genesis: founding.genesis.clone(),
+        measured: Epoch(0)..last_errand.next(),
+        sends: Vec::new(),
+        anchored: Vec::new(),
+        reports: Vec::new(),
+        recoveries: Vec::new(),
+        batches: Vec::new(),
+        conditions: Conditions {
+            faults: Vec::new(),
+            faulty: scenario.faulty(),
+            liars: scenario.liars(),
+            other_submitters: Vec::new(),
+            clock_skew_ms: scenario.skew_ms,
+        },
+        ended_ms: 0,
+    }
+}
+
+impl World<'_> {
+    /// A validator has archived a batch. It reports it, and offers it to the anchor log, which
+    /// takes the next batch if a quorum signed it.
+    pub(super) fn report(&mut self, index: usize, batch: &FinalBatch) {
+        let id = self.hosts[index].id;
+        let seen = Sighting {
+            at_ms: self.unix_ms(),
+            epoch: batch.epoch(),
+            hash: batch.header().hash(),
+            signed: batch.signed.verify(&self.founding.genesis).is_ok(),
+        };
+        self.log.note(id, format_args!("archives batch {} as {:?}", seen.epoch, seen.hash));
+        self.record.reports.push(Report::Final(id, seen));
+        if seen.signed && seen.epoch.0 == self.record.batches.len() as u64 {
+            self.record.anchored.push(seen);
+            self.record.batches.push(batch.into());
+        }
+    }
+
+    /// Whether the run is over: all that is owed has been done, or there has been time enough.
+    pub(super) fn inspect(&mut self) -> bool {
+        let now = self.agenda.now();
+        self.agenda.add(now + EPOCH_MS / 10, Due::Inspection);
+        let quiet_since = self.scenario.calm_at + LAST_ERRAND_MS;
+        // One that has forgotten sits out a window of epochs, and one more.
+        let patience_ms = u64::from(self.founding.genesis.limits().window + 3) * EPOCH_MS;
+        match (now > quiet_since).then(|| self.unfinished()) {
+            Some(None) => true,
+            Some(Some((rule, what))) if now > quiet_since + patience_ms => {
+                self.log.fail(rule, format_args!("long after the storm, {what}"));
+                true
+            }
+            _ => false,
+        }
+    }
+
+    fn unfinished(&self) -> Option<(Rule, String)> {
+        if let Some((id, ticket)) = self.clients.unanswered() {
+            return Some((Rule::Replies, format!("v{id} has not answered {ticket:?}")));
+        }
+        let deadlines = self.clients.sends.iter().filter_map(|sent| match sent.outcome {
+            Outcome::Receipt { deadline, .. } => Some(deadline.next()),
+            _ => None,
+        });
+        let owed = deadlines.fold(self.record.measured.end, Epoch::max);
+        (self.committee.everyone() - self.scenario.liars()).iter().find_map(|id| {
+            let host = &self.hosts[id.index()];
+            let status = host.process.as_ref()?.machine.status(host.now(self.agenda.now()));
+            let held = host.platter.archive.len() as u64;
+            (held < owed.0 || status.phase != Phase::Serving).then(|| {
+                (
+                    Rule::Recovery,
+                    format!("v{id} is {:?}, with {held} of {owed} batches", status.phase),
+                )
+            })
+        })
+    }
+
+    pub(super) fn judge(&mut self) {
+        self.watch.conclude(&mut self.log);
+        self.record.sends = mem::take(&mut self.clients.sends);
+        self.record.ended_ms = self.unix_ms();
+        let is_delay = |kind| matches!(kind, Kind::SlowResume | Kind::Stalled);
+        let wrongs = audit::violations(&self.record).into_iter().filter(|v| !is_delay(v.kind));
+
+        // No progress is owed in the storm, so for delays the audit is told that it was an outage.
+        let start_ms = self.founding.genesis.charter().start_ms;
+        let apart = self.committee.members().map(|id| vec![id.index()]).collect();
+        self.record.conditions.faults = vec![
+            Fault { at_ms: 0, action: Action::Partition { sides: apart } },
+            Fault { at_ms: start_ms + self.scenario.calm_at, action: Action::Heal },
+        ];
+        let delays = audit::violations(&self.record).into_iter().filter(|v| is_delay(v.kind));
+        for violation in wrongs.chain(delays) {
+            self.log.fail(Rule::Audit(violation.kind), format_args!("{violation}"));
+        }
+    }
+}
