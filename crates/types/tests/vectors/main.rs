@@ -81,3 +81,24 @@ fn the_published_vectors_are_what_this_crate_signs_hashes_and_accepts() {
         assert!(published[name] == *cases, "the format of {name} has changed");
     }
 }
+
+#[test]
+fn the_page_of_formats_names_every_tag_in_the_workspace() {
+    let page = include_str!("../../../../docs/formats.md");
+    let mut paths = vec![std::path::Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("")];
+    let mut tags = 0;
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(path.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+        } else if path.extension().is_some_and(|extension| extension == "rs")
+            && !path.ends_with(file!())
+        {
+            for rest in std::fs::read_to_string(&path).unwrap().split("\"tidemark/v1/").skip(1) {
+                let name = rest.split('"').next().unwrap();
+                assert!(page.contains(&format!("(\"{name}\",")), "{name}, from {path:?}");
+                tags += 1;
+            }
+        }
+    }
+    assert!(tags > 0);
+}
