@@ -19,6 +19,7 @@
 //! ```
 
 mod client;
+mod connection;
 mod directory;
 mod error;
 mod failover;

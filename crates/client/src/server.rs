@@ -2,18 +2,14 @@
 
 use std::fmt::Display;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Uri};
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::{self, connect::HttpConnector};
-use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::de::DeserializeOwned;
 use tidemark_types::api::{
     AnchorReply, AnchorStatus, BatchReply, Offer, Problem, RequestCode, Status,
@@ -22,24 +18,10 @@ use tidemark_types::{Epoch, Invalid, encode};
 use tokio::time::timeout;
 
 use crate::Error;
+use crate::connection::{Connection, TIMEOUT};
 
 /// Bounds what a hostile server can make us hold. It is ten times the largest honest reply.
 const MAX_REPLY_BYTES: usize = 64 << 20;
-/// How long a connection, or a read, may show no sign of life.
-const TIMEOUT: Duration = Duration::from_secs(8);
-
-type Connection = legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
-
-static CONNECTOR: LazyLock<HttpsConnector<HttpConnector>> = LazyLock::new(|| {
-    let mut tcp = HttpConnector::new();
-    tcp.enforce_http(false);
-    tcp.set_nodelay(true);
-    tcp.set_connect_timeout(Some(TIMEOUT));
-    let tls = HttpsConnectorBuilder::new()
-        .with_provider_and_webpki_roots(rustls::crypto::aws_lc_rs::default_provider())
-        .expect("the provider supports the default versions of TLS");
-    tls.https_or_http().enable_http2().wrap_connector(tcp)
-});
 
 /// One validator or anchor log. What it says is passed on **unverified**.
 #[derive(Clone)]
@@ -63,11 +45,7 @@ impl Server {
         let submissions = (format!("{url}/v1/submissions").parse().ok())
             .filter(|uri: &Uri| matches!(uri.scheme_str(), Some("http" | "https")))
             .ok_or_else(|| Error::Url(url.clone()))?;
-        let mut builder = legacy::Client::builder(TokioExecutor::new());
-        builder.http2_only(true).timer(TokioTimer::new());
-        builder.http2_keep_alive_interval(TIMEOUT / 2).http2_keep_alive_timeout(TIMEOUT);
-        let connections =
-            (0..connections.get()).map(|_| builder.build(CONNECTOR.clone())).collect();
+        let connections = (0..connections.get()).map(|_| Connection::new()).collect();
         Ok(Self(Arc::new(Shared { url, submissions, connections, turn: AtomicUsize::new(0) })))
     }
 
@@ -162,7 +140,7 @@ impl Server {
     async fn exchange(&self, request: Request<Full<Bytes>>) -> Result<Incoming, Error> {
         let turn = self.0.turn.fetch_add(1, Ordering::Relaxed);
         let connection = &self.0.connections[turn % self.0.connections.len()];
-        let response = connection.request(request).await.map_err(|error| self.failed(&error))?;
+        let response = connection.request(request).await.map_err(|error| self.failed(&*error))?;
         let status = response.status();
         if status.is_success() {
             return Ok(response.into_body());
