@@ -27,8 +27,12 @@ static CONNECTOR: LazyLock<HttpsConnector<HttpConnector>> = LazyLock::new(|| {
     let mut tcp = HttpConnector::new();
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
-    let tls = HttpsConnectorBuilder::new()
-        .with_provider_and_webpki_roots(rustls::crypto::aws_lc_rs::default_provider())
+    // The built-in roots need no files. An operator with a private authority names it the usual way.
+    let (builder, provider) =
+        (HttpsConnectorBuilder::new, rustls::crypto::aws_lc_rs::default_provider);
+    let tls = std::env::var_os("SSL_CERT_FILE")
+        .and_then(|_| builder().with_provider_and_native_roots(provider()).ok())
+        .map_or_else(|| builder().with_provider_and_webpki_roots(provider()), Ok)
         .expect("the provider supports the default versions of TLS");
     tls.https_or_http().enable_http2().wrap_connector(tcp)
 });
