@@ -1,0 +1,39 @@
+# The coin's key: a ceremony of files, with everyone present
+
+## The problem
+
+Whoever deals the coin's key knows every coin in advance, and could stall agreement for ever. So
+operators must make it together. They have no network between them yet, only mail, and they take
+their steps days apart. The devnet and the benchmark should run the same code, in seconds.
+
+## Options
+
+`commonware-cryptography` has two ceremonies with no dealer.
+
+- **Golden** needs one file from each operator, and anyone can check it. It is marked alpha, rests on
+  a 2025 paper and its own proof system, and its documentation calls it the costlier of the two. We
+  did not build or time it.
+- **Joint-Feldman** needs three files from each, and private shares, which the library leaves to us
+  to encrypt. It tolerates absent players by publishing their shares, which is safe only if the
+  network is timely.
+
+We chose Joint-Feldman, and removed its weakness by not tolerating absence. A network is founded once
+and can wait, so a step fails and names who is missing, and no share is ever published. Anyone can
+then hold up the founding, but only by name, and the rest can start again without them.
+
+The library keeps a dealer's state in memory between steps. Rather than save it, we derive each
+operator's polynomial and sealing key from its one secret key and the set of cards. A step is then a
+pure function of public files: there is no second secret to lose, and a lost share can be computed
+again. The price is that a stolen key also gives away its share, and the polynomial that it dealt;
+the key and the share lie side by side on the validator anyway, and the other dealers' polynomials
+keep the coin secret.
+
+## Cost
+
+All operators' steps in one process, as `tidemark layout` runs them. One run each of the development
+build, on a 32-core machine that was busy, so only the CPU time means much:
+
+| validators | CPU | wall |
+|---|---|---|
+| 25 | 3.2 s | 1.3 s |
+| 100 | 96 s | 14 s |
