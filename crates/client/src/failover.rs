@@ -12,6 +12,8 @@ use rand::seq::IteratorRandom;
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
+use crate::experience::Letdowns;
+
 /// Twice the round trip to a quorum across the world, so that a sound validator is seldom doubled.
 const FIRST_HEDGE: Duration = Duration::from_millis(700);
 /// Nine validators have then been asked by 1.6 s, which leaves a round trip before 2 s.
@@ -21,8 +23,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
 pub(crate) struct Failover {
     committee: Committee,
-    /// Those that let this submitter down last time. They are chosen last, and never waited for.
-    suspects: ValidatorSet,
+    letdowns: Letdowns,
+    /// How many times longer than usual to wait before hedging.
+    congestion: f32,
     asked: ValidatorSet,
     /// Those whose answer is still awaited.
     waiting: ValidatorSet,
@@ -41,12 +44,14 @@ impl Failover {
     pub fn new(
         committee: Committee,
         first: ValidatorSet,
-        suspects: ValidatorSet,
+        letdowns: Letdowns,
+        congestion: f32,
         now: Instant,
     ) -> Self {
         Self {
             committee,
-            suspects,
+            letdowns,
+            congestion,
             asked: first,
             waiting: first,
             overdue: ValidatorSet::EMPTY,
@@ -71,7 +76,7 @@ impl Failover {
             }
         }
         let wanted =
-            if in_a_hurry { (self.waiting - self.suspects).len() < self.width } else { due };
+            if in_a_hurry { (self.waiting - self.letdowns.silent).len() < self.width } else { due };
         let validator = wanted.then(|| self.choose(now))??;
         self.asked.insert(validator);
         self.waiting.insert(validator);
@@ -91,18 +96,24 @@ impl Failover {
     /// When [`Self::next`] has something new to say, if no answer comes first.
     pub fn wake_at(&self) -> Instant {
         if self.in_a_hurry() {
-            return self.last_step + if self.width == 1 { FIRST_HEDGE } else { NEXT_HEDGE };
+            return self.last_step
+                + self.stretched(if self.width == 1 { FIRST_HEDGE } else { NEXT_HEDGE });
         }
-        let pause = if self.waiting.is_empty() { self.pause } else { self.pause.max(FIRST_HEDGE) };
+        let hedge = self.stretched(FIRST_HEDGE);
+        let pause = if self.waiting.is_empty() { self.pause } else { self.pause.max(hedge) };
         // A liar may name any retry time, but the soonest of f + 1 is no later than an honest one.
         let agreed = self.not_before.len() > self.committee.faults();
         let retry_at = self.not_before.values().min().filter(|_| agreed);
         (self.last_step + pause).max(retry_at.copied().unwrap_or(self.last_step))
     }
 
-    /// Those that have kept us waiting too long, and still do.
-    pub fn overdue(&self) -> ValidatorSet {
-        self.overdue
+    /// Those that are overdue while this one, which has just answered, was not.
+    pub fn outrun_by(&self, validator: ValidatorId) -> ValidatorSet {
+        if self.overdue.contains(validator) { ValidatorSet::EMPTY } else { self.overdue }
+    }
+
+    fn stretched(&self, wait: Duration) -> Duration {
+        wait.mul_f64(self.congestion.into())
     }
 
     fn in_a_hurry(&self) -> bool {
@@ -114,7 +125,7 @@ impl Failover {
         let fresh = self.committee.everyone() - self.asked;
         let rested = self.not_before.iter().filter(|&(_, &at)| at <= now).map(|(&id, _)| id);
         let again = rested.collect::<ValidatorSet>() - self.waiting;
-        [fresh - self.suspects, fresh, again]
+        [fresh - self.letdowns.failed - self.letdowns.silent, fresh, again]
             .into_iter()
             .find_map(|choice| choice.iter().choose(&mut rand::rng()))
     }
@@ -126,9 +137,12 @@ mod tests {
 
     const FIRST: ValidatorId = ValidatorId(0);
 
-    fn start(suspects: ValidatorSet) -> (Failover, Instant) {
+    fn start(letdowns: Letdowns) -> (Failover, Instant) {
         let now = Instant::now();
-        (Failover::new(Committee::new(25).unwrap(), ValidatorSet::of(FIRST), suspects, now), now)
+        (
+            Failover::new(Committee::new(25).unwrap(), ValidatorSet::of(FIRST), letdowns, 1.0, now),
+            now,
+        )
     }
 
     fn ask(failover: &mut Failover, now: Instant) -> Vec<ValidatorId> {
@@ -148,7 +162,7 @@ mod tests {
 
     #[test]
     fn silence_has_f_plus_one_asked_in_time_for_a_receipt_within_two_seconds() {
-        let (mut failover, start) = start(ValidatorSet::EMPTY);
+        let (mut failover, start) = start(Letdowns::default());
         let mut steps = Vec::new();
         for _ in 0..4 {
             let now = failover.wake_at();
@@ -160,7 +174,7 @@ mod tests {
 
     #[test]
     fn after_f_plus_one_failures_the_mesh_is_asked_less_and_less_often() {
-        let (mut failover, start) = start(ValidatorSet::EMPTY);
+        let (mut failover, start) = start(Letdowns::default());
         fail_nine(&mut failover, start, [0; 9]);
         let mut asks = 0;
         while failover.wake_at() < start + Duration::from_secs(15) {
@@ -174,7 +188,7 @@ mod tests {
 
     #[test]
     fn retry_times_are_honoured_but_f_liars_cannot_stretch_them() {
-        let (mut failover, start) = start(ValidatorSet::EMPTY);
+        let (mut failover, start) = start(Letdowns::default());
         let mut retry_ms = [3_600_000; 9];
         retry_ms[4] = 1_500;
         fail_nine(&mut failover, start, retry_ms);
@@ -182,18 +196,32 @@ mod tests {
     }
 
     #[test]
-    fn a_suspect_is_not_waited_for_and_other_suspects_are_passed_over() {
-        let suspects: ValidatorSet = (0..24).map(ValidatorId).collect();
-        let (mut failover, now) = start(suspects);
+    fn one_that_was_silent_is_not_waited_for_and_those_that_failed_are_passed_over() {
+        let failed = (1..24).map(ValidatorId).collect();
+        let (mut failover, now) = start(Letdowns { failed, silent: ValidatorSet::of(FIRST) });
         assert_eq!(ask(&mut failover, now), [ValidatorId(24)]);
         failover.answered(FIRST, Duration::ZERO, now);
         assert_eq!(ask(&mut failover, now), []);
     }
 
     #[test]
+    fn clients_of_a_mesh_that_was_down_do_not_send_twice_when_it_is_back() {
+        let failed = Committee::new(25).unwrap().everyone();
+        let (mut failover, now) = start(Letdowns { failed, silent: ValidatorSet::EMPTY });
+        assert_eq!(ask(&mut failover, now), []);
+    }
+
+    #[test]
+    fn congestion_puts_hedging_off() {
+        let (mut failover, now) = start(Letdowns::default());
+        failover.congestion = 4.0;
+        assert_eq!(failover.wake_at(), now + 4 * FIRST_HEDGE);
+    }
+
+    #[test]
     fn a_dead_validators_clients_spread_over_all_the_others() {
         let replacement = |_| {
-            let (mut failover, now) = start(ValidatorSet::EMPTY);
+            let (mut failover, now) = start(Letdowns::default());
             failover.answered(FIRST, Duration::ZERO, now);
             failover.next(now).unwrap()
         };

@@ -6,22 +6,16 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use tidemark_types::api::{MAX_SUBMISSIONS, SubmitReply, SubmitRequest};
-use tidemark_types::{
-    Domain, Genesis, Receipt, Refusal, RefusalCode, Submission, ValidatorId, ValidatorSet,
-};
+use tidemark_types::{Receipt, Submission, ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::failover::Failover;
-use crate::{Client, Error, Failure, server, unix_ms};
+use crate::item::Item;
+use crate::{Client, Error, Failure, Suspects, server};
 
 /// How long requests that lost a race may run on. Servers take many cancellations for an attack.
 const LINGER: Duration = Duration::from_secs(3);
-
-/// What one submitter has learned: the validators that last failed it, or kept it waiting.
-#[derive(Debug, Default)]
-pub struct Suspects(Mutex<ValidatorSet>);
 
 impl Client {
     /// Gets a verified receipt for each submission, or the reason why not.
@@ -50,7 +44,8 @@ impl Client {
         let mut now = Instant::now();
         let give_up_at = now + self.options.patience;
         let mut items: Vec<_> = submissions.iter().map(Item::new).collect();
-        let mut failover = Failover::new(genesis.committee(), first, *suspects.0.lock(), now);
+        let (letdowns, congestion) = (*suspects.0.lock(), self.congestion.factor());
+        let mut failover = Failover::new(genesis.committee(), first, letdowns, congestion, now);
         let sole = first.len() == 1;
         let mut attempts: FuturesUnordered<_> =
             first.iter().map(|validator| attempt(self, validator, &items, sole)).collect();
@@ -66,9 +61,14 @@ impl Client {
             let wake_at = cutoffs.fold(failover.wake_at(), |at, left| at.min(now + left));
             tokio::select! {
                 biased;
-                Some(Answer { validator, places, reply }) = attempts.next() => {
-                    let taken = self.take_reply(validator, &places, reply, &mut items).await;
-                    suspects.note(validator, taken.is_err());
+                Some(answer) = attempts.next() => {
+                    let validator = answer.validator;
+                    let taken = self.take_answer(answer, &mut items).await;
+                    let mut letdowns = suspects.0.lock();
+                    letdowns.answered(validator, taken.is_ok());
+                    if taken.is_ok() {
+                        letdowns.silent = letdowns.silent | failover.outrun_by(validator);
+                    }
                     let retry_after = taken.unwrap_or_default().min(self.options.patience);
                     failover.answered(validator, retry_after, Instant::now());
                 }
@@ -78,27 +78,22 @@ impl Client {
             now = Instant::now();
         }
 
-        failover.overdue().iter().for_each(|validator| suspects.note(validator, true));
         if !attempts.is_empty() {
             tokio::spawn(timeout(LINGER, attempts.count()));
         }
         items.into_iter().map(Item::into_answer).collect()
     }
 
-    /// Applies a validator's reply to the items at `places`. Returns the soonest of its retry
+    /// Applies a validator's answer to the items that it is about. Returns the soonest of its retry
     /// times, or an error if the validator is down or dishonest.
-    async fn take_reply(
-        &self,
-        validator: ValidatorId,
-        places: &[usize],
-        reply: Result<Bytes, Error>,
-        items: &mut [Item<'_>],
-    ) -> Result<Duration, Error> {
+    async fn take_answer(&self, answer: Answer, items: &mut [Item<'_>]) -> Result<Duration, Error> {
+        let Answer { validator, places, reply, took } = answer;
         let sent: Vec<_> = places.iter().map(|&place| *items[place].submission).collect();
         let answers = match reply {
             Err(Error::Problem(problem)) => vec![Err(problem); sent.len()],
             reply => server::parse::<SubmitReply>(&reply?)?.into_answers(&sent)?,
         };
+        let any_receipt = answers.iter().any(Result::is_ok);
         let mut retry_ms = Vec::new();
         for (&place, answer) in places.iter().zip(answers) {
             match answer {
@@ -113,14 +108,10 @@ impl Client {
                 }
             }
         }
+        if any_receipt {
+            self.congestion.observe(took);
+        }
         Ok(Duration::from_millis(retry_ms.into_iter().min().unwrap_or(0)))
-    }
-}
-
-impl Suspects {
-    fn note(&self, validator: ValidatorId, suspect: bool) {
-        let (mut suspects, one) = (self.0.lock(), ValidatorSet::of(validator));
-        *suspects = if suspect { *suspects | one } else { *suspects - one };
     }
 }
 
@@ -129,6 +120,7 @@ struct Answer {
     /// Which items it was asked about.
     places: Vec<usize>,
     reply: Result<Bytes, Error>,
+    took: Duration,
 }
 
 /// Sends the unsettled items to one validator. It borrows nothing, so that it can be left to linger.
@@ -142,81 +134,9 @@ fn attempt(
     let (places, submissions) = unsettled.map(|(place, item)| (place, *item.submission)).unzip();
     let json = serde_json::to_vec(&SubmitRequest { submissions, sole }).expect("it is plain data");
     let server = client.validator(validator).clone();
-    async move { Answer { validator, places, reply: server.submit(json.into()).await } }
-}
-
-/// One submission, and what has been said of it so far.
-struct Item<'a> {
-    submission: &'a Submission,
-    /// The receipt with the earliest deadline.
-    receipt: Option<Receipt>,
-    refusals: Vec<Refusal>,
-    /// Those that say nothing better is to be had. Any f of them may be lying.
-    naysayers: ValidatorSet,
-    settled: bool,
-}
-
-impl<'a> Item<'a> {
-    fn new(submission: &'a Submission) -> Self {
-        let naysayers = ValidatorSet::EMPTY;
-        Self { submission, receipt: None, refusals: Vec::new(), naysayers, settled: false }
-    }
-
-    fn add_receipt(&mut self, genesis: &Genesis, from: ValidatorId, receipt: Receipt) {
-        if self.receipt.as_ref().is_none_or(|held| receipt.deadline() < held.deadline()) {
-            self.receipt = Some(receipt);
-        }
-        self.add_naysayer(genesis, from);
-    }
-
-    fn add_refusal(&mut self, genesis: &Genesis, from: ValidatorId, refusal: Refusal) {
-        if self.deserves(genesis, refusal.code) {
-            self.refusals = vec![refusal];
-            self.settled = true;
-        } else if !self.settled {
-            self.refusals.push(refusal);
-            if refusal.retry_after_ms.is_none() {
-                self.add_naysayer(genesis, from);
-            }
-        }
-    }
-
-    fn add_naysayer(&mut self, genesis: &Genesis, validator: ValidatorId) {
-        self.naysayers.insert(validator);
-        self.settled |= self.naysayers.len() > genesis.committee().faults();
-    }
-
-    /// Whether the genesis alone shows a refusal to be right, so that nobody else need be asked.
-    fn deserves(&self, genesis: &Genesis, code: RefusalCode) -> bool {
-        let Submission { claim, signature } = self.submission;
-        let key = genesis.submitter_key(claim.submitter);
-        match code {
-            RefusalCode::UnknownSubmitter => key.is_none(),
-            RefusalCode::UnknownProject => !genesis.has_project(claim.project),
-            RefusalCode::BadSignature => {
-                key.is_some_and(|key| !key.verify(genesis, Domain::Submission, claim, signature))
-            }
-            _ => false,
-        }
-    }
-
-    /// If the receipt in hand is a late one, how long there still is to get one that is not.
-    fn time_to_do_better(&self, genesis: &Genesis) -> Option<Duration> {
-        let epoch = self.submission.claim.epoch;
-        self.receipt.as_ref().filter(|receipt| !self.settled && receipt.deadline() > epoch)?;
-        let left_ms = genesis.cutoff_ms(epoch).saturating_sub(unix_ms());
-        (left_ms > 0).then(|| Duration::from_millis(left_ms))
-    }
-
-    fn settle_for_receipt(&mut self, genesis: &Genesis) {
-        self.settled |= self.receipt.is_some() && self.time_to_do_better(genesis).is_none();
-    }
-
-    fn into_answer(self) -> Result<Receipt, Failure> {
-        let votes =
-            |refusal: &&Refusal| self.refusals.iter().filter(|r| r.code == refusal.code).count();
-        let commonest = self.refusals.iter().max_by_key(votes);
-        self.receipt
-            .ok_or(commonest.map_or(Failure::Unanswered, |&reason| Failure::Refused(reason)))
+    let start = Instant::now();
+    async move {
+        let reply = server.submit(json.into()).await;
+        Answer { validator, places, reply, took: start.elapsed() }
     }
 }

@@ -1,8 +1,11 @@
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use tidemark_client::{Failure, Submitter, Suspects};
 use tidemark_types::*;
+use tokio::time::timeout;
 
 use crate::mesh::{Asked, Mesh, NOW, Network, Reply};
 
@@ -221,4 +224,18 @@ async fn a_fan_out_is_not_marked_sole_and_ends_with_the_first_receipt() {
     let mut asked: Vec<_> = mesh.log().iter().map(|a| (a.server, a.submit.sole)).collect();
     asked.sort_unstable();
     assert_eq!(asked, [(1, false), (3, false), (5, false)]);
+}
+
+#[tokio::test]
+async fn a_swamped_validator_is_sent_no_more_and_the_rest_go_elsewhere_at_once() {
+    let mesh = Mesh::start(network(4), &[], |network, asked| match asked.server {
+        0 => Reply::Hang,
+        _ => sound(network, asked),
+    });
+    let submitter = mesh.submitter();
+    let submission = [snapshot(&submitter, 0)];
+    let mut swamp = pin!(join_all((0..1024).map(|_| submitter.submit(&submission))));
+    timeout(Duration::from_millis(100), &mut swamp).await.expect_err("all are waiting");
+    let (answer, took) = submit_one(&submitter).await;
+    assert!(answer.is_ok() && took < AT_ONCE, "{answer:?} after {took:?}");
 }

@@ -1,0 +1,85 @@
+//! When the answers about one submission are enough to stop asking.
+
+use std::time::Duration;
+
+use tidemark_types::{
+    Domain, Genesis, Receipt, Refusal, RefusalCode, Submission, ValidatorId, ValidatorSet,
+};
+
+use crate::{Failure, unix_ms};
+
+/// One submission, and what has been said of it so far.
+pub(crate) struct Item<'a> {
+    pub submission: &'a Submission,
+    /// The receipt with the earliest deadline.
+    receipt: Option<Receipt>,
+    refusals: Vec<Refusal>,
+    /// Those that say nothing better is to be had. Any f of them may be lying.
+    naysayers: ValidatorSet,
+    pub settled: bool,
+}
+
+impl<'a> Item<'a> {
+    pub fn new(submission: &'a Submission) -> Self {
+        let naysayers = ValidatorSet::EMPTY;
+        Self { submission, receipt: None, refusals: Vec::new(), naysayers, settled: false }
+    }
+
+    pub fn add_receipt(&mut self, genesis: &Genesis, from: ValidatorId, receipt: Receipt) {
+        if self.receipt.as_ref().is_none_or(|held| receipt.deadline() < held.deadline()) {
+            self.receipt = Some(receipt);
+        }
+        self.add_naysayer(genesis, from);
+    }
+
+    pub fn add_refusal(&mut self, genesis: &Genesis, from: ValidatorId, refusal: Refusal) {
+        if self.deserves(genesis, refusal.code) {
+            self.refusals = vec![refusal];
+            self.settled = true;
+        } else if !self.settled {
+            self.refusals.push(refusal);
+            if refusal.retry_after_ms.is_none() {
+                self.add_naysayer(genesis, from);
+            }
+        }
+    }
+
+    fn add_naysayer(&mut self, genesis: &Genesis, validator: ValidatorId) {
+        self.naysayers.insert(validator);
+        self.settled |= self.naysayers.len() > genesis.committee().faults();
+    }
+
+    /// Whether the genesis alone shows a refusal to be right, so that nobody else need be asked.
+    fn deserves(&self, genesis: &Genesis, code: RefusalCode) -> bool {
+        let Submission { claim, signature } = self.submission;
+        let key = genesis.submitter_key(claim.submitter);
+        match code {
+            RefusalCode::UnknownSubmitter => key.is_none(),
+            RefusalCode::UnknownProject => !genesis.has_project(claim.project),
+            RefusalCode::BadSignature => {
+                key.is_some_and(|key| !key.verify(genesis, Domain::Submission, claim, signature))
+            }
+            _ => false,
+        }
+    }
+
+    /// If the receipt in hand is a late one, how long there still is to get one that is not.
+    pub fn time_to_do_better(&self, genesis: &Genesis) -> Option<Duration> {
+        let epoch = self.submission.claim.epoch;
+        self.receipt.as_ref().filter(|receipt| !self.settled && receipt.deadline() > epoch)?;
+        let left_ms = genesis.cutoff_ms(epoch).saturating_sub(unix_ms());
+        (left_ms > 0).then(|| Duration::from_millis(left_ms))
+    }
+
+    pub fn settle_for_receipt(&mut self, genesis: &Genesis) {
+        self.settled |= self.receipt.is_some() && self.time_to_do_better(genesis).is_none();
+    }
+
+    pub fn into_answer(self) -> Result<Receipt, Failure> {
+        let votes =
+            |refusal: &&Refusal| self.refusals.iter().filter(|r| r.code == refusal.code).count();
+        let commonest = self.refusals.iter().max_by_key(votes);
+        self.receipt
+            .ok_or(commonest.map_or(Failure::Unanswered, |&reason| Failure::Refused(reason)))
+    }
+}
