@@ -15,9 +15,10 @@ fn words<'a>(text: &'a str, prefix: &str) -> BTreeSet<&'a str> {
 }
 
 #[test]
-fn alerts_dashboard_and_guide_use_only_series_that_a_fresh_mesh_serves() {
+fn alerts_dashboard_and_guide_use_only_series_that_a_sound_mesh_serves_after_one_epoch() {
     let network = Network::founded();
     let _processes = network.start();
+    network.outsider.run("submit --key 0.key --project 0 --file mesh.json --wait");
     let scrape = |server| get(server, "/metrics").unwrap();
     let scraped = scrape(network.ports.api(0)) + &scrape(network.ports.anchor());
     // A series must be there before its first event, or `increase` would miss that event.
