@@ -7,6 +7,7 @@ use tidemark_types::{
     ParcelHeader, ProjectId, Quorum, SecretKey, SubmitterId, ValidatorId, ValidatorSet, merkle,
 };
 
+use crate::context::Context;
 use crate::lane::inbox::Verified;
 
 pub const LIMITS: Limits = Limits {
@@ -21,10 +22,11 @@ pub const LIMITS: Limits = Limits {
     bar_epochs: 10,
 };
 
-/// Four validators, twenty submitters and two projects.
+/// A few validators, twenty submitters and two projects.
 pub struct Network {
     pub genesis: Genesis,
     pub validators: Vec<SecretKey>,
+    pub coin_shares: Vec<Vec<u8>>,
 }
 
 fn submitter_key(submitter: u32) -> SecretKey {
@@ -43,8 +45,13 @@ pub fn claim(submitter: u32, epoch: u64, hash: u8) -> Claim {
 
 impl Network {
     pub fn new() -> Self {
-        let mut validators: Vec<_> = (0..4).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+        Self::of(4)
+    }
+
+    pub fn of(size: u8) -> Self {
+        let mut validators: Vec<_> = (0..size).map(|seed| SecretKey::from_seed([seed; 32])).collect();
         validators.sort_by_key(SecretKey::public);
+        let coin = tidemark_ceremony::in_memory(&validators);
         let charter = Charter {
             start_ms: 0,
             epoch_ms: 1000,
@@ -53,11 +60,19 @@ impl Network {
                 .iter()
                 .map(|key| Member { name: String::new(), key: key.public() })
                 .collect(),
-            coin: Vec::new(),
+            coin: coin.public,
             projects: 2,
             submitters: (0..20).map(|submitter| submitter_key(submitter).public()).collect(),
         };
-        Self { genesis: Genesis::new(charter).unwrap(), validators }
+        Self { genesis: Genesis::new(charter).unwrap(), validators, coin_shares: coin.shares }
+    }
+
+    /// The last validator's context, as the network starts.
+    pub fn context(&self) -> Context {
+        let me = ValidatorId(self.validators.len() as u8 - 1);
+        let (genesis, key) = (Arc::new(self.genesis.clone()), self.validators[me.index()].clone());
+        let (tuning, out) = Default::default();
+        Context { genesis, me, key, tuning, now: 0, unix_ms: 0, out }
     }
 
     /// A parcel of lane 0 in epoch 0, with these claims.

@@ -5,6 +5,8 @@ pub mod acks;
 mod cutoff;
 mod digests;
 pub mod parcels;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,0 +1,78 @@
+//! One validator's open epoch, among peers that lie.
+
+use tidemark_types::{Domain, Signature};
+
+use super::*;
+use crate::desk::{Desk, Floor};
+use crate::evidence::Dossier;
+use crate::fixtures::{Network, claim};
+use crate::job::Finding;
+use crate::lane::inbox;
+use crate::ledger::Ledger;
+use crate::{Digest, Event, Fault, Mark, Pull, Request, Ticket, Tip};
+
+const LANE: ValidatorId = ValidatorId(0);
+const LIAR: ValidatorId = ValidatorId(1);
+const HONEST: ValidatorId = ValidatorId(2);
+
+struct Scene {
+    network: Network,
+    cx: Context,
+    open: OpenEpoch,
+}
+
+impl Scene {
+    fn new(size: u8) -> Self {
+        let network = Network::of(size);
+        let cx = network.context();
+        let coin = CoinKey::new(&cx.genesis, cx.me, &network.coin_shares[cx.me.index()]).unwrap();
+        let terms = Terms { epoch: Epoch(0), barred: ValidatorSet::EMPTY };
+        Self { open: OpenEpoch::new(&cx, terms, Arc::new(coin)), network, cx }
+    }
+
+    /// Three parcels of lane 0. Each `content` gives another fork.
+    fn chain(&self, content: u8) -> [Verified; 3] {
+        let mut last = None;
+        [0, 1, 2].map(|submitter| {
+            let parcel = self.network.parcel(last.as_ref(), &[claim(submitter, 0, content)]);
+            last.insert(parcel).clone()
+        })
+    }
+
+    /// A peer's digest, which lists a parcel of lane 0 as being at this height.
+    fn hear_digest(&mut self, owner: ValidatorId, height: u32, parcel: &Verified) {
+        let mut tips = vec![None; self.cx.committee().size()];
+        tips[LANE.index()] = Some(Tip { height: Height(height), hash: parcel.hash() });
+        let (epoch, hint) = (Epoch(0), ValidatorSet::EMPTY);
+        let digest = Digest { epoch, owner, tips, clock: epoch, hint, evidence: Vec::new() };
+        let signed = digest.sign(&self.cx.genesis, &self.network.validators[owner.index()]);
+        self.open.on_digest(&mut self.cx, owner, Arc::new(signed));
+    }
+
+    /// Steps, and steps again after one patience. Gives the pull that went to each peer.
+    fn pulls_within_patience(&mut self) -> BTreeMap<ValidatorId, Pull> {
+        self.open.agree(&mut self.cx, ValidatorSet::EMPTY);
+        self.cx.now += self.cx.tuning.patience_ms;
+        self.open.agree(&mut self.cx, ValidatorSet::EMPTY);
+        self.pulls()
+    }
+
+    fn pulls(&mut self) -> BTreeMap<ValidatorId, Pull> {
+        let mut pulls = BTreeMap::new();
+        for (to, message) in self.cx.out.messages.drain(..) {
+            if let Message::Pull(pull) = message {
+                pulls.extend(to.iter().map(|peer| (peer, *pull)));
+            }
+        }
+        pulls
+    }
+
+    /// Answers a pull with one parcel, as if no more would fit.
+    fn answer(&mut self, holder: ValidatorId, pull: Pull, parcel: &Verified) {
+        let pull = Pull { from: parcel.header().height, ..pull };
+        let delivery = self.open.on_pulled(&self.cx, holder, pull, vec![parcel.shared()]);
+        for checked in inbox::check(&self.cx.genesis, delivery.into_iter().collect()) {
+            self.open.on_checked(&mut self.cx, &mut Dossier::default(), checked);
+        }
+    }
+}
