@@ -49,7 +49,8 @@ impl Network {
     }
 
     pub fn of(size: u8) -> Self {
-        let mut validators: Vec<_> = (0..size).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+        let mut validators: Vec<_> =
+            (0..size).map(|seed| SecretKey::from_seed([seed; 32])).collect();
         validators.sort_by_key(SecretKey::public);
         let coin = tidemark_ceremony::in_memory(&validators);
         let charter = Charter {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{Epoch, Hash, Height, Parcel, Quorum, Signature, SignedHeader, ValidatorId};
 
 use crate::subset::Ballot;
-use crate::{Phase, SignedDigest, SignedPosition};
+use crate::{Phase, SignedDigest, SignedPosition, Tip};
 
 /// The two connections to each peer, which keep votes from queueing behind parcels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -138,7 +138,7 @@ pub struct Pull {
     /// The lane.
     pub lane: ValidatorId,
     /// The chain that ends in this parcel; if none, whichever chain the holder follows.
-    pub tip: Option<Hash>,
+    pub tip: Option<Tip>,
     /// The first height to send.
     pub from: Height,
     /// The asker is looking for the point where that chain leaves its own.

@@ -234,7 +234,7 @@ impl OpenEpoch {
             }
             added = true;
         }
-        let unfinished = pull.tip.map_or(headway, |tip| !self.lane(pull.lane).has(&tip));
+        let unfinished = pull.tip.map_or(headway, |tip| !self.lane(pull.lane).has(&tip.hash));
         if unfinished && (added || pull.searching) {
             self.repair.go_on(cx, holder, pull, headway);
         }

@@ -76,3 +76,12 @@ impl Scene {
         }
     }
 }
+
+#[test]
+fn a_digest_that_lists_a_tip_at_a_false_height_does_not_keep_us_from_asking_its_real_holder() {
+    let mut scene = Scene::new(4);
+    let [.., tip] = scene.chain(0);
+    scene.hear_digest(LIAR, 0, &tip);
+    scene.hear_digest(HONEST, 2, &tip);
+    assert!(scene.pulls_within_patience().contains_key(&HONEST));
+}

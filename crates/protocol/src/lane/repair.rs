@@ -24,7 +24,8 @@ pub(crate) type Target = (ValidatorId, Option<Tip>);
 /// The pulls of one epoch.
 #[derive(Default)]
 pub(crate) struct Repair {
-    wants: BTreeMap<(ValidatorId, Option<Hash>), Want>,
+    /// A hash at a false height is another target, or a liar could take every turn to be asked for it.
+    wants: BTreeMap<Target, Want>,
 }
 
 #[derive(Default)]
@@ -77,14 +78,10 @@ impl Repair {
         (lane, tip): Target,
         holders: ValidatorSet,
     ) {
-        let want = self.wants.entry((lane, tip.map(|tip| tip.hash))).or_default();
+        let want = self.wants.entry((lane, tip)).or_default();
         if let Some(holder) = want.rota.next(cx, holders) {
             let from = tip.map_or(held.next_height(), |tip| tip.height.min(held.next_height()));
-            want.ask(
-                cx,
-                holder,
-                Pull { epoch, lane, tip: tip.map(|tip| tip.hash), from, searching: false },
-            );
+            want.ask(cx, holder, Pull { epoch, lane, tip, from, searching: false });
         }
     }
 
@@ -149,7 +146,7 @@ pub(crate) fn is_answer(pull: &Pull, parcels: &[Arc<Parcel>]) -> bool {
 impl Lane {
     /// The answer to a peer's pull.
     pub fn answer(&self, pull: &Pull) -> Vec<Arc<Parcel>> {
-        let ancestry = self.ancestry(pull.tip.unwrap_or(self.previous()));
+        let ancestry = self.ancestry(pull.tip.map_or(self.previous(), |tip| tip.hash));
         let mut stretch: Vec<_> =
             ancestry.take_while(|parcel| parcel.header().height >= pull.from).collect();
         let mut answer: Vec<Arc<Parcel>> = Vec::new();

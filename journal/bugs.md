@@ -1,0 +1,7 @@
+# Bugs
+
+What was wrong, how it was found, and what changed.
+
+- **A liar could stall a fetch for good** (review). Pulls were keyed by a tip's hash. A digest that
+  listed a real hash at a lower height sorted first, took every turn, and had only its owner asked.
+  Pulls are now keyed by hash and height.
