@@ -5,3 +5,6 @@ What was wrong, how it was found, and what changed.
 - **A liar could stall a fetch for good** (review). Pulls were keyed by a tip's hash. A digest that
   listed a real hash at a lower height sorted first, took every turn, and had only its owner asked.
   Pulls are now keyed by hash and height.
+- **A fork longer than one answer could never be finished** (review), once its first holder stopped:
+  the next holder's answer had nothing new, which ended the pull, and a holder could not add to a
+  stretch that another had supplied. A pull now goes on until its tip is held.

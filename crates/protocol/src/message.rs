@@ -141,8 +141,6 @@ pub struct Pull {
     pub tip: Option<Tip>,
     /// The first height to send.
     pub from: Height,
-    /// The asker is looking for the point where that chain leaves its own.
-    pub searching: bool,
 }
 
 /// What a validator remembers for a peer that is starting.

@@ -211,15 +211,15 @@ impl OpenEpoch {
         parcels: Vec<Verified>,
     ) -> Result<(), Breach> {
         let headway = repair::is_full(parcels.iter().map(|parcel| &**parcel));
-        let mut added = false;
         for parcel in parcels {
+            let held = &self.lanes[pull.lane.index()];
             match self.examine(cx, dossier, &parcel) {
-                Fit::Held => continue,
+                Fit::Held => {}
                 Fit::Extends => {
                     cx.mark(Mark::Pulled);
                     self.extend(cx, dossier, parcel)?;
                 }
-                Fit::Forks if self.repair.admits_fork(holder, &pull, &parcel) => {
+                Fit::Forks if self.repair.admits_fork(holder, &pull, held, &parcel) => {
                     cx.mark(Mark::ForkFetched);
                     self.hold(cx, parcel)?;
                 }
@@ -228,14 +228,14 @@ impl OpenEpoch {
                     // The holder's chain left ours further down.
                     let from =
                         Height(parcel.header().height.0.saturating_sub(cx.limits().lead_parcels));
-                    self.repair.go_on(cx, holder, Pull { from, searching: true, ..pull }, false);
+                    self.repair.go_on(cx, holder, Pull { from, ..pull }, false);
                     return Ok(());
                 }
             }
-            added = true;
         }
         let unfinished = pull.tip.map_or(headway, |tip| !self.lane(pull.lane).has(&tip.hash));
-        if unfinished && (added || pull.searching) {
+        // Even an answer with nothing new moves the pull on: another holder may have supplied that part.
+        if unfinished {
             self.repair.go_on(cx, holder, pull, headway);
         }
         // A bad parcel that was waiting is its owner's fault, not the holder's.

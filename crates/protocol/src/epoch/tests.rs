@@ -85,3 +85,22 @@ fn a_digest_that_lists_a_tip_at_a_false_height_does_not_keep_us_from_asking_its_
     scene.hear_digest(HONEST, 2, &tip);
     assert!(scene.pulls_within_patience().contains_key(&HONEST));
 }
+
+#[test]
+fn a_long_fork_is_fetched_in_full_although_another_holder_supplied_its_middle() {
+    let mut scene = Scene::new(4);
+    let ([ours, ..], [first, middle, last]) = (scene.chain(0), scene.chain(1));
+    scene.open.restore_parcel(&scene.cx, ours);
+    scene.hear_digest(LIAR, 2, &last);
+    scene.hear_digest(HONEST, 2, &last);
+    let pulls = scene.pulls_within_patience();
+
+    scene.answer(HONEST, pulls[&HONEST], &first);
+    scene.answer(LIAR, pulls[&LIAR], &middle);
+    for parcel in [&middle, &last] {
+        let pull = scene.pulls()[&HONEST];
+        assert_eq!(pull.from, parcel.header().height);
+        scene.answer(HONEST, pull, parcel);
+    }
+    assert!(scene.open.lane(LANE).has(&last.hash()));
+}

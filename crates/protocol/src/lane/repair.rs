@@ -81,7 +81,7 @@ impl Repair {
         let want = self.wants.entry((lane, tip)).or_default();
         if let Some(holder) = want.rota.next(cx, holders) {
             let from = tip.map_or(held.next_height(), |tip| tip.height.min(held.next_height()));
-            want.ask(cx, holder, Pull { epoch, lane, tip, from, searching: false });
+            want.ask(cx, holder, Pull { epoch, lane, tip, from });
         }
     }
 
@@ -94,15 +94,23 @@ impl Repair {
     }
 
     /// Whether a holder may add this parcel off the chain: only on the way to a tip that a digest lists.
-    pub fn admits_fork(&mut self, holder: ValidatorId, pull: &Pull, parcel: &Verified) -> bool {
+    pub fn admits_fork(
+        &mut self,
+        holder: ValidatorId,
+        pull: &Pull,
+        held: &Lane,
+        parcel: &Verified,
+    ) -> bool {
         let Some(want) = self.wants.get_mut(&(pull.lane, pull.tip)).filter(|_| pull.tip.is_some())
         else {
             return false;
         };
-        let end = want.forks.entry(holder).or_insert(parcel.header().previous);
-        let follows = *end == parcel.header().previous;
+        let leads_here = |end: &Hash| {
+            held.ancestry(parcel.header().previous).any(|earlier| earlier.hash() == *end)
+        };
+        let follows = want.forks.get(&holder).is_none_or(leads_here);
         if follows {
-            *end = parcel.hash();
+            want.forks.insert(holder, parcel.hash());
         }
         follows
     }

@@ -93,7 +93,7 @@ fn volley(kit: &mut Kit) -> Vec<Message> {
         hint: ValidatorSet::EMPTY,
         evidence: Vec::new(),
     };
-    let pull = Pull { epoch: open, lane, tip: None, from: Height(0), searching: false };
+    let pull = Pull { epoch: open, lane, tip: None, from: Height(0) };
     let signature = Signature(kit.dice.bytes());
     vec![
         Message::Parcel(Arc::new(lanes::pack(kit, place, None, Vec::new()))),
