@@ -8,3 +8,5 @@ What was wrong, how it was found, and what changed.
 - **A fork longer than one answer could never be finished** (review), once its first holder stopped:
   the next holder's answer had nothing new, which ended the pull, and a holder could not add to a
   stretch that another had supplied. A pull now goes on until its tip is held.
+- **Liars that list a parcel and withhold it could each add a patience to the lag** (review): by the
+  timers, 8 × 400 ms. After one lost turn, a digest or a listed parcel is now asked of f+1 holders.

@@ -94,9 +94,9 @@ impl OpenEpoch {
         }
         for (hash, holders) in vouchers.iter().filter(|(hash, _)| !self.digests.contains_key(hash))
         {
-            if let Some(holder) = self.fetching.entry(*hash).or_default().next(cx, *holders) {
-                cx.send(holder, Message::AskDigest(self.epoch, *hash));
-            }
+            let rota = self.fetching.entry(*hash).or_default();
+            let ask = rota.urgently(cx, *holders, ValidatorSet::EMPTY);
+            cx.multicast(ask, Message::AskDigest(self.epoch, *hash));
         }
 
         let mut missing = BTreeMap::<_, ValidatorSet>::new();
@@ -125,6 +125,7 @@ impl OpenEpoch {
                     &self.lanes[lane.index()],
                     (lane, Some(tip)),
                     holders,
+                    checking,
                 );
             }
         }

@@ -318,7 +318,7 @@ impl OpenEpoch {
                 && !held.is_closed()
                 && !dossier.shuns(lane, self.epoch, &cx.limits())
             {
-                self.repair.want(cx, self.epoch, held, (lane, None), holders);
+                self.repair.want(cx, self.epoch, held, (lane, None), holders, checking);
             }
         }
     }

@@ -104,3 +104,11 @@ fn a_long_fork_is_fetched_in_full_although_another_holder_supplied_its_middle() 
     }
     assert!(scene.open.lane(LANE).has(&last.hash()));
 }
+
+#[test]
+fn liars_that_list_a_parcel_and_withhold_it_cost_one_patience_between_them() {
+    let mut scene = Scene::new(10);
+    let [.., tip] = scene.chain(0);
+    (0..9).for_each(|owner| scene.hear_digest(ValidatorId(owner), 2, &tip));
+    assert_eq!(scene.pulls_within_patience().len(), scene.cx.committee().faults() + 1);
+}

@@ -1,7 +1,8 @@
 //! Pulling the parcels that never came: the "pull" of push-pull gossip.
 //!
 //! A parcel is wanted if a digest lists it, or if a peer has held it for a whole heartbeat. One
-//! holder is asked at a time, and the next if that one does not deliver.
+//! holder is asked at a time, and the next if that one does not deliver; or, if an agreement is
+//! waiting, enough of them to include an honest one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,8 +41,12 @@ struct Want {
 /// Chooses whom to ask for something: one holder at a time, each in turn.
 #[derive(Default)]
 pub(crate) struct Rota {
+    /// Those asked in this round of turns.
     asked: ValidatorSet,
     next_at: u64,
+    /// Those ever asked urgently, and whether one of them has let its time run out.
+    urged: ValidatorSet,
+    let_down: bool,
 }
 
 impl Rota {
@@ -54,12 +59,29 @@ impl Rota {
         if holders.is_subset(self.asked) {
             self.asked = ValidatorSet::EMPTY;
         }
-        // Each validator starts after itself, which spreads the asking over the holders.
-        let holder =
-            (holders - self.asked).iter().min_by_key(|holder| (*holder < cx.me, *holder))?;
+        let holder = in_turn(cx.me, holders - self.asked).next()?;
         self.asked.insert(holder);
         self.wait(cx);
         Some(holder)
+    }
+
+    /// The holders to ask now for something that an agreement waits on. Liars would each sit out a
+    /// turn, so after one lost turn f + 1 are asked, unless an answer may be among those in `checking`.
+    pub fn urgently(
+        &mut self,
+        cx: &mut Context,
+        holders: ValidatorSet,
+        checking: ValidatorSet,
+    ) -> ValidatorSet {
+        self.let_down |= !self.urged.is_empty() && cx.now >= self.next_at;
+        let mut ask: ValidatorSet = self.next(cx, holders).into_iter().collect();
+        if self.let_down && (self.urged & checking).is_empty() {
+            let urged = self.urged | ask;
+            let short = (cx.committee().faults() + 1).saturating_sub(urged.len());
+            ask = ask | in_turn(cx.me, (holders & cx.peers()) - urged).take(short).collect();
+        }
+        self.urged = self.urged | ask;
+        ask
     }
 
     fn wait(&mut self, cx: &mut Context) {
@@ -68,8 +90,14 @@ impl Rota {
     }
 }
 
+/// Each validator starts after itself, which spreads the asking over the holders.
+fn in_turn(me: ValidatorId, holders: ValidatorSet) -> impl Iterator<Item = ValidatorId> {
+    let after = holders.iter().filter(move |holder| *holder > me);
+    after.chain(holders.iter().filter(move |holder| *holder < me))
+}
+
 impl Repair {
-    /// Asks one of `holders` for a target, unless an answer is still to be expected.
+    /// Asks `holders` for a target, unless an answer is still to be expected.
     pub fn want(
         &mut self,
         cx: &mut Context,
@@ -77,9 +105,16 @@ impl Repair {
         held: &Lane,
         (lane, tip): Target,
         holders: ValidatorSet,
+        checking: ValidatorSet,
     ) {
         let want = self.wants.entry((lane, tip)).or_default();
-        if let Some(holder) = want.rota.next(cx, holders) {
+        // While the lane's own pushes are being checked, more copies would only add to the backlog.
+        let ask = if tip.is_some() && !checking.contains(lane) {
+            want.rota.urgently(cx, holders, checking)
+        } else {
+            want.rota.next(cx, holders).into_iter().collect()
+        };
+        for holder in ask.iter() {
             let from = tip.map_or(held.next_height(), |tip| tip.height.min(held.next_height()));
             want.ask(cx, holder, Pull { epoch, lane, tip, from });
         }
