@@ -10,3 +10,5 @@ What was wrong, how it was found, and what changed.
   stretch that another had supplied. A pull now goes on until its tip is held.
 - **Liars that list a parcel and withhold it could each add a patience to the lag** (review): by the
   timers, 8 × 400 ms. After one lost turn, a digest or a listed parcel is now asked of f+1 holders.
+- **Forged acks cost failed batches on the voting thread for every parcel** (review), because
+  forgers were remembered parcel by parcel. They are now ignored for the epoch.

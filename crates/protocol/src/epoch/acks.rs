@@ -35,7 +35,6 @@ enum State {
     /// Our own parcel. Acks are checked only once there are enough, as one batch.
     Gathering {
         acks: BTreeMap<ValidatorId, Signature>,
-        liars: ValidatorSet,
         asked: u32,
     },
     /// Another lane's parcel, whose owner has been asked for its acks.
@@ -69,13 +68,13 @@ impl Watch {
 
     /// Asks again for the acks that have not come, less and less often.
     fn chase(&mut self, cx: &mut Context) {
-        if let State::Gathering { acks, liars, asked } = &mut self.state
+        if let State::Gathering { acks, asked } = &mut self.state
             && cx.due(
                 self.since + (cx.tuning.patience_ms << (*asked).min(2)) * u64::from(*asked + 1),
             )
         {
             *asked += 1;
-            let missing = cx.peers() - *liars - acks.keys().copied().collect();
+            let missing = cx.peers() - acks.keys().copied().collect();
             cx.multicast(
                 missing,
                 Message::AskAck(self.parcel.header().epoch, self.parcel.header().height),
@@ -96,7 +95,7 @@ impl OpenEpoch {
         Some(self.watches.entry((lane, height)).or_insert_with(|| {
             let state = if lane == cx.me {
                 let acks = BTreeMap::from([(lane, parcel.signed.signature)]);
-                State::Gathering { acks, liars: ValidatorSet::EMPTY, asked: 0 }
+                State::Gathering { acks, asked: 0 }
             } else {
                 cx.send(lane, Message::AskQuorum(self.epoch, height));
                 State::Borrowing
@@ -118,9 +117,10 @@ impl OpenEpoch {
         height: Height,
         signature: Signature,
     ) {
+        let muted = self.muted.contains(from);
         let Some(watch) = self.watch(cx, cx.me, height) else { return };
-        let State::Gathering { acks, liars, .. } = &mut watch.state else { return };
-        if liars.contains(from) || acks.insert(from, signature).is_some() {
+        let State::Gathering { acks, .. } = &mut watch.state else { return };
+        if muted || acks.insert(from, signature).is_some() {
             return;
         }
         let Some(quorum) = Quorum::gather(&cx.genesis, acks) else { return };
@@ -139,7 +139,6 @@ impl OpenEpoch {
             return watch.certify(cx, quorum);
         }
         acks.retain(|signer, _| !forgers.contains(*signer));
-        *liars = *liars | forgers;
         self.muted = self.muted | forgers;
         forgers.iter().for_each(|forger| cx.blame(forger, Fault::BadAck));
     }

@@ -31,7 +31,7 @@ pub(crate) struct OpenEpoch {
     index: Index,
     /// Pushed parcels whose predecessors have yet to come, by lane.
     early: Vec<BTreeMap<Height, Verified>>,
-    /// Lanes that pushed an invalid parcel, and are not listened to again in this epoch.
+    /// Peers that sent an invalid parcel or ack. Their pushes and acks go unread for the rest of the epoch.
     muted: ValidatorSet,
     repair: Repair,
     pub progress: Progress,

@@ -112,3 +112,18 @@ fn liars_that_list_a_parcel_and_withhold_it_cost_one_patience_between_them() {
     (0..9).for_each(|owner| scene.hear_digest(ValidatorId(owner), 2, &tip));
     assert_eq!(scene.pulls_within_patience().len(), scene.cx.committee().faults() + 1);
 }
+
+#[test]
+fn a_peer_that_forged_one_ack_cannot_spoil_the_next_quorum() {
+    let scene = Scene::new(4);
+    let parcels = scene.chain(0);
+    let Scene { network, mut cx, mut open } = scene;
+    for parcel in parcels {
+        let height = open.pack(&mut cx, parcel.submissions.clone(), false);
+        let hash = open.lane(cx.me).previous();
+        open.on_ack(&mut cx, LIAR, height, Signature([1; 64]));
+        let ack = network.validators[HONEST.index()].sign(&cx.genesis, Domain::Ack, &hash);
+        open.on_ack(&mut cx, HONEST, height, ack);
+    }
+    assert_eq!(cx.out.events, [Event::Fault(LIAR, Fault::BadAck)]);
+}
