@@ -12,3 +12,6 @@ What was wrong, how it was found, and what changed.
   timers, 8 × 400 ms. After one lost turn, a digest or a listed parcel is now asked of f+1 holders.
 - **Forged acks cost failed batches on the voting thread for every parcel** (review), because
   forgers were remembered parcel by parcel. They are now ignored for the epoch.
+- **One liar could deny all receipts over slow links** (review). Its digest, sent as the epoch
+  opened, made every parcel that waited 800 ms count as missed. That rule now applies only once our
+  own digest is sealed.

@@ -224,9 +224,12 @@ impl OpenEpoch {
                         .values()
                         .filter(|signed| !signed.digest.reaches(lane, height))
                         .count();
-                    // Liars may neither ack nor say so. One digest that falls short and a long wait must do.
+                    // Liars may neither ack nor say so. One digest that falls short and a long wait must
+                    // do, but only once we have sealed too: a liar can send its digest at any time.
                     if short > cx.committee().faults()
-                        || (short > 0 && cx.due(watch.since + 2 * patience))
+                        || (short > 0
+                            && self.sealed.is_some()
+                            && cx.due(watch.since + 2 * patience))
                     {
                         settled.extend(
                             watch.waiters.drain(..).map(|(waiter, _)| (waiter, Verdict::Missed)),

@@ -127,3 +127,26 @@ fn a_peer_that_forged_one_ack_cannot_spoil_the_next_quorum() {
     }
     assert_eq!(cx.out.events, [Event::Fault(LIAR, Fault::BadAck)]);
 }
+
+#[test]
+fn a_digest_sent_before_the_cutoff_does_not_make_us_give_up_on_slow_acks() {
+    let mut scene = Scene::new(4);
+    let [parcel, ..] = scene.chain(0);
+    scene.hear_digest(LIAR, 0, &parcel);
+    let Scene { mut cx, open, .. } = scene;
+    let (mut epochs, ledger) = (BTreeMap::from([(Epoch(0), open)]), &Ledger::new(&cx.genesis));
+    let (reachable, silent_before) = (cx.peers(), Epoch(0));
+    let mut floor = Floor { epochs: &mut epochs, ledger, reachable, silent_before };
+
+    let (mut desk, submissions) = (Desk::default(), parcel.submissions.clone());
+    desk.admit(&mut cx, Request { ticket: Ticket(0), submissions, sole: true }, None);
+    cx.unix_ms = 500;
+    desk.advance(&mut cx, &mut floor);
+    if let Finding::Submissions { genuine, forged } = cx.out.jobs.remove(0).run().0 {
+        desk.on_checked(&mut cx, genuine, forged);
+    }
+    desk.advance(&mut cx, &mut floor);
+    cx.now += 10 * cx.tuning.patience_ms;
+    desk.advance(&mut cx, &mut floor);
+    assert!(!cx.out.events.contains(&Event::Mark(Mark::Repacked)));
+}
