@@ -15,3 +15,5 @@ What was wrong, how it was found, and what changed.
 - **One liar could deny all receipts over slow links** (review). Its digest, sent as the epoch
   opened, made every parcel that waited 800 ms count as missed. That rule now applies only once our
   own digest is sealed.
+- **A lane could keep a worker busy for ever** (review), by pushing one valid parcel with no
+  predecessor again and again. Pushes now have a budget of one full lane an epoch.

@@ -33,6 +33,8 @@ pub(crate) struct OpenEpoch {
     early: Vec<BTreeMap<Height, Verified>>,
     /// Peers that sent an invalid parcel or ack. Their pushes and acks go unread for the rest of the epoch.
     muted: ValidatorSet,
+    /// How much each lane has pushed for checking, valid or not.
+    pushed: Vec<usize>,
     repair: Repair,
     pub progress: Progress,
 
@@ -67,6 +69,7 @@ impl OpenEpoch {
             index: Index::default(),
             early: members.map(|_| BTreeMap::new()).collect(),
             muted: ValidatorSet::EMPTY,
+            pushed: vec![0; cx.committee().size()],
             repair: Repair::default(),
             progress: Progress::default(),
             watches: BTreeMap::new(),

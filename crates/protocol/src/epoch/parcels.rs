@@ -12,7 +12,7 @@ use tidemark_types::{
 use super::OpenEpoch;
 use crate::context::Context;
 use crate::evidence::Dossier;
-use crate::lane::inbox::{Checked, Delivery, Verified};
+use crate::lane::inbox::{self, Checked, Delivery, Verified};
 use crate::lane::{Breach, Fit, repair};
 use crate::{Fault, Mark, Message, Pull, Record};
 
@@ -103,22 +103,29 @@ impl OpenEpoch {
         self.lane(cx.me).should_show().then(|| self.last_certificate(cx.me)).flatten()
     }
 
-    /// What of a push is worth checking.
+    /// What of a push is worth checking. An honest lane pushes each parcel once, so no lane gets more
+    /// checks than a full one needs. If the network repeats so much, the rest is pulled.
     pub fn on_push(
-        &self,
+        &mut self,
         cx: &Context,
         dossier: &Dossier,
         from: ValidatorId,
         parcel: Arc<Parcel>,
     ) -> Option<Delivery> {
-        let header = parcel.header();
+        let (header, limits) = (parcel.header(), cx.limits());
+        let full =
+            inbox::weight(limits.lane_parcels as usize + 1, limits.lane_submissions as usize);
         let welcome = header.lane == from
+            && self.pushed[from.index()] < full
             && !self.muted.contains(from)
-            && !dossier.shuns(from, self.epoch, &cx.limits())
-            && header.height.0 <= cx.limits().lane_parcels
-            && parcel.submissions.len() <= cx.limits().parcel_submissions as usize
+            && !dossier.shuns(from, self.epoch, &limits)
+            && header.height.0 <= limits.lane_parcels
+            && parcel.submissions.len() <= limits.parcel_submissions as usize
             && !self.lane(from).has(&header.hash());
-        welcome.then(|| Delivery { from, epoch: self.epoch, pull: None, parcels: vec![parcel] })
+        welcome.then(|| {
+            self.pushed[from.index()] += inbox::weight(1, parcel.submissions.len());
+            Delivery { from, epoch: self.epoch, pull: None, parcels: vec![parcel] }
+        })
     }
 
     /// What of an answer to a pull is worth checking.

@@ -150,3 +150,11 @@ fn a_digest_sent_before_the_cutoff_does_not_make_us_give_up_on_slow_acks() {
     desk.advance(&mut cx, &mut floor);
     assert!(!cx.out.events.contains(&Event::Mark(Mark::Repacked)));
 }
+
+#[test]
+fn a_lane_that_pushes_one_orphan_for_ever_costs_no_more_checks_than_a_full_lane() {
+    let mut scene = Scene::new(4);
+    let [.., orphan] = scene.chain(0);
+    let mut push = || scene.open.on_push(&scene.cx, &Dossier::default(), LANE, orphan.shared());
+    assert!((0..1000).filter_map(|_| push()).count() < 20);
+}

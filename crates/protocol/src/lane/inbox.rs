@@ -60,10 +60,14 @@ pub(crate) struct Delivery<P = Vec<Arc<Parcel>>> {
 /// A delivery after its checks.
 pub(crate) type Checked = Delivery<Result<Vec<Verified>, Invalid>>;
 
+/// Roughly how many signatures there are in so many parcels, with so many submissions in all.
+pub(crate) fn weight(parcels: usize, submissions: usize) -> usize {
+    8 * parcels + submissions
+}
+
 impl Delivery {
-    /// Roughly how many signatures it holds.
     fn weight(&self) -> usize {
-        1 + self.parcels.iter().map(|parcel| 8 + parcel.submissions.len()).sum::<usize>()
+        1 + self.parcels.iter().map(|parcel| weight(1, parcel.submissions.len())).sum::<usize>()
     }
 }
 
