@@ -17,3 +17,6 @@ What was wrong, how it was found, and what changed.
   own digest is sealed.
 - **A lane could keep a worker busy for ever** (review), by pushing one valid parcel with no
   predecessor again and again. Pushes now have a budget of one full lane an epoch.
+- **An honest peer that pulled four full answers lost its votes and acks** (review) for the rest of
+  the heartbeat, and liars can cause such pulls at the cutoff. Fetches now have an allowance of
+  their own.

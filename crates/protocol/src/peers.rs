@@ -8,6 +8,14 @@ use crate::{Event, Heartbeat, Now, PeerStatus, Phase};
 /// What one peer may make us do between two heartbeats, in units of about one signature.
 const ALLOWANCE: i64 = 2000;
 
+/// A peer has an allowance for each. Liars can make an honest peer fetch a great deal, and that
+/// must not cost it its votes.
+#[derive(Clone, Copy)]
+pub(crate) enum Account {
+    Votes,
+    Fetches,
+}
+
 pub(crate) struct Peers {
     /// By validator. Our own entry is never heard from.
     peers: Vec<Peer>,
@@ -18,7 +26,8 @@ pub(crate) struct Peers {
 #[derive(Default)]
 struct Peer {
     last: Option<Report>,
-    spent: i64,
+    /// By account.
+    spent: [i64; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -54,8 +63,8 @@ impl Peers {
     }
 
     /// Charges a peer for something that it asks of us, and says whether it can afford it.
-    pub fn afford(&mut self, peer: ValidatorId, cost: usize) -> bool {
-        let spent = &mut self.peers[peer.index()].spent;
+    pub fn afford(&mut self, peer: ValidatorId, account: Account, cost: usize) -> bool {
+        let spent = &mut self.peers[peer.index()].spent[account as usize];
         let within = *spent < ALLOWANCE;
         if within {
             *spent += cost as i64;
@@ -65,7 +74,9 @@ impl Peers {
 
     /// Once a heartbeat: renews the allowances, and follows the peers' clocks if ours is far out.
     pub fn tick(&mut self, cx: &mut Context) {
-        self.peers.iter_mut().for_each(|peer| peer.spent = (peer.spent - ALLOWANCE).max(0));
+        for spent in self.peers.iter_mut().flat_map(|peer| &mut peer.spent) {
+            *spent = (*spent - ALLOWANCE).max(0);
+        }
 
         let (mut least, mut most): (Vec<_>, Vec<_>) = self
             .fresh(cx)

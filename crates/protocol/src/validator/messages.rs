@@ -3,6 +3,7 @@
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 use super::Validator;
+use crate::peers::Account;
 use crate::{Heartbeat, Message, Now, Packet, Recalled, Serve};
 
 impl Validator {
@@ -11,7 +12,11 @@ impl Validator {
             self.witness.see(from, position);
         }
         for message in packet.messages {
-            if self.peers.afford(from, cost(&message)) || matches!(message, Message::Heartbeat(_)) {
+            let fetches = matches!(message, Message::Pull(_) | Message::AskBatches(_));
+            let account = if fetches { Account::Fetches } else { Account::Votes };
+            if self.peers.afford(from, account, cost(&message))
+                || matches!(message, Message::Heartbeat(_))
+            {
                 self.on_message(now, from, message);
             }
         }
@@ -46,7 +51,9 @@ impl Validator {
 
     fn on_heartbeat(&mut self, now: Now, from: ValidatorId, heartbeat: Heartbeat) {
         // Until a peer serves, it drops most of what we send it.
-        if self.peers.on_heartbeat(now, from, &heartbeat) && self.peers.afford(from, REPEAT) {
+        if self.peers.on_heartbeat(now, from, &heartbeat)
+            && self.peers.afford(from, Account::Votes, REPEAT)
+        {
             self.repeat(ValidatorSet::of(from));
         }
         for (epoch, mut lanes) in heartbeat.lanes {
@@ -76,7 +83,7 @@ impl Validator {
             Message::Pull(pull) if cx.committee().contains(pull.lane) => {
                 let parcels = open.lane(pull.lane).answer(&pull);
                 let size: usize = parcels.iter().map(|parcel| 16 + parcel.submissions.len()).sum();
-                if !parcels.is_empty() && self.peers.afford(from, size / 64) {
+                if !parcels.is_empty() && self.peers.afford(from, Account::Fetches, size / 64) {
                     cx.send(from, Message::Pulled(pull, parcels));
                 }
             }
