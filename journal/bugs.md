@@ -20,3 +20,6 @@ What was wrong, how it was found, and what changed.
 - **An honest peer that pulled four full answers lost its votes and acks** (review) for the rest of
   the heartbeat, and liars can cause such pulls at the cutoff. Fetches now have an allowance of
   their own.
+- **A liar could answer a request for batches with one real batch, repeated to fill a 64 MB packet**
+  (review), and all copies were expanded before any was compared with the ledger. An answer larger
+  than we would build is now refused unread.

@@ -5,7 +5,7 @@ use tidemark_types::{Epoch, FinalBatch, Invalid, ValidatorId, ValidatorSet};
 use crate::context::Context;
 use crate::job::Work;
 use crate::ledger::Ledger;
-use crate::{Fault, Mark, Message};
+use crate::{Fault, Mark, Message, Serve};
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -57,7 +57,10 @@ impl CatchUp {
     }
 
     pub fn on_batches(&mut self, cx: &mut Context, from: ValidatorId, batches: Vec<Vec<u8>>) {
-        if self.awaited.contains(from) && !self.checking {
+        // Entries grow about twentyfold as they are read, and a liar can repeat a real batch at will.
+        if !Serve::fits(&batches) {
+            cx.blame(from, Fault::BadHistory);
+        } else if self.awaited.contains(from) && !self.checking {
             self.awaited.remove(from);
             self.checking = true;
             cx.start(Work::CheckBatches(from, batches));
@@ -101,5 +104,22 @@ impl CatchUp {
             self.unhelpful.remove(from);
         }
         run
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::Network;
+
+    #[test]
+    fn no_more_batches_are_checked_than_an_honest_answer_holds() {
+        let (mut cx, mut catch_up) = (Network::new().context(), CatchUp::default());
+        let (peer, ledger) = (ValidatorId(0), Ledger::new(&cx.genesis));
+        catch_up.advance(&mut cx, &ledger, ValidatorSet::of(peer), false);
+        for (batches, jobs) in [(3, 0), (2, 1)] {
+            catch_up.on_batches(&mut cx, peer, vec![vec![0; 1 << 20]; batches]);
+            assert_eq!(cx.out.jobs.len(), jobs);
+        }
     }
 }

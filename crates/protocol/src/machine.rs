@@ -170,6 +170,11 @@ impl Serve {
     /// An answer grows until it has this many bytes.
     const BYTES: usize = 2 << 20;
 
+    /// Whether these are no more batches than an answer holds.
+    pub(crate) fn fits(batches: &[Vec<u8>]) -> bool {
+        batches.iter().rev().skip(1).map(Vec::len).sum::<usize>() < Self::BYTES
+    }
+
     /// Builds the answer from the archive's [compact batches](FinalBatch::to_bytes).
     pub fn answer(self, mut read: impl FnMut(Epoch) -> Option<Vec<u8>>) -> Envelope {
         let (mut batches, mut bytes, mut epoch) = (Vec::new(), 0, self.from);
