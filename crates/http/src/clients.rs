@@ -18,7 +18,7 @@ const SMALL_BYTES: usize = 16 * 1024;
 /// One connection.
 pub(crate) struct Client {
     address: IpAddr,
-    connected: Instant,
+    pub connected: Instant,
     progress: Mutex<Option<Instant>>,
     eviction: Notify,
 }

@@ -44,7 +44,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            connections: 30_000,
+            connections: 20_000,
             body_bytes: 1 << 20,
             held_bytes: 256 << 20,
             request_timeout: Duration::from_secs(10),
@@ -112,30 +112,44 @@ struct Server {
 
 impl Server {
     async fn converse(self: Arc<Self>, socket: TcpStream, seat: Seat) {
-        if socket.set_nodelay(true).is_err() {
-            return;
+        // HTTP's state is large, and a client that has said nothing needs none of it.
+        let mut byte = [0];
+        let spoke = tokio::select! {
+            first = timeout(self.limits.request_timeout, socket.peek(&mut byte)) => {
+                matches!(first, Ok(Ok(1)))
+            }
+            () = seat.client.evicted() => false,
+            () = self.stopped() => false,
+        };
+        if spoke && socket.set_nodelay(true).is_ok() {
+            Box::pin(self.speak_http(socket, Arc::new(seat))).await;
         }
-        let seat = Arc::new(seat);
+    }
+
+    async fn speak_http(&self, socket: TcpStream, seat: Arc<Seat>) {
         let service = service_fn(|request| {
             let answer = exchange(request, self.router.clone(), seat.clone(), self.limits);
             async { Ok::<_, Infallible>(answer.await) }
         });
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(socket), service));
-        let mut stopping = self.stopping.subscribe();
         tokio::select! {
             _ = &mut connection => return,
             () = seat.client.evicted() => return,
             () = self.stalled(&seat.client) => {}
-            _ = stopping.wait_for(|&stopping| stopping) => {}
+            () = self.stopped() => {}
         }
         connection.as_mut().graceful_shutdown();
         let _ = timeout(PARTING, connection).await;
     }
 
+    async fn stopped(&self) {
+        let _ = self.stopping.subscribe().wait_for(|&stopping| stopping).await;
+    }
+
     /// Resolves once the client has gone too long without progress. This one rule covers dripped
     /// headers, silence and unread answers, in both versions of HTTP.
     async fn stalled(&self, client: &Client) {
-        sleep(self.limits.request_timeout).await;
+        sleep_until(client.connected + self.limits.request_timeout).await;
         while let Some(progress) = client.progress()
             && progress.elapsed() < self.limits.idle_timeout
         {
