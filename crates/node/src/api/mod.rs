@@ -12,6 +12,7 @@ mod tests;
 
 use std::sync::Arc;
 
+use axum::Router;
 use tidemark_http::{Cache, Limits, Reader};
 use tidemark_types::{Epoch, FinalBatch};
 use tokio::net::TcpListener;
@@ -30,7 +31,11 @@ struct Api {
 
 /// Serves the API until `stop` resolves.
 pub async fn serve(listener: TcpListener, validator: Handle, stop: impl Future<Output = ()>) {
-    let reader = Reader::new(validator.clone());
+    let router = router(Reader::new(validator.clone()), validator);
+    tidemark_http::serve(listener, router, Limits::default(), stop).await;
+}
+
+fn router(reader: Arc<Reader>, validator: Handle) -> Router {
     let api = Api { validator, reader: reader.clone(), expanded: Cache::new(2) };
     let routes = OpenApiRouter::new()
         .routes(routes!(submit::submit_many))
@@ -44,6 +49,5 @@ pub async fn serve(listener: TcpListener, validator: Handle, stop: impl Future<O
         .routes(routes!(operate::metrics))
         .with_state(Arc::new(api))
         .merge(tidemark_http::batch_routes(reader));
-    let router = tidemark_http::finish("Tidemark validator", routes.merge(page::routes().into()));
-    tidemark_http::serve(listener, router, Limits::default(), stop).await;
+    tidemark_http::finish("Tidemark validator", routes.merge(page::routes().into()))
 }

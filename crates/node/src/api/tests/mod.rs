@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
+use tidemark_http::Reader;
 use tidemark_protocol::{Phase, Status};
 use tidemark_store::Folder;
 use tidemark_types::api::Problem;
@@ -19,6 +20,7 @@ use crate::{Handle, disk};
 
 struct Fixture {
     handle: Handle,
+    reader: Arc<Reader>,
     /// The validators' keys, which are also the submitters'.
     keys: Vec<SecretKey>,
     url: String,
@@ -48,9 +50,16 @@ impl Fixture {
 
         let listener = tidemark_http::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(super::serve(listener, handle.clone(), std::future::pending()));
+        let reader = Reader::new(handle.clone());
+        let router = super::router(reader.clone(), handle.clone());
+        tokio::spawn(tidemark_http::serve(
+            listener,
+            router,
+            Default::default(),
+            std::future::pending(),
+        ));
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        let fixture = Self { handle, keys, url, http, _folder: (folder, scratch) };
+        let fixture = Self { handle, reader, keys, url, http, _folder: (folder, scratch) };
         fixture.enter(Phase::Serving, true);
         fixture
     }

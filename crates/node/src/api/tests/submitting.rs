@@ -95,3 +95,22 @@ async fn a_request_that_is_unreadable_or_too_long_is_refused_whole_and_briefly()
     let many = json!({"submissions": vec![api.submission(0); MAX_SUBMISSIONS + 1]});
     assert!(problem(many.to_string()).await.is(RefusalCode::TooLarge));
 }
+
+#[tokio::test]
+async fn with_every_reader_stuck_receipts_and_the_newest_batch_still_go_out() {
+    let api = Fixture::start();
+    (0..2).for_each(|_| api.archive(api.batch(&[], &[])));
+    let mut releases = Vec::new();
+    for _ in 0..8 {
+        let ((release, stuck), reader) = (std::sync::mpsc::channel::<()>(), api.reader.clone());
+        tokio::spawn(async move { reader.pool.run(move || Ok(stuck.recv())).await });
+        releases.push(release);
+    }
+
+    let (response, _) =
+        tokio::join!(api.post("/v1/submission", json!(api.submission(0))), api.pack());
+    assert_eq!(response.status(), 200);
+    let line = api.request("/v1/stream?from=1").await.chunk().await.unwrap().unwrap();
+    assert!(line.starts_with(br#"{"epoch":1,"#));
+    assert!(api.get::<()>("/v1/batches/0").await.unwrap_err().is(RefusalCode::Busy));
+}
