@@ -1,0 +1,62 @@
+"""A small devnet with short epochs and a little traffic, fresh for each test file."""
+
+import json
+import os
+import re
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+import requests
+
+
+@dataclass
+class Devnet:
+    folder: Path
+    validators: list[str]
+    anchor: str
+    #: The process of the last validator, which a test may stop.
+    last_process: int
+
+    def get(self, path: str):
+        """A reply from the first validator."""
+        response = requests.get(self.validators[0] + path, timeout=30)
+        response.raise_for_status()
+        return response.json()
+
+    def busy_epoch(self) -> int:
+        """A final epoch whose batch has results."""
+        return wait_for(lambda: [e for e in self.get("/v1/status")["recent"] if e["results"]])[-1]["epoch"]
+
+
+def wait_for(condition, seconds=120):
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
+        assert time.monotonic() < deadline, "waited in vain"
+        time.sleep(0.1)
+    return value
+
+
+@pytest.fixture(scope="module")
+def devnet(tmp_path_factory):
+    scratch = tmp_path_factory.mktemp("mesh")
+    folder, output = scratch / "devnet", scratch / "output"
+    options = "--validators 4 --epoch-ms 2000 --load 0.05 --epochs 300".split()
+    with output.open("w") as log:
+        process = subprocess.Popen([os.environ["TIDEMARK"], "devnet", "--dir", folder, *options], stdout=log)
+
+    def started():
+        assert process.poll() is None, output.read_text()
+        return re.search(r"kill -9 (\d+)", output.read_text())
+
+    try:
+        last_process = int(wait_for(started)[1])
+        mesh = json.loads((folder / "mesh.json").read_text())
+        devnet = Devnet(folder, mesh["validators"], mesh["anchor"], last_process)
+        devnet.busy_epoch()
+        yield devnet
+    finally:
+        process.terminate()
+        process.wait(60)
