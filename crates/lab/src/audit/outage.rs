@@ -10,7 +10,7 @@ use tidemark_types::Epoch;
 use super::history::{self, History, Named};
 use super::timeline::Phase;
 use super::{Findings, Kind, Timeline};
-use crate::record::Record;
+use crate::record::{Record, Sent};
 
 pub(super) fn check_receipt(
     record: &Record,
@@ -84,7 +84,7 @@ fn check_resumes(record: &Record, timeline: &Timeline, findings: &mut Findings) 
         }
     };
     for span in returns(timeline, |phase| phase.sound_quorum) {
-        check("receipts", &span, wait_for_receipts(record, &span));
+        check("receipts", &span, wait_for_receipts(record, timeline, &span));
     }
     for span in returns(timeline, can_anchor) {
         check("batches", &span, wait_for_batches(record, &span));
@@ -94,12 +94,12 @@ fn check_resumes(record: &Record, timeline: &Timeline, findings: &mut Findings) 
 /// The longest wait, after a quorum's return, for both receipts and batches.
 pub(super) fn resume_ms(record: &Record, timeline: &Timeline) -> Option<u64> {
     returns(timeline, |phase| phase.sound_quorum)
-        .map(|span| wait_for_receipts(record, &span).max(wait_for_batches(record, &span)))
+        .map(|span| wait_for_receipts(record, timeline, &span).max(wait_for_batches(record, &span)))
         .max()
 }
 
 /// How much of `span` passed before a fresh receipt. None did, if nobody asked for one.
-fn wait_for_receipts(record: &Record, span: &Range<u64>) -> u64 {
+fn wait_for_receipts(record: &Record, timeline: &Timeline, span: &Range<u64>) -> u64 {
     let genesis = &record.genesis;
     let present = genesis.epoch_at(span.start);
     let first_epoch = span.start..span.start + u64::from(genesis.charter().epoch_ms);
@@ -111,7 +111,11 @@ fn wait_for_receipts(record: &Record, span: &Range<u64>) -> u64 {
     if !asked {
         return 0;
     }
-    let held_ms = (record.sends.iter().filter_map(history::receipt))
+    // A receipt from before the outage may reach a slow client after it, and shows nothing.
+    let before = |phase: &&Phase| phase.sound_quorum && phase.span.end <= span.start;
+    let lost_ms = timeline.phases.iter().rfind(before).map_or(0, |phase| phase.span.end);
+    let fresh = |sent: &&Sent| sent.at_ms + u64::from(sent.lateness_us / 1000) >= lost_ms;
+    let held_ms = (record.sends.iter().filter(fresh).filter_map(history::receipt))
         .filter(|&(held_ms, deadline)| held_ms >= span.start && deadline >= present)
         .fold(span.end, |first_ms, (held_ms, _)| first_ms.min(held_ms));
     held_ms - span.start

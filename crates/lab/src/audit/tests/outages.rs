@@ -85,6 +85,17 @@ fn slow_receipts_and_slow_batches_after_healing_are_each_caught() {
 }
 
 #[test]
+fn a_receipt_from_before_the_outage_that_arrives_after_it_is_no_sign_of_resuming() {
+    let kinds = after_outage(|record| {
+        refuse_until(record, at(8, 0));
+        let earlier = record.sends.iter_mut().rfind(|sent| sent.at_ms < at(3, 500)).unwrap();
+        let wait_us = 1000 * (at(5, 510) - earlier.at_ms) as u32;
+        earlier.outcome = Outcome::Receipt { wait_us, deadline: Epoch(5) };
+    });
+    assert_eq!(kinds, [Kind::SlowResume]);
+}
+
+#[test]
 fn batches_are_owed_only_once_the_anchor_log_is_back_too() {
     let anchored_at = |at_ms| {
         after_outage(|record| {
