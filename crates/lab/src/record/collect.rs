@@ -15,6 +15,9 @@ use super::{Manifest, Report, Sighting, files};
 
 /// How long an anchor log that has just been restarted, or lost its disk, gets to catch up.
 const REFILL: Duration = Duration::from_secs(30);
+/// How long a validator gets to finish the last batch, which a quicker one has only just anchored.
+const STRAGGLE: Duration = Duration::from_secs(3);
+const POLL: Duration = Duration::from_millis(200);
 
 /// Adds the anchored batches, their entries and every validator's reports to the record in `folder`.
 pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
@@ -51,13 +54,20 @@ async fn anchored_until(anchor: &Server, expected: Epoch) -> Result<Epoch> {
         if next.as_ref().is_ok_and(|&next| next >= expected) || Instant::now() > give_up_at {
             return next.context("the audit needs the anchor log");
         }
-        sleep(Duration::from_millis(200)).await;
+        sleep(POLL).await;
     }
 }
 
 /// What a validator says of each epoch. The latest is asked first, so that any hole in its history
 /// shows as a denial after a report.
 async fn ask(client: &Client, validator: ValidatorId, epochs: &[Epoch]) -> Vec<Report> {
+    if let Some(&last) = epochs.last() {
+        let give_up_at = Instant::now() + STRAGGLE;
+        let lacks = async || matches!(client.validator(validator).header(last).await, Ok(None));
+        while lacks().await && Instant::now() < give_up_at {
+            sleep(POLL).await;
+        }
+    }
     let mut reports = Vec::new();
     for &epoch in epochs.iter().rev() {
         reports.push(match client.validator(validator).header(epoch).await {
