@@ -60,7 +60,8 @@ impl Args {
         // Without traffic of its own it still has Quarry's projects, for the user's.
         let projects = if load > 0.0 { submitters.projects } else { quarry.projects };
         let spec = Spec { epoch_ms: self.epoch_ms, projects, ..submitters };
-        let seed = rand::random();
+        // With the seed that `tidemark load` assumes, it can be pointed at a devnet too.
+        let seed = workload::DEFAULT_SEED;
 
         println!("Starting {} validators and an anchor log...", self.validators);
         let network = Network::found(&self.dir, &spec, seed, || Mesh::genesis_ms(&spec, Epoch(1)))?;

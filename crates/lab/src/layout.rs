@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use tidemark_client::unix_ms;
 
 use crate::mesh::{Addresses, Network};
-use crate::workload::Workload;
+use crate::workload::{DEFAULT_SEED, Workload};
 
 /// Write the folders of a test network that runs on several machines, and start nothing.
 ///
@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     scale: f64,
     /// Draws the submitters' keys. Give `tidemark load` the same.
-    #[arg(long, value_name = "S", default_value_t = 1)]
+    #[arg(long, value_name = "S", default_value_t = DEFAULT_SEED)]
     seed: u64,
     /// The length of an epoch.
     #[arg(long, value_name = "MS", default_value_t = 12_000)]

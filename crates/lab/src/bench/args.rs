@@ -10,7 +10,7 @@ use crate::faults::{self, Faulty, How};
 use crate::interrupt;
 use crate::links::{Conditions, RoundTrips};
 use crate::mesh::Node;
-use crate::workload::{Trace, Workload};
+use crate::workload::{DEFAULT_SEED, Trace, Workload};
 
 const VALIDATORS: usize = 25;
 const EPOCHS: u64 = 25;
@@ -31,7 +31,7 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     epochs: Option<u64>,
     /// Draws the traffic, the submitters' keys, the faulty validators and the random faults.
-    #[arg(long, value_name = "S", default_value_t = 1)]
+    #[arg(long, value_name = "S", default_value_t = DEFAULT_SEED)]
     pub(super) seed: u64,
     /// How many validators to start [default: 25, or as the trace says].
     #[arg(long, value_name = "N")]

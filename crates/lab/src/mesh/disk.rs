@@ -5,7 +5,6 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
-use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
 const SECTOR: u64 = 512;
@@ -42,13 +41,12 @@ impl Disk {
         fs::rename(&backup.0, &self.0)
     }
 
-    /// Ruins a sector in some of the files, and in one at least. Files smaller than a sector are
-    /// spared: a folder whose label is unreadable is refused, by design, and not recovered.
+    /// Ruins one sector of each file. Files smaller than a sector are spared: a folder whose label
+    /// is unreadable is refused, by design, and not recovered.
     pub fn damage(&self, rng: &mut impl Rng) -> io::Result<()> {
         let mut files = self.files();
         files.retain(|file| file.metadata().is_ok_and(|about| about.len() >= SECTOR));
-        let victims = rng.random_range(1..=files.len().max(1));
-        for path in files.sample(rng, victims) {
+        for path in files {
             let file = File::options().write(true).open(path)?;
             let sector = rng.random_range(0..file.metadata()?.len() / SECTOR);
             file.write_all_at(&rng.random::<[u8; SECTOR as usize]>(), sector * SECTOR)?;

@@ -1,0 +1,12 @@
+//! Real processes under load and faults. Each run is audited against all five promises; what a test
+//! asserts comes on top of that.
+//!
+//! The scripts are for seven validators, of which two may fail, and epochs of four seconds. A run
+//! that fails leaves its report, record, logs and plots under `target/tmp`.
+
+mod crashes;
+mod devnet;
+mod disks;
+mod faulty;
+mod harness;
+mod network;
