@@ -4,7 +4,7 @@
 //! limit, and the protocol starts only so many jobs.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tidemark_protocol::{Done, Machine, Packet};
@@ -15,6 +15,8 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 const MAX_QUEUED: usize = 65_536;
 /// The most that it takes in a turn, so that clients cannot keep it from its peers for long.
 const MAX_IN_TURN: usize = 8192;
+/// How long a call may be left for the driver to find, to save waking it.
+const CALL_DELAY: Duration = Duration::from_millis(50);
 const MAX_QUESTIONS: usize = 1024;
 
 /// A client's submissions, and where their answers go.
@@ -48,6 +50,8 @@ struct State {
     turn: Turn,
     calls: VecDeque<Call>,
     queued: usize,
+    /// When the driver will next take a turn unprompted, while it sleeps.
+    deadline: Option<Instant>,
     pending: bool,
     closed: bool,
 }
@@ -67,12 +71,16 @@ impl Inbox {
 
     /// Queues a call, or drops it if too many wait.
     pub fn call(&self, call: Call) {
-        self.put(|state| {
-            if state.queued + call.weight() <= MAX_QUEUED {
-                state.queued += call.weight();
-                state.calls.push_back(call);
+        let mut state = self.state.lock();
+        if !state.closed && state.queued + call.weight() <= MAX_QUEUED {
+            state.queued += call.weight();
+            state.calls.push_back(call);
+            // It would only wait for the next parcel, so a turn that is coming anyway will do.
+            if state.deadline.is_none_or(|deadline| deadline > Instant::now() + CALL_DELAY) {
+                state.pending = true;
+                self.filled.notify_one();
             }
-        });
+        }
     }
 
     /// Queues a question, or drops it if too many wait.
@@ -92,7 +100,9 @@ impl Inbox {
     /// Waits until something has come or it is `deadline`. Gives nothing once closed.
     pub fn take(&self, deadline: Instant) -> Option<Turn> {
         let mut state = self.state.lock();
+        state.deadline = Some(deadline);
         self.filled.wait_while_until(&mut state, |state| !state.pending, deadline);
+        state.deadline = None;
         let mut turn = std::mem::take(&mut state.turn);
         let rest = state.queued.saturating_sub(MAX_IN_TURN);
         while state.queued > rest

@@ -14,6 +14,8 @@ use crate::{Event, Fault, Job, Mark, Message, Record, Reply, Serve, Writes};
 pub struct Tuning {
     /// How long a parcel fills.
     pub fill_ms: u64,
+    /// How long a peer's parcel waits for others, to be checked and synced with them.
+    pub gather_ms: u64,
     /// How long to wait for the remaining lanes, once a quorum have closed.
     pub grace_ms: u64,
     /// Between heartbeats.
@@ -33,7 +35,8 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            fill_ms: 25,
+            fill_ms: 40,
+            gather_ms: 3,
             grace_ms: 50,
             heartbeat_ms: 250,
             silence_ms: 1500,

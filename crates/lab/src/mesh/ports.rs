@@ -4,9 +4,9 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result};
 
-/// Below the ephemeral ports of Linux and macOS, so that no outgoing connection takes one of ours.
-const FIRST: u16 = 17_000;
-const BLOCKS: u16 = 60;
+/// Below the ephemeral ports of any common system, so that no outgoing connection takes one of ours.
+const FIRST: u16 = 10_100;
+const BLOCKS: u16 = 25;
 /// Room for the claim, the anchor log and two ports for each of 100 validators.
 const BLOCK: u16 = 250;
 

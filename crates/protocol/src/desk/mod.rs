@@ -58,6 +58,7 @@ pub(crate) struct Desk {
     /// Whether to route the queue in this step.
     stirred: bool,
     metronome: Metronome,
+    lively_until: u64,
     /// The last epoch that has ended with our lane open, and when it did.
     closing: Option<(Epoch, u64)>,
     crowds: Crowds,
@@ -135,13 +136,17 @@ impl Desk {
         }
         self.requests.expire(cx);
 
-        let ended = floor.ended(cx);
+        // An idle desk lets the first request through at once; a busy one keeps to the beat.
+        if self.waiting() > 0 {
+            self.lively_until = cx.now + cx.tuning.patience_ms;
+        }
+        let (ended, lively) = (floor.ended(cx), cx.now < self.lively_until);
         if let Some(epoch) =
             ended.filter(|&epoch| self.closing.is_none_or(|(noticed, _)| noticed != epoch))
         {
             self.closing = Some((epoch, cx.now));
             self.check(cx);
-        } else if ended.is_none() && self.waiting() > 0 && self.metronome.beats(cx, fill_ms(cx)) {
+        } else if ended.is_none() && lively && self.metronome.beats(cx, fill_ms(cx)) {
             self.check(cx);
         }
 

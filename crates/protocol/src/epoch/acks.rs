@@ -66,6 +66,34 @@ impl Watch {
         };
     }
 
+    /// Whether there is no more to wait for, given how many digests fall `short` of the parcel.
+    fn is_over(&self, cx: &mut Context, short: usize, sealed: bool) -> bool {
+        let patience = cx.tuning.patience_ms;
+        match self.state {
+            State::Acked { .. } | State::Withheld => true,
+            State::Borrowing => cx.due(self.since + patience),
+            // Liars may neither ack nor say so. One digest that falls short and a long wait must
+            // do, but only once we have sealed too: a liar can send its digest at any time.
+            State::Gathering { .. } => {
+                short > cx.committee().faults()
+                    || (short > 0 && sealed && cx.due(self.since + 2 * patience))
+            }
+        }
+    }
+
+    fn verdict(&self, index: u32) -> Verdict {
+        match &self.state {
+            State::Acked { parcel, tree } => Verdict::Receipt(Receipt::Acked {
+                submission: self.parcel.submissions[index as usize],
+                index,
+                path: tree.path(index as usize),
+                parcel: parcel.clone(),
+            }),
+            State::Borrowing | State::Withheld => Verdict::Withheld,
+            State::Gathering { .. } => Verdict::Missed,
+        }
+    }
+
     /// Asks again for the acks that have not come, less and less often.
     fn chase(&mut self, cx: &mut Context) {
         if let State::Gathering { acks, asked } = &mut self.state
@@ -88,6 +116,7 @@ impl OpenEpoch {
     pub fn wait_at(&mut self, cx: &mut Context, place: Place, waiter: Waiter) {
         let watch = self.watch(cx, place.lane, place.height).expect("a place is in a held parcel");
         watch.waiters.push((waiter, place.index));
+        self.awaited.insert((place.lane, place.height));
     }
 
     fn watch(&mut self, cx: &mut Context, lane: ValidatorId, height: Height) -> Option<&mut Watch> {
@@ -191,55 +220,19 @@ impl OpenEpoch {
 
     /// Releases the submissions whose wait is over, one way or another.
     pub fn settle(&mut self, cx: &mut Context) -> Vec<(Waiter, Verdict)> {
-        let patience = cx.tuning.patience_ms;
         let mut settled = Vec::new();
-        for (&(lane, height), watch) in
-            self.watches.iter_mut().filter(|(_, watch)| !watch.waiters.is_empty())
-        {
-            match &watch.state {
-                State::Acked { parcel, tree } => {
-                    settled.extend(watch.waiters.drain(..).map(|(waiter, index)| {
-                        let (submission, path) =
-                            (watch.parcel.submissions[index as usize], tree.path(index as usize));
-                        (
-                            waiter,
-                            Verdict::Receipt(Receipt::Acked {
-                                submission,
-                                index,
-                                path,
-                                parcel: parcel.clone(),
-                            }),
-                        )
-                    }))
-                }
-                State::Borrowing if !cx.due(watch.since + patience) => {}
-                State::Borrowing | State::Withheld => {
-                    settled.extend(
-                        watch.waiters.drain(..).map(|(waiter, _)| (waiter, Verdict::Withheld)),
-                    );
-                }
-                State::Gathering { .. } => {
-                    let short = self
-                        .heard
-                        .values()
-                        .filter(|signed| !signed.digest.reaches(lane, height))
-                        .count();
-                    // Liars may neither ack nor say so. One digest that falls short and a long wait must
-                    // do, but only once we have sealed too: a liar can send its digest at any time.
-                    if short > cx.committee().faults()
-                        || (short > 0
-                            && self.sealed.is_some()
-                            && cx.due(watch.since + 2 * patience))
-                    {
-                        settled.extend(
-                            watch.waiters.drain(..).map(|(waiter, _)| (waiter, Verdict::Missed)),
-                        );
-                    } else {
-                        watch.chase(cx);
-                    }
-                }
+        self.awaited.retain(|&(lane, height)| {
+            let watch =
+                self.watches.get_mut(&(lane, height)).expect("only watched parcels are awaited");
+            let short = self.heard.values().filter(|signed| !signed.digest.reaches(lane, height));
+            if watch.is_over(cx, short.count(), self.sealed.is_some()) {
+                let waiters = std::mem::take(&mut watch.waiters).into_iter();
+                settled.extend(waiters.map(|(waiter, index)| (waiter, watch.verdict(index))));
+            } else {
+                watch.chase(cx);
             }
-        }
+            !watch.waiters.is_empty()
+        });
         settled
     }
 

@@ -16,10 +16,14 @@ pub(super) struct Cutoff {
     closed_at: Option<u64>,
     /// When a quorum of closed lanes were held in full.
     quorum_at: Option<u64>,
+    /// The lanes still open when the grace that followed ran out, whether or not we waited for them.
+    tardy: ValidatorSet,
 }
 
-/// What a digest carries besides its tips.
+/// When to seal a digest, and what it carries besides its tips.
 pub(crate) struct Sealing<'a> {
+    /// The lanes worth the grace: those that are reachable, and were not tardy last time.
+    pub expected: ValidatorSet,
     pub dossier: &'a Dossier,
     pub schedule: &'a Schedule,
     pub hint: ValidatorSet,
@@ -29,40 +33,41 @@ impl OpenEpoch {
     /// Whether the epoch is over: by our clock, or by an honest validator's.
     pub fn has_ended(&self, cx: &mut Context) -> bool {
         cx.due_by_clock(cx.genesis.cutoff_ms(self.epoch))
-            || self.closed_lanes().len() > cx.committee().faults()
+            || self.closed.len() > cx.committee().faults()
     }
 
     /// Whether our lane can take more in this epoch.
     pub fn is_packing(&self, cx: &Context) -> bool {
-        !self.lane(cx.me).is_closed() && self.sealed.is_none()
+        !self.closed.contains(cx.me) && self.sealed.is_none()
     }
 
-    fn closed_lanes(&self) -> ValidatorSet {
-        (0..)
-            .map(tidemark_types::ValidatorId)
-            .zip(&self.lanes)
-            .filter(|(_, lane)| lane.is_closed())
-            .map(|(id, _)| id)
-            .collect()
+    /// The lanes that were seen not to close within the grace.
+    pub fn tardy(&self) -> ValidatorSet {
+        self.cutoff.tardy
     }
 
     /// Seals the digest when its time has come. A `silent` lane counts as closed once the epoch ends.
     pub fn seal_if_due(&mut self, cx: &mut Context, silent: bool, sealing: &Sealing) {
-        if self.sealed.is_some() || !(self.lane(cx.me).is_closed() || silent && self.has_ended(cx))
-        {
+        if !(self.closed.contains(cx.me) || silent && self.has_ended(cx)) {
             return;
         }
         let closed_at = *self.cutoff.closed_at.get_or_insert_with(|| {
             cx.report(Event::Stage(self.epoch, Stage::Closed));
             cx.now
         });
-        let closed = self.closed_lanes();
-        if closed.len() >= cx.committee().quorum() {
-            let quorum_at = *self.cutoff.quorum_at.get_or_insert(cx.now);
-            if closed == cx.committee().everyone() || cx.due(quorum_at + cx.tuning.grace_ms) {
+        if self.closed.len() >= cx.committee().quorum() {
+            let grace_end = *self.cutoff.quorum_at.get_or_insert(cx.now) + cx.tuning.grace_ms;
+            if cx.now <= grace_end {
+                self.cutoff.tardy = cx.committee().everyone() - self.closed;
+            }
+            if self.sealed.is_none()
+                && (sealing.expected.is_subset(self.closed) || cx.due(grace_end))
+            {
                 self.seal(cx, sealing);
             }
-        } else if cx.due(closed_at + u64::from(cx.genesis.charter().epoch_ms) / 2) {
+        } else if self.sealed.is_none()
+            && cx.due(closed_at + u64::from(cx.genesis.charter().epoch_ms) / 2)
+        {
             // Sealing early is always safe, and after a rescue a quorum of lanes may never close.
             cx.mark(Mark::SealedAlone);
             self.seal(cx, sealing);

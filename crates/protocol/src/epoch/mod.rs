@@ -8,7 +8,7 @@ pub mod parcels;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_types::{Epoch, Hash, Height, Terms, ValidatorId, ValidatorSet};
@@ -28,6 +28,8 @@ use crate::{Message, Record, SignedDigest};
 pub(crate) struct OpenEpoch {
     pub epoch: Epoch,
     lanes: Vec<Lane>,
+    /// The lanes whose chain is held up to its closing parcel.
+    closed: ValidatorSet,
     index: Index,
     /// Pushed parcels whose predecessors have yet to come, by lane.
     early: Vec<BTreeMap<Height, Verified>>,
@@ -40,6 +42,8 @@ pub(crate) struct OpenEpoch {
 
     /// The parcels whose acks are being gathered, or have been.
     watches: BTreeMap<(ValidatorId, Height), Watch>,
+    /// Those of them on which submissions wait.
+    awaited: BTreeSet<(ValidatorId, Height)>,
 
     cutoff: Cutoff,
     /// This validator's digest. Once it is sealed, nothing new is acked.
@@ -66,6 +70,7 @@ impl OpenEpoch {
                 .clone()
                 .map(|lane| Lane::new(cx.limits(), terms.barred.contains(lane)))
                 .collect(),
+            closed: ValidatorSet::EMPTY,
             index: Index::default(),
             early: members.map(|_| BTreeMap::new()).collect(),
             muted: ValidatorSet::EMPTY,
@@ -73,6 +78,7 @@ impl OpenEpoch {
             repair: Repair::default(),
             progress: Progress::default(),
             watches: BTreeMap::new(),
+            awaited: BTreeSet::new(),
             cutoff: Cutoff::default(),
             sealed: None,
             digests: BTreeMap::new(),

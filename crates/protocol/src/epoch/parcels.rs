@@ -306,6 +306,9 @@ impl OpenEpoch {
         lane.add(parcel.clone())?;
         if lane.previous() == parcel.hash() {
             self.index.add(cx.me, &parcel);
+            if parcel.header().closes {
+                self.closed.insert(parcel.header().lane);
+            }
         }
         Ok(())
     }

@@ -82,6 +82,8 @@ pub(crate) struct Inbox {
     queues: Vec<Queue>,
     /// Peers with a delivery in a running job. Their next must wait, to keep their order.
     busy: ValidatorSet,
+    /// When the next shared batch has waited long enough for company, if anything is queued.
+    gathered: Option<u64>,
     light_running: bool,
     heavy_slots: usize,
     /// The peer whose turn it is on the heavy track.
@@ -107,6 +109,7 @@ impl Inbox {
         Self {
             queues: cx.committee().members().map(|_| Queue::default()).collect(),
             busy: ValidatorSet::EMPTY,
+            gathered: None,
             light_running: false,
             heavy_slots: workers.saturating_sub(1).max(1),
             turn: 0,
@@ -120,6 +123,11 @@ impl Inbox {
         if queue.weight
             <= 2 * cx.limits().lead_submissions as usize + super::repair::PULL_SUBMISSIONS
         {
+            // Parcels of one beat come close together. But everyone waits on a closing or pulled one.
+            let urgent = delivery.pull.is_some()
+                || delivery.parcels.iter().any(|parcel| parcel.header().closes);
+            let at = cx.now + if urgent { 0 } else { cx.tuning.gather_ms };
+            self.gathered = Some(self.gathered.map_or(at, |earlier| earlier.min(at)));
             queue.weight += delivery.weight();
             queue.deliveries.push_back(delivery);
         }
@@ -133,7 +141,7 @@ impl Inbox {
 
     /// Starts whatever jobs there is room for.
     pub fn dispatch(&mut self, cx: &mut Context) {
-        if !self.light_running {
+        if !self.light_running && self.gathered.is_some_and(|at| cx.due(at)) {
             let mut batch = Vec::new();
             for peer in (cx.peers() - self.busy).iter() {
                 let mut room = LIGHT;
@@ -143,6 +151,9 @@ impl Inbox {
                     self.busy.insert(peer);
                     batch.push(delivery);
                 }
+            }
+            if self.queues.iter().all(|queue| queue.deliveries.is_empty()) {
+                self.gathered = None;
             }
             if !batch.is_empty() {
                 self.light_running = true;

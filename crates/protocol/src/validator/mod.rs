@@ -59,6 +59,8 @@ pub struct Validator {
     epochs: BTreeMap<Epoch, OpenEpoch>,
     /// Our opinion of the last agreement, for our next digest.
     hint: ValidatorSet,
+    /// The lanes that closed too late in the last epoch to be worth waiting for in this one.
+    tardy: ValidatorSet,
     finality: Finality,
     catch_up: CatchUp,
     ledger: Ledger,
@@ -108,6 +110,7 @@ impl Validator {
             dossier,
             epochs: BTreeMap::new(),
             hint: ValidatorSet::EMPTY,
+            tardy: ValidatorSet::EMPTY,
             finality: Finality::default(),
             catch_up: CatchUp::default(),
             ledger,
@@ -199,8 +202,12 @@ impl Validator {
             &mut Floor { epochs: &mut self.epochs, ledger: &self.ledger, reachable, silent_before },
         );
 
-        let sealing =
-            Sealing { dossier: &self.dossier, schedule: self.ledger.schedule(), hint: self.hint };
+        let sealing = Sealing {
+            expected: reachable - self.tardy,
+            dossier: &self.dossier,
+            schedule: self.ledger.schedule(),
+            hint: self.hint,
+        };
         let checking = self.inbox.pending();
         for open in self.epochs.values_mut() {
             open.seal_if_due(cx, open.epoch < silent_before, &sealing);
@@ -220,6 +227,7 @@ impl Validator {
             if let Some(mut done) = self.epochs.remove(&batch.epoch()) {
                 self.desk.requeue(done.dismiss());
                 self.hint = done.subset.hint();
+                self.tardy = done.tardy();
             }
             if batch.header().schedule.bars.len() > self.ledger.schedule().bars.len() {
                 cx.mark(Mark::Barred);
