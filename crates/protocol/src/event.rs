@@ -66,6 +66,8 @@ pub enum Fault {
     MalformedBallot,
     #[error("sent a ballot that goes against one that it sent before")]
     ContradictoryBallot,
+    #[error("sent a signed echo that does not verify")]
+    BadEndorsement,
     #[error("sent a batch signature that does not verify")]
     BadBatchSignature,
     #[error("sent a batch or a position that does not verify")]
@@ -93,6 +95,10 @@ pub enum Mark {
     SealedAlone,
     /// READY was sent on others' READYs, without a quorum of ECHOs.
     ReadyAmplified,
+    /// A quorum promised never to echo some pick, which decided against it.
+    PickAbandoned,
+    /// The first pick in the order lost, or was about to.
+    FavouriteSkipped,
     /// A BVAL was relayed in a round already left.
     LateBvalRelay,
     /// An agreement outlasted its fixed coins, and tossed a real one.

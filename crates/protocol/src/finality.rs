@@ -2,6 +2,9 @@
 //!
 //! A batch need not be stored before it is signed: the journal keeps all that it was computed
 //! from until the signed batch is in the archive.
+//!
+//! A signature doubles as a vote in the [`subset`](crate::subset), so an epoch may have two drafts.
+//! Only the agreed one can gather a quorum.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -51,7 +54,7 @@ impl Finality {
                 cx.mark(Mark::Gap);
                 self.sign(cx, gaps(ledger));
             }
-        } else if let Some(outcome) = open.subset.outcome(&ledger.schedule().order)
+        } else if let Some(outcome) = open.subset.outcome()
             && self.reduced.as_ref() != Some(&outcome)
         {
             cx.report(Event::Stage(open.epoch, Stage::Agreed));

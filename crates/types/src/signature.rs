@@ -35,6 +35,8 @@ pub enum Domain {
     Batch,
     /// How far a validator's journal is synced.
     Position,
+    /// The hash of an echo of the favourite's pick.
+    Echo,
 }
 
 impl Domain {
@@ -46,6 +48,7 @@ impl Domain {
             Self::Digest => "tidemark/v1/digest",
             Self::Batch => "tidemark/v1/batch",
             Self::Position => "tidemark/v1/position",
+            Self::Echo => "tidemark/v1/echo",
         }
     }
 }

@@ -87,11 +87,7 @@ impl OpenEpoch {
 
     /// Asks for the digests that the subset lacks, and the parcels that the digests lack.
     pub(super) fn fetch(&mut self, cx: &mut Context, checking: ValidatorSet) {
-        let mut vouchers = BTreeMap::<Hash, ValidatorSet>::new();
-        for (_, hash, holders) in self.subset.wanted() {
-            let known = vouchers.entry(hash).or_default();
-            *known = *known | holders;
-        }
+        let vouchers = self.subset.wanted();
         for (hash, holders) in vouchers.iter().filter(|(hash, _)| !self.digests.contains_key(hash))
         {
             let rota = self.fetching.entry(*hash).or_default();

@@ -85,7 +85,7 @@ impl OpenEpoch {
             heard: BTreeMap::new(),
             fetching: BTreeMap::new(),
             missing_since: BTreeMap::new(),
-            subset: Subset::new(&cx.genesis, cx.me, terms.epoch, coin),
+            subset: Subset::new(cx.genesis.clone(), terms.epoch, cx.key.clone(), coin),
             repeat_at: None,
         }
     }
@@ -122,10 +122,13 @@ impl OpenEpoch {
         let step = self.subset.step();
         step.notes.into_iter().for_each(|note| cx.write(Record::Note(self.epoch, note)));
         step.marks.into_iter().for_each(|mark| cx.mark(mark));
-        for (to, ballot) in step.ballots {
-            cx.multicast(to, Message::Ballot(self.epoch, Box::new(ballot)));
+        if let Some(ballot) = step.ballot {
+            cx.broadcast(Message::Ballot(self.epoch, Box::new(ballot)));
         }
-        self.fetch(cx, checking);
+        // Liars must not use the time before the cutoff to load us with forks for our pick to list.
+        if self.has_ended(cx) {
+            self.fetch(cx, checking);
+        }
 
         // A liar can start an agreement early, so only one that we have sealed for counts as stuck.
         if self.sealed.is_some() && cx.due(repeat_at) {
@@ -139,7 +142,7 @@ impl OpenEpoch {
         if let Some(digest) = &self.sealed {
             cx.multicast(to, Message::Digest(digest.clone()));
         }
-        for ballot in self.subset.repeat() {
+        if let Some(ballot) = self.subset.repeat() {
             cx.multicast(to, Message::Ballot(self.epoch, Box::new(ballot)));
         }
     }

@@ -1,6 +1,6 @@
 //! Binary agreement (Mostéfaoui, Moumen and Raynal, with the later fix).
 //!
-//! Every honest validator decides the same bit, which some honest validator put in, however the
+//! Every honest validator decides the same bit, which some honest validator admitted, however the
 //! network delays messages. In each round:
 //!
 //! 1. Send BVAL(estimate). Relay a value on f+1 BVALs, also in rounds already left. A value with a
@@ -16,16 +16,19 @@
 //! 5. On deciding send DONE and go on, since others may need our votes. f+1 DONEs decide; only a
 //!    quorum of them stops the instance.
 //!
+//! Step 1 is left out wherever its work is already done. In round 0 the caller *admits* values,
+//! and promises that what one honest validator admits, all will. And a fixed coin's value, if
+//! accepted in its round, stays accepted in the next, since nobody can have decided against it
+//! (Crain). So only the estimate that goes against a fixed coin needs BVALs.
+//!
 //! Our own votes are counted with the others'. They are all that a restart has to bring back.
 
-use tidemark_types::{ValidatorId, ValidatorSet};
+use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 
-use super::{
-    Voice,
-    ballot::{Round, View, Vote},
-    coin::{Coin, Toss},
-    tally::Tally,
-};
+use super::Voice;
+use super::ballot::{Round, View, Vote};
+use super::coin::{Coin, Toss};
+use super::tally::Tally;
 use crate::{Fault, Mark};
 
 /// The coins of the first rounds. A network that knows them can stall these rounds, and no more.
@@ -37,6 +40,7 @@ pub(super) const ROUNDS_AHEAD: usize = 4;
 /// One binary agreement, as one validator sees it.
 pub(super) struct Agreement {
     coin: Coin,
+    admitted: [bool; 2],
     /// The last round in which we have voted.
     round: Round,
     rounds: Vec<Votes>,
@@ -55,19 +59,36 @@ struct Votes {
 
 impl Agreement {
     pub fn new(coin: Coin) -> Self {
-        let rounds = vec![Votes::default()];
-        Self { coin, round: 0, rounds, done: Tally::default(), decision: None }
+        let (admitted, done) = Default::default();
+        Self { coin, admitted, round: 0, rounds: vec![Votes::default()], done, decision: None }
     }
 
     pub fn decision(&self) -> Option<bool> {
         self.decision
     }
 
-    /// Gives our first estimate, unless we have already backed one.
-    pub fn input(&mut self, value: bool, voice: &mut Voice) {
-        if !self.rounds[0].bvals.iter().any(|backers| backers.contains(voice.me)) {
-            self.say(Vote::Bval(0, value), voice);
-        }
+    /// The decision, once every honest validator is bound to reach it with no more help from us.
+    pub fn stopped_at(&self, committee: Committee) -> Option<bool> {
+        self.done.reaching(committee.quorum())
+    }
+
+    /// A value that will be decided if a quorum, liars included, lean to it.
+    ///
+    /// We lean to a value by casting AUX for it in the first round whose coin it is. A quorum of
+    /// those leaves no way to a view without it, so everyone ends that round with it.
+    pub fn leaning(&self, me: ValidatorId) -> Option<bool> {
+        let leans = |value: &bool| {
+            let round = FIXED_COINS.iter().position(|coin| coin == value);
+            let votes = round.and_then(|round| self.rounds.get(round));
+            votes.is_some_and(|votes| votes.auxs.backers(View::Only(*value)).contains(me))
+        };
+        // The later round first.
+        [!FIXED_COINS[0], FIXED_COINS[0]].into_iter().find(leans)
+    }
+
+    /// Accepts a value in round 0.
+    pub fn admit(&mut self, value: bool) {
+        self.admitted[usize::from(value)] = true;
     }
 
     /// Counts a vote.
@@ -105,7 +126,7 @@ impl Agreement {
         if let Some(value) = self.done.reaching(voice.committee.faults() + 1) {
             self.decide(value, voice);
         }
-        while self.done.reaching(voice.committee.quorum()).is_none() {
+        while self.stopped_at(voice.committee).is_none() {
             self.relay(voice);
             let Some((view, coin)) = self.play_round(voice) else { return };
             // Step 4.
@@ -116,13 +137,18 @@ impl Agreement {
             if view == View::Only(coin) {
                 self.decide(coin, voice);
             }
-            self.say(Vote::Bval(self.round + 1, estimate), voice);
+            let next = self.round + 1;
+            if fixed_coin(self.round) == Some(estimate) {
+                self.say(Vote::Aux(next, estimate), voice);
+            } else {
+                self.say(Vote::Bval(next, estimate), voice);
+            }
         }
     }
 
     /// Step 1. A validator still in an old round may lack only our BVAL to accept a value.
     fn relay(&mut self, voice: &mut Voice) {
-        for round in 0..=self.round {
+        for round in 1..=self.round {
             for value in [false, true] {
                 let backers = self.votes(round).bvals[usize::from(value)];
                 if backers.len() > voice.committee.faults() && !backers.contains(voice.me) {
@@ -136,14 +162,13 @@ impl Agreement {
     /// Steps 2 and 3: the current round's view and coin, once we have both.
     fn play_round(&mut self, voice: &mut Voice) -> Option<(View, bool)> {
         let (round, me, quorum) = (self.round, voice.me, voice.committee.quorum());
-        let accepted = self.votes(round).bvals.map(|backers| backers.len() >= quorum);
-        let first = [true, false].into_iter().find(|value| accepted[usize::from(*value)])?;
+        let accepted = [false, true].map(|value| self.is_accepted(round, value, quorum));
         if !self.votes(round).auxs.has(me) {
-            self.say(Vote::Aux(round, first), voice);
+            self.say(Vote::Aux(round, self.choice(accepted, voice.committee)?), voice);
         }
         let view = view_of(&self.votes(round).auxs, accepted, quorum)?;
-        if let Some(coin) = FIXED_COINS.get(usize::from(round)) {
-            return Some((view, *coin));
+        if let Some(coin) = fixed_coin(round) {
+            return Some((view, coin));
         }
         if !self.votes(round).confs.has(me) {
             self.say(Vote::Conf(round, view), voice);
@@ -156,7 +181,30 @@ impl Agreement {
         Some((view, self.coin.reveal(round, toss, &mut voice.marks)?))
     }
 
-    fn decide(&mut self, value: bool, voice: &mut Voice) {
+    /// The value for our AUX, if it was not settled on entering the round.
+    fn choice(&self, accepted: [bool; 2], committee: Committee) -> Option<bool> {
+        let votes = &self.rounds[usize::from(self.round)];
+        // A value that is merely carried over must not sway us before it is someone honest's
+        // estimate, or a late delivery could split validators who had all come to agree.
+        let sways = |value: bool| {
+            self.round == 0
+                || votes.bvals[usize::from(value)].len() >= committee.quorum()
+                || votes.auxs.backers(View::Only(value)).len() > committee.faults()
+        };
+        let decisive = fixed_coin(self.round).unwrap_or(true);
+        [decisive, !decisive]
+            .into_iter()
+            .find(|value| accepted[usize::from(*value)] && sways(*value))
+    }
+
+    fn is_accepted(&self, round: Round, value: bool, quorum: usize) -> bool {
+        let Some(before) = round.checked_sub(1) else { return self.admitted[usize::from(value)] };
+        self.rounds[usize::from(round)].bvals[usize::from(value)].len() >= quorum
+            || (fixed_coin(before) == Some(value) && self.is_accepted(before, value, quorum))
+    }
+
+    /// Decides a value that the agreement is sure to come to.
+    pub fn decide(&mut self, value: bool, voice: &mut Voice) {
         if self.decision.is_none() {
             self.say(Vote::Done(value), voice);
         }
@@ -170,6 +218,10 @@ impl Agreement {
     fn votes(&mut self, round: Round) -> &mut Votes {
         &mut self.rounds[usize::from(round)]
     }
+}
+
+pub(super) fn fixed_coin(round: Round) -> Option<bool> {
+    FIXED_COINS.get(usize::from(round)).copied()
 }
 
 /// What a quorum of `votes` come to, counting only those within the `accepted` values.

@@ -3,36 +3,75 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidemark_types::{Hash, ValidatorId, ValidatorSet};
+use tidemark_types::{Committee, Hash, ValidatorId, ValidatorSet};
 
 use super::coin::CoinShare;
+use super::endorsement::{Endorsed, Endorsement};
 
-/// Any number of one validator's messages about one epoch. Hearing one twice changes nothing.
+/// A proposal for the subset: a quorum or more of digests, by owner.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pick(pub BTreeMap<ValidatorId, Hash>);
+
+impl Pick {
+    /// What echoes call it.
+    pub fn hash(&self) -> Hash {
+        Hash::tagged("tidemark/v1/pick", self)
+    }
+
+    pub(super) fn digests(&self) -> Vec<(ValidatorId, Hash)> {
+        self.0.iter().map(|(owner, digest)| (*owner, *digest)).collect()
+    }
+}
+
+/// Any number of one validator's messages about one epoch, filed by whose pick they concern.
+/// Hearing one twice changes nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ballot {
-    /// ECHO, by whose broadcast it is: "I hold this, and will echo nothing else of theirs."
+    /// The sender's own pick, and the winner's.
+    pub picks: BTreeMap<ValidatorId, Pick>,
+    /// ECHO: "I hold this pick in full, and will echo no other of theirs."
     pub echoes: BTreeMap<ValidatorId, Hash>,
-    /// READY, by whose broadcast it is: "nothing else of theirs can be delivered."
+    /// NEVER: "I have echoed no pick of theirs, and never will."
+    pub nevers: ValidatorSet,
+    /// READY: "No other pick of theirs can be delivered."
     pub readies: BTreeMap<ValidatorId, Hash>,
+    /// The sender's echo of the favourite, signed.
+    pub endorsement: Option<Endorsement>,
+    /// A quorum of those.
+    pub endorsed: Option<Endorsed>,
     /// Each vote, with all the binary agreements in which it is cast.
     pub votes: BTreeMap<Vote, ValidatorSet>,
 }
 
 impl Ballot {
-    /// Whether it says nothing.
-    pub fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
-
     /// Adds `vote` in the agreement about `subject`.
     pub fn cast(&mut self, subject: ValidatorId, vote: Vote) {
         self.votes.entry(vote).or_default().insert(subject);
     }
 
+    pub(super) fn unless_empty(self) -> Option<Self> {
+        (self != Self::default()).then_some(self)
+    }
+
+    /// Whether every pick is large enough, and nobody is named who does not exist. Endorsements are
+    /// left to their signatures.
+    pub(super) fn is_well_formed(&self, committee: Committee) -> bool {
+        let picked = self.picks.values().flat_map(|pick| pick.0.keys());
+        let owners = self.picks.keys().chain(self.echoes.keys()).chain(self.readies.keys());
+        let mut sets = self.votes.values().chain([&self.nevers]);
+        self.picks.values().all(|pick| pick.0.len() >= committee.quorum())
+            && owners.chain(picked).all(|named| committee.contains(*named))
+            && sets.all(|set| set.is_subset(committee.everyone()))
+    }
+
     /// Adds all that `other` says.
     pub(super) fn merge(&mut self, other: &Self) {
+        self.picks.extend(other.picks.clone());
         self.echoes.extend(&other.echoes);
+        self.nevers = self.nevers | other.nevers;
         self.readies.extend(&other.readies);
+        self.endorsement = self.endorsement.take().or_else(|| other.endorsement.clone());
+        self.endorsed = self.endorsed.take().or_else(|| other.endorsed.clone());
         for (vote, subjects) in &other.votes {
             let known = self.votes.entry(*vote).or_default();
             *known = *known | *subjects;
@@ -82,5 +121,7 @@ pub enum View {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Note {
     /// This validator sent the ballot, or was about to.
-    Said(Ballot),
+    Said(Box<Ballot>),
+    /// It echoed this owner's pick, and so must be able to show it.
+    Echoed(ValidatorId, Pick),
 }

@@ -1,62 +1,73 @@
-//! Bracha's reliable broadcast, of a hash.
+//! Bracha's reliable broadcast, of a hash, with a way to give up on it.
 //!
 //! An owner who lies can show different things to different validators, or show some of them
 //! nothing. Two all-to-all steps take that power away:
 //!
-//! 1. ECHO the first thing of the owner's that you hold in full.
+//! 1. ECHO the first thing of the owner's that you hold in full, or else say NEVER.
 //! 2. Send READY on a quorum of ECHOs. Two quorums share an honest validator, who echoes once, so
-//!    all honest READYs name the same hash.
+//!    all honest READYs name the same hash, and after a quorum of NEVERs there are none.
 //! 3. Send READY on f+1 READYs too, since one of those is honest.
 //! 4. Deliver on a quorum of READYs. At least f+1 of them are honest, so every honest validator
 //!    takes step 3, and delivers as well.
 //!
 //! Only the hash travels. What it stands for is with the f+1 or more honest validators who echoed.
 
-use tidemark_types::{Hash, ValidatorId, ValidatorSet};
+use tidemark_types::{Committee, Hash, ValidatorId};
 
-use super::{Voice, tally::Tally};
+use super::Voice;
+use super::tally::Tally;
 use crate::Mark;
 
 /// One owner's broadcast, as one validator sees it.
 #[derive(Default)]
 pub(super) struct Broadcast {
-    pub echoes: Tally<Hash>,
+    /// `None` is NEVER.
+    pub echoes: Tally<Option<Hash>>,
     pub readies: Tally<Hash>,
+    delivered: Option<Hash>,
 }
 
 impl Broadcast {
-    /// Step 1.
-    pub fn echo(&mut self, owner: ValidatorId, hash: Hash, voice: &mut Voice) {
-        if !self.echoes.has(voice.me) {
-            self.echoes.add(voice.me, hash).expect("this is our first ECHO");
-            voice.ballot.echoes.insert(owner, hash);
-        }
+    /// Step 1. Says whether this is our first word, and so is to be sent.
+    pub fn echo(&mut self, hash: Option<Hash>, me: ValidatorId) -> bool {
+        !self.echoes.has(me) && self.echoes.add(me, hash).is_ok()
     }
 
-    /// Steps 2 and 3.
+    pub fn echoed_by(&self, voter: ValidatorId) -> Option<Hash> {
+        self.echoes.iter().find(|(_, backers)| backers.contains(voter))?.0
+    }
+
+    /// Steps 2 to 4.
     pub fn advance(&mut self, owner: ValidatorId, voice: &mut Voice) {
-        if self.readies.has(voice.me) {
-            return;
+        let committee = voice.committee;
+        if !self.readies.has(voice.me) {
+            let echoed = self.echoes.reaching(committee.quorum()).flatten();
+            let Some(hash) = echoed.or(self.readies.reaching(committee.faults() + 1)) else {
+                return;
+            };
+            self.readies.add(voice.me, hash).expect("this is our first READY");
+            voice.ballot.readies.insert(owner, hash);
+            voice.marks.extend(echoed.is_none().then_some(Mark::ReadyAmplified));
         }
-        let hash = if let Some(hash) = self.echoes.reaching(voice.committee.quorum()) {
-            hash
-        } else if let Some(hash) = self.readies.reaching(voice.committee.faults() + 1) {
-            voice.marks.push(Mark::ReadyAmplified);
-            hash
-        } else {
-            return;
-        };
-        self.readies.add(voice.me, hash).expect("this is our first READY");
-        voice.ballot.readies.insert(owner, hash);
+        self.check_delivery(committee);
     }
 
     /// Step 4.
-    pub fn delivered(&self, quorum: usize) -> Option<Hash> {
-        self.readies.reaching(quorum)
+    pub fn check_delivery(&mut self, committee: Committee) {
+        self.delivered = self.delivered.or_else(|| self.readies.reaching(committee.quorum()));
     }
 
-    /// The hashes that some honest validator has echoed, each with all who claim to hold it.
-    pub fn vouched(&self, faults: usize) -> impl Iterator<Item = (Hash, ValidatorSet)> {
-        self.echoes.iter().filter(move |(_, holders)| holders.len() > faults)
+    /// Delivers on proof of a quorum of ECHOs. The caller must pass that proof on to everyone.
+    pub fn deliver(&mut self, hash: Hash) {
+        self.delivered = Some(hash);
+    }
+
+    pub fn delivered(&self) -> Option<Hash> {
+        self.delivered
+    }
+
+    /// Whether no honest validator has delivered anything, or ever will.
+    pub fn is_dead(&self, committee: Committee) -> bool {
+        self.echoes.backers(None).len() >= committee.quorum()
     }
 }

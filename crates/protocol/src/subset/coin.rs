@@ -6,15 +6,15 @@
 //! validator shows its share. The name holds the genesis, epoch, agreement and round, so no coin
 //! is ever used twice.
 
-use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc};
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::sync::Arc;
 
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
-use commonware_cryptography::bls12381::primitives::{
-    group::{G1, Share},
-    ops::{self, threshold},
-    sharing::{ModeVersion, Sharing},
-    variant::{MinSig, PartialSignature},
-};
+use commonware_cryptography::bls12381::primitives::group::{G1, Share};
+use commonware_cryptography::bls12381::primitives::ops::{self, threshold};
+use commonware_cryptography::bls12381::primitives::sharing::{ModeVersion, Sharing};
+use commonware_cryptography::bls12381::primitives::variant::{MinSig, PartialSignature};
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
 use tidemark_types::{Epoch, Genesis, Hash, ValidatorId, ValidatorSet, encode};
@@ -31,6 +31,7 @@ pub type CoinShare = [u8; 48];
 #[derive(Clone)]
 pub struct CoinKey {
     genesis: Hash,
+    holder: ValidatorId,
     sharing: Sharing<MinSig>,
     share: Share,
 }
@@ -66,7 +67,11 @@ impl CoinKey {
         if share.index != participant(me) || listed != Some(share.public::<MinSig>()) {
             return Err(CoinKeyError::NotMine);
         }
-        Ok(Self { genesis: genesis.hash(), sharing, share })
+        Ok(Self { genesis: genesis.hash(), holder: me, sharing, share })
+    }
+
+    pub(super) fn holder(&self) -> ValidatorId {
+        self.holder
     }
 }
 

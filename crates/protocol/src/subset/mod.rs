@@ -1,30 +1,46 @@
 //! The common subset: which digests, a quorum or more, make up an epoch's batch.
 //!
-//! This is "vote on each" (Ben-Or, Kelmer and Rabin; HoneyBadgerBFT):
+//! Everyone proposes, and the first proposal to be agreed, in an order fixed by the previous
+//! batch, wins. `docs/subset.md` has the proofs.
 //!
-//! 1. Every digest goes by reliable broadcast, so an owner has at most one, and all can get it.
-//! 2. Each owner has a binary agreement on whether its digest is in. Input 1 on delivering it.
-//! 3. Once a quorum of agreements have *decided* 1, input 0 to the rest. Doing so on delivering a
-//!    quorum would be too soon: validators deliver different quorums, and every one could lose.
-//! 4. When all have decided, the subset is the digests whose agreements decided 1.
+//! 1. Holding a quorum of digests, send their hashes as your **pick**.
+//! 2. Picks go by reliable broadcast: echo one when you hold all its digests. Echoes of the
+//!    **favourite**, who is first in the order, are signed, which delivers its pick a step sooner.
+//! 3. Each pick has a binary agreement. In its first round 1 is accepted on delivering the pick,
+//!    and 0 once any of the agreements has decided 1. So they can't all decide 0.
+//! 4. Having delivered f+1 picks, promise NEVER to echo those that have not even arrived. A quorum
+//!    of NEVERs decides 0 at once, so the absent cost no round of voting.
+//! 5. The subset is the first pick in the order whose agreement decides 1.
+//! 6. A vote that would decide the favourite's agreement, if a quorum cast it, may be sent with a
+//!    signature on the batch that would follow. A quorum of such signatures is then the decision.
+//!
+//! With a sound favourite that is three steps from digests to a final batch: pick, echo, sign.
+//! Nothing waits on a clock. The other picks are the favourite's timer, and its understudies.
 
 mod agreement;
 mod ballot;
 mod broadcast;
+mod candidate;
 mod coin;
+mod endorsement;
+mod order;
 mod tally;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, mem, sync::Arc};
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
 
-use tidemark_types::{Committee, Epoch, Genesis, Hash, ValidatorId, ValidatorSet};
+use tidemark_types::{Committee, Epoch, Genesis, Hash, SecretKey, ValidatorId, ValidatorSet};
 
-use self::{agreement::Agreement, broadcast::Broadcast, coin::Coin};
-pub use self::{
-    ballot::{Ballot, Note, Round, View, Vote},
-    coin::{CoinKey, CoinKeyError, CoinShare},
-};
+pub use self::ballot::{Ballot, Note, Pick, Round, View, Vote};
+use self::candidate::{Candidate, Offered};
+use self::coin::Coin;
+pub use self::coin::{CoinKey, CoinKeyError, CoinShare};
+use self::endorsement::Endorsements;
+pub use self::endorsement::{Endorsed, Endorsement};
+pub use self::order::Outcome;
 use crate::{Fault, Mark};
 
 /// One validator's part in choosing one epoch's subset.
@@ -32,17 +48,15 @@ pub struct Subset {
     voice: Voice,
     /// Everything that we have sent.
     said: Ballot,
-    offered: BTreeSet<(ValidatorId, Hash)>,
+    offered: Offered,
     /// By owner.
-    instances: Vec<Instance>,
+    candidates: Vec<Candidate>,
+    endorsements: Endorsements,
+    /// Empty until the previous batch is final.
+    order: Vec<ValidatorId>,
+    tardy: Option<ValidatorSet>,
     /// Whether anything has come in since the last step.
     stirred: bool,
-}
-
-struct Instance {
-    owner: ValidatorId,
-    broadcast: Broadcast,
-    agreement: Agreement,
 }
 
 /// Who we are, and what we will say at the next step.
@@ -50,12 +64,13 @@ struct Voice {
     me: ValidatorId,
     committee: Committee,
     ballot: Ballot,
+    notes: Vec<Note>,
     marks: Vec<Mark>,
 }
 
 impl Voice {
     fn new(me: ValidatorId, committee: Committee) -> Self {
-        Self { me, committee, ballot: Ballot::default(), marks: Vec::new() }
+        Self { me, committee, ballot: Ballot::default(), notes: Vec::new(), marks: Vec::new() }
     }
 }
 
@@ -63,63 +78,55 @@ impl Voice {
 #[derive(Debug, Default)]
 #[must_use]
 pub struct SubsetStep {
-    /// To be synced before any ballot leaves.
+    /// To be synced before the ballot leaves, or any signature on an outcome.
     pub notes: Vec<Note>,
-    /// Each with the peers to send it to.
-    pub ballots: Vec<(ValidatorSet, Ballot)>,
+    /// For every peer.
+    pub ballot: Option<Ballot>,
     /// The rare paths taken.
     pub marks: Vec<Mark>,
 }
 
-/// The agreed subset.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Outcome {
-    /// A quorum or more, sorted by owner.
-    pub digests: Vec<(ValidatorId, Hash)>,
-}
-
-impl Outcome {
-    /// The order for the next batch's header. Voting on each favours nobody, so it never changes.
-    pub fn next_order(
-        &self,
-        previous: &[ValidatorId],
-        _hints: &[ValidatorSet],
-        _committee: Committee,
-    ) -> Vec<ValidatorId> {
-        previous.to_vec()
-    }
-}
-
 impl Subset {
     /// Starts with nothing heard and nothing said.
-    pub fn new(genesis: &Genesis, me: ValidatorId, epoch: Epoch, coin: Arc<CoinKey>) -> Self {
+    pub fn new(genesis: Arc<Genesis>, epoch: Epoch, key: SecretKey, coin: Arc<CoinKey>) -> Self {
         let committee = genesis.committee();
-        let instance = |owner| Instance {
-            owner,
-            broadcast: Broadcast::default(),
-            agreement: Agreement::new(Coin { key: coin.clone(), epoch, subject: owner }),
-        };
+        let candidate = |subject| Candidate::new(Coin { key: coin.clone(), epoch, subject });
         Self {
-            voice: Voice::new(me, committee),
+            voice: Voice::new(coin.holder(), committee),
             said: Ballot::default(),
-            offered: BTreeSet::new(),
-            instances: committee.members().map(instance).collect(),
+            offered: Offered::new(),
+            candidates: committee.members().map(candidate).collect(),
+            endorsements: Endorsements::new(genesis, epoch, key),
+            order: Vec::new(),
+            tardy: None,
             stirred: false,
         }
     }
 
     /// Replays a note after a restart. All notes come in order, before any other call.
-    pub fn restore(&mut self, Note::Said(ballot): Note) {
-        self.count(self.voice.me, &ballot).expect("the journal holds only our own ballots");
-        self.said.merge(&ballot);
+    pub fn restore(&mut self, note: Note) {
+        match note {
+            Note::Echoed(owner, pick) => self.candidates[owner.index()].keep(pick),
+            Note::Said(ballot) => {
+                self.count(self.voice.me, &ballot).expect("the journal holds our own ballots");
+                self.said.merge(&ballot);
+            }
+        }
+    }
+
+    /// Gives the order in the previous batch's header, which must be final. Agreement goes on
+    /// without it, but has no favourite, and its outcome can't be read.
+    pub fn rank(&mut self, order: &[ValidatorId]) {
+        if self.order.is_empty() {
+            self.order = order.to_vec();
+            self.stirred = true;
+        }
     }
 
     /// Says that we hold this signed digest and every parcel that it lists, and that they will be
-    /// on disk before the next step's ballots leave.
+    /// on disk before the next step's ballot leaves.
     pub fn offer(&mut self, owner: ValidatorId, digest: Hash) {
         self.stirred |= self.offered.insert((owner, digest));
-        // Step 1.
-        self.instances[owner.index()].broadcast.echo(owner, digest, &mut self.voice);
     }
 
     /// Takes in a peer's ballot, up to the first fault in it.
@@ -135,91 +142,177 @@ impl Subset {
         if !mem::take(&mut self.stirred) {
             return SubsetStep::default();
         }
-        self.advance();
-        let mut step = SubsetStep { marks: mem::take(&mut self.voice.marks), ..Default::default() };
-        let ballot = mem::take(&mut self.voice.ballot);
-        if !ballot.is_empty() {
-            let peers = self.voice.committee.everyone() - ValidatorSet::of(self.voice.me);
-            self.said.merge(&ballot);
-            step.notes.push(Note::Said(ballot.clone()));
-            step.ballots.push((peers, ballot));
-        }
-        step
+        self.pick();
+        self.broadcast();
+        self.time_picks();
+        self.vote();
+        self.relay_winner();
+        let fresh = Voice::new(self.voice.me, self.voice.committee);
+        let Voice { ballot, mut notes, marks, .. } = mem::replace(&mut self.voice, fresh);
+        self.said.merge(&ballot);
+        let ballot = ballot.unless_empty();
+        notes.extend(ballot.clone().map(Box::new).map(Note::Said));
+        SubsetStep { notes, ballot, marks }
     }
 
     /// All that we ever said. Sending it now and then makes up for any loss, and any restart.
-    pub fn repeat(&self) -> Vec<Ballot> {
-        if self.said.is_empty() { Vec::new() } else { vec![self.said.clone()] }
+    pub fn repeat(&self) -> Option<Ballot> {
+        self.said.clone().unless_empty()
     }
 
-    /// The digests to fetch and offer, each with the peers who claim to hold it: at most three an
-    /// owner, since each needs f+1 echoes.
-    pub fn wanted(&self) -> Vec<(ValidatorId, Hash, ValidatorSet)> {
-        let faults = self.voice.committee.faults();
-        let vouched = self.instances.iter().flat_map(|instance| {
-            let hashes = instance.broadcast.vouched(faults);
-            hashes.map(|(hash, holders)| (instance.owner, hash, holders))
-        });
-        vouched.filter(|(owner, hash, _)| !self.offered.contains(&(*owner, *hash))).collect()
-    }
-
-    /// Step 4: the subset, once it is agreed and all its digests have been offered.
-    pub fn outcome(&self, _previous: &[ValidatorId]) -> Option<Outcome> {
-        let mut digests = Vec::new();
-        for Instance { owner, broadcast, agreement } in &self.instances {
-            if agreement.decision()? {
-                let hash = broadcast.delivered(self.voice.committee.quorum())?;
-                digests.push(*self.offered.get(&(*owner, hash))?);
-            }
+    /// The digests to fetch and offer, each with the peers who claim to hold it: those that we
+    /// lacked, at the last step, of the picks still in the running.
+    pub fn wanted(&self) -> BTreeMap<Hash, ValidatorSet> {
+        let mut wanted = BTreeMap::<_, ValidatorSet>::new();
+        for (digest, holders) in self.candidates.iter().flat_map(Candidate::wanted) {
+            let known = wanted.entry(digest).or_default();
+            *known = *known | holders;
         }
-        Some(Outcome { digests })
+        wanted
     }
 
-    /// Our opinion of this epoch, for our next digest. Voting on each has none.
+    /// The subset whose batch we may sign, as of the last step. All its digests have been offered.
+    ///
+    /// By step 6 it may change, between two values at most, and then both batches are to be
+    /// signed. Only the agreed one can gather a quorum.
+    pub fn outcome(&self) -> Option<Outcome> {
+        let (seat, winner) = self.winner()?;
+        let pick = winner.delivered().filter(|_| winner.is_held())?;
+        let skipped = self.order[..seat].iter().copied().collect();
+        Some(Outcome { digests: pick.digests(), skipped })
+    }
+
+    /// Whose picks were a whole step behind the rest, for our next digest to say.
     pub fn hint(&self) -> ValidatorSet {
-        ValidatorSet::EMPTY
+        self.tardy.unwrap_or_default()
     }
 
     fn count(&mut self, from: ValidatorId, ballot: &Ballot) -> Result<(), Fault> {
         self.stirred = true;
-        for (owner, hash) in &ballot.echoes {
-            self.instance(*owner)?.broadcast.echoes.add(from, *hash)?;
+        let committee = self.voice.committee;
+        if !ballot.is_well_formed(committee) {
+            return Err(Fault::MalformedBallot);
         }
-        for (owner, hash) in &ballot.readies {
-            self.instance(*owner)?.broadcast.readies.add(from, *hash)?;
+        let echoes = ballot.echoes.iter().map(|(owner, pick)| (*owner, Some(*pick)));
+        for (owner, echo) in echoes.chain(ballot.nevers.iter().map(|owner| (owner, None))) {
+            self.candidates[owner.index()].broadcast.echoes.add(from, echo)?;
         }
-        let ours = from == self.voice.me;
+        for (owner, pick) in &ballot.readies {
+            self.candidates[owner.index()].broadcast.readies.add(from, *pick)?;
+        }
         for (vote, subjects) in &ballot.votes {
             for subject in subjects.iter() {
-                let agreement = &mut self.instance(subject)?.agreement;
-                if ours { agreement.own(from, *vote) } else { agreement.hear(from, *vote)? }
+                let agreement = &mut self.candidates[subject.index()].agreement;
+                if from == self.voice.me {
+                    agreement.own(from, *vote)
+                } else {
+                    agreement.hear(from, *vote)?
+                }
             }
+        }
+        self.endorsements.hear(from, ballot)?;
+        if let Some(endorsed) = self.endorsements.endorsed() {
+            self.candidates[endorsed.owner.index()].broadcast.deliver(endorsed.pick);
+        }
+        for (owner, pick) in &ballot.picks {
+            self.candidates[owner.index()].show(from, pick, committee);
         }
         Ok(())
     }
 
-    fn instance(&mut self, owner: ValidatorId) -> Result<&mut Instance, Fault> {
-        self.instances.get_mut(owner.index()).ok_or(Fault::MalformedBallot)
+    /// Step 1.
+    fn pick(&mut self) {
+        let me = self.voice.me;
+        if self.said.picks.contains_key(&me) {
+            return;
+        }
+        let pick = Pick(self.offered.iter().copied().collect());
+        if pick.0.len() >= self.voice.committee.quorum() {
+            self.candidates[me.index()].keep(pick.clone());
+            self.voice.ballot.picks.insert(me, pick);
+        }
     }
 
-    fn advance(&mut self) {
+    /// Step 2.
+    fn broadcast(&mut self) {
         let voice = &mut self.voice;
-        let quorum = voice.committee.quorum();
-        for Instance { owner, broadcast, agreement } in &mut self.instances {
-            broadcast.advance(*owner, voice);
-            // Step 2.
-            if broadcast.delivered(quorum).is_some() {
-                agreement.input(true, voice);
-            }
-            agreement.advance(voice);
+        for candidate in &mut self.candidates {
+            candidate.echo_if_held(&self.offered, voice);
+            candidate.broadcast.advance(candidate.owner, voice);
         }
-        // Step 3.
-        let is_in = |instance: &&Instance| instance.agreement.decision() == Some(true);
-        if self.instances.iter().filter(is_in).count() >= quorum {
-            for Instance { agreement, .. } in &mut self.instances {
-                agreement.input(false, voice);
-                agreement.advance(voice);
+        if let Some(favourite) = self.order.first()
+            && let Some(pick) = self.candidates[favourite.index()].broadcast.echoed_by(voice.me)
+        {
+            self.endorsements.endorse(*favourite, pick, voice);
+        }
+        if let Some(endorsed) = self.endorsements.endorsed() {
+            self.candidates[endorsed.owner.index()].broadcast.deliver(endorsed.pick);
+            // Liars may have shown their signatures only to us, and what we deliver, all must.
+            if self.said.endorsed.is_none() {
+                voice.ballot.endorsed = Some(endorsed.clone());
             }
         }
+    }
+
+    /// Step 4, and a step before it, the hint. Any f+1 picks include an honest one, so liars can't
+    /// run down this timer by being quick.
+    fn time_picks(&mut self) {
+        let (me, enough) = (self.voice.me, self.voice.committee.faults() + 1);
+        if self.tardy.is_none() && self.those(|it| it.broadcast.readies.has(me)).len() >= enough {
+            self.tardy = Some(self.those(|it| it.broadcast.echoed_by(me).is_none()));
+        }
+        if self.those(|it| it.broadcast.delivered().is_some()).len() >= enough {
+            self.candidates.iter_mut().for_each(|it| it.give_up_if_absent(&mut self.voice));
+        }
+    }
+
+    /// Step 3.
+    fn vote(&mut self) {
+        let running = self.running();
+        running.iter().for_each(|owner| self.candidates[owner.index()].vote(&mut self.voice));
+        if !self.those(|it| it.agreement.decision() == Some(true)).is_empty() {
+            for owner in running.iter() {
+                let agreement = &mut self.candidates[owner.index()].agreement;
+                agreement.admit(false);
+                agreement.advance(&mut self.voice);
+            }
+        }
+    }
+
+    /// All but those behind a sure winner. They can't matter, and liars would have us toss coins
+    /// for them.
+    fn running(&self) -> ValidatorSet {
+        let committee = self.voice.committee;
+        let sure = self.those(|it| it.agreement.stopped_at(committee) == Some(true));
+        let moot = self.order.iter().skip_while(|it| !sure.contains(**it)).skip(1);
+        committee.everyone() - moot.copied().collect()
+    }
+
+    /// Steps 5 and 6: who wins, and from which seat in the order.
+    fn winner(&self) -> Option<(usize, &Candidate)> {
+        for (seat, owner) in self.order.iter().enumerate() {
+            let candidate = &self.candidates[owner.index()];
+            let leaning = || candidate.agreement.leaning(self.voice.me).filter(|_| seat == 0);
+            if candidate.agreement.decision().or_else(leaning)? {
+                return Some((seat, candidate));
+            }
+        }
+        None
+    }
+
+    /// A lying winner may have shown its pick to no more than the f+1 honest who echoed it.
+    fn relay_winner(&mut self) {
+        if let Some((seat, winner)) = self.winner()
+            && let Some(pick) = winner.delivered()
+            && !self.said.picks.contains_key(&winner.owner)
+        {
+            let (owner, pick) = (winner.owner, pick.clone());
+            self.voice.ballot.picks.insert(owner, pick);
+            self.voice.marks.extend((seat > 0).then_some(Mark::FavouriteSkipped));
+        }
+    }
+
+    fn those(&self, are: impl Fn(&Candidate) -> bool) -> ValidatorSet {
+        self.candidates.iter().filter(|it| are(it)).map(|it| it.owner).collect()
     }
 }

@@ -210,6 +210,10 @@ impl Validator {
         };
         let checking = self.inbox.pending();
         for open in self.epochs.values_mut() {
+            // Gaps pass the order on unchanged, so the first open epoch's is settled.
+            if open.epoch == self.ledger.first_open() {
+                open.subset.rank(&self.ledger.schedule().order);
+            }
             open.seal_if_due(cx, open.epoch < silent_before, &sealing);
             open.agree(cx, checking);
         }

@@ -1,17 +1,13 @@
-//! Attacks too exact for a random scheduler to find, played one message at a time among four
+//! Attacks on one binary agreement, too exact for a random scheduler to find, played one message at a time among four
 //! validators, of whom the last lies.
 
-use tidemark_types::{Epoch, Hash, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, ValidatorId};
 
 use super::Founders;
-use crate::{
-    Fault, Mark,
-    subset::{
-        Ballot, Round, View, Voice, Vote,
-        agreement::{Agreement, FIXED_COINS, ROUNDS_AHEAD},
-        coin::{Coin, Toss},
-    },
-};
+use crate::Mark;
+use crate::subset::agreement::{Agreement, FIXED_COINS, ROUNDS_AHEAD, fixed_coin};
+use crate::subset::coin::{Coin, Toss};
+use crate::subset::{Round, View, Voice, Vote};
 
 const LIAR: ValidatorId = ValidatorId(3);
 const SUBJECT: ValidatorId = ValidatorId(0);
@@ -24,12 +20,14 @@ struct Table {
 }
 
 impl Table {
-    fn new(founders: &Founders, epoch: Epoch, inputs: [bool; 3]) -> Self {
+    /// They have just entered `round`, with these estimates.
+    fn new(founders: &Founders, epoch: Epoch, round: Round, estimates: [bool; 3]) -> Self {
         let coin = |id: usize| Coin { key: founders.coins[id].clone(), epoch, subject: SUBJECT };
         let seats = std::array::from_fn(|id| {
             let mut voice = Voice::new(ValidatorId(id as u8), founders.genesis.committee());
             let mut agreement = Agreement::new(coin(id));
-            agreement.input(inputs[id], &mut voice);
+            agreement.own(voice.me, Vote::Bval(round, estimates[id]));
+            voice.ballot.cast(SUBJECT, Vote::Bval(round, estimates[id]));
             (agreement, voice)
         });
         Self { seats, liars_coin: coin(LIAR.index()) }
@@ -74,8 +72,7 @@ impl Table {
                 }
             }
         }
-        let fixed = FIXED_COINS.get(usize::from(round)).copied();
-        fixed.or_else(|| self.liars_coin.reveal(round, &mut toss, &mut Vec::new()))
+        fixed_coin(round).or_else(|| self.liars_coin.reveal(round, &mut toss, &mut Vec::new()))
     }
 
     /// One round of the attack in HoneyBadgerBFT's issue 59. Seats 0 and 1 hold `held` and seat 2
@@ -106,16 +103,19 @@ impl Table {
 }
 
 #[test]
-fn a_liar_who_steers_by_the_coin_stalls_the_fixed_rounds_and_no_more() {
+fn a_liar_who_knows_the_coin_can_keep_the_honest_apart() {
+    let mut table = Table::new(&Founders::new(4), Epoch(0), 1, [false, false, true]);
+    let coin = table.split(1, false);
+    assert!(table.said(0).contains(&Vote::Aux(2, coin)));
+    assert!(table.said(2).contains(&Vote::Bval(2, !coin)));
+}
+
+#[test]
+fn a_liar_learns_a_real_coin_too_late_to_keep_the_honest_apart() {
     let founders = Founders::new(4);
     for epoch in (0..8).map(Epoch) {
-        let mut table = Table::new(&founders, epoch, [false, false, true]);
-        let mut held = false;
-        for round in 0..FIRST_REAL_COIN {
-            held = table.split(round, held);
-            assert!(table.said(2).contains(&Vote::Bval(round + 1, !held)), "the attack is sound");
-        }
-        let coin = table.split(FIRST_REAL_COIN, held);
+        let mut table = Table::new(&founders, epoch, FIRST_REAL_COIN, [false, false, true]);
+        let coin = table.split(FIRST_REAL_COIN, false);
         for seat in 0..3 {
             assert!(table.said(seat).contains(&Vote::Bval(FIRST_REAL_COIN + 1, coin)));
         }
@@ -124,25 +124,22 @@ fn a_liar_who_steers_by_the_coin_stalls_the_fixed_rounds_and_no_more() {
 
 #[test]
 fn a_value_is_relayed_in_a_round_already_left() {
-    let mut table = Table::new(&Founders::new(4), Epoch(0), [false, false, true]);
-    [1, 0].into_iter().for_each(|seat| table.push(seat, Vote::Bval(0, false)));
-    table.push(0, Vote::Aux(0, false));
-    assert!(table.said(0).contains(&Vote::Bval(1, false)));
+    let mut table = Table::new(&Founders::new(4), Epoch(0), 2, [false, false, true]);
+    [1, 0].into_iter().for_each(|seat| table.push(seat, Vote::Bval(2, false)));
+    table.push(0, Vote::Aux(2, false));
+    assert!(table.said(0).contains(&Vote::Bval(3, false)));
 
-    table.push(0, Vote::Bval(0, true));
-    assert!(table.said(0).contains(&Vote::Bval(0, true)));
+    table.push(0, Vote::Bval(2, true));
+    assert!(table.said(0).contains(&Vote::Bval(2, true)));
     assert_eq!(table.seats[0].1.marks, [Mark::LateBvalRelay]);
 }
 
 #[test]
 fn a_validator_that_decides_alone_goes_on_voting_until_the_others_have_decided() {
-    let mut table = Table::new(&Founders::new(4), Epoch(0), [true, true, false]);
-    table.push(2, Vote::Bval(0, false));
-    [0, 1].into_iter().for_each(|seat| table.push(seat, Vote::Bval(0, true)));
-    table.push(1, Vote::Bval(0, false));
-    table.push(0, Vote::Bval(0, false));
-    table.push(2, Vote::Bval(0, false));
-    table.push(0, Vote::Aux(0, true));
+    let mut table = Table::new(&Founders::new(4), Epoch(0), 2, [true, true, false]);
+    [0, 1].into_iter().for_each(|seat| table.push(seat, Vote::Bval(2, true)));
+    [1, 0, 2].into_iter().for_each(|seat| table.push(seat, Vote::Bval(2, false)));
+    table.push(0, Vote::Aux(2, true));
     let decisions = |table: &Table| table.seats.each_ref().map(|(seat, _)| seat.decision());
     assert_eq!(decisions(&table), [Some(true), None, None]);
 
@@ -152,26 +149,11 @@ fn a_validator_that_decides_alone_goes_on_voting_until_the_others_have_decided()
 
 #[test]
 fn votes_for_far_rounds_are_not_kept() {
-    let mut table = Table::new(&Founders::new(4), Epoch(0), [true; 3]);
+    let mut table = Table::new(&Founders::new(4), Epoch(0), 0, [true; 3]);
     let (agreement, _) = &mut table.seats[0];
     let mut is_kept = |round| {
         agreement.hear(LIAR, Vote::Aux(round, true)).unwrap();
         agreement.hear(LIAR, Vote::Aux(round, false)).is_err()
     };
     assert_eq!((0..=Round::MAX).filter(|round| is_kept(*round)).count(), 1 + ROUNDS_AHEAD);
-}
-
-#[test]
-fn a_ballot_about_strangers_or_against_an_earlier_one_is_a_fault() {
-    let mut subset = Founders::new(4).subset(ValidatorId(0), Epoch(0));
-    let echo = |owner, hash| Ballot { echoes: [(owner, hash)].into(), ..Ballot::default() };
-    assert_eq!(subset.receive(LIAR, echo(LIAR, Hash::ZERO)), Ok(()));
-    assert_eq!(subset.receive(LIAR, echo(LIAR, Hash::ZERO)), Ok(()));
-    assert_eq!(subset.receive(LIAR, echo(LIAR, Hash([1; 32]))), Err(Fault::ContradictoryBallot));
-
-    let everywhere = [(Vote::Done(true), ValidatorSet(u128::MAX))].into();
-    let malformed = Err(Fault::MalformedBallot);
-    assert_eq!(subset.receive(LIAR, Ballot { votes: everywhere, ..Ballot::default() }), malformed);
-    assert_eq!(subset.receive(LIAR, echo(ValidatorId(4), Hash::ZERO)), malformed);
-    assert_eq!(subset.receive(ValidatorId(4), Ballot::default()), malformed);
 }

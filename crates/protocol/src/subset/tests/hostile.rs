@@ -2,14 +2,13 @@
 
 use std::ops::Range;
 
-use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
 
-use super::{
-    Founders,
-    mesh::{Conduct, Mesh, Network, Time},
-};
+use super::Founders;
+use super::mesh::{Conduct, Mesh, Network, Time};
 use crate::Mark;
 
 /// Keeps validators apart. Its cuts are one-way and keep moving, and its delays are wildly uneven.
@@ -39,8 +38,8 @@ impl Network for Storm {
     }
 }
 
-/// Plays one epoch, and returns the rare paths that it took.
-fn play(founders: &Founders, seed: u64) -> Vec<Mark> {
+/// Plays one epoch, and returns whether anyone signed two batches, and the rare paths taken.
+fn play(founders: &Founders, seed: u64) -> (bool, Vec<Mark>) {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let committee = founders.genesis.committee();
     let mut order: Vec<_> = committee.members().collect();
@@ -71,23 +70,30 @@ fn play(founders: &Founders, seed: u64) -> Vec<Mark> {
             Some(_) => vec![Conduct::Twin(side), Conduct::Twin(committee.everyone() - side)],
         };
         for conduct in conducts {
-            mesh.join(id, conduct, rng.random_range(0..300), &restarts);
+            let ranks = if rng.random_bool(0.2) { rng.random_range(0..1500) } else { 0 };
+            mesh.join(id, conduct, [rng.random_range(0..500), ranks], &restarts);
         }
     }
     mesh.run();
-    mesh.marks
+    (mesh.signed_twice(), mesh.marks)
 }
 
-fn play_all(size: u32, seeds: Range<u64>) -> Vec<Mark> {
+fn play_all(size: u32, seeds: Range<u64>) -> Vec<(bool, Vec<Mark>)> {
     let founders = Founders::new(size);
-    seeds.flat_map(|seed| play(&founders, seed)).collect()
+    seeds.map(|seed| play(&founders, seed)).collect()
 }
 
 #[test]
 fn four_validators_agree_through_every_rare_path() {
-    let marks = play_all(4, 0..4000);
-    for mark in [Mark::ReadyAmplified, Mark::LateBvalRelay, Mark::RealCoin, Mark::BadCoinShare] {
-        assert!(marks.contains(&mark), "no run reached {mark:?}");
+    use Mark::{
+        BadCoinShare, FavouriteSkipped, LateBvalRelay, PickAbandoned, ReadyAmplified, RealCoin,
+    };
+    let runs = play_all(4, 0..4000);
+    assert!(runs.iter().any(|(signed_twice, _)| *signed_twice));
+    for mark in
+        [ReadyAmplified, PickAbandoned, FavouriteSkipped, LateBvalRelay, RealCoin, BadCoinShare]
+    {
+        assert!(runs.iter().any(|(_, marks)| marks.contains(&mark)), "no run reached {mark:?}");
     }
 }
 

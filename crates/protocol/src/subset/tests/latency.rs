@@ -2,26 +2,28 @@
 //! trips of `data/world-rtt.csv`, with no payloads. To see the figures:
 //! `cargo test -p tidemark-protocol latency -- --nocapture`
 
-use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
 
-use super::{
-    Founders,
-    mesh::{Conduct, Mesh, Network, Time},
-};
+use super::Founders;
+use super::mesh::{Conduct, Mesh, Network, Time};
 
 const GRACE: Time = 50;
 const PER_MESSAGE: Time = 2;
-const RUNS: u64 = 200;
+const RUNS: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Trouble {
     Crashed,
     /// Each sends up to 600 ms late, by its own draw.
     Slow,
-    /// Each is slow to seal, shows itself to half the mesh, and tells everyone what they said.
+    /// Each ignores a quarter of the mesh and tells everyone what they said. As the favourite it
+    /// is also up to 400 ms late.
     Splitting,
+    /// Each behaves until it is the favourite, and then splits.
+    TakingTurns,
 }
 
 #[derive(Clone)]
@@ -57,51 +59,128 @@ impl Network for World {
     }
 }
 
-/// One epoch's lag, and the ballots sent for each honest validator.
-fn lag(founders: &Founders, seed: u64, count: usize, trouble: Trouble) -> (Time, usize) {
-    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-    let committee = founders.genesis.committee();
-    let mut drawn: Vec<_> = committee.members().collect();
-    drawn.shuffle(rng);
-    let faulty: ValidatorSet = drawn.into_iter().take(count).collect();
-    let mut world = World::new(committee.size());
-    if trouble == Trouble::Slow {
-        faulty.iter().for_each(|id| world.lateness[id.index()] = rng.random_range(0..600));
-    }
-    let honest =
-        committee.everyone() - if trouble == Trouble::Slow { ValidatorSet::EMPTY } else { faulty };
-    let closes: Vec<_> = honest.iter().map(|id| (id, 0)).collect();
+/// Which validators are faulty, and how, from one epoch to the next.
+struct Run<'a> {
+    founders: &'a Founders,
+    rng: ChaCha8Rng,
+    world: World,
+    trouble: Trouble,
+    faulty: ValidatorSet,
+    order: Vec<ValidatorId>,
+    hints: Vec<ValidatorSet>,
+}
 
-    let mut mesh = Mesh::new(founders, Epoch(seed), committee.members().collect(), world.clone());
-    for id in committee.members() {
-        let closed = world.arrivals(&closes, id);
-        let all_closed = closed.get(committee.size() - 1).copied().unwrap_or(Time::MAX);
-        let seals = all_closed.min(closed[committee.quorum() - 1] + GRACE);
-        if honest.contains(id) {
-            mesh.join(id, Conduct::Honest, seals, &[]);
-        } else if trouble == Trouble::Splitting {
-            let audience = ValidatorSet(rng.random()) | faulty;
-            mesh.join(id, Conduct::Twin(audience), seals + rng.random_range(0..600), &[]);
-            mesh.join(id, Conduct::Mirror, 100_000, &[]);
+impl<'a> Run<'a> {
+    /// `count` validators are drawn to be faulty. The favourite is among them if `favourite` says so.
+    fn new(
+        founders: &'a Founders,
+        seed: u64,
+        count: usize,
+        trouble: Trouble,
+        favourite: bool,
+    ) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let order: Vec<_> = founders.genesis.committee().members().collect();
+        let mut drawn = order.clone();
+        drawn[1..].shuffle(&mut rng);
+        let faulty: ValidatorSet =
+            drawn.into_iter().skip(usize::from(!favourite)).take(count).collect();
+        let mut world = World::new(order.len());
+        if trouble == Trouble::Slow {
+            faulty.iter().for_each(|id| world.lateness[id.index()] = rng.random_range(0..600));
         }
+        Self { founders, rng, world, trouble, faulty, order, hints: Vec::new() }
     }
-    let outcome = mesh.run();
-    let signatures = mesh.signatures(&outcome);
-    let anchored = |id| {
-        world.arrivals(&signatures, id)[committee.quorum() - 1] + world.hop(id, ValidatorId(0))
-    };
-    (honest.iter().map(anchored).min().unwrap(), mesh.ballots / honest.len())
+
+    /// Plays an epoch. Returns its lag, and how many ballots each validator had sent by then.
+    fn epoch(&mut self) -> (Time, usize) {
+        let Self { founders, rng, world, trouble, faulty, order, hints } = self;
+        let committee = founders.genesis.committee();
+        let unruly = match trouble {
+            Trouble::Slow => ValidatorSet::EMPTY,
+            Trouble::Crashed | Trouble::Splitting => *faulty,
+            Trouble::TakingTurns => *faulty & ValidatorSet::of(order[0]),
+        };
+        let honest = committee.everyone() - unruly;
+        if *trouble != Trouble::Slow {
+            world.lateness.fill(0);
+            if unruly.contains(order[0]) {
+                world.lateness[order[0].index()] = rng.random_range(0..400);
+            }
+        }
+        let closes: Vec<_> = honest.iter().map(|id| (id, 0)).collect();
+        let mut mesh = Mesh::new(founders, Epoch(rng.random()), order.clone(), world.clone());
+        for id in committee.members() {
+            let closed = world.arrivals(&closes, id);
+            let all_closed = closed.get(committee.size() - 1).copied().unwrap_or(Time::MAX);
+            let seals = all_closed.min(closed[committee.quorum() - 1] + GRACE);
+            if honest.contains(id) {
+                mesh.join(id, Conduct::Honest, [seals, 0], &[]);
+            } else if *trouble != Trouble::Crashed {
+                let audience = ValidatorSet(rng.random::<u128>() | rng.random::<u128>()) | *faulty;
+                mesh.join(id, Conduct::Twin(audience), [seals, 0], &[]);
+                mesh.join(id, Conduct::Mirror, [seals, 0], &[]);
+            }
+        }
+        let outcome = mesh.run();
+        *order = outcome.next_order(order, hints, committee);
+        *hints = mesh.hints(&outcome);
+
+        let signatures = mesh.signatures(&outcome);
+        let anchored = |id| {
+            world.arrivals(&signatures, id)[committee.quorum() - 1] + world.hop(id, ValidatorId(0))
+        };
+        let lag = honest.iter().map(anchored).min().unwrap();
+        (lag, mesh.ballots.iter().filter(|sent| **sent < lag).count() / honest.len())
+    }
+}
+
+/// Prints the lags of the first three epochs of a trouble, and returns the worst of each.
+fn worst_lags(count: usize, trouble: Trouble, favourite: bool) -> [Time; 3] {
+    let founders = Founders::new(25);
+    let mut runs: Vec<_> =
+        (0..RUNS).map(|seed| Run::new(&founders, seed, count, trouble, favourite)).collect();
+    [0, 1, 2].map(|epoch| {
+        let mut lags: Vec<_> = runs.iter_mut().map(Run::epoch).collect();
+        lags.sort_unstable();
+        let ((median, ballots), (worst, _)) = (lags[lags.len() / 2], lags[lags.len() - 1]);
+        println!(
+            "{count} {trouble:?}, favourite among them: {favourite}, epoch {epoch}: \
+             median {median} ms ({ballots} ballots), worst {worst} ms"
+        );
+        worst
+    })
 }
 
 #[test]
-fn no_kind_of_trouble_holds_an_epoch_for_six_seconds() {
-    use Trouble::{Crashed, Slow, Splitting};
-    let founders = Founders::new(25);
-    for (count, trouble) in [(0, Crashed), (8, Crashed), (1, Slow), (8, Slow), (8, Splitting)] {
-        let mut runs: Vec<_> = (0..RUNS).map(|seed| lag(&founders, seed, count, trouble)).collect();
-        runs.sort_unstable();
-        let ((median, ballots), (worst, _)) = (runs[runs.len() / 2], runs[runs.len() - 1]);
-        println!("{count} {trouble:?}: median {median} ms ({ballots} ballots), worst {worst} ms");
-        assert!(worst < 6000);
+fn with_all_up_the_lag_is_half_a_second() {
+    assert!(worst_lags(0, Trouble::Crashed, false).iter().all(|lag| *lag < 500));
+}
+
+#[test]
+fn eight_faulty_validators_cannot_slow_a_sound_favourite_much() {
+    for trouble in [Trouble::Crashed, Trouble::Slow, Trouble::Splitting] {
+        assert!(worst_lags(8, trouble, false).iter().all(|lag| *lag < 800));
+    }
+}
+
+#[test]
+fn a_crashed_favourite_costs_one_epoch_and_no_round_of_voting() {
+    let [first, second, _] = worst_lags(8, Trouble::Crashed, true);
+    assert!(first < 1200 && second < 900);
+}
+
+#[test]
+fn a_slow_favourite_has_lost_its_seat_after_two_epochs() {
+    for count in [1, 8] {
+        let [first, second, third] = worst_lags(count, Trouble::Slow, true);
+        assert!(first.max(second) < 2000 && third < 900);
+    }
+}
+
+#[test]
+fn a_lying_favourite_does_not_hold_up_an_epoch_for_long() {
+    for trouble in [Trouble::Splitting, Trouble::TakingTurns] {
+        assert!(worst_lags(8, trouble, true).iter().all(|lag| *lag < 2000));
     }
 }

@@ -2,14 +2,13 @@
 //! its digest, fetches what is wanted, repeats itself, restarts, and signs the outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use tidemark_types::{Committee, Epoch, Hash, ValidatorId, ValidatorSet};
 
 use super::Founders;
-use crate::{
-    Mark,
-    subset::{Ballot, Note, Outcome, Subset},
-};
+use crate::Mark;
+use crate::subset::{Ballot, Note, Outcome, Subset};
 
 /// Simulated milliseconds since the cutoff.
 pub type Time = u64;
@@ -41,18 +40,28 @@ struct Node {
     /// Its own digest, once sealed.
     digest: Option<Hash>,
     held: BTreeSet<(ValidatorId, Hash)>,
-    fetching: BTreeSet<(ValidatorId, Hash)>,
+    fetching: BTreeSet<Hash>,
     /// The outcomes that it has signed, with when.
     signed: Vec<(Time, Outcome)>,
+}
+
+impl Node {
+    fn is_finished(&self) -> bool {
+        let favourite = self.subset.order.first().map(|it| &self.subset.candidates[it.index()]);
+        favourite.is_some_and(|it| it.agreement.decision().is_some())
+            && self.subset.outcome().is_some()
+    }
 }
 
 #[derive(Clone)]
 enum Event {
     Seal,
+    /// The previous batch is final.
+    Rank,
     Repeat,
     Restart,
     Digest(ValidatorId, Hash),
-    Ballot(ValidatorId, Ballot),
+    Ballot(ValidatorId, Rc<Ballot>),
 }
 
 pub struct Mesh<'a, N> {
@@ -66,8 +75,8 @@ pub struct Mesh<'a, N> {
     /// By time and then node, so that a node takes in all that is due before it steps.
     events: BTreeMap<(Time, usize), Vec<Event>>,
     pub marks: Vec<Mark>,
-    /// How many ballots honest validators have sent, repeats aside.
-    pub ballots: usize,
+    /// When honest validators sent ballots, repeats aside.
+    pub ballots: Vec<Time>,
 }
 
 impl<'a, N: Network> Mesh<'a, N> {
@@ -82,12 +91,19 @@ impl<'a, N: Network> Mesh<'a, N> {
             now: 0,
             events: BTreeMap::new(),
             marks: Vec::new(),
-            ballots: 0,
+            ballots: Vec::new(),
         }
     }
 
-    /// Adds a node that seals its digest at `seals`, and loses its memory at each of `restarts`.
-    pub fn join(&mut self, id: ValidatorId, conduct: Conduct, seals: Time, restarts: &[Time]) {
+    /// Adds a node that seals its digest at `seals`, learns the order at `ranks`, and loses its
+    /// memory at each of `restarts`.
+    pub fn join(
+        &mut self,
+        id: ValidatorId,
+        conduct: Conduct,
+        [seals, ranks]: [Time; 2],
+        restarts: &[Time],
+    ) {
         let node = self.nodes.len();
         self.nodes.push(Node {
             id,
@@ -100,27 +116,35 @@ impl<'a, N: Network> Mesh<'a, N> {
             signed: Vec::new(),
         });
         self.schedule(seals, node, Event::Seal);
+        self.schedule(ranks, node, Event::Rank);
         self.schedule(seals + REPEAT_EVERY, node, Event::Repeat);
         restarts.iter().for_each(|at| self.schedule(*at, node, Event::Restart));
     }
 
-    /// Runs until every honest validator has the same outcome, and checks what a subset promises.
+    /// Runs until every honest validator has decided, and checks what a subset promises.
     pub fn run(&mut self) -> Outcome {
-        let outcome = loop {
+        loop {
             let ((now, node), events) = self.events.pop_first().expect("repeats never end");
             assert!(now < GIVE_UP, "epoch {} is stuck", self.epoch);
             self.now = now;
             events.into_iter().for_each(|event| self.handle(node, event));
             self.step(node);
-            if let Some(outcome) = self.common_outcome() {
-                break outcome;
+            if self.nodes[node].is_finished() && self.honest().all(Node::is_finished) {
+                break;
             }
-        };
+        }
+        let outcome = self.honest().find_map(|node| node.subset.outcome()).unwrap();
+        let liars = self.committee.size() - self.honest().count();
         assert!(outcome.digests.len() >= self.committee.quorum());
         assert!(outcome.digests.is_sorted_by(|a, b| a.0 < b.0));
         for node in self.honest() {
             assert!(outcome.digests.iter().all(|digest| node.held.contains(digest)));
-            assert_eq!(node.signed.len(), 1, "epoch {}: an outcome changed", self.epoch);
+            assert_eq!(node.subset.outcome().as_ref(), Some(&outcome), "epoch {}", self.epoch);
+            assert!(node.signed.len() <= 2);
+            for (_, rival) in node.signed.iter().filter(|(_, signed)| *signed != outcome) {
+                let signers = self.signatures(rival).len() + liars;
+                assert!(signers < self.committee.quorum(), "epoch {} has two batches", self.epoch);
+            }
         }
         outcome
     }
@@ -133,14 +157,22 @@ impl<'a, N: Network> Mesh<'a, N> {
         self.honest().filter_map(signed).collect()
     }
 
-    fn honest(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().filter(|node| node.conduct == Conduct::Honest)
+    /// What the owners of the agreed digests would put in their next ones, if the liars accuse all
+    /// but themselves.
+    pub fn hints(&self, outcome: &Outcome) -> Vec<ValidatorSet> {
+        let honest = self.honest().map(|node| node.id).collect();
+        let hint =
+            |owner| self.honest().find(|node| node.id == owner).map(|node| node.subset.hint());
+        outcome.digests.iter().map(|(owner, _)| hint(*owner).unwrap_or(honest)).collect()
     }
 
-    fn common_outcome(&self) -> Option<Outcome> {
-        let mut outcomes = self.honest().map(|node| node.subset.outcome(&self.order));
-        let first = outcomes.next()??;
-        outcomes.all(|outcome| outcome.as_ref() == Some(&first)).then_some(first)
+    /// Whether an honest validator signed a batch that lost.
+    pub fn signed_twice(&self) -> bool {
+        self.honest().any(|node| node.signed.len() > 1)
+    }
+
+    fn honest(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.conduct == Conduct::Honest)
     }
 
     fn handle(&mut self, index: usize, event: Event) {
@@ -155,18 +187,20 @@ impl<'a, N: Network> Mesh<'a, N> {
                 self.handle(index, Event::Digest(id, digest));
                 self.send(index, everyone, Event::Digest(id, digest));
             }
+            Event::Rank => node.subset.rank(&self.order),
             Event::Repeat => {
                 node.fetching.clear();
                 let digest = node.digest.map(|digest| Event::Digest(id, digest));
-                let ballots = node.subset.repeat().into_iter().map(|said| Event::Ballot(id, said));
+                let ballots = node.subset.repeat().map(|said| Event::Ballot(id, said.into()));
                 digest.into_iter().chain(ballots).for_each(|said| self.send(index, everyone, said));
                 self.schedule(self.now + REPEAT_EVERY, index, Event::Repeat);
             }
             Event::Restart => {
+                let order = node.subset.order.clone();
                 node.subset = self.founders.subset(id, self.epoch);
                 node.journal.iter().for_each(|note| node.subset.restore(note.clone()));
-                // Backwards, so that what came first before the restart need not come first now.
-                node.held.iter().rev().for_each(|(owner, hash)| node.subset.offer(*owner, *hash));
+                node.subset.rank(&order);
+                node.held.iter().for_each(|(owner, hash)| node.subset.offer(*owner, *hash));
             }
             Event::Digest(..) if conduct == Conduct::Mirror => {}
             Event::Digest(owner, hash) => {
@@ -177,7 +211,7 @@ impl<'a, N: Network> Mesh<'a, N> {
                 self.send(index, ValidatorSet::of(from) & honest, Event::Ballot(id, ballot));
             }
             Event::Ballot(from, ballot) => {
-                let verdict = node.subset.receive(from, ballot);
+                let verdict = node.subset.receive(from, Rc::unwrap_or_clone(ballot));
                 assert!(verdict.is_ok() || !honest.contains(from), "{from} is honest: {verdict:?}");
             }
         }
@@ -187,34 +221,37 @@ impl<'a, N: Network> Mesh<'a, N> {
         let node = &mut self.nodes[index];
         let (id, step) = (node.id, node.subset.step());
         node.journal.extend(step.notes);
-        if let Some(outcome) = node.subset.outcome(&self.order)
+        if let Some(outcome) = node.subset.outcome()
             && node.signed.iter().all(|(_, signed)| *signed != outcome)
         {
             node.signed.push((self.now, outcome));
         }
         if node.conduct == Conduct::Honest {
             self.marks.extend(step.marks);
-            self.ballots += step.ballots.iter().map(|(to, _)| to.len()).sum::<usize>();
+            self.ballots.extend(step.ballot.as_ref().map(|_| self.now));
         }
-        for (owner, hash, holders) in node.subset.wanted() {
-            if self.nodes[index].fetching.insert((owner, hash)) {
-                self.fetch(index, (owner, hash), holders);
+        for (hash, holders) in node.subset.wanted() {
+            if self.nodes[index].fetching.insert(hash) {
+                self.fetch(index, hash, holders);
             }
         }
-        for (to, ballot) in step.ballots {
-            self.send(index, to, Event::Ballot(id, ballot));
+        if let Some(ballot) = step.ballot {
+            self.send(index, self.committee.everyone(), Event::Ballot(id, ballot.into()));
         }
     }
 
-    /// Only those who are honest, and really hold it, answer.
-    fn fetch(&mut self, index: usize, digest: (ValidatorId, Hash), holders: ValidatorSet) {
+    /// Those who hold it answer, though a twin answers only its audience.
+    fn fetch(&mut self, index: usize, hash: Hash, holders: ValidatorSet) {
         let (now, me) = (self.now, self.nodes[index].id);
-        let answers = |node: &&Node| holders.contains(node.id) && node.held.contains(&digest);
-        let holders: Vec<_> = self.honest().filter(answers).map(|node| node.id).collect();
-        for holder in holders {
+        let answer = |node: &Node| {
+            let (owner, _) = node.held.iter().find(|(_, held)| *held == hash)?;
+            let is_shy = matches!(node.conduct, Conduct::Twin(audience) if !audience.contains(me));
+            (holders.contains(node.id) && !is_shy).then_some((node.id, *owner))
+        };
+        for (holder, owner) in Vec::from_iter(self.nodes.iter().filter_map(answer)) {
             let there = self.network.delay(now, me, holder);
             if let Some((there, back)) = there.zip(self.network.delay(now, holder, me)) {
-                self.schedule(now + there + back, index, Event::Digest(digest.0, digest.1));
+                self.schedule(now + there + back, index, Event::Digest(owner, hash));
             }
         }
     }

@@ -4,14 +4,15 @@ mod attacks;
 mod hostile;
 mod latency;
 mod mesh;
+mod picks;
 
-use std::{num::NonZeroU32, sync::Arc};
+use std::num::NonZeroU32;
+use std::sync::Arc;
 
 use commonware_codec::Encode;
-use commonware_cryptography::bls12381::{
-    dkg::feldman_desmedt::deal_anonymous,
-    primitives::{sharing::Mode, variant::MinSig},
-};
+use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
+use commonware_cryptography::bls12381::primitives::sharing::Mode;
+use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use commonware_utils::N3f1;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -21,7 +22,8 @@ use super::{CoinKey, CoinKeyError, Subset};
 
 /// A genesis with all its validators' secrets.
 struct Founders {
-    genesis: Genesis,
+    genesis: Arc<Genesis>,
+    keys: Vec<SecretKey>,
     shares: Vec<Vec<u8>>,
     coins: Vec<Arc<CoinKey>>,
 }
@@ -47,11 +49,12 @@ impl Founders {
         let shares: Vec<_> = shares.iter().map(|share| share.encode().to_vec()).collect();
         let coin = |me: ValidatorId| CoinKey::new(&genesis, me, &shares[me.index()]).unwrap();
         let coins = genesis.committee().members().map(coin).map(Arc::new).collect();
-        Self { genesis, shares, coins }
+        Self { genesis: Arc::new(genesis), keys, shares, coins }
     }
 
     fn subset(&self, me: ValidatorId, epoch: Epoch) -> Subset {
-        Subset::new(&self.genesis, me, epoch, self.coins[me.index()].clone())
+        let (key, coin) = (self.keys[me.index()].clone(), self.coins[me.index()].clone());
+        Subset::new(self.genesis.clone(), epoch, key, coin)
     }
 }
 

@@ -1,0 +1,108 @@
+//! One validator's pick on its way to a verdict: shown, echoed, delivered, voted on.
+
+use std::collections::BTreeSet;
+
+use tidemark_types::{Committee, Hash, ValidatorId, ValidatorSet};
+
+use super::Voice;
+use super::agreement::Agreement;
+use super::ballot::{Note, Pick};
+use super::broadcast::Broadcast;
+use super::coin::Coin;
+use crate::Mark;
+
+/// The digests that we hold in full, with their owners.
+pub(super) type Offered = BTreeSet<(ValidatorId, Hash)>;
+
+/// All that we know of one owner's pick.
+pub(super) struct Candidate {
+    pub owner: ValidatorId,
+    pub broadcast: Broadcast,
+    pub agreement: Agreement,
+    shown: Option<Shown>,
+}
+
+/// The pick that the owner showed us or, if that was another, the one that was delivered.
+struct Shown {
+    pick: Pick,
+    hash: Hash,
+    /// Its digests that had not been offered at the last step.
+    missing: Vec<(ValidatorId, Hash)>,
+}
+
+impl Candidate {
+    pub fn new(coin: Coin) -> Self {
+        Self {
+            owner: coin.subject,
+            broadcast: Broadcast::default(),
+            agreement: Agreement::new(coin),
+            shown: None,
+        }
+    }
+
+    /// Takes the first pick that the owner shows, and the delivered one from anybody.
+    pub fn show(&mut self, from: ValidatorId, pick: &Pick, committee: Committee) {
+        self.broadcast.check_delivery(committee);
+        let is_wanted = match self.broadcast.delivered() {
+            Some(hash) => self.delivered().is_none() && pick.hash() == hash,
+            None => self.shown.is_none() && from == self.owner,
+        };
+        if is_wanted {
+            self.keep(pick.clone());
+        }
+    }
+
+    pub fn keep(&mut self, pick: Pick) {
+        self.shown = Some(Shown { hash: pick.hash(), missing: pick.digests(), pick });
+    }
+
+    /// Whether every digest of the pick has been offered.
+    pub fn is_held(&self) -> bool {
+        self.shown.as_ref().is_some_and(|shown| shown.missing.is_empty())
+    }
+
+    /// The delivered pick, if we have seen more of it than its hash.
+    pub fn delivered(&self) -> Option<&Pick> {
+        let shown = self.shown.as_ref()?;
+        (self.broadcast.delivered() == Some(shown.hash)).then_some(&shown.pick)
+    }
+
+    /// The digests that we lack of a pick that may yet win, each with those who claim to hold it.
+    pub fn wanted(&self) -> impl Iterator<Item = (Hash, ValidatorSet)> {
+        let running = self.shown.iter().filter(|_| self.agreement.decision() != Some(false));
+        running.flat_map(move |shown| {
+            let holders =
+                self.broadcast.echoes.backers(Some(shown.hash)) | ValidatorSet::of(self.owner);
+            shown.missing.iter().map(move |(_, digest)| (*digest, holders))
+        })
+    }
+
+    /// An echo promises that the pick and all it lists can be had from us, even after a restart.
+    pub fn echo_if_held(&mut self, offered: &Offered, voice: &mut Voice) {
+        let Some(shown) = &mut self.shown else { return };
+        shown.missing.retain(|digest| !offered.contains(digest));
+        if shown.missing.is_empty() && self.broadcast.echo(Some(shown.hash), voice.me) {
+            voice.notes.push(Note::Echoed(self.owner, shown.pick.clone()));
+            voice.ballot.echoes.insert(self.owner, shown.hash);
+        }
+    }
+
+    /// A pick whose digests we are still fetching is spared: a split vote is slower than the wait.
+    pub fn give_up_if_absent(&mut self, voice: &mut Voice) {
+        if self.shown.is_none() && self.broadcast.echo(None, voice.me) {
+            voice.ballot.nevers.insert(self.owner);
+        }
+    }
+
+    /// Lets the agreement know how the broadcast has ended, if it has, and advances it.
+    pub fn vote(&mut self, voice: &mut Voice) {
+        if self.broadcast.delivered().is_some() {
+            self.agreement.admit(true);
+        } else if self.broadcast.is_dead(voice.committee) && self.agreement.decision().is_none() {
+            // Nobody will ever admit 1, so the agreement can only come to 0.
+            self.agreement.decide(false, voice);
+            voice.marks.push(Mark::PickAbandoned);
+        }
+        self.agreement.advance(voice);
+    }
+}

@@ -1,0 +1,122 @@
+//! Signed echoes, which deliver the favourite's pick a step early.
+//!
+//! Bracha needs READY because a quorum of ECHOs can't be shown to anyone else: the liars among them
+//! may have told only us. A quorum of *signed* echoes can. So we deliver on it and pass it on.
+//! Doing that for every pick would cost each validator n² signature checks, hence only for one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidemark_types::{
+    Domain, Epoch, Genesis, Hash, Quorum, SecretKey, Signature, ValidatorId, ValidatorSet,
+};
+
+use super::Voice;
+use super::ballot::Ballot;
+use crate::Fault;
+
+/// A signed ECHO.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Endorsement {
+    /// The favourite.
+    pub owner: ValidatorId,
+    /// The hash of its pick.
+    pub pick: Hash,
+    /// The sender's signature on the epoch and those two.
+    pub signature: Signature,
+}
+
+impl Endorsement {
+    /// Signs an echo.
+    pub fn sign(
+        genesis: &Genesis,
+        key: &SecretKey,
+        epoch: Epoch,
+        owner: ValidatorId,
+        pick: Hash,
+    ) -> Self {
+        Self {
+            owner,
+            pick,
+            signature: key.sign(genesis, Domain::Echo, &signed(epoch, owner, pick)),
+        }
+    }
+}
+
+/// Proof that a quorum has echoed a pick.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Endorsed {
+    /// The favourite.
+    pub owner: ValidatorId,
+    /// The hash of its pick.
+    pub pick: Hash,
+    /// The endorsements.
+    pub quorum: Quorum,
+}
+
+/// One epoch's endorsements: each sender's first, until a quorum of them match.
+pub(super) struct Endorsements {
+    genesis: Arc<Genesis>,
+    epoch: Epoch,
+    key: SecretKey,
+    senders: ValidatorSet,
+    signatures: BTreeMap<(ValidatorId, Hash), BTreeMap<ValidatorId, Signature>>,
+    endorsed: Option<Endorsed>,
+}
+
+impl Endorsements {
+    pub fn new(genesis: Arc<Genesis>, epoch: Epoch, key: SecretKey) -> Self {
+        let (senders, signatures) = Default::default();
+        Self { genesis, epoch, key, senders, signatures, endorsed: None }
+    }
+
+    pub fn endorsed(&self) -> Option<&Endorsed> {
+        self.endorsed.as_ref()
+    }
+
+    /// Signs our echo of the favourite's pick, unless we have.
+    pub fn endorse(&mut self, owner: ValidatorId, pick: Hash, voice: &mut Voice) {
+        if self.is_waiting_for(voice.me) {
+            let endorsement = Endorsement::sign(&self.genesis, &self.key, self.epoch, owner, pick);
+            self.count(voice.me, &endorsement);
+            voice.ballot.endorsement = Some(endorsement);
+        }
+    }
+
+    /// Checks and counts what a ballot has of either kind, if we still need it.
+    pub fn hear(&mut self, from: ValidatorId, ballot: &Ballot) -> Result<(), Fault> {
+        if let Some(endorsed) = ballot.endorsed.as_ref().filter(|_| self.endorsed.is_none()) {
+            let signed = signed(self.epoch, endorsed.owner, endorsed.pick);
+            let verdict = endorsed.quorum.verify(&self.genesis, Domain::Echo, signed);
+            verdict.map_err(|_| Fault::BadEndorsement)?;
+            self.endorsed = Some(endorsed.clone());
+        }
+        if let Some(endorsement) = ballot.endorsement.as_ref().filter(|_| self.is_waiting_for(from))
+        {
+            let signed = signed(self.epoch, endorsement.owner, endorsement.pick);
+            let key = self.genesis.validator_key(from).ok_or(Fault::BadEndorsement)?;
+            if !key.verify(&self.genesis, Domain::Echo, &signed, &endorsement.signature) {
+                return Err(Fault::BadEndorsement);
+            }
+            self.count(from, endorsement);
+        }
+        Ok(())
+    }
+
+    fn is_waiting_for(&self, sender: ValidatorId) -> bool {
+        self.endorsed.is_none() && !self.senders.contains(sender)
+    }
+
+    fn count(&mut self, from: ValidatorId, &Endorsement { owner, pick, signature }: &Endorsement) {
+        self.senders.insert(from);
+        let signatures = self.signatures.entry((owner, pick)).or_default();
+        signatures.insert(from, signature);
+        let quorum = Quorum::gather(&self.genesis, signatures);
+        self.endorsed = quorum.map(|quorum| Endorsed { owner, pick, quorum });
+    }
+}
+
+fn signed(epoch: Epoch, owner: ValidatorId, pick: Hash) -> Hash {
+    Hash::tagged("tidemark/v1/endorsement", &(epoch, owner, pick))
+}
