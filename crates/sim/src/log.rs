@@ -17,7 +17,9 @@ pub enum Rule {
     SyncFirst,
     /// Its digest lists every parcel that it acks.
     AcksListed,
-    /// It stores only parcels that keep their lane's rules.
+    /// Any receipt or final batch that liars could complete from honest signatures is a true one.
+    AnyQuorum,
+    /// An honest validator stores only parcels that keep their lane's rules.
     ValidParcels,
     /// It never accuses another honest validator.
     NoSlander,

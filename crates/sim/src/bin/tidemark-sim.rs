@@ -11,7 +11,7 @@ use tidemark_sim::{Scenario, sweep};
 /// Runs Tidemark's protocol under simulated faults. Exits non-zero if any run breaks a rule.
 #[derive(Parser)]
 struct Args {
-    /// The seeds to run, on every core.
+    /// The seeds to run.
     #[arg(long, value_name = "FROM..TO", default_value = "0..1000", value_parser = range)]
     seeds: Range<u64>,
     /// Run just this seed, and print its scenario and all that happens in it.
@@ -23,6 +23,9 @@ struct Args {
     /// Stop once this many seeds have failed.
     #[arg(long, default_value_t = 20)]
     max_failures: usize,
+    /// How many threads to use. By default, one a core.
+    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    threads: usize,
 }
 
 fn range(text: &str) -> Result<Range<u64>> {
@@ -30,8 +33,9 @@ fn range(text: &str) -> Result<Range<u64>> {
     Ok(from.parse()?..to.parse()?)
 }
 
-fn main() -> ExitCode {
+fn main() -> Result<ExitCode> {
     let args = Args::parse();
+    rayon::ThreadPoolBuilder::new().num_threads(args.threads).build_global()?;
     let size = |seed| args.validators.map_or(Scenario::usual_size(seed), usize::from);
     let scenario = |seed| Scenario::draw(size(seed), seed);
     let passed = match args.trace {
@@ -42,7 +46,7 @@ fn main() -> ExitCode {
             sweep.failures.is_empty()
         }
     };
-    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn trace(scenario: &Scenario) -> bool {

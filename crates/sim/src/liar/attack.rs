@@ -26,11 +26,13 @@ pub enum Attack {
     Phantom,
     /// Carries made-up evidence against honest validators.
     Frame,
+    /// Proposes another subset to part of the mesh, or one that is too small or cannot be had.
+    ForkPick,
     /// Votes one way to part of the mesh, and the other way to the rest.
     SplitVotes,
     /// Sends coin shares that are not its own.
     BadShares,
-    /// Sends acks and batch signatures that do not verify.
+    /// Sends acks, signed echoes and batch signatures that do not verify.
     BadSignatures,
     /// Is always late enough to cost time, and seldom late enough to be left out.
     JustInTime,
@@ -61,6 +63,7 @@ impl Attack {
         Self::ForkDigest,
         Self::Phantom,
         Self::Frame,
+        Self::ForkPick,
         Self::SplitVotes,
         Self::BadShares,
         Self::BadSignatures,
@@ -95,6 +98,7 @@ impl Attack {
             Self::ForkDigest => digests::fork(kit, mail),
             Self::Phantom => digests::list_phantoms(kit, mail),
             Self::Frame => digests::frame(kit, mail),
+            Self::ForkPick => ballots::fork_pick(kit, mail),
             Self::SplitVotes => ballots::split(kit, mail),
             Self::BadShares => ballots::spoil_shares(kit, mail),
             Self::BadSignatures => noise::spoil_signatures(kit, mail),

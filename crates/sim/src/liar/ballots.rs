@@ -3,19 +3,43 @@
 use std::mem;
 
 use tidemark_protocol::Message;
-use tidemark_protocol::subset::{Ballot, Round, View, Vote};
-use tidemark_types::Epoch;
+use tidemark_protocol::subset::{Ballot, Endorsement, Pick, Round, View, Vote};
+use tidemark_types::{Epoch, Hash, ValidatorId, ValidatorSet};
 
 use super::kit::{Kit, Mail};
 
-/// Half of the honest validators hear only 0s, and the other half only 1s. Echoes go to just
-/// enough of them that a broadcast ends at some and not at others.
+/// The dupes get another pick, and a signed echo to match.
+pub(super) fn fork_pick(kit: &mut Kit, mail: &mut Mail) {
+    for (peer, epoch, ballot) in ballots(mail, kit.honest()) {
+        let Some(Pick(digests)) = ballot.picks.get_mut(&kit.me) else { continue };
+        let mut dice = kit.shared_dice("pick", epoch);
+        let (kind, victims) = (dice.roll(0..=5), dice.pick(&[kit.dupes(epoch), kit.honest()]));
+        if !victims.contains(peer) {
+            continue;
+        }
+        let heard = kit.digests.range((epoch, ValidatorId(0))..(epoch.next(), ValidatorId(0)));
+        match kind {
+            0 => digests.retain(|owner, _| !kit.favourites(epoch).contains(*owner)),
+            1 => _ = digests.insert(kit.me, Hash(dice.bytes())),
+            // The favourites are the ones who acked what the liars showed.
+            _ => {
+                digests.extend(heard.map(|((_, owner), hash)| (*owner, *hash)));
+                let spare = digests.len() - kit.genesis.committee().quorum();
+                let left_out = dice.some_of(kit.favourites(epoch), spare);
+                digests.retain(|owner, _| !left_out.contains(*owner));
+            }
+        }
+        let hash = ballot.picks[&kit.me].hash();
+        ballot.echoes.insert(kit.me, hash);
+        ballot.endorsement = Some(Endorsement::sign(&kit.genesis, &kit.key, epoch, kit.me, hash));
+    }
+}
+
+/// Half of the honest validators hear only 1s and echoes, and the other half only 0s and NEVERs.
 pub(super) fn split(kit: &mut Kit, mail: &mut Mail) {
     let honest = kit.honest();
-    for letter in mail.iter_mut().filter(|letter| honest.contains(letter.peer)) {
-        let Message::Ballot(epoch, ballot) = &mut letter.message else { continue };
-        let ones = kit.shared_dice("ones", *epoch).some_of(honest, honest.len() / 2);
-        let value = ones.contains(letter.peer);
+    for (peer, epoch, ballot) in ballots(mail, honest) {
+        let value = kit.shared_dice("ones", epoch).some_of(honest, honest.len() / 2).contains(peer);
         recast(ballot, |vote| match vote {
             Vote::Bval(round, _) => Vote::Bval(round, value),
             Vote::Aux(round, _) => Vote::Aux(round, value),
@@ -24,6 +48,8 @@ pub(super) fn split(kit: &mut Kit, mail: &mut Mail) {
             Vote::Coin(..) => vote,
         });
         if !value {
+            ballot.nevers = ballot.nevers | mem::take(&mut ballot.echoes).into_keys().collect();
+            (ballot.endorsement, ballot.endorsed) = (None, None);
             ballot.readies.clear();
         }
     }
@@ -31,10 +57,9 @@ pub(super) fn split(kit: &mut Kit, mail: &mut Mail) {
 
 /// A bad share that parses makes the combination fail, so that each share has to be checked.
 pub(super) fn spoil_shares(kit: &mut Kit, mail: &mut Mail) {
-    for letter in mail {
-        let Message::Ballot(_, ballot) = &mut letter.message else { continue };
+    for (_, _, ballot) in ballots(mail, kit.honest()) {
         recast(ballot, |vote| match vote {
-            // The other point with this x coordinate: well formed, and wrong.
+            // The other point with this x coordinate.
             Vote::Coin(round, mut share) => {
                 share[0] ^= 0x20;
                 Vote::Coin(round, if kit.dice.percent(80) { share } else { kit.dice.bytes() })
@@ -42,6 +67,12 @@ pub(super) fn spoil_shares(kit: &mut Kit, mail: &mut Mail) {
             _ => vote,
         });
     }
+}
+
+/// Signed echoes, for another pick than the one that was signed.
+pub(super) fn spoil_endorsements(ballot: &mut Ballot) {
+    ballot.endorsement.iter_mut().for_each(|endorsement| endorsement.pick = Hash::ZERO);
+    ballot.endorsed.iter_mut().for_each(|endorsed| endorsed.pick = Hash::ZERO);
 }
 
 /// Votes in every agreement, for rounds that nobody has reached.
@@ -54,16 +85,17 @@ pub(super) fn far_rounds(kit: &mut Kit, epoch: Epoch) -> Message {
     Message::Ballot(epoch, Box::new(Ballot { votes, ..Ballot::default() }))
 }
 
-/// Where a peer was given a substitute for the core's digest, has the core's ballots name that.
-pub(super) fn back_substitutes(kit: &Kit, mail: &mut Mail) {
-    for letter in mail {
-        if let Message::Ballot(epoch, ballot) = &mut letter.message
-            && let Some([real, shown]) = kit.substitutes.get(&(*epoch, letter.peer))
-        {
-            let named = ballot.echoes.values_mut().chain(ballot.readies.values_mut());
-            named.filter(|hash| *hash == real).for_each(|hash| *hash = *shown);
+/// The ballots that are on their way to some of `peers`.
+fn ballots(
+    mail: &mut Mail,
+    peers: ValidatorSet,
+) -> impl Iterator<Item = (ValidatorId, Epoch, &mut Ballot)> {
+    mail.iter_mut().filter_map(move |letter| match &mut letter.message {
+        Message::Ballot(epoch, ballot) if peers.contains(letter.peer) => {
+            Some((letter.peer, *epoch, &mut **ballot))
         }
-    }
+        _ => None,
+    })
 }
 
 fn recast(ballot: &mut Ballot, mut change: impl FnMut(Vote) -> Vote) {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use tidemark_protocol::{Digest, Message, Tip};
 use tidemark_types::{Epoch, Evidence, Hash, Height, ParcelHeader, ValidatorSet};
 
-use super::ballots;
 use super::kit::{Kit, Mail};
 
 /// The dupes get a digest that leaves out some lanes.
@@ -66,8 +65,8 @@ pub(super) fn everyone(kit: &Kit, _: Epoch) -> ValidatorSet {
     kit.genesis.committee().everyone()
 }
 
-/// Gives the victims another digest than the core's, and backs it in the ballots that they get.
-/// The `edit` must be the same each time, since the core repeats itself.
+/// Gives the victims another digest than the core's. The `edit` must be the same each time, since
+/// the core repeats itself.
 pub(super) fn rewrite(
     kit: &mut Kit,
     mail: &mut Mail,
@@ -80,17 +79,12 @@ pub(super) fn rewrite(
             && signed.digest.owner == kit.me
             && victims(kit, signed.digest.epoch).contains(letter.peer)
         {
-            let (epoch, real) = (signed.digest.epoch, signed.digest.hash());
-            let forgery = made.entry(real).or_insert_with(|| {
+            let forgery = made.entry(signed.digest.hash()).or_insert_with(|| {
                 let mut digest = signed.digest.clone();
                 edit(kit, &mut digest);
                 Arc::new(digest.sign(&kit.genesis, &kit.key))
             });
             *signed = forgery.clone();
-            // Another attack may have rewritten it already.
-            let [_, shown] = kit.substitutes.entry((epoch, letter.peer)).or_insert([real; 2]);
-            *shown = forgery.digest.hash();
         }
     }
-    ballots::back_substitutes(kit, mail);
 }

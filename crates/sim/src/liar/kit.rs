@@ -54,8 +54,8 @@ pub(super) struct Kit {
     /// For each open epoch in which the lane has forked, the end of the chain that the core knows
     /// nothing of.
     pub forks: BTreeMap<Epoch, ParcelHeader>,
-    /// The digest that a peer was given in an epoch, in place of the core's: both hashes.
-    pub substitutes: BTreeMap<(Epoch, ValidatorId), [Hash; 2]>,
+    /// The hash of each digest that has come for an open epoch.
+    pub digests: BTreeMap<(Epoch, ValidatorId), Hash>,
 
     /// For the core to pack.
     pub requests: Vec<Request>,
@@ -80,7 +80,7 @@ impl Kit {
             position: None,
             shown_position: None,
             forks: BTreeMap::new(),
-            substitutes: BTreeMap::new(),
+            digests: BTreeMap::new(),
             requests: Vec::new(),
             replies: Vec::new(),
             genesis,
@@ -141,6 +141,10 @@ impl Kit {
         for letter in mail {
             match &mut letter.message {
                 Message::Recalled(recalled) => recalled.positions = [None, self.position],
+                Message::Digest(signed) if honest.contains(letter.peer) => {
+                    let digest = &signed.digest;
+                    self.digests.insert((digest.epoch, digest.owner), digest.hash());
+                }
                 Message::Parcel(parcel) if honest.contains(letter.peer) => {
                     self.overheard.extend(parcel.submissions.first());
                     self.overheard.drain(..self.overheard.len().saturating_sub(OVERHEARD));
@@ -169,6 +173,6 @@ impl Kit {
         self.batches.push_back(batch.clone());
         self.batches.drain(..self.batches.len().saturating_sub(BATCHES));
         self.forks.retain(|epoch, _| *epoch > batch.epoch());
-        self.substitutes.retain(|(epoch, _), _| *epoch > batch.epoch());
+        self.digests.retain(|(epoch, _), _| *epoch > batch.epoch());
     }
 }

@@ -15,6 +15,7 @@ pub(super) fn spoil_signatures(_: &mut Kit, mail: &mut Mail) {
         match &mut letter.message {
             Message::Ack(_, _, signature) => spoil(signature),
             Message::Quorum(_, _, acks) => acks.signatures.iter_mut().take(1).for_each(spoil),
+            Message::Ballot(_, ballot) => ballots::spoil_endorsements(ballot),
             Message::BatchSignatures(signatures) => {
                 Arc::make_mut(signatures).iter_mut().for_each(|(_, signature)| spoil(signature));
             }

@@ -34,7 +34,7 @@ pub enum Plan {
 const CREWS: [&[Attack]; 4] = [
     &[Replay, LastMoment, NoAcks, SplitVotes, BadShares, Abdicate],
     &[Replay, ShowFew, Hoard, NoAcks, SplitVotes, JustInTime, FalseClock],
-    &[ForkLane, ForkDigest, NoAcks, SplitVotes, BadShares, Frame, Flood],
+    &[ForkLane, ForkDigest, ForkPick, NoAcks, SplitVotes, BadShares, Frame, Flood],
     &[BadParcels, Phantom, BadSignatures, FalsePositions, FalseHistory, Flood, ReadSlowly],
 ];
 

@@ -30,7 +30,7 @@ impl Scenario {
     pub fn draw(size: usize, seed: u64) -> Self {
         let dice = &mut Dice::new("scenario", (size as u64, seed));
         let committee = Committee::new(size).expect("a mesh may have this size");
-        let storm_epochs = dice.pick(&[2, 3, 3, 4, 6]);
+        let storm_epochs = dice.pick(&[2, 2, 3, 3, 5]);
         let mut scenario = Self {
             roles: roles(dice, committee),
             limits: dice.roll(0..=Founding::VARIANTS - 1),
@@ -102,7 +102,7 @@ fn weather(dice: &mut Dice) -> Weather {
 }
 
 fn traffic(dice: &mut Dice) -> Traffic {
-    let errands = dice.pick(&[2, 4, 6, 16]);
+    let errands = dice.pick(&[1, 2, 4, 4, 12]);
     let mut share = || dice.pick(&[0, 0, 15, 60]);
     Traffic {
         errands,

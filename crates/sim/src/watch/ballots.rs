@@ -1,52 +1,46 @@
 //! What a ballot commits its sender to.
 
-use tidemark_protocol::subset::{Ballot, Note, Vote};
+use tidemark_protocol::subset::{Ballot, View, Vote};
 use tidemark_types::{Hash, ValidatorId};
 
-/// One part of a ballot, about one validator's broadcast or agreement.
+/// One part of a ballot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Statement {
-    Echo(ValidatorId, Hash),
+    /// The sender's own pick.
+    Pick(Hash),
+    /// An echo of an owner's pick, signed or not; or, with no hash, NEVER.
+    Echo(ValidatorId, Option<Hash>),
     Ready(ValidatorId, Hash),
     Vote(ValidatorId, Vote),
 }
 
 impl Statement {
-    pub fn all_in(ballot: &Ballot) -> impl Iterator<Item = Self> {
-        let echoes = ballot.echoes.iter().map(|(owner, hash)| Self::Echo(*owner, *hash));
+    pub fn all_in(sender: ValidatorId, ballot: &Ballot) -> impl Iterator<Item = Self> {
+        let pick = ballot.picks.get(&sender).map(|pick| Self::Pick(pick.hash()));
+        let echoes = ballot.echoes.iter().map(|(owner, hash)| Self::Echo(*owner, Some(*hash)));
+        let signed = ballot.endorsement.iter().map(|it| Self::Echo(it.owner, Some(it.pick)));
+        let nevers = ballot.nevers.iter().map(|owner| Self::Echo(owner, None));
         let readies = ballot.readies.iter().map(|(owner, hash)| Self::Ready(*owner, *hash));
         let votes = ballot
             .votes
             .iter()
             .flat_map(|(vote, subjects)| subjects.iter().map(|subject| Self::Vote(subject, *vote)));
-        echoes.chain(readies).chain(votes)
-    }
-
-    pub fn is_in(self, Note::Said(ballot): &Note) -> bool {
-        Self::all_in(ballot).any(|other| other == self)
+        pick.into_iter().chain(echoes).chain(signed).chain(nevers).chain(readies).chain(votes)
     }
 
     /// The same for any two statements of which an honest validator makes at most one.
     pub fn place(self) -> Self {
+        let vote_place = |vote| match vote {
+            Vote::Aux(round, _) => Vote::Aux(round, false),
+            Vote::Conf(round, _) => Vote::Conf(round, View::Both),
+            Vote::Done(_) => Vote::Done(false),
+            Vote::Bval(..) | Vote::Coin(..) => vote,
+        };
         match self {
-            Self::Echo(owner, _) => Self::Echo(owner, Hash::ZERO),
+            Self::Pick(_) => Self::Pick(Hash::ZERO),
+            Self::Echo(owner, _) => Self::Echo(owner, None),
             Self::Ready(owner, _) => Self::Ready(owner, Hash::ZERO),
-            Self::Vote(subject, Vote::Aux(round, _)) => {
-                Self::Vote(subject, Vote::Aux(round, false))
-            }
-            Self::Vote(subject, Vote::Conf(round, _)) => {
-                Self::Vote(subject, Vote::Conf(round, tidemark_protocol::subset::View::Both))
-            }
-            Self::Vote(subject, Vote::Done(_)) => Self::Vote(subject, Vote::Done(false)),
-            Self::Vote(..) => self,
-        }
-    }
-
-    /// The digest that its sender claims to hold in full.
-    pub fn vouches_for(self) -> Option<Hash> {
-        match self {
-            Self::Echo(_, hash) => Some(hash),
-            _ => None,
+            Self::Vote(subject, vote) => Self::Vote(subject, vote_place(vote)),
         }
     }
 }

@@ -4,58 +4,63 @@
 //! alone is far more common, so these rules catch in a few runs what the audit might in millions.
 
 mod ballots;
+mod journal;
 mod parcels;
+mod quorums;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_protocol::{Event, Message, Packet, Record, SignedDigest, Writes};
-use tidemark_types::{
-    Domain, Epoch, Hash, Height, Parcel, Schedule, Signature, ValidatorId, ValidatorSet,
-};
+use tidemark_lab::record::Batch;
+use tidemark_protocol::{Event, Message, Packet, Record, Writes};
+use tidemark_types::{Domain, Epoch, Hash, Height, Schedule, Signature, ValidatorId, ValidatorSet};
 
 use self::ballots::Statement;
+use self::journal::Journal;
 use self::parcels::Parcels;
+use self::quorums::Quorums;
 use crate::disk::Platter;
 use crate::founding::Founding;
 use crate::log::{Log, Rule};
 
-/// Where, in one epoch, a validator may say only one thing.
+/// Something that a validator says about an epoch, and must never contradict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Place {
-    /// A parcel, whether it signs as the lane's owner or as an acker.
-    Parcel(ValidatorId, Height),
-    Digest,
+enum Word {
+    /// Its signature on a parcel, as the lane's owner or as an acker.
+    Parcel(ValidatorId, Height, Signature),
+    Digest(Hash),
     Ballot(Statement),
 }
 
-/// What it said there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Word {
-    Signed(Signature),
-    Stated(Statement),
+impl Word {
+    /// The same for any two words that contradict each other.
+    fn place(self) -> Self {
+        match self {
+            Self::Parcel(lane, height, _) => Self::Parcel(lane, height, Signature([0; 64])),
+            Self::Digest(_) => Self::Digest(Hash::ZERO),
+            Self::Ballot(statement) => Self::Ballot(statement.place()),
+        }
+    }
 }
 
 pub(crate) struct Watch {
     founding: Arc<Founding>,
     /// Liars, and those who may have forgotten with nobody to tell them so.
     excused: ValidatorSet,
-    said: BTreeMap<(ValidatorId, Epoch, Place), Word>,
+    /// By speaker, epoch and place.
+    said: BTreeMap<(ValidatorId, Epoch, Word), Word>,
     parcels: Parcels,
-    /// Who acked which parcel, and each validator's digest.
-    acks: BTreeSet<(ValidatorId, Hash)>,
-    digests: BTreeMap<(ValidatorId, Epoch), Arc<SignedDigest>>,
+    quorums: Quorums,
 }
 
 impl Watch {
     pub fn new(founding: Arc<Founding>, liars: ValidatorSet) -> Self {
         Self {
+            quorums: Quorums::new(founding.genesis.committee(), liars),
             founding,
             excused: liars,
             said: BTreeMap::new(),
             parcels: Parcels::default(),
-            acks: BTreeSet::new(),
-            digests: BTreeMap::new(),
         }
     }
 
@@ -95,7 +100,7 @@ impl Watch {
             if let Some(rule) = self.parcels.add(genesis, parcel, barred) {
                 log.fail(
                     Rule::ValidParcels,
-                    format_args!("v{id} stores {header:?}, against: {rule}"),
+                    format_args!("v{id} stores {header:?}, against {rule}"),
                 );
             }
         }
@@ -104,8 +109,7 @@ impl Watch {
     /// Looks at a packet as it leaves.
     pub fn sends(
         &mut self,
-        id: ValidatorId,
-        to: ValidatorId,
+        (id, to): (ValidatorId, ValidatorId),
         disk: &Platter,
         packet: &Packet,
         log: &mut Log,
@@ -117,42 +121,24 @@ impl Watch {
             log.fail(Rule::SyncFirst, format_args!("v{id} sends a position past its disk"));
         }
         for message in &packet.messages {
+            let mut says = |epoch, word| self.says(id, Journal(disk, epoch), word, log);
             match message {
                 Message::Parcel(parcel) => {
                     let header = parcel.header();
-                    let place = Place::Parcel(id, header.height);
-                    self.says(
-                        id,
-                        (header.epoch, place),
-                        Word::Signed(parcel.signed.signature),
-                        disk,
-                        log,
-                    );
+                    says(header.epoch, Word::Parcel(id, header.height, parcel.signed.signature));
                 }
-                Message::Ack(epoch, height, signature) => {
-                    self.says(
-                        id,
-                        (*epoch, Place::Parcel(to, *height)),
-                        Word::Signed(*signature),
-                        disk,
-                        log,
-                    );
-                }
+                Message::Ack(epoch, height, ack) => says(*epoch, Word::Parcel(to, *height, *ack)),
                 Message::Digest(signed) if signed.digest.owner == id => {
-                    let epoch = signed.digest.epoch;
-                    self.digests.insert((id, epoch), signed.clone());
-                    self.says(
-                        id,
-                        (epoch, Place::Digest),
-                        Word::Signed(signed.signature),
-                        disk,
-                        log,
-                    );
+                    says(signed.digest.epoch, Word::Digest(signed.digest.hash()));
+                    self.quorums.sealed(signed);
                 }
                 Message::Ballot(epoch, ballot) => {
-                    for statement in Statement::all_in(ballot) {
-                        let place = Place::Ballot(statement.place());
-                        self.says(id, (*epoch, place), Word::Stated(statement), disk, log);
+                    Statement::all_in(id, ballot).for_each(|it| says(*epoch, Word::Ballot(it)));
+                }
+                Message::BatchSignatures(signatures) => {
+                    let epochs = (disk.archive.len() as u64..).map(Epoch);
+                    for (epoch, (hash, _)) in epochs.zip(signatures.iter()) {
+                        self.quorums.signed(id, epoch, *hash);
                     }
                 }
                 _ => {}
@@ -160,91 +146,39 @@ impl Watch {
         }
     }
 
-    fn says(
-        &mut self,
-        id: ValidatorId,
-        (epoch, place): (Epoch, Place),
-        word: Word,
-        disk: &Platter,
-        log: &mut Log,
-    ) {
-        match self.said.insert((id, epoch, place), word) {
+    fn says(&mut self, id: ValidatorId, journal: Journal, word: Word, log: &mut Log) {
+        let Journal(disk, epoch) = journal;
+        let says = format_args!("v{id} says {word:?} in epoch {epoch}");
+        match self.said.insert((id, epoch, word.place()), word) {
             Some(earlier) if earlier == word => {}
-            Some(earlier) => log.fail(
-                Rule::OneVoice,
-                format_args!(
-                    "v{id} says {word:?} for {place:?} of epoch {epoch}, having said {earlier:?}"
-                ),
-            ),
-            // Once an epoch is final on its disk, it will never speak of that epoch again.
-            None if epoch.0 < disk.archive.len() as u64 => {}
-            None if self.is_backed(id, (epoch, place), word, disk) => {}
-            None => log.fail(
-                Rule::SyncFirst,
-                format_args!(
-                    "v{id} says {word:?} for {place:?} of epoch {epoch}, with nothing on disk"
-                ),
-            ),
+            Some(earlier) => log.fail(Rule::OneVoice, format_args!("{says}, after {earlier:?}")),
+            // It will never speak again of an epoch that is in its archive.
+            None if self.is_backed(id, journal, word) || epoch.0 < disk.archive.len() as u64 => {}
+            None => {
+                log.fail(Rule::SyncFirst, format_args!("{says}, and its disk does not back it"))
+            }
         }
     }
 
-    /// Whether the journal holds what a word depends on.
-    fn is_backed(
-        &mut self,
-        id: ValidatorId,
-        (epoch, place): (Epoch, Place),
-        word: Word,
-        disk: &Platter,
-    ) -> bool {
-        let records = || disk.journal.iter().rev().filter(|record| record.epoch() == Some(epoch));
-        let parcels = || {
-            records().filter_map(|record| match record {
-                Record::Parcel(parcel) => Some(parcel.header()),
-                _ => None,
-            })
-        };
-        let holds_digest = |wanted: &dyn Fn(&SignedDigest) -> bool| {
-            records().any(|record| {
-                matches!(record, Record::Digest(signed) if wanted(signed)
-                    && signed.digest.tips.iter().flatten().all(|tip| parcels().any(|held| held.height == tip.height && held.hash() == tip.hash)))
-            })
-        };
-        match (place, word) {
-            (Place::Parcel(lane, height), Word::Signed(signature)) => {
+    fn is_backed(&mut self, id: ValidatorId, journal: Journal, word: Word) -> bool {
+        match word {
+            Word::Parcel(lane, height, signature) => {
                 let (genesis, key) = (&self.founding.genesis, &self.founding.keys[id.index()]);
-                let there = parcels().filter(|held| (held.lane, held.height) == (lane, height));
-                let there: Vec<_> = there.map(|held| held.hash()).collect();
+                let mut there = journal.parcels_at(lane, height);
                 // Signing is deterministic, which tells the sides of a fork apart.
-                let is_it = |hash: &&Hash| {
-                    there.len() == 1 || key.sign(genesis, Domain::Ack, *hash) == signature
-                };
-                there.iter().find(is_it).map(|hash| self.acks.insert((id, *hash))).is_some()
+                if there.len() > 1 {
+                    there.retain(|hash| key.sign(genesis, Domain::Ack, hash) == signature);
+                }
+                there.first().map(|hash| self.quorums.acked(id, *hash)).is_some()
             }
-            (_, Word::Signed(signature)) => holds_digest(&|signed| signed.signature == signature),
-            (_, Word::Stated(statement)) => {
-                records()
-                    .any(|record| matches!(record, Record::Note(_, note) if statement.is_in(note)))
-                    && statement
-                        .vouches_for()
-                        .is_none_or(|hash| holds_digest(&|signed| signed.digest.hash() == hash))
-            }
+            Word::Digest(hash) => journal.holds_digest(id, hash),
+            Word::Ballot(statement) => journal.backs(id, statement),
         }
     }
 
-    /// Checks what could be checked only once everything had been said.
-    pub fn conclude(&self, log: &mut Log) {
-        for &(id, hash) in self.acks.iter().filter(|(id, _)| self.trusts(*id)) {
-            let Some(header) = self.parcels.chain(hash).next().map(Parcel::header) else {
-                continue;
-            };
-            let Some(signed) = self.digests.get(&(id, header.epoch)) else { continue };
-            let tip = signed.digest.tips[header.lane.index()];
-            if !tip.is_some_and(|tip| self.parcels.chain(tip.hash).any(|p| p.header() == header)) {
-                log.fail(
-                    Rule::AcksListed,
-                    format_args!("v{id} acks {header:?}, and does not list it"),
-                );
-            }
-        }
+    /// Checks what can be checked only against the anchored batches.
+    pub fn conclude(&self, batches: &[Batch], log: &mut Log) {
+        self.quorums.check_acks(&self.parcels, self.excused, batches, log);
+        self.quorums.check_signatures(batches, log);
     }
 }

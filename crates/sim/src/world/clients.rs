@@ -46,6 +46,7 @@ pub(super) struct Clients {
     traffic: Traffic,
     calm_at: u64,
     tight_limits: bool,
+    faulty: ValidatorSet,
     liars: ValidatorSet,
     open: BTreeMap<Ticket, Open>,
     /// The hashes of the seals whose signatures have been checked.
@@ -62,6 +63,7 @@ impl Clients {
             traffic: scenario.traffic,
             calm_at: scenario.calm_at,
             tight_limits: scenario.limits != 0,
+            faulty: scenario.faulty(),
             liars: scenario.liars(),
             open: BTreeMap::new(),
             verified: BTreeSet::new(),
@@ -72,14 +74,19 @@ impl Clients {
 
     /// One submitter's errand: its calls and their times, and when the next errand is.
     pub fn errand(&mut self, now: u64) -> (Vec<(u64, Call)>, Option<u64>) {
-        let calm = Traffic { errands: 4, ..Traffic::default() };
-        let traffic = if now < self.calm_at { self.traffic } else { calm };
+        let calm = Traffic { errands: 3, ..Traffic::default() };
+        let committee = self.founding.genesis.committee();
+        let (traffic, validators) = match now < self.calm_at {
+            true => (self.traffic, committee.everyone()),
+            // So few clients must not all be unlucky.
+            false => (calm, committee.everyone() - self.faulty),
+        };
         let submitter = SubmitterId(self.dice.roll(0..=u64::from(SUBMITTERS) - 1) as u32);
         let count = self.dice.pick(&[1, 1, 2, 3, 6]).min(traffic.errands / 2).max(1);
         let submissions: Vec<_> =
             (0..count).map(|_| self.submission(now, submitter, traffic)).collect();
 
-        let (dice, committee) = (&mut self.dice, self.founding.genesis.committee());
+        let dice = &mut self.dice;
         let mut times = vec![now];
         if dice.percent(traffic.last_moment) {
             let cutoff = (now / EPOCH_MS + 1) * EPOCH_MS;
@@ -91,7 +98,7 @@ impl Clients {
         let most = if dice.percent(traffic.fanned_out) { committee.size().min(9) } else { 1 };
         let mut calls = Vec::new();
         for at in times.into_iter().filter(|at| *at <= self.calm_at + LAST_ERRAND_MS) {
-            for to in dice.up_to(committee.everyone(), most).iter() {
+            for to in dice.up_to(validators, most).iter() {
                 let submissions = submissions.clone();
                 calls.push((at, Call { to, submissions, sole: most == 1, failovers: 0 }));
             }

@@ -159,7 +159,12 @@ impl World<'_> {
         let served: Vec<_> = output.serves.iter().map(|serve| serve.answer(read)).collect();
         for envelope in output.packets.into_iter().chain(served) {
             let host = &self.hosts[index];
-            self.watch.sends(host.id, envelope.to, &host.platter, &envelope.packet, &mut self.log);
+            self.watch.sends(
+                (host.id, envelope.to),
+                &host.platter,
+                &envelope.packet,
+                &mut self.log,
+            );
             self.send(index, envelope);
         }
         for reply in output.replies {

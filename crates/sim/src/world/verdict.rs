@@ -94,7 +94,7 @@ impl World<'_> {
     }
 
     pub(super) fn judge(&mut self) {
-        self.watch.conclude(&mut self.log);
+        self.watch.conclude(&self.record.batches, &mut self.log);
         self.record.sends = mem::take(&mut self.clients.sends);
         self.record.ended_ms = self.unix_ms();
         let is_delay = |kind| matches!(kind, Kind::SlowResume | Kind::Stalled);

@@ -1,0 +1,67 @@
+//! What a journal holds of one epoch.
+
+use tidemark_protocol::subset::Note;
+use tidemark_protocol::{Record, Tip};
+use tidemark_types::{Epoch, Hash, Height, ParcelHeader, ValidatorId};
+
+use super::ballots::Statement;
+use crate::disk::Platter;
+
+#[derive(Clone, Copy)]
+pub(super) struct Journal<'a>(pub &'a Platter, pub Epoch);
+
+impl<'a> Journal<'a> {
+    fn records(self) -> impl Iterator<Item = &'a Record> {
+        self.0.journal.iter().rev().filter(move |record| record.epoch() == Some(self.1))
+    }
+
+    fn parcels(self) -> impl Iterator<Item = &'a ParcelHeader> {
+        self.records().filter_map(|record| match record {
+            Record::Parcel(parcel) => Some(parcel.header()),
+            _ => None,
+        })
+    }
+
+    /// The parcels in one place: more than one, if the lane forked.
+    pub fn parcels_at(self, lane: ValidatorId, height: Height) -> Vec<Hash> {
+        let there = self.parcels().filter(|held| (held.lane, held.height) == (lane, height));
+        there.map(ParcelHeader::hash).collect()
+    }
+
+    /// Whether it has a digest, and all that the digest lists.
+    pub fn holds_digest(self, owner: ValidatorId, hash: Hash) -> bool {
+        let holds = |(lane, tip): (u8, &Option<Tip>)| {
+            tip.is_none_or(|tip| self.parcels_at(ValidatorId(lane), tip.height).contains(&tip.hash))
+        };
+        self.records().any(|record| match record {
+            Record::Digest(signed) if signed.digest.owner == owner => {
+                signed.digest.hash() == hash && (0..).zip(&signed.digest.tips).all(holds)
+            }
+            _ => false,
+        })
+    }
+
+    /// Whether it has a pick, and all that the pick lists.
+    fn holds_pick(self, hash: Hash) -> bool {
+        self.records().any(|record| match record {
+            Record::Note(_, Note::Echoed(_, pick)) if pick.hash() == hash => {
+                pick.0.iter().all(|(owner, digest)| self.holds_digest(*owner, *digest))
+            }
+            _ => false,
+        })
+    }
+
+    /// Whether its owner would remember a statement after a restart, and could stand by it.
+    pub fn backs(self, owner: ValidatorId, statement: Statement) -> bool {
+        let noted = self.records().any(|record| match record {
+            Record::Note(_, Note::Said(ballot)) => {
+                Statement::all_in(owner, ballot).any(|said| said == statement)
+            }
+            _ => false,
+        });
+        match statement {
+            Statement::Echo(_, Some(pick)) => noted && self.holds_pick(pick),
+            _ => noted,
+        }
+    }
+}
