@@ -23,3 +23,8 @@ What was wrong, how it was found, and what changed.
 - **A liar could answer a request for batches with one real batch, repeated to fill a 64 MB packet**
   (review), and all copies were expanded before any was compared with the ledger. An answer larger
   than we would build is now refused unread.
+- **Liars could stop the mesh for good** (simulator, once in the first 4,000 seeds of "pick one"). A
+  validator voted 0 on the other picks as soon as it had itself decided 1 on one. Liars led two pairs
+  to decide for different picks, and each pair voted 0 on the other's. The fifth honest validator had
+  decided nothing, so it counted no 0, and neither agreement could end. A 0 now waits for a quorum of
+  DONEs, which everyone is bound to see.

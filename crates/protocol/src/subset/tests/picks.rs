@@ -85,6 +85,23 @@ fn a_pick_echoed_before_a_restart_is_still_the_only_one_and_can_still_be_shown()
     assert_eq!(subset.step().ballot.unwrap().picks[&LIAR], pick(3));
 }
 
+/// Otherwise liars can lead two validators to decide for different picks, and each to cast 0 against
+/// the other's. A third, who has decided nothing and so counts no 0, then ends neither agreement.
+#[test]
+fn deciding_for_one_pick_is_no_reason_to_vote_against_another_until_a_quorum_has() {
+    let (winner, peers) = (ValidatorId(1), [ValidatorId(1), LIAR]);
+    let mut subset = start(&Founders::new(4), 0, 0, Vec::new());
+    let mut votes_after = |vote| {
+        let mut ballot = Ballot { readies: [(winner, pick(3).hash())].into(), ..Ballot::default() };
+        ballot.cast(winner, vote);
+        peers.iter().for_each(|peer| subset.receive(*peer, ballot.clone()).unwrap());
+        subset.step().ballot.unwrap().votes
+    };
+    let votes = votes_after(Vote::Aux(0, true));
+    assert!(votes.contains_key(&Vote::Done(true)) && !votes.contains_key(&Vote::Aux(0, false)));
+    assert!(votes_after(Vote::Done(true))[&Vote::Aux(0, false)].contains(LIAR));
+}
+
 #[test]
 fn an_endorsement_by_another_or_for_another_epoch_is_a_fault() {
     let founders = Founders::new(4);
