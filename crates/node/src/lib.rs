@@ -27,5 +27,7 @@ mod run;
 
 pub use config::Config;
 pub use handle::Handle;
+#[cfg(fuzzing)]
+pub use peers::fuzzing;
 pub use rescue::{Rescue, rescue};
 pub use run::{init, run, run_machine, terminated};

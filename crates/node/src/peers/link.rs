@@ -109,7 +109,7 @@ impl Link {
         }
     }
 
-    async fn read(&self, mut reader: impl AsyncRead + Unpin, deliver: &Deliver) -> Failure {
+    pub async fn read(&self, mut reader: impl AsyncRead + Unpin, deliver: &Deliver) -> Failure {
         let mut buffer = BytesMut::new();
         loop {
             self.fill(&mut reader, &mut buffer, HEARTBEAT.len()).await?;

@@ -61,6 +61,7 @@ fn evict(unproven: &mut VecDeque<(IpAddr, AbortHandle)>) {
 }
 
 async fn admit(socket: TcpStream, tls: &Tls, callers: &Callers) -> io::Result<()> {
+    socket.set_nodelay(true)?;
     let (peer, channel, mut stream) = tls.accept(socket).await?;
     let link = callers.get(&(peer, channel)).ok_or(io::Error::other("it is for us to call"))?;
     let mut first = HEARTBEAT;

@@ -5,6 +5,8 @@
 //! its own packets, and one that floods waits for its own turn.
 
 mod dial;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod link;
 mod listen;
 mod queue;

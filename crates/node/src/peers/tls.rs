@@ -20,8 +20,9 @@ use rustls::{
 };
 use tidemark_protocol::Channel;
 use tidemark_types::{Genesis, SecretKey, ValidatorId};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::{CHANNELS, name};
 
@@ -32,7 +33,7 @@ const FORMAT: u32 = 1;
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-pub type Stream = tokio_rustls::TlsStream<TcpStream>;
+pub type Stream = TlsStream<TcpStream>;
 
 /// Both sides of the handshake, for one validator.
 pub struct Tls {
@@ -101,8 +102,10 @@ impl Tls {
     }
 
     /// Shakes hands as the side that was called, and says who called for what.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<(ValidatorId, Channel, Stream)> {
-        socket.set_nodelay(true)?;
+    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+    ) -> io::Result<(ValidatorId, Channel, TlsStream<S>)> {
         let stream = self.acceptor.accept(socket).await?;
         let (peer, channel) = self.other_side(stream.get_ref().1)?;
         Ok((peer, channel, stream.into()))

@@ -1,0 +1,13 @@
+//! One step's records, as a validator reads them from its journal.
+
+#![no_main]
+
+use libfuzzer_sys::fuzz_target;
+use tidemark_fuzz::mesh::SAMPLE;
+use tidemark_fuzz::{sow, survives};
+use tidemark_protocol::Record;
+use tidemark_types::encode;
+
+fuzz_target!(init: sow("records", SAMPLE.stores[0].journal.iter().map(encode)), |bytes: &[u8]| {
+    survives::<Vec<Record>>(bytes);
+});

@@ -1,0 +1,190 @@
+//! A liar with a real key, among three honest validators that serve clients and restart.
+//!
+//! Whatever it sends, they must not panic, spin, grow or blame each other, must finalize the same
+//! batches soon, and must honour every receipt.
+
+#![no_main]
+
+use std::sync::Arc;
+
+use arbitrary::Arbitrary;
+use libfuzzer_sys::fuzz_target;
+use tidemark_fuzz::mesh::Mesh;
+use tidemark_fuzz::network::{GENESIS, KEYS, submission};
+use tidemark_fuzz::{HEAP, sow};
+use tidemark_protocol::{Digest, Input, Message, Packet, Tip};
+use tidemark_types::{
+    Epoch, Hash, Height, Parcel, ParcelHeader, ValidatorId, ValidatorSet, decode, encode, merkle,
+};
+
+/// It also runs a real validator under its key, so that it can be taken seriously.
+const LIAR: ValidatorId = ValidatorId(3);
+const MOVES: usize = 48;
+/// The most that a run may add to the heap, the mesh's own record of it included.
+const GROWTH: usize = 8 << 20;
+
+/// A `to` is a bitmap of validators. Earlier things are counted from the latest.
+#[derive(Arbitrary, Debug)]
+enum Move {
+    Wait(u8),
+    Submit {
+        to: u8,
+        late: bool,
+        numbers: Vec<u8>,
+    },
+    Restart(u8),
+    /// Silences the liar's real validator, or lets it speak again.
+    Gag(bool),
+    /// Sends a packet that anyone has sent, with some bytes changed and its own parts signed again.
+    Mangle {
+        to: u8,
+        packet: u8,
+        edits: Vec<(u16, u8)>,
+    },
+    Parcel {
+        to: u8,
+        ahead: u8,
+        after: Option<u8>,
+        numbers: Vec<u8>,
+        closes: bool,
+    },
+    Digest {
+        to: u8,
+        ahead: u8,
+        tips: [Option<(u8, i8)>; 4],
+        clock: u64,
+    },
+}
+
+struct Liar {
+    mesh: Mesh,
+    /// The parcels that it has made up.
+    forged: Vec<ParcelHeader>,
+}
+
+impl Liar {
+    fn play(&mut self, play: Move) {
+        let epoch = self.mesh.epoch();
+        match play {
+            Move::Wait(ticks) => (0..ticks % 32).for_each(|_| self.mesh.tick()),
+            Move::Submit { to, late, numbers } => {
+                let sign = |number| submission(epoch.minus(late.into()), number);
+                self.mesh.submit(ValidatorId(to % 4), numbers.into_iter().map(sign).collect());
+            }
+            Move::Restart(validator) => self.mesh.restart(ValidatorId(validator % 4)),
+            Move::Gag(on) => self.mesh.gagged = on.then_some(LIAR).into_iter().collect(),
+            Move::Mangle { to, packet, edits } => {
+                let mut bytes = encode(latest(&self.mesh.packets, packet).unwrap());
+                let size = bytes.len();
+                edits.into_iter().for_each(|(at, byte)| bytes[usize::from(at) % size] = byte);
+                if let Ok(packet) = decode(&bytes) {
+                    self.send(to, packet);
+                }
+            }
+            Move::Parcel { to, ahead, after, numbers, closes } => {
+                let parent = after.and_then(|back| latest(&self.headers(LIAR), back).copied());
+                let epoch = parent.map_or(epoch.plus((ahead % 3).into()), |parent| parent.epoch);
+                let submissions: Vec<_> = numbers.iter().map(|&n| submission(epoch, n)).collect();
+                let header = ParcelHeader {
+                    epoch,
+                    lane: LIAR,
+                    height: Height(parent.map_or(0, |parent| parent.height.0 + 1)),
+                    previous: parent.map_or(Hash::ZERO, |parent| parent.hash()),
+                    count: submissions.len() as u32,
+                    root: merkle::Tree::new(&submissions).root(),
+                    shown: None,
+                    closes,
+                };
+                self.forged.push(header);
+                let signed = header.sign(&GENESIS, &KEYS[LIAR.index()]);
+                self.say(
+                    to,
+                    Message::Parcel(Arc::new(Parcel { signed, shown: None, submissions })),
+                );
+            }
+            Move::Digest { to, ahead, tips, clock } => {
+                let tip = |(lane, tip): (ValidatorId, Option<(u8, i8)>)| {
+                    let (back, error) = tip?;
+                    let header = *latest(&self.headers(lane), back)?;
+                    let height = header.height.0.saturating_add_signed((error / 64).into());
+                    Some(Tip { height: Height(height), hash: header.hash() })
+                };
+                let digest = Digest {
+                    epoch: epoch.plus((ahead % 3).into()).minus(1),
+                    owner: LIAR,
+                    tips: GENESIS.committee().members().zip(tips).map(tip).collect(),
+                    clock: Epoch(clock),
+                    hint: ValidatorSet(clock.into()),
+                    evidence: Vec::new(),
+                };
+                self.say(to, Message::Digest(Arc::new(digest.sign(&GENESIS, &KEYS[LIAR.index()]))));
+            }
+        }
+    }
+
+    /// Every header seen or forged in a lane.
+    fn headers(&self, lane: ValidatorId) -> Vec<ParcelHeader> {
+        let messages = self.mesh.packets.iter().flat_map(|packet| &packet.messages);
+        let seen = messages.flat_map(Message::parcels).map(|parcel| parcel.header());
+        seen.chain(&self.forged).filter(|header| header.lane == lane).copied().collect()
+    }
+
+    fn say(&mut self, to: u8, message: Message) {
+        self.send(to, Packet { position: None, messages: vec![message] });
+    }
+
+    fn send(&mut self, to: u8, mut packet: Packet) {
+        let key = &KEYS[LIAR.index()];
+        for message in &mut packet.messages {
+            match message {
+                Message::Parcel(parcel) if parcel.header().lane == LIAR => {
+                    Arc::make_mut(parcel).signed = parcel.header().sign(&GENESIS, key);
+                }
+                Message::Digest(signed) if signed.digest.owner == LIAR => {
+                    *signed = Arc::new(signed.digest.clone().sign(&GENESIS, key));
+                }
+                _ => {}
+            }
+        }
+        for peer in (ValidatorSet(to.into()) & GENESIS.committee().everyone()).iter() {
+            self.mesh.give(peer, Input::Packet(LIAR, packet.clone()));
+        }
+    }
+}
+
+fn latest<T>(items: &[T], back: u8) -> Option<&T> {
+    items.iter().rev().cycle().nth(back.into())
+}
+
+fuzz_target!(init: sow("validator", seeds()), |bytes: &[u8]| check(bytes));
+
+fn check(bytes: &[u8]) {
+    let mut liar = Liar { mesh: Mesh::serving(), forged: Vec::new() };
+    let before = HEAP.allocated();
+    let mut input = arbitrary::Unstructured::new(bytes);
+    for _ in 0..MOVES {
+        if !input.is_empty() {
+            liar.play(input.arbitrary().unwrap());
+        }
+    }
+    let mut mesh = liar.mesh;
+    mesh.finish(mesh.epoch());
+    assert!(HEAP.allocated() < before + GROWTH);
+
+    let honest = &mesh.stores[..LIAR.index()];
+    let archive = honest.iter().map(|store| &store.archive).max_by_key(|it| it.len()).unwrap();
+    for (store, blamed) in honest.iter().zip(mesh.blamed) {
+        assert!(blamed.is_subset(ValidatorSet::of(LIAR)));
+        assert!(store.archive.iter().zip(archive).all(|(a, b)| a.header() == b.header()));
+    }
+    for receipt in &mesh.receipts {
+        if let Some(in_time) = archive.get(..=receipt.deadline().0 as usize) {
+            assert_eq!(in_time.iter().filter(|batch| batch.lists(receipt.claim())).count(), 1);
+        }
+    }
+}
+
+/// Any bytes are a list of moves, so noise is as good a seed as any.
+fn seeds() -> impl Iterator<Item = Vec<u8>> {
+    (0..16).map(|seed| (0..16).flat_map(|block| Hash::of(&[seed, block]).0).collect())
+}
