@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
@@ -125,9 +124,9 @@ impl Failover {
         let fresh = self.committee.everyone() - self.asked;
         let rested = self.not_before.iter().filter(|&(_, &at)| at <= now).map(|(&id, _)| id);
         let again = rested.collect::<ValidatorSet>() - self.waiting;
-        [fresh - self.letdowns.failed - self.letdowns.silent, fresh, again]
-            .into_iter()
-            .find_map(|choice| choice.iter().choose(&mut rand::rng()))
+        let choices = [fresh - self.letdowns.failed - self.letdowns.silent, fresh, again];
+        let choice = choices.into_iter().find(|choice| !choice.is_empty())?;
+        choice.iter().nth(rand::random_range(0..choice.len()))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Getting receipts: sends what [`Failover`] says to, and judges the answers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -46,13 +47,17 @@ impl Client {
         let mut items: Vec<_> = submissions.iter().map(Item::new).collect();
         let (letdowns, congestion) = (*suspects.0.lock(), self.congestion.factor());
         let mut failover = Failover::new(genesis.committee(), first, letdowns, congestion, now);
-        let sole = first.len() == 1;
+        let mut request = Request::for_unsettled(&items, first.len() == 1);
         let mut attempts: FuturesUnordered<_> =
-            first.iter().map(|validator| attempt(self, validator, &items, sole)).collect();
+            first.iter().map(|validator| request.send(self, validator)).collect();
 
-        while now < give_up_at && items.iter().any(|item| !item.settled) {
+        while now < give_up_at && unsettled(&items).next().is_some() {
             while let Some(validator) = failover.next(now) {
-                attempts.push(attempt(self, validator, &items, true));
+                // Whoever is asked now is asked because the others are too slow, so must not wait.
+                if !request.sole || unsettled(&items).count() < request.places.len() {
+                    request = Request::for_unsettled(&items, true);
+                }
+                attempts.push(request.send(self, validator));
             }
             if attempts.is_empty() && failover.wake_at() >= give_up_at {
                 break;
@@ -118,25 +123,41 @@ impl Client {
 struct Answer {
     validator: ValidatorId,
     /// Which items it was asked about.
-    places: Vec<usize>,
+    places: Arc<[usize]>,
     reply: Result<Bytes, Error>,
     took: Duration,
 }
 
-/// Sends the unsettled items to one validator. It borrows nothing, so that it can be left to linger.
-fn attempt(
-    client: &Client,
-    validator: ValidatorId,
-    items: &[Item],
+/// A request for some of the items, encoded once however many validators it goes to.
+struct Request {
+    places: Arc<[usize]>,
     sole: bool,
-) -> impl Future<Output = Answer> + use<> {
-    let unsettled = items.iter().enumerate().filter(|(_, item)| !item.settled);
-    let (places, submissions) = unsettled.map(|(place, item)| (place, *item.submission)).unzip();
-    let json = serde_json::to_vec(&SubmitRequest { submissions, sole }).expect("it is plain data");
-    let server = client.validator(validator).clone();
-    let start = Instant::now();
-    async move {
-        let reply = server.submit(json.into()).await;
-        Answer { validator, places, reply, took: start.elapsed() }
+    json: Bytes,
+}
+
+impl Request {
+    fn for_unsettled(items: &[Item], sole: bool) -> Self {
+        let places: Arc<[_]> = unsettled(items).collect();
+        let submissions = places.iter().map(|&place| *items[place].submission).collect();
+        let json = serde_json::to_vec(&SubmitRequest { submissions, sole });
+        Self { places, sole, json: json.expect("a request is plain data").into() }
     }
+
+    /// The future borrows nothing, so that it can be left to linger.
+    fn send(
+        &self,
+        client: &Client,
+        validator: ValidatorId,
+    ) -> impl Future<Output = Answer> + use<> {
+        let (places, json) = (self.places.clone(), self.json.clone());
+        let (server, start) = (client.validator(validator).clone(), Instant::now());
+        async move {
+            let reply = server.submit(json).await;
+            Answer { validator, places, reply, took: start.elapsed() }
+        }
+    }
+}
+
+fn unsettled(items: &[Item]) -> impl Iterator<Item = usize> {
+    (0..items.len()).filter(|&place| !items[place].settled)
 }
