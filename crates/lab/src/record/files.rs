@@ -49,7 +49,7 @@ impl Manifest {
     }
 }
 
-/// One shard's sends. Compression takes each from 70 bytes to about 15, since hashes repeat.
+/// One shard's sends. Compression takes each from 75 bytes to about 11, since hashes repeat.
 pub(crate) struct SendLog(BufWriter<zstd::Encoder<'static, File>>);
 
 impl SendLog {
