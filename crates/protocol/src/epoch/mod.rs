@@ -126,7 +126,7 @@ impl OpenEpoch {
             cx.broadcast(Message::Ballot(self.epoch, Box::new(ballot)));
         }
         // Liars must not use the time before the cutoff to load us with forks for our pick to list.
-        if self.has_ended(cx) {
+        if self.heard.len() > cx.committee().faults() || self.has_ended(cx) {
             self.fetch(cx, checking);
         }
 

@@ -87,6 +87,14 @@ fn a_digest_that_lists_a_tip_at_a_false_height_does_not_keep_us_from_asking_its_
 }
 
 #[test]
+fn nothing_is_fetched_for_a_digest_until_someone_honest_has_ended_the_epoch() {
+    let mut scene = Scene::new(4);
+    let [.., tip] = scene.chain(0);
+    scene.hear_digest(LIAR, 2, &tip);
+    assert!(scene.pulls_within_patience().is_empty());
+}
+
+#[test]
 fn a_long_fork_is_fetched_in_full_although_another_holder_supplied_its_middle() {
     let mut scene = Scene::new(4);
     let ([ours, ..], [first, middle, last]) = (scene.chain(0), scene.chain(1));
