@@ -26,5 +26,5 @@ What was wrong, how it was found, and what changed.
 - **Liars could stop the mesh for good** (simulator, once in the first 4,000 seeds of "pick one"). A
   validator voted 0 on the other picks as soon as it had itself decided 1 on one. Liars led two pairs
   to decide for different picks, and each pair voted 0 on the other's. The fifth honest validator had
-  decided nothing, so it counted no 0, and neither agreement could end. A 0 now waits for a quorum of
-  DONEs, which everyone is bound to see.
+  decided nothing, so it counted no 0, and neither agreement could end. A first-round 0 now counts for
+  everyone, and only casting one waits for a winner ([common-subset.md](common-subset.md)).

@@ -16,10 +16,11 @@
 //! 5. On deciding send DONE and go on, since others may need our votes. f+1 DONEs decide; only a
 //!    quorum of them stops the instance.
 //!
-//! Step 1 is left out wherever its work is already done. In round 0 the caller *admits* values,
-//! and promises that what one honest validator admits, all will. And a fixed coin's value, if
-//! accepted in its round, stays accepted in the next, since nobody can have decided against it
-//! (Crain). So only the estimate that goes against a fixed coin needs BVALs.
+//! Step 1 is left out wherever its work is already done. In round 0 we cast AUX for a value that the
+//! caller *admits*. It promises that if one honest validator admits 1, all will; 0 needs no reason,
+//! and always counts. And a fixed coin's value, if accepted in its round, stays accepted in the
+//! next, since nobody can have decided against it (Crain). So only the estimate that goes against a
+//! fixed coin needs BVALs.
 //!
 //! Our own votes are counted with the others'. They are all that a restart has to bring back.
 
@@ -86,7 +87,7 @@ impl Agreement {
         [!FIXED_COINS[0], FIXED_COINS[0]].into_iter().find(leans)
     }
 
-    /// Accepts a value in round 0.
+    /// Lets us vote for a value in round 0.
     pub fn admit(&mut self, value: bool) {
         self.admitted[usize::from(value)] = true;
     }
@@ -125,6 +126,13 @@ impl Agreement {
         // Step 5.
         if let Some(value) = self.done.reaching(voice.committee.faults() + 1) {
             self.decide(value, voice);
+        }
+        // Step 4, in hindsight: one liar's AUX can spoil our view, but it can't delay a decision.
+        let quorum = voice.committee.quorum();
+        let is_won =
+            |(votes, coin): &(&Votes, bool)| votes.auxs.backers(View::Only(*coin)).len() >= quorum;
+        if let Some((_, coin)) = self.rounds.iter().zip(FIXED_COINS).find(is_won) {
+            self.decide(coin, voice);
         }
         while self.stopped_at(voice.committee).is_none() {
             self.relay(voice);
@@ -186,10 +194,12 @@ impl Agreement {
         let votes = &self.rounds[usize::from(self.round)];
         // A value that is merely carried over must not sway us before it is someone honest's
         // estimate, or a late delivery could split validators who had all come to agree.
-        let sways = |value: bool| {
-            self.round == 0
-                || votes.bvals[usize::from(value)].len() >= committee.quorum()
-                || votes.auxs.backers(View::Only(value)).len() > committee.faults()
+        let sways = |value: bool| match self.round {
+            0 => self.admitted[usize::from(value)],
+            _ => {
+                votes.bvals[usize::from(value)].len() >= committee.quorum()
+                    || votes.auxs.backers(View::Only(value)).len() > committee.faults()
+            }
         };
         let decisive = fixed_coin(self.round).unwrap_or(true);
         [decisive, !decisive]
@@ -198,7 +208,7 @@ impl Agreement {
     }
 
     fn is_accepted(&self, round: Round, value: bool, quorum: usize) -> bool {
-        let Some(before) = round.checked_sub(1) else { return self.admitted[usize::from(value)] };
+        let Some(before) = round.checked_sub(1) else { return !value || self.admitted[1] };
         self.rounds[usize::from(round)].bvals[usize::from(value)].len() >= quorum
             || (fixed_coin(before) == Some(value) && self.is_accepted(before, value, quorum))
     }

@@ -6,8 +6,8 @@
 //! 1. Holding a quorum of digests, send their hashes as your **pick**.
 //! 2. Picks go by reliable broadcast: echo one when you hold all its digests. Echoes of the
 //!    **favourite**, who is first in the order, are signed, which delivers its pick a step sooner.
-//! 3. Each pick has a binary agreement. In its first round 1 is accepted on delivering the pick,
-//!    and 0 once a quorum has decided 1 in any one agreement. So they can't all decide 0.
+//! 3. Each pick has a binary agreement. Vote 1 on delivering the pick, or else 0 once any of the
+//!    agreements has decided 1. So they can't all decide 0.
 //! 4. Having delivered f+1 picks, promise NEVER to echo those that have not even arrived. A quorum
 //!    of NEVERs decides 0 at once, so the absent cost no round of voting.
 //! 5. The subset is the first pick in the order whose agreement decides 1.
@@ -270,8 +270,7 @@ impl Subset {
     fn vote(&mut self) {
         let running = self.running();
         running.iter().for_each(|owner| self.candidates[owner.index()].vote(&mut self.voice));
-        // Our own decision is not enough. Others may be unable to reach it without counting a 0.
-        if !self.sure().is_empty() {
+        if !self.those(|it| it.agreement.decision() == Some(true)).is_empty() {
             for owner in running.iter() {
                 let agreement = &mut self.candidates[owner.index()].agreement;
                 agreement.admit(false);
@@ -280,17 +279,13 @@ impl Subset {
         }
     }
 
-    /// Those whose agreements every honest validator is bound to decide 1.
-    fn sure(&self) -> ValidatorSet {
-        self.those(|it| it.agreement.stopped_at(self.voice.committee) == Some(true))
-    }
-
     /// All but those behind a sure winner. They can't matter, and liars would have us toss coins
     /// for them.
     fn running(&self) -> ValidatorSet {
-        let sure = self.sure();
+        let committee = self.voice.committee;
+        let sure = self.those(|it| it.agreement.stopped_at(committee) == Some(true));
         let moot = self.order.iter().skip_while(|it| !sure.contains(**it)).skip(1);
-        self.voice.committee.everyone() - moot.copied().collect()
+        committee.everyone() - moot.copied().collect()
     }
 
     /// Steps 5 and 6: who wins, and from which seat in the order.

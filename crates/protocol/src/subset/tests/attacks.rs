@@ -135,6 +135,33 @@ fn a_value_is_relayed_in_a_round_already_left() {
 }
 
 #[test]
+fn a_value_accepted_late_sways_a_validator_only_once_someone_honest_backs_it() {
+    let mut table = Table::new(&Founders::new(4), Epoch(0), 2, [false, false, true]);
+    [1, 0].into_iter().for_each(|seat| table.push(seat, Vote::Bval(2, false)));
+    table.push(0, Vote::Aux(2, false));
+    table.push(0, Vote::Bval(2, true));
+    table.hear(0, LIAR, Vote::Aux(3, true));
+    assert!(!table.said(0).contains(&Vote::Aux(3, true)));
+
+    table.hear(0, ValidatorId(2), Vote::Aux(3, true));
+    assert!(table.said(0).contains(&Vote::Aux(3, true)));
+}
+
+#[test]
+fn a_value_that_the_coin_went_against_is_not_carried_over() {
+    let mut table = Table::new(&Founders::new(4), Epoch(0), 1, [false, false, true]);
+    [0, 1].into_iter().for_each(|seat| table.push(seat, Vote::Bval(1, false)));
+    table.push(0, Vote::Bval(1, true));
+    table.push(0, Vote::Aux(1, false));
+    assert_eq!(table.seats[0].0.decision(), Some(false));
+
+    // Were the liar's 1 to count, the view would be {0,1}, and the next coin would undo the decision.
+    table.hear(0, LIAR, Vote::Aux(2, true));
+    table.hear(0, ValidatorId(1), Vote::Aux(2, false));
+    assert!(table.said(0).iter().all(|vote| vote.round() < Some(3)));
+}
+
+#[test]
 fn a_validator_that_decides_alone_goes_on_voting_until_the_others_have_decided() {
     let mut table = Table::new(&Founders::new(4), Epoch(0), 2, [true, true, false]);
     [0, 1].into_iter().for_each(|seat| table.push(seat, Vote::Bval(2, true)));
@@ -145,6 +172,19 @@ fn a_validator_that_decides_alone_goes_on_voting_until_the_others_have_decided()
 
     (0..3).cycle().take(30).for_each(|seat| table.deliver(seat, |_| true));
     assert_eq!(decisions(&table), [Some(true); 3]);
+}
+
+#[test]
+fn a_zero_counts_in_the_first_round_even_for_those_who_may_not_cast_one() {
+    // Seat 2 has seen another pick win. The others can't see that win without its help here.
+    let mut table = Table::new(&Founders::new(4), Epoch(0), 0, [true, true, false]);
+    for (seat, value) in [(0, true), (1, true), (2, false), (2, true)] {
+        let (agreement, voice) = &mut table.seats[seat];
+        agreement.admit(value);
+        agreement.advance(voice);
+    }
+    (0..3).cycle().take(30).for_each(|seat| table.deliver(seat, |_| true));
+    assert!(table.seats.iter().all(|(seat, _)| seat.decision() == Some(true)));
 }
 
 #[test]

@@ -88,7 +88,7 @@ fn four_validators_agree_through_every_rare_path() {
     use Mark::{
         BadCoinShare, FavouriteSkipped, LateBvalRelay, PickAbandoned, ReadyAmplified, RealCoin,
     };
-    let runs = play_all(4, 0..4000);
+    let runs = play_all(4, 0..12_000);
     assert!(runs.iter().any(|(signed_twice, _)| *signed_twice));
     for mark in
         [ReadyAmplified, PickAbandoned, FavouriteSkipped, LateBvalRelay, RealCoin, BadCoinShare]

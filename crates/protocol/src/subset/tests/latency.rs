@@ -12,6 +12,7 @@ use super::mesh::{Conduct, Mesh, Network, Time};
 
 const GRACE: Time = 50;
 const PER_MESSAGE: Time = 2;
+/// A sample, to catch a step gained or lost. `journal/common-subset.md` has the tails of 400.
 const RUNS: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -85,21 +85,63 @@ fn a_pick_echoed_before_a_restart_is_still_the_only_one_and_can_still_be_shown()
     assert_eq!(subset.step().ballot.unwrap().picks[&LIAR], pick(3));
 }
 
-/// Otherwise liars can lead two validators to decide for different picks, and each to cast 0 against
-/// the other's. A third, who has decided nothing and so counts no 0, then ends neither agreement.
 #[test]
-fn deciding_for_one_pick_is_no_reason_to_vote_against_another_until_a_quorum_has() {
-    let (winner, peers) = (ValidatorId(1), [ValidatorId(1), LIAR]);
-    let mut subset = start(&Founders::new(4), 0, 0, Vec::new());
-    let mut votes_after = |vote| {
-        let mut ballot = Ballot { readies: [(winner, pick(3).hash())].into(), ..Ballot::default() };
-        ballot.cast(winner, vote);
-        peers.iter().for_each(|peer| subset.receive(*peer, ballot.clone()).unwrap());
-        subset.step().ballot.unwrap().votes
+fn agreements_behind_the_winner_are_left_only_once_a_quorum_is_done_with_it() {
+    let founders = Founders::new(4);
+    let mut subset = start(&founders, 0, 0, Vec::new());
+    let mut answers = |subject: ValidatorId, vote| {
+        let ballot =
+            Ballot { votes: [(vote, ValidatorSet::of(subject))].into(), ..Ballot::default() };
+        for id in [1, 2, 3] {
+            subset.receive(ValidatorId(id), endorsing(&founders, id, 0)).unwrap();
+            subset.receive(ValidatorId(id), ballot.clone()).unwrap();
+        }
+        let votes = subset.step().ballot.unwrap_or_default().votes;
+        votes.get(&Vote::Done(true)).is_some_and(|subjects| subjects.contains(subject))
     };
-    let votes = votes_after(Vote::Aux(0, true));
-    assert!(votes.contains_key(&Vote::Done(true)) && !votes.contains_key(&Vote::Aux(0, false)));
-    assert!(votes_after(Vote::Done(true))[&Vote::Aux(0, false)].contains(LIAR));
+    assert!(answers(LIAR, Vote::Aux(0, true)));
+    assert!(answers(ORDER[2], Vote::Done(true)));
+    assert!(!answers(ORDER[3], Vote::Done(true)));
+}
+
+/// Each of the two then votes 0 on the other's pick. The third has decided nothing, and the liar
+/// falls silent, so nothing ends unless the third counts those votes.
+#[test]
+fn two_who_are_led_to_decide_for_different_picks_do_not_strand_the_third() {
+    let founders = Founders::new(4);
+    let mut subsets = [0, 1, 2].map(|id| start(&founders, id, 0, Vec::new()));
+    let mut exchange = |hears_of: [u128; 3], with_liar: bool| {
+        for to in (0..3).cycle().take(60) {
+            let subjects = ValidatorSet(hears_of[to]);
+            for from in (0..3).filter(|from| *from != to) {
+                let ballot = about(subjects, subsets[from].repeat().unwrap_or_default());
+                subsets[to].receive(ValidatorId(from as u8), ballot).unwrap();
+            }
+            if with_liar {
+                let echoes = subjects.iter().map(|owner| (owner, pick(3).hash())).collect();
+                let mut ballot =
+                    Ballot { readies: Clone::clone(&echoes), echoes, ..Ballot::default() };
+                ballot.votes.extend((to < 2).then_some((Vote::Aux(0, true), subjects)));
+                subsets[to].receive(LIAR, ballot).unwrap();
+            }
+            let _ = subsets[to].step();
+        }
+        subsets.each_ref().map(|subset| {
+            (subset.those(|it| it.agreement.decision() == Some(true)).0, subset.outcome())
+        })
+    };
+    assert_eq!(exchange([0b01, 0b10, 0b11], true), [(0b01, None), (0b10, None), (0, None)]);
+    let [a, b, c] = exchange([0b1111; 3], false).map(|(_, outcome)| outcome.unwrap());
+    assert!(a == b && b == c);
+}
+
+/// The part of a ballot that concerns these validators' picks.
+fn about(subjects: ValidatorSet, mut ballot: Ballot) -> Ballot {
+    ballot.picks.retain(|owner, _| subjects.contains(*owner));
+    ballot.echoes.retain(|owner, _| subjects.contains(*owner));
+    ballot.readies.retain(|owner, _| subjects.contains(*owner));
+    ballot.votes.values_mut().for_each(|all| *all = *all & subjects);
+    ballot
 }
 
 #[test]
