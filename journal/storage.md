@@ -65,6 +65,7 @@ old disk, which recovery handles anyway.
 
 ## What it costs
 
-Damage deep in the archive is found only when that batch is read. The archive is then cut there and
-refilled from peers, although the batches after it may be sound: one way to recover, rather than two.
+Damage deep in the archive is found only when that batch is read. That batch alone is then fetched
+from a peer into a second, small archive. Cutting the first one there was simpler, and could stop the
+mesh: see [bugs.md](bugs.md).
 Until the first segments are freed, a few epochs after each start, syncs cost what appends do.

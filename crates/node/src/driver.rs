@@ -23,47 +23,37 @@ use crate::report::RECENT;
 /// How stale the published status may be, if no event or batch refreshes it.
 const STATUS_MS: u64 = 100;
 
-/// Drives machines from `make` until the inbox closes or the disk fails. Each is built from what
-/// the disk holds, and another is needed only when the archive turns out to be damaged.
+/// Builds a machine from what the disk holds, and drives it until the inbox closes or the disk fails.
 pub fn drive<M: Machine>(
     folder: &Folder,
     handle: &Handle,
     outbox: &Outbox,
     workers: usize,
-    mut make: impl FnMut(Vec<Arc<FinalBatch>>, Vec<Record>) -> M,
+    make: impl FnOnce(Vec<Arc<FinalBatch>>, Vec<Record>) -> M,
 ) -> Result<()> {
     let Handle { inbox, history, report } = handle;
-    loop {
-        let next = history.next();
-        let recent =
-            (next.minus(RECENT as u32).0..next.0).map(|epoch| history.outline(Epoch(epoch)));
-        recent.flatten().for_each(|outline| report.finalized(&outline.batch.header, None));
+    let next = history.next();
+    let recent = (next.minus(RECENT as u32).0..next.0).map(|epoch| history.outline(Epoch(epoch)));
+    recent.flatten().for_each(|outline| report.finalized(&outline.batch.header, None));
 
-        let (writer, records) = Writer::open(folder, history.clone())?;
-        let mut pool = Builder::new_current_thread();
-        let mut driver = Driver {
-            machine: make(history.latest(), records),
-            disk: Metered { writer, handle },
-            handle,
-            outbox,
-            workers: pool.max_blocking_threads(workers).thread_name("worker").build()?,
-            origin: Instant::now(),
-            tickets: 0,
-            waiting: HashMap::new(),
-            status_due: 0,
-        };
-        let mut deadline = driver.turn(Turn::default())?;
-        while !history.is_damaged() {
-            let Some(turn) = inbox.take(deadline) else { return Ok(()) };
-            deadline = driver.turn(turn)?;
-        }
-
-        // No job of this machine's may come back to the next.
-        drop(driver);
-        drop(inbox.take(Instant::now()));
-        report.restarting();
-        history.mend()?;
+    let (writer, records) = Writer::open(folder, history.clone())?;
+    let mut pool = Builder::new_current_thread();
+    let mut driver = Driver {
+        machine: make(history.latest(), records),
+        disk: Metered { writer, handle },
+        handle,
+        outbox,
+        workers: pool.max_blocking_threads(workers).thread_name("worker").build()?,
+        origin: Instant::now(),
+        tickets: 0,
+        waiting: HashMap::new(),
+        status_due: 0,
+    };
+    let mut deadline = driver.turn(Turn::default())?;
+    while let Some(turn) = inbox.take(deadline) {
+        deadline = driver.turn(turn)?;
     }
+    Ok(())
 }
 
 struct Driver<'a, M> {

@@ -83,7 +83,7 @@ impl Handle {
         self.report.render()
     }
 
-    /// Follows the first epoch that has no batch here. It goes back only if the archive is damaged.
+    /// Follows the first epoch that has no batch here.
     pub fn next(&self) -> watch::Receiver<Epoch> {
         self.history.watch()
     }

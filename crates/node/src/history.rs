@@ -1,9 +1,9 @@
 //! The final batches, as every thread but the driver sees them: only once they are on disk.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tidemark_store::{Archive, Error, Folder};
 use tidemark_types::api::Offer;
 use tidemark_types::{Epoch, FinalBatch, Genesis};
@@ -13,47 +13,53 @@ use tracing::error;
 /// The archive, in which each epoch's record is its batch in the compact form.
 pub struct History {
     archive: Archive,
+    /// Peers' copies of batches that are damaged in the archive, and each one's number there.
+    patches: Archive,
+    patched: RwLock<BTreeMap<Epoch, u64>>,
+    /// The epochs that a reader has found damaged.
+    holes: watch::Sender<BTreeSet<Epoch>>,
     /// The last few batches. The protocol holds the same ones, so they cost no memory.
     recent: RwLock<VecDeque<Arc<FinalBatch>>>,
     window: usize,
     next: watch::Sender<Epoch>,
-    /// The first epoch that a reader found damaged.
-    damage: Mutex<Option<u64>>,
 }
 
 impl History {
     pub fn open(folder: &Folder, genesis: &Genesis) -> Result<Self, Error> {
+        let patches = Archive::open(folder, "patches")?;
+        let epoch_of = |number| {
+            let (signed, _) = FinalBatch::outline(&patches.read(number).ok()??).ok()?;
+            Some((signed.header.epoch, number))
+        };
         let history = Self {
             archive: Archive::open(folder, "batches")?,
+            patched: RwLock::new((0..patches.count()).filter_map(epoch_of).collect()),
+            patches,
+            holes: watch::Sender::default(),
             recent: RwLock::default(),
             window: genesis.limits().late_window as usize,
             next: watch::Sender::default(),
-            damage: Mutex::default(),
         };
-        history.mend()?;
+        history.load_recent()?;
         Ok(history)
     }
 
-    /// Whether a reader has met damage since the last [`mend`](Self::mend).
-    pub fn is_damaged(&self) -> bool {
-        self.damage.lock().is_some()
-    }
-
-    /// Cuts the archive before any known damage, and loads its last batches. Peers have the rest.
-    pub fn mend(&self) -> Result<(), Error> {
+    /// The protocol cannot go on without the last batches, so the archive is cut before any damage
+    /// among them. The validator then finds that it has forgotten, and recovers.
+    fn load_recent(&self) -> Result<(), Error> {
         loop {
-            let damage = self.damage.lock().take();
-            if let Some(epoch) = damage {
-                self.archive.cut(epoch)?;
-            }
             let next = self.archive.count();
-            self.recent.write().clear();
             let last = next.saturating_sub(self.window as u64)..next;
-            let batches = last.map(|epoch| self.batch(Epoch(epoch)));
-            if let Some(batches) = batches.collect() {
-                *self.recent.write() = batches;
-                self.next.send_replace(Epoch(next));
-                return Ok(());
+            match last.map(|epoch| self.batch(Epoch(epoch)).ok_or(epoch)).collect() {
+                Ok(batches) => {
+                    *self.recent.write() = batches;
+                    self.next.send_replace(Epoch(next));
+                    return Ok(());
+                }
+                Err(damaged) => {
+                    self.archive.cut(damaged)?;
+                    self.close_hole(Epoch(damaged));
+                }
             }
         }
     }
@@ -102,7 +108,7 @@ impl History {
     pub fn batch(&self, epoch: Epoch) -> Option<Arc<FinalBatch>> {
         self.recent(epoch).or_else(|| {
             let batch = FinalBatch::from_bytes(&self.bytes(epoch)?);
-            batch.map(Arc::new).map_err(|error| self.damaged(epoch.0, &error)).ok()
+            batch.map(Arc::new).map_err(|error| self.damaged(epoch, &error)).ok()
         })
     }
 
@@ -110,25 +116,45 @@ impl History {
     pub fn outline(&self, epoch: Epoch) -> Option<Offer> {
         self.recent(epoch).map(|batch| Offer::from(&*batch)).or_else(|| {
             let outline = FinalBatch::outline(&self.bytes(epoch)?);
-            let (batch, results) = outline.map_err(|error| self.damaged(epoch.0, &error)).ok()?;
+            let (batch, results) = outline.map_err(|error| self.damaged(epoch, &error)).ok()?;
             Some(Offer { batch, results })
         })
     }
 
     /// A batch in its compact form.
     pub fn bytes(&self, epoch: Epoch) -> Option<Vec<u8>> {
-        let unreadable = |error| match error {
-            Error::Damaged { index, .. } => self.damaged(index, &error),
-            _ => self.damaged(epoch.0, &error),
+        let patch = |error| match self.patched.read().get(&epoch).copied() {
+            Some(number) => self.patches.read(number),
+            None => Err(error),
         };
-        self.archive.read(epoch.0).map_err(unreadable).ok()?
+        let bytes = self.archive.read(epoch.0).or_else(patch);
+        bytes.map_err(|error| self.damaged(epoch, &error)).ok()?
     }
 
-    fn damaged(&self, epoch: u64, error: &dyn std::error::Error) {
-        let mut damage = self.damage.lock();
-        if damage.is_none_or(|known| epoch < known) {
-            error!(epoch, %error, "the archive is damaged: it will be cut, and refilled from peers");
-            *damage = Some(epoch);
+    /// Waits until some batch is known to be damaged, and names the oldest.
+    pub async fn next_hole(&self) -> Epoch {
+        let mut holes = self.holes.subscribe();
+        let holes = holes.wait_for(|holes| !holes.is_empty()).await.expect("we hold the sender");
+        *holes.first().expect("there is one")
+    }
+
+    /// Keeps a checked copy of a damaged batch, to be read in its place. One thread calls this.
+    pub fn patch(&self, epoch: Epoch, bytes: &[u8]) -> Result<(), Error> {
+        let number = self.patches.count();
+        self.patches.append(&[bytes])?;
+        self.patched.write().insert(epoch, number);
+        self.close_hole(epoch);
+        Ok(())
+    }
+
+    /// Takes an epoch off the list of holes, until a reader finds it damaged again.
+    pub fn close_hole(&self, epoch: Epoch) {
+        self.holes.send_if_modified(|holes| holes.remove(&epoch));
+    }
+
+    fn damaged(&self, epoch: Epoch, error: &dyn std::error::Error) {
+        if self.holes.send_if_modified(|holes| holes.insert(epoch)) {
+            error!(%epoch, %error, "the archive is damaged: peers will be asked for this batch");
         }
     }
 }

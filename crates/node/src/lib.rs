@@ -6,7 +6,7 @@
 //!  clients ──► API threads ───┘             └──► packets to the outbox, answers to clients
 //! ```
 //!
-//! Only the driver touches the protocol or writes the disk. The API, peers that are behind and the
+//! Only the driver touches the protocol or adds to its disk. The API, peers that are behind and the
 //! anchor log are all served from the archive, so they see a batch only once it is durable.
 
 mod anchoring;
@@ -18,6 +18,7 @@ mod handle;
 mod history;
 mod identity;
 mod inbox;
+mod mender;
 mod metrics;
 mod outbox;
 mod peers;

@@ -89,8 +89,8 @@ metrics! {
     journal_bytes: Gauge,
     /// The size of the archive.
     archive_bytes: Gauge,
-    /// Times that the archive was found damaged, and cut.
-    archive_cuts: Counter,
+    /// Times that an old batch was found damaged, and asked of peers.
+    archive_holes: Counter,
 
     /// The first epoch that the anchor log lacks, as of its last answer.
     anchor_next_epoch: Gauge,

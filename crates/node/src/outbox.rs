@@ -11,18 +11,20 @@ use tokio::task::spawn_blocking;
 
 use crate::Handle;
 use crate::history::History;
+use crate::mender::Mender;
 use crate::peers::{Arrival, Deliver, Peers};
 
 /// How many steps the driver may run ahead of the network's thread.
 const STEPS: usize = 64;
 
 /// Decodes what the links deliver, and leaves it for the driver.
-pub fn deliver_to(handle: Handle) -> Deliver {
+pub fn deliver_to(handle: Handle, mender: Arc<Mender>) -> Deliver {
     Arc::new(move |arrival| match arrival {
         Arrival::Connected(peer) => handle.inbox.connected(peer),
         Arrival::Packet { from, bytes, credit } => match decode::<Packet>(bytes) {
             Ok(packet) => {
                 handle.report.metrics.submission_deliveries.inc_by(packet.deliveries() as u64);
+                mender.overhear(from, &packet);
                 handle.inbox.packet(from, packet, credit);
             }
             Err(_) => handle.report.fault(from, &"sent a malformed packet"),
@@ -31,6 +33,7 @@ pub fn deliver_to(handle: Handle) -> Deliver {
 }
 
 /// The driver's way to its peers.
+#[derive(Clone)]
 pub struct Outbox {
     steps: mpsc::Sender<Vec<Envelope>>,
     serves: Arc<Serves>,
@@ -63,6 +66,11 @@ impl Outbox {
             // This fails only while the validator stops.
             let _ = self.steps.blocking_send(envelopes);
         }
+    }
+
+    /// The same for a task, which must not block.
+    pub async fn send_one(&self, envelope: Envelope) {
+        let _ = self.steps.send(vec![envelope]).await;
     }
 
     pub fn serve(&self, serve: Serve) {

@@ -116,12 +116,6 @@ impl Report {
         }
     }
 
-    /// Notes that the archive is about to be cut, and that nothing can be vouched for meanwhile.
-    pub fn restarting(&self) {
-        self.status.lock().state = State::Starting;
-        self.metrics.archive_cuts.inc();
-    }
-
     pub fn event(&self, event: Event, unix_ms: u64) {
         match event {
             Event::Phase(phase) => debug!(?phase, "entered a phase"),

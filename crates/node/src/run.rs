@@ -19,6 +19,7 @@ use tracing::info;
 use crate::disk::{self, Writer};
 use crate::driver::drive;
 use crate::identity::Identity;
+use crate::mender::Mender;
 use crate::outbox::{Outbox, deliver_to};
 use crate::peers::Peers;
 use crate::report::Report;
@@ -60,7 +61,7 @@ pub async fn terminated() {
 /// journal's records. It blocks, and the calling thread serves the peers.
 pub fn run_machine<M: Machine>(
     config: &Config,
-    mut make: impl FnMut(Setup, Vec<Arc<FinalBatch>>, Vec<Record>) -> M + Send,
+    make: impl FnOnce(Setup, Vec<Arc<FinalBatch>>, Vec<Record>) -> M + Send,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
     let cores = || thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
@@ -85,9 +86,12 @@ pub fn run_machine<M: Machine>(
     let handle = Handle { inbox: Arc::default(), history: history.clone(), report: report.clone() };
     let outbox = network.block_on(async {
         tokio::spawn(anchoring::fill(anchor_log, history.clone(), report.clone()));
-        let deliver = deliver_to(handle.clone());
+        let mender = Arc::<Mender>::default();
+        let deliver = deliver_to(handle.clone(), mender.clone());
         let peers = Peers::start(genesis, key, &addresses, peer_port, deliver, &report.metrics);
-        Outbox::start(peers, history)
+        let outbox = Outbox::start(peers, history);
+        tokio::spawn(mender.run(*me, handle.clone(), outbox.clone()));
+        outbox
     });
     let (serving, stop_serving) = oneshot::channel::<()>();
     let api = clients.spawn(api::serve(api_port, handle.clone(), async { _ = stop_serving.await }));

@@ -169,6 +169,41 @@ async fn a_batch_found_damaged_is_never_served_and_is_refilled_from_peers() {
 }
 
 #[tokio::test]
+async fn rot_in_old_batches_on_every_disk_stops_nobody_and_is_mended_for_good() {
+    let rig = Rig::start().await;
+    for index in 0..4 {
+        until("100 epochs", async || rig.server(index).header(Epoch(100)).await.ok()?).await;
+    }
+    for (fifth, node) in (1..).zip(VALIDATORS) {
+        let archive = rig.mesh.network.disk(node).join("batches.records");
+        let archive = fs::File::options().write(true).open(archive).unwrap();
+        let offset = archive.metadata().unwrap().len() * fifth / 5;
+        archive.write_all_at(&[0xff; 512], offset).unwrap();
+    }
+    let anchored = rig.anchored().await;
+    let unreadable = async || {
+        let mut count = 0;
+        for index in 0..4 {
+            for (epoch, &hash) in (0..100).map(Epoch).zip(&anchored) {
+                match rig.server(index).header(epoch).await {
+                    Ok(batch) => assert_eq!(batch.unwrap().hash, hash),
+                    Err(_) => count += 1,
+                }
+            }
+        }
+        count
+    };
+
+    assert!(unreadable().await >= 4);
+    rig.save().await;
+    until("the mending", async || (unreadable().await == 0).then_some(())).await;
+    rig.mesh.kill(&VALIDATORS);
+    rig.resume(&VALIDATORS).await;
+    assert_eq!(unreadable().await, 0);
+    assert!(VALIDATORS.iter().all(|&node| !rig.log(node).contains("recovering")));
+}
+
+#[tokio::test]
 async fn one_validator_refills_a_wiped_anchor_log_although_no_new_batch_comes() {
     let rig = Rig::start().await;
     rig.save().await;
