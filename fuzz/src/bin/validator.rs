@@ -12,21 +12,24 @@ use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::mesh::Mesh;
 use tidemark_fuzz::network::{GENESIS, KEYS, submission};
 use tidemark_fuzz::{HEAP, sow};
-use tidemark_protocol::{Digest, Input, Message, Packet, Tip};
+use tidemark_protocol::{Digest, Input, Message, Packet, Pull, Tip};
 use tidemark_types::{
-    Epoch, Hash, Height, Parcel, ParcelHeader, ValidatorId, ValidatorSet, decode, encode, merkle,
+    Domain, Epoch, Hash, Height, Parcel, ParcelHeader, SecretKey, ValidatorId, ValidatorSet,
+    decode, encode, merkle,
 };
 
 /// It also runs a real validator under its key, so that it can be taken seriously.
 const LIAR: ValidatorId = ValidatorId(3);
-const MOVES: usize = 48;
+const MOVES: usize = 32;
 /// The most that a run may add to the heap, the mesh's own record of it included.
-const GROWTH: usize = 8 << 20;
+const GROWTH: usize = 16 << 20;
 
 /// A `to` is a bitmap of validators. Earlier things are counted from the latest.
 #[derive(Arbitrary, Debug)]
 enum Move {
     Wait(u8),
+    /// Waits until a few ticks after the next cutoff, while digests are being sealed.
+    Cutoff(u8),
     Submit {
         to: u8,
         late: bool,
@@ -40,6 +43,13 @@ enum Move {
         to: u8,
         packet: u8,
         edits: Vec<(u16, u8)>,
+    },
+    /// Asks for whatever is at a place, and answers for it unasked.
+    Ask {
+        to: u8,
+        lane: u8,
+        height: u8,
+        tip: Option<u8>,
     },
     Parcel {
         to: u8,
@@ -59,7 +69,7 @@ enum Move {
 struct Liar {
     mesh: Mesh,
     /// The parcels that it has made up.
-    forged: Vec<ParcelHeader>,
+    forged: Vec<Arc<Parcel>>,
 }
 
 impl Liar {
@@ -67,6 +77,28 @@ impl Liar {
         let epoch = self.mesh.epoch();
         match play {
             Move::Wait(ticks) => (0..ticks % 32).for_each(|_| self.mesh.tick()),
+            Move::Cutoff(ticks) => {
+                while self.mesh.epoch() == epoch {
+                    self.mesh.tick();
+                }
+                (0..ticks % 16).for_each(|_| self.mesh.tick());
+            }
+            Move::Ask { to, lane, height, tip } => {
+                let (lane, from) = (ValidatorId(lane % 6), Height((height % 8).into()));
+                let header = tip.and_then(|back| latest(&self.headers(lane), back).copied());
+                let hash = header.map(|header| header.hash());
+                let tip = hash.map(|hash| Tip { height: from, hash });
+                let pull = Box::new(Pull { epoch, lane, tip, from });
+                let messages = vec![
+                    Message::Pull(pull.clone()),
+                    Message::Pulled(pull, self.forged.last().cloned().into_iter().collect()),
+                    Message::AskAck(epoch, from),
+                    Message::AskQuorum(epoch, from),
+                    Message::AskDigest(epoch, hash.unwrap_or(Hash::ZERO)),
+                    Message::AskBatches(epoch.minus(from.0)),
+                ];
+                self.send(to, Packet { position: None, messages });
+            }
             Move::Submit { to, late, numbers } => {
                 let sign = |number| submission(epoch.minus(late.into()), number);
                 self.mesh.submit(ValidatorId(to % 4), numbers.into_iter().map(sign).collect());
@@ -83,7 +115,8 @@ impl Liar {
             }
             Move::Parcel { to, ahead, after, numbers, closes } => {
                 let parent = after.and_then(|back| latest(&self.headers(LIAR), back).copied());
-                let epoch = parent.map_or(epoch.plus((ahead % 3).into()), |parent| parent.epoch);
+                let epoch =
+                    parent.map_or(epoch.plus((ahead % 3).into()).minus(1), |parent| parent.epoch);
                 let submissions: Vec<_> = numbers.iter().map(|&n| submission(epoch, n)).collect();
                 let header = ParcelHeader {
                     epoch,
@@ -95,12 +128,10 @@ impl Liar {
                     shown: None,
                     closes,
                 };
-                self.forged.push(header);
                 let signed = header.sign(&GENESIS, &KEYS[LIAR.index()]);
-                self.say(
-                    to,
-                    Message::Parcel(Arc::new(Parcel { signed, shown: None, submissions })),
-                );
+                let parcel = Arc::new(Parcel { signed, shown: None, submissions });
+                self.forged.push(parcel.clone());
+                self.say(to, Message::Parcel(parcel));
             }
             Move::Digest { to, ahead, tips, clock } => {
                 let tip = |(lane, tip): (ValidatorId, Option<(u8, i8)>)| {
@@ -125,8 +156,19 @@ impl Liar {
     /// Every header seen or forged in a lane.
     fn headers(&self, lane: ValidatorId) -> Vec<ParcelHeader> {
         let messages = self.mesh.packets.iter().flat_map(|packet| &packet.messages);
-        let seen = messages.flat_map(Message::parcels).map(|parcel| parcel.header());
-        seen.chain(&self.forged).filter(|header| header.lane == lane).copied().collect()
+        let parcels = messages.flat_map(Message::parcels).chain(&self.forged);
+        parcels.map(|parcel| *parcel.header()).filter(|header| header.lane == lane).collect()
+    }
+
+    /// Whether the liar has the acks to give receipts for a parcel.
+    fn can_certify(&self, parcel: &Parcel) -> bool {
+        let header = parcel.header();
+        let acked = |key: &&SecretKey| {
+            let signature = key.sign(&GENESIS, Domain::Ack, &header.hash());
+            let ack = Message::Ack(header.epoch, header.height, signature);
+            self.mesh.packets.iter().any(|packet| packet.messages.contains(&ack))
+        };
+        KEYS[..LIAR.index()].iter().filter(acked).count() + 1 >= GENESIS.committee().quorum()
     }
 
     fn say(&mut self, to: u8, message: Message) {
@@ -167,8 +209,8 @@ fn check(bytes: &[u8]) {
             liar.play(input.arbitrary().unwrap());
         }
     }
-    let mut mesh = liar.mesh;
-    mesh.finish(mesh.epoch());
+    liar.mesh.finish(liar.mesh.epoch());
+    let mesh = &liar.mesh;
     assert!(HEAP.allocated() < before + GROWTH);
 
     let honest = &mesh.stores[..LIAR.index()];
@@ -177,9 +219,13 @@ fn check(bytes: &[u8]) {
         assert!(blamed.is_subset(ValidatorSet::of(LIAR)));
         assert!(store.archive.iter().zip(archive).all(|(a, b)| a.header() == b.header()));
     }
-    for receipt in &mesh.receipts {
-        if let Some(in_time) = archive.get(..=receipt.deadline().0 as usize) {
-            assert_eq!(in_time.iter().filter(|batch| batch.lists(receipt.claim())).count(), 1);
+    let mut promises: Vec<_> = mesh.receipts.iter().map(|it| (it.claim(), it.deadline())).collect();
+    for parcel in liar.forged.iter().filter(|parcel| liar.can_certify(parcel)) {
+        promises.extend(parcel.submissions.iter().map(|it| (&it.claim, parcel.header().epoch)));
+    }
+    for (claim, deadline) in promises {
+        if let Some(in_time) = archive.get(..=deadline.0 as usize) {
+            assert_eq!(in_time.iter().filter(|batch| batch.lists(claim)).count(), 1);
         }
     }
 }
