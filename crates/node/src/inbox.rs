@@ -131,3 +131,43 @@ impl Call {
         self.submissions.len().max(1)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_types::{Claim, Epoch, Hash, ProjectId, Signature, SubmitterId};
+    use tokio::sync::oneshot::error::TryRecvError;
+
+    use super::*;
+
+    /// Leaves a call of 256 submissions, and says whether it was let in.
+    fn admits(inbox: &Inbox) -> bool {
+        let (project, submitter) = (ProjectId(0), SubmitterId(0));
+        let claim = Claim { project, epoch: Epoch(0), submitter, hash: Hash([0; 32]) };
+        let submissions = vec![Submission { claim, signature: Signature([0; 64]) }; 256];
+        let (answer, mut answers) = oneshot::channel();
+        inbox.call(Call { submissions, sole: true, answer });
+        matches!(answers.try_recv(), Err(TryRecvError::Empty))
+    }
+
+    #[test]
+    fn a_flood_of_calls_is_shed_and_drains_a_turn_at_a_time_without_holding_up_peers() {
+        let inbox = Inbox::default();
+        assert_eq!((0..1000).filter(|_| admits(&inbox)).count(), MAX_QUEUED / 256);
+        inbox.connected(ValidatorId(1));
+
+        let never = Instant::now() + Duration::from_secs(3600);
+        let turn = inbox.take(never).unwrap();
+        assert!(turn.connected.contains(ValidatorId(1)));
+        assert_eq!(turn.calls.len(), MAX_IN_TURN / 256);
+        assert_eq!(inbox.take(never).unwrap().calls.len(), MAX_IN_TURN / 256);
+        assert!(admits(&inbox));
+    }
+
+    #[test]
+    fn closing_ends_the_turns_and_leaves_no_client_waiting() {
+        let inbox = Inbox::default();
+        inbox.close();
+        let never = Instant::now() + Duration::from_secs(3600);
+        assert!(!admits(&inbox) && inbox.take(never).is_none());
+    }
+}

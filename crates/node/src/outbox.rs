@@ -1,11 +1,15 @@
 //! Between the protocol's packets and the links' bytes, in both directions.
+//!
+//! Each message crosses by itself, behind a copy of its packet's position. A link's bounds thus count
+//! messages, and nobody can pack a million small ones into what costs the credit of one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use borsh::BorshSerialize;
 use parking_lot::Mutex;
-use tidemark_protocol::{Channel, Envelope, Packet, Serve};
-use tidemark_types::{ValidatorId, decode, encode};
+use tidemark_protocol::{Channel, Envelope, Message, Packet, Serve};
+use tidemark_types::{ValidatorId, decode};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_blocking;
 
@@ -21,8 +25,9 @@ const STEPS: usize = 64;
 pub fn deliver_to(handle: Handle, mender: Arc<Mender>) -> Deliver {
     Arc::new(move |arrival| match arrival {
         Arrival::Connected(peer) => handle.inbox.connected(peer),
-        Arrival::Packet { from, bytes, credit } => match decode::<Packet>(bytes) {
-            Ok(packet) => {
+        Arrival::Packet { from, bytes, credit } => match decode(bytes) {
+            Ok((position, message)) => {
+                let packet = Packet { position, messages: vec![message] };
                 handle.report.metrics.submission_deliveries.inc_by(packet.deliveries() as u64);
                 mender.overhear(from, &packet);
                 handle.inbox.packet(from, packet, credit);
@@ -80,7 +85,14 @@ impl Outbox {
 }
 
 fn post(peers: &Peers, Envelope { to, channel, packet }: &Envelope) {
-    peers.send(*to, *channel, || encode(packet));
+    for message in &packet.messages {
+        if matches!(message, Message::AskBatches(_)) {
+            peers.expect_batches(*to);
+        }
+        peers.send(*to, *channel, |out| {
+            (&packet.position, message).serialize(out).expect("writing to memory cannot fail");
+        });
+    }
 }
 
 /// Answers one peer at a time, round and round, and only those that have read the last answers.

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
+use parking_lot::Mutex;
 use tidemark_types::ValidatorId;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout};
 use tracing::debug;
@@ -18,7 +19,7 @@ use tracing::debug;
 use super::dial::Dialer;
 use super::queue::Queue;
 use super::tls::Stream;
-use super::{Arrival, Bounds, Deliver, RETRY};
+use super::{Arrival, Bounds, Deliver, MAX_BATCHES, MAX_PACKET, RETRY};
 use crate::metrics::Traffic;
 
 pub const HEARTBEAT: [u8; 4] = [0; 4];
@@ -29,9 +30,12 @@ const BEAT: Duration = Duration::from_millis(400);
 const SILENCE: Duration = Duration::from_millis(1200);
 /// How many such silences in a row end a connection.
 const SILENCES: u32 = 25;
-const BUFFER: usize = 16 << 10;
-/// What a packet costs its sender's credit however small it is, since it may need a signature check.
-const LEAST_COST: usize = 4 << 10;
+/// The most plaintext in a TLS record, and so in a read.
+const RECORD: usize = 16 << 10;
+/// A buffer that has grown past this gives the memory back.
+const KEPT: usize = 128 << 10;
+/// The most packets that one link's credit covers, however small they are.
+const PACKETS: usize = 512;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum State {
@@ -45,6 +49,7 @@ pub struct Link {
     pub queue: Queue,
     pub state: watch::Sender<State>,
     pub traffic: Traffic,
+    pub batches_until: Mutex<Instant>,
     bounds: Bounds,
     /// The bytes that may yet be delivered before the validator has handled earlier ones.
     credit: Arc<Semaphore>,
@@ -60,7 +65,7 @@ impl Link {
     pub fn new(peer: ValidatorId, bounds: Bounds, traffic: Traffic) -> Self {
         let (queue, state) = (Queue::new(bounds.queue), watch::Sender::new(State::Down));
         let credit = Arc::new(Semaphore::new(bounds.credit));
-        Self { peer, queue, state, traffic, bounds, credit }
+        Self { peer, queue, state, traffic, batches_until: Instant::now().into(), bounds, credit }
     }
 
     /// Keeps the link up for ever. All links beat together from `origin`, to share their wake-ups.
@@ -117,18 +122,19 @@ impl Link {
             if length == 0 {
                 continue;
             }
-            if length > self.bounds.packet {
+            let asked = || length <= MAX_BATCHES && Instant::now() < *self.batches_until.lock();
+            if length > MAX_PACKET && !asked() {
                 return Err(io::Error::other("it sent too large a packet"));
             }
             self.fill(&mut reader, &mut buffer, length).await?;
             self.traffic.received.inc_by((HEARTBEAT.len() + length) as u64);
 
-            let cost = length.clamp(LEAST_COST, self.bounds.credit) as u32;
+            let cost = length.clamp(self.bounds.credit / PACKETS, self.bounds.credit) as u32;
             let credit = self.credit.clone().acquire_many_owned(cost).await;
             let credit = credit.expect("credit is never closed");
             deliver(Arrival::Packet { from: self.peer, bytes: &buffer[..length], credit });
             buffer.advance(length);
-            if length > BUFFER {
+            if length > KEPT {
                 buffer = BytesMut::from(&buffer[..]);
             }
         }
@@ -143,7 +149,7 @@ impl Link {
     ) -> io::Result<()> {
         let mut silences = 0;
         while buffer.len() < length {
-            buffer.reserve(BUFFER);
+            buffer.reserve(RECORD);
             let state = match timeout(SILENCE, reader.read_buf(buffer)).await {
                 Ok(Ok(0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Ok(read) => read.map(|_| State::Live)?,
@@ -156,27 +162,26 @@ impl Link {
         Ok(())
     }
 
-    /// Writes all that is queued with one flush, so that a step's packets share a system call.
-    async fn write(&self, writer: impl AsyncWrite + Unpin, origin: Instant) -> Failure {
-        let mut writer = BufWriter::with_capacity(BUFFER, writer);
+    /// Writes all that is queued at once, so that a step's packets share a system call.
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin, origin: Instant) -> Failure {
         let mut beats = interval_at(origin, BEAT);
         beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut quiet = true;
+        let (mut bytes, mut quiet) = (Vec::new(), true);
         loop {
             tokio::select! {
-                () = self.queue.filled() => quiet = false,
+                biased;
+                () = self.queue.swap(&mut bytes) => quiet = false,
                 _ = beats.tick() => {
                     if std::mem::replace(&mut quiet, true) {
-                        writer.write_all(&HEARTBEAT).await?;
+                        bytes.extend(HEARTBEAT);
                     }
                 }
             }
-            while let Some(packet) = self.queue.pop() {
-                writer.write_u32_le(packet.len().try_into().map_err(io::Error::other)?).await?;
-                writer.write_all(&packet).await?;
-                self.traffic.sent.inc_by((HEARTBEAT.len() + packet.len()) as u64);
-            }
+            writer.write_all(&bytes).await?;
             writer.flush().await?;
+            self.traffic.sent.inc_by(bytes.len() as u64);
+            bytes.clear();
+            bytes.shrink_to(KEPT);
         }
     }
 }

@@ -35,10 +35,15 @@ const HANDSHAKE: Duration = Duration::from_secs(15);
 /// The least time between two calls, or two connections, on one link.
 const RETRY: Duration = Duration::from_millis(250);
 
+/// The largest packet: room for the longest answer to a pull.
+const MAX_PACKET: usize = 8 << 20;
+/// The largest from a peer that was asked for batches, and for how long after it may send such.
+const MAX_BATCHES: usize = 64 << 20;
+const BATCHES_WITHIN: Duration = Duration::from_secs(120);
+
 /// What a link may hold, in bytes.
 #[derive(Clone, Copy)]
 struct Bounds {
-    packet: usize,
     queue: usize,
     credit: usize,
 }
@@ -46,8 +51,8 @@ struct Bounds {
 impl Bounds {
     fn of(channel: Channel) -> Self {
         match channel {
-            Channel::Control => Self { packet: 8 << 20, queue: 1 << 20, credit: 256 << 10 },
-            Channel::Bulk => Self { packet: 64 << 20, queue: 8 << 20, credit: 1 << 20 },
+            Channel::Control => Self { queue: 1 << 20, credit: 256 << 10 },
+            Channel::Bulk => Self { queue: 4 << 20, credit: 2 << 20 },
         }
     }
 }
@@ -110,13 +115,20 @@ impl Peers {
         Self { links }
     }
 
-    /// Queues a packet, unless the peer is unreachable or too far behind in its reading. In that
-    /// case the packet is not even made.
-    pub fn send(&self, to: ValidatorId, channel: Channel, packet: impl FnOnce() -> Vec<u8>) {
+    /// Has `packet` write itself into a peer's queue, unless the peer is unreachable or too far
+    /// behind in its reading.
+    pub fn send(&self, to: ValidatorId, channel: Channel, packet: impl FnOnce(&mut Vec<u8>)) {
         match self.link(to, channel) {
-            Some(link) if link.queue.has_room() => link.queue.push(packet()),
+            Some(link) if link.queue.has_room() => link.queue.push(packet),
             Some(link) => _ = link.traffic.dropped.inc(),
             None => {}
+        }
+    }
+
+    /// Lets a peer send packets as large as a batch, for a while.
+    pub fn expect_batches(&self, from: ValidatorId) {
+        if let Some([_, bulk]) = self.links.get(&from) {
+            *bulk.batches_until.lock() = Instant::now() + BATCHES_WITHIN;
         }
     }
 

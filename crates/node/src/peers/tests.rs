@@ -128,11 +128,12 @@ async fn packets_of_any_size_cross_both_ways_in_order() {
     let mut high = Node::start(IDS[1], &[]).await;
     let mut low = Node::start(IDS[0], &[high.address]).await;
     tokio::join!(low.connected(2), high.connected(2));
+    high.peers.expect_batches(IDS[0]);
     let packets = [1, 16_380, 3, 16_385, 5, 20 << 20].map(|size| vec![size as u8; size]);
     for packet in &packets {
-        low.peers.send(IDS[1], Channel::Bulk, || packet.clone());
+        low.peers.send(IDS[1], Channel::Bulk, |out| out.extend(packet));
     }
-    high.peers.send(IDS[0], Channel::Control, || b"back".to_vec());
+    high.peers.send(IDS[0], Channel::Control, |out| out.extend(b"back"));
     for packet in packets {
         assert!(high.receive().await == (IDS[0], packet));
     }
@@ -169,10 +170,10 @@ async fn strangers_that_hold_every_slot_do_not_keep_a_peer_out() {
 }
 
 #[tokio::test]
-async fn claiming_too_large_a_packet_ends_the_connection() {
+async fn a_packet_as_large_as_a_batch_that_nobody_asked_for_ends_the_connection() {
     let node = Node::start(IDS[2], &[]).await;
     let mut stream = call(node.address, &genesis(0), &keys()[0]).await.unwrap();
-    stream.write_u32_le(u32::MAX).await.unwrap();
+    stream.write_u32_le(MAX_PACKET as u32 + 1).await.unwrap();
     let _ = timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap();
 }
 
@@ -184,12 +185,12 @@ async fn a_peer_that_never_reads_loses_only_its_own_packets() {
     tokio::join!(node.connected(3), sound.connected(2));
     for _ in 0..100 {
         for peer in [IDS[0], IDS[1]] {
-            node.peers.send(peer, Channel::Bulk, || vec![7; 1 << 20]);
+            node.peers.send(peer, Channel::Bulk, |out| out.extend(vec![7; 1 << 20]));
         }
         assert_eq!(sound.receive().await.1.len(), 1 << 20);
     }
     assert!(node.metrics.traffic("bulk").dropped.get() > 70);
-    sound.peers.send(IDS[2], Channel::Bulk, || vec![1]);
+    sound.peers.send(IDS[2], Channel::Bulk, |out| out.push(1));
     assert_eq!(node.receive().await, (IDS[1], vec![1]));
 }
 
@@ -199,16 +200,16 @@ async fn a_flood_waits_for_its_own_credit_while_other_peers_get_through() {
     let quiet = Node::start(IDS[1], &[node.address]).await;
     let flooder = Node::start(IDS[0], &[quiet.address, node.address]).await;
     tokio::join!(quiet.connected(4), flooder.connected(4));
-    (0..1000).for_each(|_| flooder.peers.send(IDS[2], Channel::Control, || vec![0]));
+    (0..1000).for_each(|_| flooder.peers.send(IDS[2], Channel::Control, |out| out.push(0)));
     let mut unhandled = Vec::new();
-    while unhandled.len() < 64 {
+    while unhandled.len() < 512 {
         unhandled.push(node.packets.recv().await);
     }
-    quiet.peers.send(IDS[2], Channel::Control, || vec![1]);
+    quiet.peers.send(IDS[2], Channel::Control, |out| out.push(1));
     assert_eq!(node.receive().await, (IDS[1], vec![1]));
     assert!(node.packets.is_empty());
     drop(unhandled);
-    for _ in 64..1000 {
+    for _ in 512..1000 {
         assert_eq!(node.receive().await, (IDS[0], vec![0]));
     }
 }
@@ -228,6 +229,6 @@ async fn an_idle_link_stays_and_a_silently_dead_one_is_replaced_at_the_heal() {
     let healed = Instant::now();
     low.connected(4).await;
     assert!(healed.elapsed() < Duration::from_secs(1));
-    low.peers.send(IDS[1], Channel::Control, || vec![1]);
+    low.peers.send(IDS[1], Channel::Control, |out| out.push(1));
     assert_eq!(high.receive().await, (IDS[0], vec![1]));
 }
