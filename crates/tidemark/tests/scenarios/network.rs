@@ -70,10 +70,10 @@ async fn a_client_that_asks_just_as_the_quorum_is_lost_is_refused_within_two_sec
     clear_away(mesh);
 }
 
-/// Fifteen seconds against epochs of twelve, at a third of the length.
+/// Fifteen seconds against epochs of twelve, at a third of the length. An agreement is five steps.
 #[test]
 fn lag_and_memory_stay_level_for_fifty_agreements_that_each_outlast_an_epoch() {
-    let run = Scenario::calm("stretched", 50).run(&["--stretch-ms", "700"]);
+    let run = Scenario::calm("stretched", 50).run(&["--stretch-ms", "1000"]);
     let halves = |series: Vec<f64>| {
         let mean = |part: &[f64]| part.iter().sum::<f64>() / part.len() as f64;
         // Deduplication's window and the journal fill up over the first ten.
