@@ -29,5 +29,5 @@ mod world;
 pub use founding::EPOCH_MS;
 pub use log::{Failure, Rule};
 pub use scenario::Scenario;
-pub use sweep::{Sweep, sweep};
+pub use sweep::{Sweep, all_cores, sweep};
 pub use world::Outcome;

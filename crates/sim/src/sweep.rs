@@ -1,11 +1,13 @@
 //! Runs many scenarios, on every core.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::{fmt, time::Instant};
+use std::time::Instant;
+use std::{fmt, thread};
 
-use rayon::prelude::*;
+use parking_lot::Mutex;
 use tidemark_protocol::Mark;
 
 use crate::{Failure, Outcome, Rule, Scenario};
@@ -25,23 +27,37 @@ pub struct Sweep {
     pub batches: usize,
 }
 
-/// Runs the scenario of each seed, and gives up soon after `enough` of them have failed.
-pub fn sweep(seeds: Range<u64>, enough: usize, scenario: impl Fn(u64) -> Scenario + Sync) -> Sweep {
-    let sum = parking_lot::Mutex::new(Sweep::default());
-    // Threads take seeds in order, so that the failures found first have low seeds.
-    seeds.take_while(|_| sum.lock().failures.len() < enough).par_bridge().for_each(|seed| {
-        let (scenario, began) = (scenario(seed), Instant::now());
-        let outcome = catch_unwind(AssertUnwindSafe(|| scenario.run())).unwrap_or_else(|panic| {
-            let text = panic.downcast_ref::<&str>().map(ToString::to_string);
-            let evidence = text.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default();
-            Outcome {
-                failures: vec![Failure { rule: Rule::NoPanic, evidence }],
-                ..Outcome::default()
-            }
-        });
-        sum.lock().add(&scenario, outcome, began);
-    });
+/// One thread for each core.
+pub fn all_cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// Runs the scenario of each seed, in order, and gives up soon after `enough` of them have failed.
+pub fn sweep(
+    seeds: Range<u64>,
+    threads: usize,
+    enough: usize,
+    scenario: impl Fn(u64) -> Scenario + Sync,
+) -> Sweep {
+    let (seeds, sum) = (Mutex::new(seeds), Mutex::new(Sweep::default()));
+    let next = || seeds.lock().next().filter(|_| sum.lock().failures.len() < enough);
+    let work = || {
+        while let Some(seed) = next() {
+            let (scenario, began) = (scenario(seed), Instant::now());
+            let outcome = run_or_panic(&scenario);
+            sum.lock().add(&scenario, outcome, began);
+        }
+    };
+    thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
     sum.into_inner()
+}
+
+fn run_or_panic(scenario: &Scenario) -> Outcome {
+    catch_unwind(AssertUnwindSafe(|| scenario.run())).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<&str>().map(ToString::to_string);
+        let evidence = text.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default();
+        Outcome { failures: vec![Failure { rule: Rule::NoPanic, evidence }], ..Outcome::default() }
+    })
 }
 
 impl Sweep {

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use tidemark_sim::{Scenario, sweep};
+use tidemark_sim::{Scenario, all_cores, sweep};
 
 /// Runs Tidemark's protocol under simulated faults. Exits non-zero if any run breaks a rule.
 #[derive(Parser)]
@@ -23,8 +23,8 @@ struct Args {
     /// Stop once this many seeds have failed.
     #[arg(long, default_value_t = 20)]
     max_failures: usize,
-    /// How many threads to use. By default, one a core.
-    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    /// How many threads to use.
+    #[arg(long, default_value_t = all_cores())]
     threads: usize,
 }
 
@@ -33,20 +33,20 @@ fn range(text: &str) -> Result<Range<u64>> {
     Ok(from.parse()?..to.parse()?)
 }
 
-fn main() -> Result<ExitCode> {
+fn main() -> ExitCode {
     let args = Args::parse();
-    rayon::ThreadPoolBuilder::new().num_threads(args.threads).build_global()?;
+
     let size = |seed| args.validators.map_or(Scenario::usual_size(seed), usize::from);
     let scenario = |seed| Scenario::draw(size(seed), seed);
     let passed = match args.trace {
         Some(seed) => trace(&scenario(seed)),
         None => {
-            let sweep = sweep(args.seeds.clone(), args.max_failures, scenario);
+            let sweep = sweep(args.seeds.clone(), args.threads, args.max_failures, scenario);
             println!("{sweep}");
             sweep.failures.is_empty()
         }
     };
-    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn trace(scenario: &Scenario) -> bool {

@@ -30,6 +30,8 @@ pub enum Attack {
     ForkPick,
     /// Votes one way to part of the mesh, and the other way to the rest.
     SplitVotes,
+    /// Agrees with whatever each validator says, so that each thinks that its side is winning.
+    Parrot,
     /// Sends coin shares that are not its own.
     BadShares,
     /// Sends acks, signed echoes and batch signatures that do not verify.
@@ -65,6 +67,7 @@ impl Attack {
         Self::Frame,
         Self::ForkPick,
         Self::SplitVotes,
+        Self::Parrot,
         Self::BadShares,
         Self::BadSignatures,
         Self::JustInTime,
@@ -80,6 +83,7 @@ impl Attack {
     pub(super) fn on_hearing(self, kit: &mut Kit, mail: &mut Mail) {
         match self {
             Self::Replay => lanes::replay(kit, mail),
+            Self::Parrot => ballots::parrot(kit, mail),
             Self::FalseHistory => history::serve_false_batches(kit, mail),
             Self::ReadSlowly => noise::read_slowly(kit, mail),
             _ => {}
@@ -100,6 +104,7 @@ impl Attack {
             Self::Frame => digests::frame(kit, mail),
             Self::ForkPick => ballots::fork_pick(kit, mail),
             Self::SplitVotes => ballots::split(kit, mail),
+            Self::Parrot => ballots::keep_own_counsel(kit, mail),
             Self::BadShares => ballots::spoil_shares(kit, mail),
             Self::BadSignatures => noise::spoil_signatures(kit, mail),
             Self::JustInTime => noise::be_just_in_time(kit, mail),

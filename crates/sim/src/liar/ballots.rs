@@ -6,7 +6,7 @@ use tidemark_protocol::Message;
 use tidemark_protocol::subset::{Ballot, Endorsement, Pick, Round, View, Vote};
 use tidemark_types::{Epoch, Hash, ValidatorId, ValidatorSet};
 
-use super::kit::{Kit, Mail};
+use super::kit::{Kit, Letter, Mail};
 
 /// The dupes get another pick, and a signed echo to match.
 pub(super) fn fork_pick(kit: &mut Kit, mail: &mut Mail) {
@@ -52,6 +52,29 @@ pub(super) fn split(kit: &mut Kit, mail: &mut Mail) {
             (ballot.endorsement, ballot.endorsed) = (None, None);
             ballot.readies.clear();
         }
+    }
+}
+
+/// Some of the honest are left out, to fall behind those who are flattered.
+pub(super) fn parrot(kit: &mut Kit, mail: &mut Mail) {
+    for (peer, epoch, heard) in ballots(mail, kit.honest()) {
+        let honest = kit.honest();
+        let flattered = kit.shared_dice("flattered", epoch).some_of(honest, honest.len() - 1);
+        let Ballot { echoes, nevers, readies, votes, .. } = heard.clone();
+        let mut ballot = Ballot { echoes, nevers, readies, votes, ..Ballot::default() };
+        ballot.votes.retain(|vote, _| !matches!(vote, Vote::Done(_)));
+
+        if flattered.contains(peer) {
+            kit.replies.push(Letter::new(peer, Message::Ballot(epoch, Box::new(ballot))));
+        }
+    }
+}
+
+/// A validator's first word is the one that counts, so a parrot keeps the core's to itself.
+pub(super) fn keep_own_counsel(kit: &mut Kit, mail: &mut Mail) {
+    for (_, _, ballot) in ballots(mail, kit.honest()) {
+        let Ballot { picks, endorsement, .. } = mem::take(ballot);
+        *ballot = Ballot { picks, endorsement, ..Ballot::default() };
     }
 }
 

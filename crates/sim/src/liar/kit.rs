@@ -1,7 +1,7 @@
 //! What a liar knows, and its tools.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::mem;
+
 use std::sync::Arc;
 
 use tidemark_protocol::{Message, Now, Output, Request, Setup, SignedPosition, Ticket, Writes};
@@ -59,7 +59,7 @@ pub(super) struct Kit {
 
     /// For the core to pack.
     pub requests: Vec<Request>,
-    /// To go out with the next step.
+    /// To go out with the next step, as they are.
     pub replies: Mail,
 }
 
@@ -158,7 +158,7 @@ impl Kit {
     pub fn intercept(&mut self, writes: &Writes, output: &mut Output) -> Mail {
         writes.batches.iter().for_each(|batch| self.learn(batch));
         output.replies.retain(|reply| reply.ticket != OWN_TICKET);
-        let mut mail = mem::take(&mut self.replies);
+        let mut mail = Mail::new();
         for envelope in output.packets.drain(..) {
             self.position = envelope.packet.position;
             let messages = envelope.packet.messages.into_iter();

@@ -95,6 +95,8 @@ impl Machine for Liar {
             attack.on_speaking(&mut self.kit, &mut mail);
         }
 
+        mail.append(&mut self.kit.replies);
+
         let mut packets = BTreeMap::<(Channel, ValidatorId), Vec<Message>>::new();
         for Letter { peer, message, .. } in self.unsent.pass(now, mail) {
             packets.entry((message.channel(), peer)).or_default().push(message);

@@ -4,16 +4,13 @@
 //! then has plenty of those that remain. With a little of everything, each kind would get in the
 //! way of the others, and no run would go deep.
 
-use tidemark_protocol::Channel;
+use tidemark_protocol::{Channel, Tuning};
 use tidemark_types::Committee;
 
 use super::{Aftermath, Blow, Choke, Harm, Role, Scenario, Traffic, Trigger, Weather};
 use crate::dice::Dice;
 use crate::founding::{EPOCH_MS, Founding};
 use crate::liar::Attack;
-
-/// The most that honest clocks differ: the same share of an epoch as 2 s is of 12 s.
-const SKEW_MS: u64 = EPOCH_MS / 6;
 
 type DrawHarm = fn(&mut Dice, Committee) -> Harm;
 
@@ -34,7 +31,8 @@ impl Scenario {
         let mut scenario = Self {
             roles: roles(dice, committee),
             limits: dice.roll(0..=Founding::VARIANTS - 1),
-            skew_ms: dice.pick(&[0, 0, 100, SKEW_MS]),
+            skew_ms: dice.pick(&[0, 0, 100, 2_000]),
+            tuning: tuning(dice),
             weather: weather(dice),
             blows: blows(dice, committee, storm_epochs),
             traffic: traffic(dice),
@@ -79,13 +77,31 @@ fn roles(dice: &mut Dice, committee: Committee) -> Vec<Role> {
 }
 
 fn role(dice: &mut Dice) -> Role {
-    match dice.roll(0..=9) {
+    match dice.roll(0..=10) {
         0 => Role::WrongClock,
         1 | 2 => Role::Twins,
+        // The agreement has more states than all the rest, so it gets more than its share.
+        3 | 4 => {
+            let votes = dice.pick(&[Attack::SplitVotes, Attack::Parrot, Attack::Parrot]);
+            let picks = dice.pick(&[Attack::Abdicate, Attack::ForkPick, Attack::JustInTime]);
+            Role::Liar(vec![votes, picks, Attack::BadShares])
+        }
         _ => {
             let count = dice.pick(&[1, 2, 2, 3, 4, 8]);
             Role::Liar(dice.shuffled(Attack::ALL.iter().copied()).into_iter().take(count).collect())
         }
+    }
+}
+
+/// No timer may matter to safety.
+fn tuning(dice: &mut Dice) -> Tuning {
+    let usual = Tuning::default();
+    Tuning {
+        fill_ms: dice.pick(&[1, usual.fill_ms, 200]),
+        grace_ms: dice.pick(&[0, usual.grace_ms, usual.grace_ms, 400]),
+        heartbeat_ms: dice.pick(&[usual.heartbeat_ms, 500, 500]),
+        patience_ms: dice.pick(&[100, usual.patience_ms]),
+        ..usual
     }
 }
 

@@ -34,6 +34,7 @@ pub(super) struct Call {
 struct Open {
     call: Call,
     host: usize,
+    since: u64,
     /// Where its submissions begin in the record.
     first_send: usize,
     /// Nothing stands in the way of a receipt, on time.
@@ -53,6 +54,7 @@ pub(super) struct Clients {
     verified: BTreeSet<Hash>,
     pub sends: Vec<Sent>,
     pub receipts: usize,
+    pub longest_wait_ms: u64,
 }
 
 impl Clients {
@@ -69,6 +71,7 @@ impl Clients {
             verified: BTreeSet::new(),
             sends: Vec::new(),
             receipts: 0,
+            longest_wait_ms: 0,
         }
     }
 
@@ -155,7 +158,7 @@ impl Clients {
         let request = Request { ticket, submissions, sole: call.sole };
         let in_good_time = (EPOCH_MS / 6..EPOCH_MS * 2 / 3).contains(&(now % EPOCH_MS));
         let owed = sound && !self.tight_limits && now > self.calm_at + RESUME_MS && in_good_time;
-        self.open.insert(ticket, Open { call, host, first_send, owed });
+        self.open.insert(ticket, Open { call, host, since: now, first_send, owed });
         request
     }
 
@@ -170,12 +173,15 @@ impl Clients {
         let Reply { ticket, answers } = reply;
         let expected =
             |open: &Open| (open.host, open.call.submissions.len()) == (host, answers.len());
-        let Some(Open { mut call, first_send, owed, .. }) =
+        let Some(Open { mut call, since, first_send, owed, .. }) =
             self.open.remove(&ticket).filter(expected)
         else {
             log.fail(Rule::Replies, format_args!("the reply to {ticket:?} fits no open request"));
             return None;
         };
+        if !self.liars.contains(call.to) {
+            self.longest_wait_ms = self.longest_wait_ms.max(now - since);
+        }
         let mut again = Vec::new();
         for (index, (answer, sent)) in (first_send..).zip(answers.iter().zip(call.submissions)) {
             let outcome = self.judge(self.sends[index], answer, now, owed);

@@ -11,7 +11,7 @@ mod verdict;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_lab::record::Record;
+use tidemark_lab::record::{Record, Sighting};
 use tidemark_protocol::{Input, Mark, Packet};
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 
@@ -37,6 +37,10 @@ pub struct Outcome {
     pub receipts: usize,
     /// How many batches were anchored.
     pub batches: usize,
+    /// The longest that an honest validator took to answer a client.
+    pub longest_wait_ms: u64,
+    /// The longest from a cutoff until its batch was anchored.
+    pub longest_lag_ms: u64,
 }
 
 impl Scenario {
@@ -134,7 +138,12 @@ impl<'a> World<'a> {
             }
         }
         self.judge();
+        let lag_ms = |seen: &Sighting| {
+            seen.at_ms.saturating_sub(self.founding.genesis.cutoff_ms(seen.epoch))
+        };
         Outcome {
+            longest_wait_ms: self.clients.longest_wait_ms,
+            longest_lag_ms: self.record.anchored.iter().map(lag_ms).max().unwrap_or(0),
             failures: self.log.failures,
             marks: self.marks,
             receipts: self.clients.receipts,

@@ -1,0 +1,4 @@
+//! The protocol under the simulator: drawn scenarios by the thousand, and a few written by hand.
+
+mod scenarios;
+mod seeds;

@@ -1,0 +1,98 @@
+use std::ops::Range;
+
+use tidemark_protocol::Mark;
+use tidemark_sim::liar::Attack;
+use tidemark_sim::scenario::{Aftermath, Blow, Harm, Role, Trigger, Weather};
+use tidemark_sim::{EPOCH_MS, Outcome, Scenario, all_cores, sweep};
+use tidemark_types::{ValidatorId, ValidatorSet};
+
+const ALL_FOUR: ValidatorSet = ValidatorSet(0b1111);
+
+fn passes(scenario: &Scenario) -> Outcome {
+    let outcome = scenario.run();
+    assert_eq!(outcome.failures, [], "{scenario:?}");
+    outcome
+}
+
+/// Four honest validators, and a storm that lasts as long as its blows.
+fn dealt(blows: impl IntoIterator<Item = (Range<u64>, Harm)>) -> Scenario {
+    let blows: Vec<_> = blows.into_iter().map(|(span, harm)| Blow { span, harm }).collect();
+    let calm_at = blows.iter().map(|blow| blow.span.end).max().unwrap_or(0);
+    Scenario { blows, ..Scenario::quiet(4, 0, calm_at) }
+}
+
+#[test]
+fn a_sound_mesh_never_needs_the_coin_a_gap_or_a_peers_batch() {
+    let outcome = passes(&Scenario::quiet(7, 0, 5 * EPOCH_MS));
+    assert!(outcome.receipts > 30);
+    for mark in [Mark::RealCoin, Mark::Gap, Mark::CaughtUp, Mark::SealedAlone, Mark::Barred] {
+        assert_eq!(outcome.marks.get(&mark), None, "{mark:?}");
+    }
+}
+
+#[test]
+fn the_whole_mesh_may_lose_power_at_any_moment_of_an_agreement() {
+    let power_cut = |at| dealt([(at..at + 50, Harm::Crash(ALL_FOUR, Aftermath::Intact))]);
+    let sweep = sweep(EPOCH_MS..EPOCH_MS + 250, all_cores(), 1, power_cut);
+    assert!(sweep.failures.is_empty(), "\n{sweep}");
+}
+
+#[test]
+fn after_a_day_without_power_every_epoch_is_anchored_within_two() {
+    let day_ms = 24 * 60 * 60 * 1000;
+    let mut scenario = dealt([(9_000..9_000 + day_ms, Harm::Crash(ALL_FOUR, Aftermath::Intact))]);
+    scenario.traffic.errands = 1;
+    assert!(passes(&scenario).batches as u64 > day_ms / EPOCH_MS);
+}
+
+#[test]
+fn without_a_quorum_clients_are_refused_within_two_seconds() {
+    let mut scenario = dealt([(9_000..20_000, Harm::Partition(ValidatorSet(0b0011)))]);
+    scenario.traffic.errands = 60;
+    let longest_wait_ms = passes(&scenario).longest_wait_ms;
+    assert!((500..=2_000).contains(&longest_wait_ms), "{longest_wait_ms} ms");
+}
+
+#[test]
+fn every_disk_may_be_replaced_in_turn() {
+    let wipe = |id: ValidatorId| {
+        let at = (1 + 6 * u64::from(id.0)) * EPOCH_MS + 30;
+        (at..at + 100, Harm::Crash(ValidatorSet::of(id), Aftermath::Wiped))
+    };
+    assert_eq!(passes(&dealt(ALL_FOUR.iter().map(wipe))).marks[&Mark::Forgot], 4);
+}
+
+#[test]
+fn a_validator_notices_a_disk_rolled_back_in_mid_agreement() {
+    let ambush = Harm::Ambush(ValidatorId(0), Trigger::Votes, Aftermath::RolledBack);
+    let sweep = sweep(0..100, all_cores(), 1, |seed| Scenario {
+        seed,
+        ..dealt([(EPOCH_MS + seed..2 * EPOCH_MS, ambush.clone())])
+    });
+    assert!(sweep.failures.is_empty() && sweep.marks[&Mark::Forgot] > 50, "\n{sweep}");
+}
+
+#[test]
+fn agreements_that_outlast_an_epoch_leave_no_backlog() {
+    let weather = Weather { link_ms: 2_500, ..Weather::default() };
+    let outcome = passes(&Scenario { weather, ..Scenario::quiet(4, 0, 50 * EPOCH_MS) });
+    assert!(outcome.longest_lag_ms > EPOCH_MS && outcome.longest_lag_ms < 2 * EPOCH_MS);
+    assert_eq!(outcome.marks.get(&Mark::Gap), None);
+}
+
+#[test]
+fn no_single_attack_by_f_liars_costs_as_much_as_an_epoch() {
+    for (seed, attack) in (0..).zip(Attack::ALL) {
+        let mut scenario = Scenario::quiet(7, seed, 3 * EPOCH_MS);
+        scenario.roles[..2].fill(Role::Liar(vec![*attack]));
+        let outcome = passes(&scenario);
+        assert!(outcome.longest_lag_ms < EPOCH_MS, "{attack:?}: {outcome:?}");
+    }
+}
+
+#[test]
+fn a_lane_that_forks_is_barred() {
+    let mut scenario = Scenario::quiet(4, 0, 4 * EPOCH_MS);
+    scenario.roles[1] = Role::Liar(vec![Attack::ForkLane]);
+    assert!(passes(&scenario).marks.contains_key(&Mark::Barred));
+}

@@ -1,0 +1,33 @@
+use std::fmt::Write;
+
+use tidemark_protocol::Mark::*;
+use tidemark_sim::{Scenario, all_cores, sweep};
+
+#[test]
+fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
+    let seeds = 0..(500 * all_cores() as u64).clamp(3_000, 16_000);
+    let sweep =
+        sweep(seeds, all_cores(), 1, |seed| Scenario::draw(Scenario::usual_size(seed), seed));
+    assert!(sweep.failures.is_empty(), "\n{sweep}");
+
+    assert_eq!(Vec::from_iter(sweep.runs.keys().copied()), [4, 6, 7, 25]);
+    let lanes = [Pulled, ForkFetched, ForkAgreed, Barred, Repacked, Borrowed, Deferred];
+    let subset = [SealedAlone, ReadyAmplified, PickAbandoned, FavouriteSkipped];
+    let agreement = [LateBvalRelay, RealCoin, BadCoinShare];
+    for mark in [&lanes[..], &subset, &agreement, &[Gap, CaughtUp, Forgot]].concat() {
+        assert!(sweep.marks.contains_key(&mark), "no run reached {mark:?}\n{sweep}");
+    }
+}
+
+#[test]
+fn a_seed_replays_line_for_line() {
+    let story = |seed| {
+        let mut story = String::new();
+        Scenario::draw(4, seed).trace(|line| writeln!(story, "{line}").unwrap());
+        story
+    };
+    for seed in 0..30 {
+        assert!(story(seed) == story(seed), "seed {seed} went two ways");
+    }
+    assert!(story(0) != story(1));
+}
