@@ -140,7 +140,7 @@ struct Check {
 
 impl Checks {
     /// Below this many, a batch saves nothing.
-    const SMALLEST_BATCH: usize = 3;
+    const SMALLEST_BATCH: usize = 5;
     /// A failed batch is split this many ways. Wide splits bound what sparse forgeries can cost.
     const SPLIT: usize = 8;
 
