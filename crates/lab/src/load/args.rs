@@ -45,6 +45,9 @@ pub struct Args {
     /// Play only this part of the submitters, such as 0/4. Each part needs the same --first-epoch.
     #[arg(long, value_name = "I/K", requires = "first_epoch")]
     shard: Option<Shard>,
+    /// Make part I the clients of validators I, I + K and so on, so that it can run beside them.
+    #[arg(long, requires = "shard")]
+    by_validator: bool,
     /// The mesh's epoch in which to begin [default: the next].
     #[arg(long, value_name = "EPOCH")]
     first_epoch: Option<Epoch>,
@@ -106,7 +109,7 @@ impl Args {
         let plan = Plan::new(genesis, vec![directory], trace, self.seed, first_epoch);
         Ok(Plan {
             record: Some(self.out.clone()),
-            shard: self.shard.unwrap_or(plan.shard),
+            shard: Shard { by_validator: self.by_validator, ..self.shard.unwrap_or(plan.shard) },
             connections: self.connections,
             patience: Duration::from_millis(self.patience_ms),
             ..plan

@@ -31,7 +31,7 @@ pub use args::Args;
 use futures_util::future::try_join_all;
 use tidemark_client::{Client, Directory, Options, unix_ms};
 use tidemark_types::api::BatchReply;
-use tidemark_types::{Epoch, Genesis, SubmitterId};
+use tidemark_types::{Epoch, Genesis, SubmitterId, ValidatorId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
@@ -69,11 +69,13 @@ pub struct Plan {
     pub patience: Duration,
 }
 
-/// One of several processes that share a trace, each playing every `count`-th submitter.
+/// One of several processes that share a trace, each playing every `count`-th submitter, or else
+/// the clients of every `count`-th validator, which lets it stand in their region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shard {
     index: u32,
     count: u32,
+    by_validator: bool,
 }
 
 /// News of one anchored epoch.
@@ -105,7 +107,7 @@ impl Plan {
             seed,
             first_epoch,
             record: None,
-            shard: Shard { index: 0, count: 1 },
+            shard: Shard { index: 0, count: 1, by_validator: false },
             connections: 1,
             patience: Options::default().patience,
         }
@@ -141,9 +143,21 @@ impl Plan {
 
     fn senders(&self) -> usize {
         let spec = &self.trace.spec;
-        let rate = u64::from(spec.submitters / self.shard.count) * 1000 / spec.epoch_ms;
+        let rate = u64::from(spec.submitters / self.shard.stride()) * 1000 / spec.epoch_ms;
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         ((rate / RATE_PER_SENDER) as usize).min(cores / 3).max(1)
+    }
+}
+
+impl Shard {
+    /// How far apart its submitters are. One validator's clients may be any of them, or all.
+    fn stride(self) -> u32 {
+        if self.by_validator { 1 } else { self.count }
+    }
+
+    fn plays(self, submitter: SubmitterId, first: ValidatorId) -> bool {
+        let key = if self.by_validator { first.0.into() } else { submitter.0 };
+        key % self.count == self.index
     }
 }
 
@@ -152,7 +166,7 @@ impl FromStr for Shard {
 
     fn from_str(text: &str) -> Result<Self> {
         let (index, count) = text.split_once('/').context("write a shard as I/K, such as 0/4")?;
-        let shard = Self { index: index.parse()?, count: count.parse()? };
+        let shard = Self { index: index.parse()?, count: count.parse()?, by_validator: false };
         ensure!(shard.index < shard.count, "shards are numbered from 0 to K-1");
         Ok(shard)
     }

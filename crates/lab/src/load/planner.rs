@@ -31,8 +31,9 @@ pub(super) fn run(plan: &Plan, signers: &[mpsc::Sender<Vec<Request>>]) -> Result
         let mut hands: Vec<_> = signers.iter().map(|_| Vec::new()).collect();
         rows.sort_by_key(|row| (row.at_ms, row.submitter));
         for own in rows.chunk_by(|a, b| (a.at_ms, a.submitter) == (b.at_ms, b.submitter)) {
-            let signer = (own[0].submitter / shard.count) as usize % signers.len();
-            hands[signer].extend(requests(plan, own));
+            let signer = (own[0].submitter / shard.stride()) as usize % signers.len();
+            let requests = requests(plan, own).into_iter();
+            hands[signer].extend(requests.filter(|it| shard.plays(it.submitter, it.first)));
         }
         for (signer, hand) in signers.iter().zip(hands).filter(|(_, hand)| !hand.is_empty()) {
             signer.blocking_send(hand)?;
@@ -46,9 +47,7 @@ pub(super) fn run(plan: &Plan, signers: &[mpsc::Sender<Vec<Request>>]) -> Result
         if slice.first().is_some_and(|first| row.at_ms - first.at_ms >= SLICE_MS) {
             deal(mem::take(&mut slice))?;
         }
-        if row.submitter % shard.count == shard.index {
-            slice.push(row);
-        }
+        slice.push(row);
     }
     deal(slice)
 }
@@ -89,6 +88,7 @@ fn requests(plan: &Plan, rows: &[Row]) -> Vec<Request> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::load::Shard;
     use crate::mesh::Network;
     use crate::workload::{Trace, Workload};
 
@@ -128,14 +128,21 @@ mod tests {
     #[test]
     fn shards_together_send_just_what_one_process_would() {
         let whole = plan(Workload::Fanout);
-        let dealt = |shard: &str| {
+        let dealt = |index, count, by_validator| {
             let (signer, mut hands) = mpsc::channel(1 << 16);
-            run(&Plan { shard: shard.parse().unwrap(), ..whole.clone() }, &[signer]).unwrap();
+            let shard = Shard { index, count, by_validator };
+            run(&Plan { shard, ..whole.clone() }, &[signer]).unwrap();
             std::iter::from_fn(move || hands.try_recv().ok()).flatten()
         };
-        let mut merged: Vec<_> = ["0/3", "1/3", "2/3"].into_iter().flat_map(dealt).collect();
-        merged.sort_by_key(|request| (request.at_ms, request.submitter));
-        assert!(merged.len() > 300);
-        assert_eq!(merged, Vec::from_iter(dealt("0/1")));
+        let sorted = |mut requests: Vec<Request>| {
+            requests.sort_by_key(|request| (request.at_ms, request.submitter, request.first));
+            requests
+        };
+        for by_validator in [false, true] {
+            let merged = sorted((0..3).flat_map(|index| dealt(index, 3, by_validator)).collect());
+            assert!(merged.len() > 300);
+            assert_eq!(merged, sorted(dealt(0, 1, false).collect()));
+        }
+        assert!(dealt(1, 3, true).all(|request| request.first == ValidatorId(1)));
     }
 }
