@@ -35,3 +35,6 @@ What was wrong, how it was found, and what changed.
   unseen: three of four disks were damaged one at a time, each validator said that it was whole, and
   then one pass over the history made two of them forget together. An old batch is now fetched again
   by itself, and the validator goes on voting.
+- **Liars that claim to be ahead could each hold up a catch-up for 800 ms** (review), and one that
+  trickled batches kept its turn. Each miss now doubles the number asked, and only a full answer keeps
+  a turn.

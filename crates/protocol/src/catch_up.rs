@@ -11,11 +11,15 @@ use crate::{Fault, Mark, Message, Serve};
 pub(crate) struct CatchUp {
     /// The epoch that peers have and we lack, and since when.
     behind: Option<(Epoch, u64)>,
-    /// Peers that were asked and have not delivered. They are asked last.
+    /// Peers that were asked and have not given a full answer. They are asked last.
     unhelpful: ValidatorSet,
+    /// How many askings in a row have brought nothing. Each doubles the number asked.
+    misses: u32,
     awaited: ValidatorSet,
     next_at: u64,
     checking: bool,
+    /// Whether the answer being checked is as large as answers get.
+    full: bool,
     /// Peers that have the next batch only as a hollow one.
     hollow: ValidatorSet,
 }
@@ -32,7 +36,7 @@ impl CatchUp {
     ) {
         let epoch = ledger.next_epoch();
         if self.behind.take_if(|(lacked, _)| *lacked != epoch).is_some() {
-            self.hollow = ValidatorSet::EMPTY;
+            (self.hollow, self.misses) = (ValidatorSet::EMPTY, 0);
         }
         if ahead.is_empty() || self.checking {
             return;
@@ -45,15 +49,15 @@ impl CatchUp {
         if ahead.is_subset(self.unhelpful) {
             self.unhelpful = self.unhelpful - ahead;
         }
-        if let Some(peer) =
-            (ahead - self.unhelpful).iter().min_by_key(|peer| (*peer < cx.me, *peer))
-        {
-            self.unhelpful.insert(peer);
-            self.awaited.insert(peer);
-            self.next_at = cx.now + 2 * cx.tuning.patience_ms;
-            cx.due(self.next_at);
-            cx.send(peer, Message::AskBatches(epoch));
-        }
+        let mut peers = Vec::from(ahead - self.unhelpful);
+        peers.sort_by_key(|peer| (*peer < cx.me, *peer));
+        let width = 2usize.saturating_pow(self.misses).min(cx.committee().faults() + 1);
+        let asked = peers.into_iter().take(width).collect();
+        (self.unhelpful, self.awaited) = (self.unhelpful | asked, self.awaited | asked);
+        self.misses = self.misses.saturating_add(1);
+        self.next_at = cx.now + 2 * cx.tuning.patience_ms;
+        cx.due(self.next_at);
+        cx.multicast(asked, Message::AskBatches(epoch));
     }
 
     pub fn on_batches(&mut self, cx: &mut Context, from: ValidatorId, batches: Vec<Vec<u8>>) {
@@ -63,6 +67,7 @@ impl CatchUp {
         } else if self.awaited.contains(from) && !self.checking {
             self.awaited.remove(from);
             self.checking = true;
+            self.full = Serve::is_full(&batches);
             cx.start(Work::CheckBatches(from, batches));
         }
     }
@@ -101,7 +106,10 @@ impl CatchUp {
         if !run.is_empty() {
             cx.mark(Mark::CaughtUp);
             self.next_at = 0;
-            self.unhelpful.remove(from);
+            // Only a full answer keeps a peer its turn, or a liar could trickle a batch at a time.
+            if self.full {
+                self.unhelpful.remove(from);
+            }
         }
         run
     }
@@ -111,6 +119,17 @@ impl CatchUp {
 mod tests {
     use super::*;
     use crate::fixtures::Network;
+
+    #[test]
+    fn an_honest_peer_is_asked_by_the_fourth_try_though_eight_liars_come_first() {
+        let (mut cx, mut catch_up) = (Network::of(25).context(), CatchUp::default());
+        let (ahead, ledger) = (cx.peers(), Ledger::new(&cx.genesis));
+        for _ in 0..4 {
+            catch_up.advance(&mut cx, &ledger, ahead, false);
+            cx.now += 2 * cx.tuning.patience_ms;
+        }
+        assert!(catch_up.awaited.len() > 8);
+    }
 
     #[test]
     fn no_more_batches_are_checked_than_an_honest_answer_holds() {

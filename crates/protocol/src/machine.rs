@@ -172,7 +172,11 @@ impl Serve {
 
     /// Whether these are no more batches than an answer holds.
     pub(crate) fn fits(batches: &[Vec<u8>]) -> bool {
-        batches.iter().rev().skip(1).map(Vec::len).sum::<usize>() < Self::BYTES
+        batches.split_last().is_none_or(|(_, rest)| !Self::is_full(rest))
+    }
+
+    pub(crate) fn is_full(batches: &[Vec<u8>]) -> bool {
+        batches.iter().map(Vec::len).sum::<usize>() >= Self::BYTES
     }
 
     /// Builds the answer from the archive's [compact batches](FinalBatch::to_bytes).

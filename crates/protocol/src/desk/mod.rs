@@ -71,7 +71,7 @@ impl Desk {
 
     /// Takes a request, or answers all of it with `refusal`.
     pub fn admit(&mut self, cx: &mut Context, request: Request, refusal: Option<Refusal>) {
-        let full = self.waiting() > 2 * cx.limits().lead_submissions as usize;
+        let full = self.waiting() > 4 * cx.limits().lead_submissions as usize;
         let refusal =
             refusal.or(full.then(|| RefusalCode::Busy.retry_after(cx.tuning.patience_ms)));
         let slots = self.requests.open(cx, request.ticket, request.submissions.len());

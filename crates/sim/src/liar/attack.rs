@@ -16,6 +16,8 @@ pub enum Attack {
     ShowFew,
     /// Holds back the end of its lane until the cutoff, and then shows it to a few.
     LastMoment,
+    /// Spends most of its lead on replays just before the cutoff, and shows them to one validator.
+    Dump,
     /// Keeps the acks of its parcels from its peers, and lists nothing that it acked.
     Hoard,
     /// Acks nothing for honest lanes.
@@ -60,6 +62,7 @@ impl Attack {
         Self::Replay,
         Self::ShowFew,
         Self::LastMoment,
+        Self::Dump,
         Self::Hoard,
         Self::NoAcks,
         Self::ForkDigest,
@@ -83,6 +86,7 @@ impl Attack {
     pub(super) fn on_hearing(self, kit: &mut Kit, mail: &mut Mail) {
         match self {
             Self::Replay => lanes::replay(kit, mail),
+            Self::Dump => lanes::stock_up(kit, mail),
             Self::Parrot => ballots::parrot(kit, mail),
             Self::FalseHistory => history::serve_false_batches(kit, mail),
             Self::ReadSlowly => noise::read_slowly(kit, mail),
@@ -97,6 +101,7 @@ impl Attack {
             Self::BadParcels => lanes::spoil(kit, mail),
             Self::ShowFew => lanes::show_few(kit, mail),
             Self::LastMoment => lanes::show_at_the_last_moment(kit, mail),
+            Self::Dump => lanes::dump(kit, mail),
             Self::Hoard => digests::hoard(kit, mail),
             Self::NoAcks => lanes::withhold_acks(kit, mail),
             Self::ForkDigest => digests::fork(kit, mail),

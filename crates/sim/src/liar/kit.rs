@@ -46,6 +46,8 @@ pub(super) struct Kit {
 
     /// Genuine submissions, oldest first.
     pub overheard: VecDeque<Submission>,
+    /// For each open epoch, submissions to dump; none once they have been.
+    pub stock: BTreeMap<Epoch, Option<Vec<Submission>>>,
     pub batches: VecDeque<Arc<FinalBatch>>,
     pub schedule: Schedule,
     /// The core's position, and the one that peers are shown.
@@ -75,6 +77,7 @@ impl Kit {
             plot,
             now: Now { unix_ms: 0, steady_ms: 0 },
             overheard: VecDeque::new(),
+            stock: BTreeMap::new(),
             batches: VecDeque::new(),
             schedule: Schedule::at_genesis(&genesis),
             position: None,
@@ -172,6 +175,7 @@ impl Kit {
         self.schedule = batch.header().schedule.clone();
         self.batches.push_back(batch.clone());
         self.batches.drain(..self.batches.len().saturating_sub(BATCHES));
+        self.stock.retain(|epoch, _| *epoch > batch.epoch());
         self.forks.retain(|epoch, _| *epoch > batch.epoch());
         self.digests.retain(|(epoch, _), _| *epoch > batch.epoch());
     }

@@ -116,6 +116,39 @@ pub(super) fn show_at_the_last_moment(kit: &mut Kit, mail: &mut Mail) {
     });
 }
 
+pub(super) fn stock_up(kit: &mut Kit, mail: &mut Mail) {
+    // The rest of the lead is for the lane's ordinary parcels.
+    let most = kit.genesis.limits().lead_submissions as usize * 3 / 4;
+    for parcel in mail.iter().flat_map(|letter| letter.message.parcels()) {
+        if let Some(stock) = kit.stock.entry(parcel.header().epoch).or_insert(Some(Vec::new())) {
+            stock.extend(parcel.submissions.iter().take(most - stock.len()));
+        }
+    }
+}
+
+/// All liars choose the same validator, from whom everyone else must then fetch the lot.
+pub(super) fn dump(kit: &mut Kit, mail: &mut Mail) {
+    for letter in std::mem::take(mail) {
+        let ending = |epoch| kit.left_ms(epoch) < kit.epoch_ms() / (4 * ENDGAME);
+        match &letter.message {
+            Message::Parcel(real) if ending(real.header().epoch) => {
+                let mut place = ParcelHeader { closes: false, ..*real.header() };
+                let stock = kit.stock.insert(place.epoch, None).flatten().unwrap_or_default();
+                let victim = kit.shared_dice("dump", place.epoch).some_of(kit.honest(), 1);
+                for some in stock.chunks(kit.genesis.limits().parcel_submissions as usize) {
+                    let parcel = Arc::new(pack(kit, place, None, some.to_vec()));
+                    place = after(parcel.header());
+                    mail.extend(
+                        victim.iter().map(|to| Letter::new(to, Message::Parcel(parcel.clone()))),
+                    );
+                }
+            }
+            Message::Pulled(..) => {}
+            _ => mail.push(letter),
+        }
+    }
+}
+
 pub(super) fn withhold_acks(kit: &mut Kit, mail: &mut Mail) {
     let honest = kit.honest();
     mail.retain(|letter| {

@@ -33,7 +33,7 @@ pub enum Plan {
 /// that give a liar away are left to the last two crews.
 const CREWS: [&[Attack]; 4] = [
     &[Replay, LastMoment, NoAcks, SplitVotes, BadShares, Abdicate],
-    &[Replay, ShowFew, Hoard, NoAcks, Parrot, JustInTime, FalseClock],
+    &[Replay, ShowFew, Dump, Hoard, NoAcks, Parrot, JustInTime, FalseClock],
     &[ForkLane, ForkDigest, ForkPick, NoAcks, SplitVotes, BadShares, Frame, Flood],
     &[BadParcels, Phantom, BadSignatures, FalsePositions, FalseHistory, Flood, ReadSlowly],
 ];
