@@ -1,0 +1,22 @@
+# Journal
+
+One file for each decision: the problem and how we knew, what was tried with its numbers, why one option
+won, and our wrong guesses.
+
+| | |
+|---|---|
+| [job.md](job.md) | what Tidemark is for, and how it is judged |
+| [lanes.md](lanes.md) | lanes against flooding, and clients that send to many |
+| [receipts.md](receipts.md) | receipts in one round trip |
+| [common-subset.md](common-subset.md) | "vote on each" against "pick one" |
+| [open-epochs.md](open-epochs.md) | a bounded backlog, gaps, and validators that forget |
+| [libraries.md](libraries.md) | what we did not write |
+| [storage.md](storage.md) | our own journal against a key-value store |
+| [ceremony.md](ceremony.md) | a coin key with no dealer |
+| [baseline.md](baseline.md) | the first version that did the job, and its figures |
+| [signature-checks.md](signature-checks.md) | everyone checks, against sharing the work |
+| [fill-grace-lead.md](fill-grace-lead.md) | the three settings, and where the cores went |
+| [hostile-clients.md](hostile-clients.md) | what a client can cost |
+| [simulation.md](simulation.md) | the simulator, planted bugs and a million seeds |
+| [separate-machines.md](separate-machines.md) | real networks and real power loss |
+| [bugs.md](bugs.md) | every bug found, and by what |
