@@ -47,6 +47,11 @@ impl Platter {
         })
     }
 
+    /// How many agreements its archive holds.
+    pub fn agreements(&self) -> u64 {
+        self.archive.last().map_or(0, |batch| batch.header().schedule.agreements)
+    }
+
     /// The furthest position that it remembers for a peer.
     pub fn witnessed(&self, peer: ValidatorId) -> Option<Position> {
         let positions = self.journal.iter().filter_map(|record| match record {

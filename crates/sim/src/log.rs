@@ -17,6 +17,8 @@ pub enum Rule {
     SyncFirst,
     /// Its digest lists every parcel that it acks.
     AcksListed,
+    /// Honest validators are ready for the same pick, and decide the same in each agreement.
+    Agreement,
     /// Any receipt or final batch that liars could complete from honest signatures is a true one.
     AnyQuorum,
     /// An honest validator stores only parcels that keep their lane's rules.

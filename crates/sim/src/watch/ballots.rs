@@ -28,6 +28,11 @@ impl Statement {
         pick.into_iter().chain(echoes).chain(signed).chain(nevers).chain(readies).chain(votes)
     }
 
+    /// Whether all honest validators who say anything in its place must say the same.
+    pub fn is_common(self) -> bool {
+        matches!(self, Self::Ready(..) | Self::Vote(_, Vote::Done(_)))
+    }
+
     /// The same for any two statements of which an honest validator makes at most one.
     pub fn place(self) -> Self {
         let vote_place = |vote| match vote {

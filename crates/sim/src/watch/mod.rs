@@ -49,6 +49,8 @@ pub(crate) struct Watch {
     excused: ValidatorSet,
     /// By speaker, epoch and place.
     said: BTreeMap<(ValidatorId, Epoch, Word), Word>,
+    /// By epoch and place, the first to say what all must.
+    common: BTreeMap<(Epoch, Statement), (ValidatorId, Statement)>,
     parcels: Parcels,
     quorums: Quorums,
 }
@@ -60,6 +62,7 @@ impl Watch {
             founding,
             excused: liars,
             said: BTreeMap::new(),
+            common: BTreeMap::new(),
             parcels: Parcels::default(),
         }
     }
@@ -149,6 +152,15 @@ impl Watch {
     fn says(&mut self, id: ValidatorId, journal: Journal, word: Word, log: &mut Log) {
         let Journal(disk, epoch) = journal;
         let says = format_args!("v{id} says {word:?} in epoch {epoch}");
+        if let Word::Ballot(statement) = word
+            && statement.is_common()
+        {
+            let (peer, first) =
+                *self.common.entry((epoch, statement.place())).or_insert((id, statement));
+            if first != statement {
+                log.fail(Rule::Agreement, format_args!("{says}, and v{peer} said {first:?}"));
+            }
+        }
         match self.said.insert((id, epoch, word.place()), word) {
             Some(earlier) if earlier == word => {}
             Some(earlier) => log.fail(Rule::OneVoice, format_args!("{says}, after {earlier:?}")),

@@ -1,6 +1,6 @@
 //! One machine: a disk, a clock, and while it has power a process that drives a [`Machine`].
 
-use tidemark_protocol::{Input, Job, Machine, Now, Output, Writes};
+use tidemark_protocol::{Event, Input, Job, Machine, Now, Output, Writes};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 use crate::disk::Platter;
@@ -29,9 +29,16 @@ pub(super) struct Process {
     pub started_at: u64,
     /// When the next step is due. It waits for the sync under way, if there is one.
     pub step_at: u64,
-    pub syncing: Option<(Writes, Output)>,
+    pub syncing: Option<Syncing>,
     /// What has fallen due while it was frozen.
     pub backlog: Vec<Local>,
+}
+
+/// A step whose writes are on their way to the disk.
+pub(super) struct Syncing {
+    pub writes: Writes,
+    pub events: Vec<Event>,
+    pub output: Output,
 }
 
 /// Something that happens inside one process.

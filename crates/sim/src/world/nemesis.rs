@@ -1,5 +1,6 @@
 //! Deals a scenario's blows, and keeps them within the fault model.
 
+use std::collections::BTreeMap;
 use std::mem;
 
 use tidemark_lab::record::Recovery;
@@ -21,6 +22,8 @@ pub(super) struct Amnesia {
     unaware: ValidatorSet,
     /// Those of them that have no excuse for not noticing.
     warned: ValidatorSet,
+    /// For each, how many agreements take in every epoch that was open on a disk that it lost.
+    reach: BTreeMap<ValidatorId, u64>,
 }
 
 impl World<'_> {
@@ -88,7 +91,7 @@ impl World<'_> {
     pub(super) fn ambush(&self, index: usize) -> Option<Aftermath> {
         let host = &self.hosts[index];
         let (trigger, aftermath) = host.ambush?;
-        let (writes, _) = host.process.as_ref()?.syncing.as_ref()?;
+        let writes = &host.process.as_ref()?.syncing.as_ref()?.writes;
         let triggers = |record: &Record| match record {
             Record::Parcel(_) => trigger == Trigger::Parcel,
             Record::Digest(signed) => trigger == Trigger::Digest && signed.digest.owner == host.id,
@@ -113,8 +116,8 @@ impl World<'_> {
         let id = host.id;
         self.log.note(id, format_args!("loses power"));
         host.crashes += 1;
-        if let Some((writes, _)) = host.process.take().and_then(|process| process.syncing) {
-            let torn = Platter::torn(writes, &mut self.dice);
+        if let Some(syncing) = host.process.take().and_then(|process| process.syncing) {
+            let torn = Platter::torn(syncing.writes, &mut self.dice);
             self.write(index, &torn);
         }
         self.clients.hang_up(index);
@@ -140,6 +143,9 @@ impl World<'_> {
     fn make_forget(&mut self, id: ValidatorId, aftermath: Aftermath) {
         let host = &mut self.hosts[id.index()];
         let position = host.platter.position();
+        let window = u64::from(self.founding.genesis.limits().window);
+        let reach = self.amnesia.reach.entry(id).or_default();
+        *reach = (host.platter.agreements() + window).max(*reach);
         match aftermath {
             Aftermath::RolledBack => host.platter = self.dice.pick(&host.backups),
             Aftermath::Damaged if self.dice.percent(30) => {
@@ -172,17 +178,24 @@ impl World<'_> {
 
     /// A rollback that goes unnoticed counts among the f for the rest of the run, as a lie would.
     pub(super) fn follow_recovery(&mut self, id: ValidatorId, event: Event) {
-        let Amnesia { forgetful, unaware, warned } = &mut self.amnesia;
+        let Amnesia { forgetful, unaware, warned, reach } = &mut self.amnesia;
         match event {
             Event::Mark(Mark::Forgot) if !forgetful.contains(id) && self.watch.trusts(id) => {
                 self.log.fail(Rule::Recovery, format_args!("v{id} says it forgot, but did not"));
             }
-            Event::Mark(Mark::Forgot) | Event::Phase(Phase::Recovering) => unaware.remove(id),
+            Event::Mark(Mark::Forgot) => unaware.remove(id),
+            // A crash can swallow the mark.
+            Event::Phase(Phase::Recovering) if warned.contains(id) => unaware.remove(id),
             Event::Phase(Phase::Serving) if (*unaware & *warned).contains(id) => {
                 self.log.fail(Rule::Recovery, format_args!("v{id} serves, though it forgot"));
             }
             Event::Phase(Phase::Serving) if (*forgetful - *unaware).contains(id) => {
                 forgetful.remove(id);
+                if self.watch.trusts(id) && self.hosts[id.index()].platter.agreements() < reach[&id]
+                {
+                    self.log
+                        .fail(Rule::Recovery, format_args!("v{id} serves in an epoch it forgot"));
+                }
                 self.record.recoveries.push(Recovery { validator: id, at_ms: self.unix_ms() });
             }
             _ => {}

@@ -4,7 +4,7 @@ use std::mem;
 
 use tidemark_protocol::{Envelope, Event, Input, Machine, Output, Setup, Step, Validator, Writes};
 
-use super::host::{Local, Process};
+use super::host::{Local, Process, Syncing};
 use super::{Due, World};
 use crate::disk::pry_open;
 use crate::founding::EPOCH_MS;
@@ -116,13 +116,12 @@ impl World<'_> {
             let at = now + self.dice.magnitude(weather.job_ms);
             self.later(at, index, Local::Run(job));
         }
-        step.events.into_iter().for_each(|event| self.observe(index, event));
 
         let (writes, output) = pry_open(step.unsynced);
         if writes.batches.is_empty() && writes.records.is_empty() {
-            return self.release(index, output);
+            return self.release(index, step.events, output);
         }
-        self.process(index).syncing = Some((writes, output));
+        self.process(index).syncing = Some(Syncing { writes, events: step.events, output });
         let at = now + self.dice.magnitude(weather.sync_ms);
         self.later(at, index, Local::Synced);
     }
@@ -132,9 +131,10 @@ impl World<'_> {
         if let Some(aftermath) = ambush.filter(|_| self.dice.percent(30)) {
             return self.spring(index, aftermath);
         }
-        let (writes, output) = self.process(index).syncing.take().expect("a sync is under way");
+        let Syncing { writes, events, output } =
+            self.process(index).syncing.take().expect("a sync is under way");
         self.write(index, &writes);
-        self.release(index, output);
+        self.release(index, events, output);
         if let Some(aftermath) = ambush {
             self.spring(index, aftermath);
         }
@@ -150,7 +150,8 @@ impl World<'_> {
         writes.batches.iter().for_each(|batch| self.report(index, batch));
     }
 
-    fn release(&mut self, index: usize, output: Output) {
+    fn release(&mut self, index: usize, events: Vec<Event>, output: Output) {
+        events.into_iter().for_each(|event| self.observe(index, event));
         let now = self.agenda.now();
         let host = &self.hosts[index];
         let read = |epoch: tidemark_types::Epoch| {
