@@ -24,9 +24,11 @@ pub enum Attack {
     NoAcks,
     /// Sends part of the mesh another digest.
     ForkDigest,
+    /// Shows its digest to the favourite alone.
+    Lure,
     /// Lists parcels that do not exist, and says that it holds them.
     Phantom,
-    /// Carries made-up evidence against honest validators.
+    /// Carries made-up evidence against honest validators, and calls them all tardy.
     Frame,
     /// Proposes another subset to part of the mesh, or one that is too small or cannot be had.
     ForkPick,
@@ -66,6 +68,7 @@ impl Attack {
         Self::Hoard,
         Self::NoAcks,
         Self::ForkDigest,
+        Self::Lure,
         Self::Phantom,
         Self::Frame,
         Self::ForkPick,
@@ -105,6 +108,7 @@ impl Attack {
             Self::Hoard => digests::hoard(kit, mail),
             Self::NoAcks => lanes::withhold_acks(kit, mail),
             Self::ForkDigest => digests::fork(kit, mail),
+            Self::Lure => digests::lure(kit, mail),
             Self::Phantom => digests::list_phantoms(kit, mail),
             Self::Frame => digests::frame(kit, mail),
             Self::ForkPick => ballots::fork_pick(kit, mail),

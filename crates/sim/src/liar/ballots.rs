@@ -19,13 +19,13 @@ pub(super) fn fork_pick(kit: &mut Kit, mail: &mut Mail) {
         }
         let heard = kit.digests.range((epoch, ValidatorId(0))..(epoch.next(), ValidatorId(0)));
         match kind {
-            0 => digests.retain(|owner, _| !kit.favourites(epoch).contains(*owner)),
+            0 => digests.retain(|owner, _| !kit.confidants(epoch).contains(*owner)),
             1 => _ = digests.insert(kit.me, Hash(dice.bytes())),
-            // The favourites are the ones who acked what the liars showed.
+            // The confidants are the ones who acked what the liars showed.
             _ => {
                 digests.extend(heard.map(|((_, owner), hash)| (*owner, *hash)));
                 let spare = digests.len() - kit.genesis.committee().quorum();
-                let left_out = dice.some_of(kit.favourites(epoch), spare);
+                let left_out = dice.some_of(kit.confidants(epoch), spare);
                 digests.retain(|owner, _| !left_out.contains(*owner));
             }
         }

@@ -22,6 +22,14 @@ pub(super) fn hoard(kit: &mut Kit, mail: &mut Mail) {
     rewrite(kit, mail, everyone, |_, digest| digest.tips.fill(None));
 }
 
+/// If the favourite picks it, all the others must first fetch the digest, and then what it lists.
+pub(super) fn lure(kit: &mut Kit, mail: &mut Mail) {
+    let shunned = kit.honest() - ValidatorSet::of(kit.favourite());
+    mail.retain(|letter| {
+        !(matches!(letter.message, Message::Digest(_)) && shunned.contains(letter.peer))
+    });
+}
+
 pub(super) fn list_phantoms(kit: &mut Kit, mail: &mut Mail) {
     rewrite(kit, mail, everyone, |kit, digest| {
         let mut dice = kit.shared_dice("phantom", digest.epoch);
@@ -58,6 +66,7 @@ pub(super) fn frame(kit: &mut Kit, mail: &mut Mail) {
             .sign(&kit.genesis, &kit.key)
         });
         digest.evidence = vec![Evidence { first, second }];
+        digest.hint = kit.honest();
     });
 }
 

@@ -122,15 +122,20 @@ impl Kit {
         Dice::new(purpose, (self.plot.seed, epoch))
     }
 
+    /// Whose pick the next agreement prefers.
+    pub fn favourite(&self) -> ValidatorId {
+        self.schedule.order[0]
+    }
+
     /// The honest validators who are told the truth in an epoch. With the liars, they are a quorum.
-    pub fn favourites(&self, epoch: Epoch) -> ValidatorSet {
+    pub fn confidants(&self, epoch: Epoch) -> ValidatorSet {
         let count = self.genesis.committee().quorum().saturating_sub(self.plot.accomplices.len());
-        self.shared_dice("favourites", epoch).some_of(self.honest(), count)
+        self.shared_dice("confidants", epoch).some_of(self.honest(), count)
     }
 
     /// The other honest validators.
     pub fn dupes(&self, epoch: Epoch) -> ValidatorSet {
-        self.honest() - self.favourites(epoch)
+        self.honest() - self.confidants(epoch)
     }
 
     pub fn submit(&mut self, submissions: Vec<Submission>) {

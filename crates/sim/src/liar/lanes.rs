@@ -98,6 +98,7 @@ pub(super) fn show_few(kit: &mut Kit, mail: &mut Mail) {
 }
 
 /// Each liar picks its own few, so that most honest digests list something that most others lack.
+/// The favourite is always among them, since everyone must hold what its pick lists.
 pub(super) fn show_at_the_last_moment(kit: &mut Kit, mail: &mut Mail) {
     mail.retain_mut(|letter| match &letter.message {
         _ if !kit.honest().contains(letter.peer) => true,
@@ -109,7 +110,8 @@ pub(super) fn show_at_the_last_moment(kit: &mut Kit, mail: &mut Mail) {
             }
             let mut dice = kit.shared_dice(&format!("audience of {}", kit.me), epoch);
             letter.delay_ms += left_ms.saturating_sub(dice.roll(0..=150));
-            dice.some_of(kit.honest(), kit.honest().len().div_ceil(3)).contains(letter.peer)
+            let few = dice.up_to(kit.honest(), kit.honest().len().div_ceil(3));
+            few.contains(letter.peer) || letter.peer == kit.favourite()
         }
         Message::Pulled(..) => false,
         _ => true,

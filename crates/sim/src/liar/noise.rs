@@ -32,7 +32,7 @@ pub(super) fn be_just_in_time(kit: &mut Kit, mail: &mut Mail) {
 
 /// It shows its part to too few, too late, or not at all.
 pub(super) fn abdicate(kit: &mut Kit, mail: &mut Mail) {
-    if kit.schedule.order[0] != kit.me {
+    if kit.favourite() != kit.me {
         return;
     }
     let epoch = kit.schedule.open[0].epoch;

@@ -32,9 +32,9 @@ pub enum Plan {
 /// A liar that is caught out is ignored, and then does no more harm than a crash. So the attacks
 /// that give a liar away are left to the last two crews.
 const CREWS: [&[Attack]; 4] = [
-    &[Replay, LastMoment, NoAcks, SplitVotes, BadShares, Abdicate],
-    &[Replay, ShowFew, Dump, Hoard, NoAcks, Parrot, JustInTime, FalseClock],
-    &[ForkLane, ForkDigest, ForkPick, NoAcks, SplitVotes, BadShares, Frame, Flood],
+    &[Replay, LastMoment, Lure, NoAcks, SplitVotes, BadShares, Abdicate],
+    &[Replay, ShowFew, Dump, Hoard, NoAcks, Parrot, JustInTime, FalseClock, Frame],
+    &[ForkLane, ForkDigest, ForkPick, NoAcks, SplitVotes, BadShares, Flood],
     &[BadParcels, Phantom, BadSignatures, FalsePositions, FalseHistory, Flood, ReadSlowly],
 ];
 

@@ -2,7 +2,7 @@ use std::ops::Range;
 
 use tidemark_protocol::Mark;
 use tidemark_sim::liar::Attack;
-use tidemark_sim::scenario::{Aftermath, Blow, Harm, Role, Trigger, Weather};
+use tidemark_sim::scenario::{Aftermath, Blow, Choke, Harm, Role, Trigger, Weather};
 use tidemark_sim::{EPOCH_MS, Outcome, Scenario, all_cores, sweep};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
@@ -70,6 +70,16 @@ fn a_validator_notices_a_disk_rolled_back_in_mid_agreement() {
         ..dealt([(EPOCH_MS + seed..2 * EPOCH_MS, ambush.clone())])
     });
     assert!(sweep.failures.is_empty() && sweep.marks[&Mark::Forgot] > 50, "\n{sweep}");
+}
+
+#[test]
+fn one_who_loses_a_batch_that_nobody_else_has_sits_out_the_epoch_that_it_opened() {
+    let others = ValidatorSet(0b1110);
+    let apart = Harm::Choke(Choke { from: others, to: others, channel: None, delay_ms: None });
+    let ambush = Harm::Ambush(ValidatorId(0), Trigger::Batch, Aftermath::Wiped);
+    let storm = |at| dealt([(at..2 * EPOCH_MS, apart.clone()), (0..2 * EPOCH_MS, ambush.clone())]);
+    let sweep = sweep(EPOCH_MS..EPOCH_MS + 200, all_cores(), 1, storm);
+    assert!(sweep.failures.is_empty() && sweep.marks.contains_key(&Mark::Forgot), "\n{sweep}");
 }
 
 #[test]
