@@ -103,6 +103,7 @@ impl Args {
                 trace
             }
             (None, Some(workload)) => {
+                ensure!(self.scale.is_none_or(|scale| scale > 0.0), "--scale must be above 0");
                 let (validators, epochs) = (self.validators, self.epochs);
                 let spec =
                     workload.spec(validators.unwrap_or(VALIDATORS), epochs.unwrap_or(EPOCHS));
