@@ -1,0 +1,305 @@
+"""Shows that each check can fail: after a check passes, it must object to doctored copies of the record."""
+
+from collections.abc import Callable, Iterable, Iterator
+from copy import deepcopy
+from dataclasses import replace
+from typing import TypeVar
+
+import liveness
+import safety
+from encoding import Json
+from facts import Facts
+from record import ANCHOR, Exchange, Record
+
+T = TypeVar("T")
+Check = Callable[[Facts], safety.Evidence]
+Doctored = Iterator[tuple[str, Record]]
+
+OTHER_HASH = "ab" * 32
+DOCTORS: dict[Check, Callable[[Facts], Doctored]] = {}
+
+
+def missed_by(check: Check, facts: Facts) -> list[str]:
+    """What was done to each doctored record that `check` let pass."""
+    try:
+        return [what for what, record in DOCTORS[check](facts) if not any(check(Facts(record)))]
+    except NothingToDoctor:
+        return ["the record has nothing of the kind that this check judges"]
+
+
+class NothingToDoctor(Exception):
+    pass
+
+
+def against(check: Check) -> Callable[[Callable[[Facts], Doctored]], object]:
+    return lambda doctor: DOCTORS.setdefault(check, doctor)
+
+
+def first(candidates: Iterable[T]) -> T:
+    for candidate in candidates:
+        return candidate
+    raise NothingToDoctor
+
+
+def swap(facts: Facts, old: Exchange, **fields: Json) -> Record:
+    exchanges = [old._replace(**fields) if e is old else e for e in facts.record.exchanges]
+    return replace(facts.record, exchanges=exchanges)
+
+
+def edit(facts: Facts, exchange: Exchange, path: str, change: Callable[[Json], Json]) -> Record:
+    """The record with one value changed, at a dotted path into one reply."""
+    root = {"body": deepcopy(exchange.body)}
+    holder: Json = root
+    *steps, last = (int(s) if s.isdigit() else s for s in ["body", *path.split(".")])
+    for step in steps:
+        holder = holder[step]
+    holder[last] = change(holder[last])
+    return swap(facts, exchange, **root)
+
+
+def keep(facts: Facts, wanted: Callable[[Exchange], bool]) -> Record:
+    return replace(facts.record, exchanges=[*filter(wanted, facts.record.exchanges)])
+
+
+def other(_: Json) -> str:
+    return OTHER_HASH
+
+
+def line(facts: Facts) -> Exchange:
+    """A batch with results, in the anchor log's stream."""
+    return first(e for e in facts.anchored.values() if e.body["results"])
+
+
+def entry(facts: Facts, listing: str) -> tuple[Exchange, int]:
+    """The page and the place of a receipted entry."""
+    receipted = [answer.claim._asdict() for answer in facts.receipts]
+    return first(
+        (page, place)
+        for page in facts.replies("entries")
+        for place, each in enumerate(page.body["entries"])
+        if each["listing"] == listing and each["claim"] in receipted
+    )
+
+
+def outage(facts: Facts) -> tuple[int, float, float]:
+    """The validator that was cut off for longest, and from when to when."""
+    spans = ((v, *span) for v in facts.validators for span in facts.cut_off_spans(v))
+    return first(sorted(spans, key=lambda span: span[1] - span[2]))
+
+
+@against(safety.one_batch_an_epoch)
+def rivals(facts: Facts) -> Doctored:
+    latest = first(facts.replies("latest"))
+    yield "another batch", edit(facts, latest, "batch.header.entries.root", other)
+    status = first(e for e in facts.replies("status") if e.body.get("recent"))
+    yield "another hash in a status", edit(facts, status, "recent.0.hash", other)
+    yield "a rival at the log", swap(facts, first(facts.replies("rivals")), body=[{}])
+
+
+@against(safety.batches_are_signed)
+def unsigned(facts: Facts) -> Doctored:
+    def one_short(quorum: Json) -> Json:
+        return {field: each[: facts.genesis.quorum - 1] for field, each in quorum.items()}
+
+    yield "a quorum one short", edit(facts, line(facts), "batch.signatures", one_short)
+    yield "a changed header", edit(facts, line(facts), "batch.header.previous", other)
+
+
+@against(safety.contents_match_headers)
+def other_contents(facts: Facts) -> Doctored:
+    yield "a changed result", edit(facts, line(facts), "results.0.hash", other)
+    yield "a wrong label", edit(facts, line(facts), "hash", other)
+    yield "a result not proved", edit(facts, first(facts.replies("result")), "result.hash", other)
+    binary = first(facts.replies("binary"))
+    yield "an extra entry", swap(facts, binary, body=binary.body + "0000010000" + OTHER_HASH)
+
+
+@against(safety.entries_match_headers)
+def other_entries(facts: Facts) -> Doctored:
+    page, place = entry(facts, "counted")
+    yield "a changed entry", edit(facts, page, f"entries.{place}.listing", lambda _: "late")
+
+
+@against(safety.receipts_are_valid)
+def bad_receipts(facts: Facts) -> Doctored:
+    acked = first(e for e in facts.replies("submit") if e.body.get("kind") == "acked")
+    yield "a wrong path", edit(facts, acked, "path", lambda path: [*path, OTHER_HASH])
+    yield "shuffled acks", edit(facts, acked, "parcel.acks.signatures", lambda acks: acks[::-1])
+    yield "another's receipt", edit(facts, acked, "submission.claim.hash", other)
+
+
+@against(safety.receipts_are_honoured)
+def lost_submissions(facts: Facts) -> Doctored:
+    page, place = entry(facts, "counted")
+    yield "a dropped entry", edit(facts, page, "entries", lambda e: e[:place] + e[place + 1 :])
+    past = page.subject[0] + facts.genesis.late_window + 1
+    yield "a listing past the deadline", swap(facts, page, subject=[past, 0])
+
+
+@against(safety.late_is_marked_late)
+def wrong_marks(facts: Facts) -> Doctored:
+    page, place = entry(facts, "late")
+    yield "late but counted", edit(facts, page, f"entries.{place}.listing", lambda _: "counted")
+    page, place = entry(facts, "counted")
+    yield "on time but late", edit(facts, page, f"entries.{place}.listing", lambda _: "late")
+
+
+@against(safety.fates_are_true)
+def false_fates(facts: Facts) -> Doctored:
+    backed = first(e for e in facts.replies("fate") if e.body["fate"] == "backed")
+    yield "a false fate", edit(facts, backed, "fate", lambda _: "absent")
+    yield "an unproved fate", edit(facts, backed, "proofs", lambda _: [])
+
+
+@against(safety.listed_at_most_once)
+def duplicates(facts: Facts) -> Doctored:
+    page, place = entry(facts, "counted")
+    later = first(e for e in facts.replies("entries") if e.subject[0] > page.subject[0])
+    again = page.body["entries"][place] | {"listing": "late"}
+    yield "listed again later", edit(facts, later, "entries", lambda entries: [*entries, again])
+
+
+@against(safety.forgeries_get_nowhere)
+def forgeries(facts: Facts) -> Doctored:
+    page, place = entry(facts, "counted")
+    yield "an entry that nobody sent", edit(facts, page, f"entries.{place}.claim.hash", other)
+    sent = first(facts.receipts).exchange
+    yield "a receipt for a forgery", swap(facts, sent, subject=sent.subject | {"manner": "forged"})
+
+
+@against(safety.results_are_strict_majorities)
+def miscounts(facts: Facts) -> Doctored:
+    tied, place = first(
+        (exchange, place)
+        for exchange in facts.anchored.values()
+        for place, result in enumerate(exchange.body["results"])
+        if result["hash"] is None
+    )
+    yield "a guess", edit(facts, tied, f"results.{place}.hash", other)
+    yield "a vote counted twice", edit(facts, line(facts), "results.0.backers", lambda n: n + 1)
+    yield "a wrong total", edit(facts, line(facts), "batch.header.totals.late", lambda n: n + 1)
+    page, place = entry(facts, "conflict")
+    yield "a hidden conflict", edit(facts, page, f"entries.{place}.listing", lambda _: "counted")
+
+
+@against(safety.epochs_come_in_order)
+def disorder(facts: Facts) -> Doctored:
+    batch = line(facts)
+    yield "a skipped epoch", swap(facts, batch, subject=[batch.subject[0] - 1])
+    yield "a broken link", edit(facts, batch, "batch.header.previous", other)
+    yield "an early batch", swap(facts, batch, answered=facts.genesis.start)
+
+
+@against(safety.gaps_are_empty)
+def full_gaps(facts: Facts) -> Doctored:
+    yield "a gap with contents", edit(facts, line(facts), "batch.header.digests", lambda _: [])
+    yield "too few digests", edit(facts, line(facts), "batch.header.digests", lambda _: [0])
+
+
+@against(safety.reported_batches_stay)
+def lost_batches(facts: Facts) -> Doctored:
+    read = first(e for e in reversed(facts.replies("batch")) if e.server == ANCHOR)
+    yield "a lost batch", swap(facts, read, subject=[0], status=404, body={"code": "not_final"})
+    yield "a step back", edit(facts, facts.replies("latest")[-1], "epoch", lambda _: 0)
+
+
+@against(safety.catches_up_before_answering)
+def stale_answers(facts: Facts) -> Doctored:
+    latest = first(e for e in reversed(facts.replies("latest")) if e.server != ANCHOR)
+    yield "a stale answer", edit(facts, latest, "epoch", lambda _: 0)
+
+
+@against(safety.anchor_refuses_forgeries)
+def accepted_offers(facts: Facts) -> Doctored:
+    offer = first(e for e in facts.record.exchanges if e.route == "offer" and e.status == 422)
+    yield "a forgery anchored", swap(facts, offer, status=200)
+
+
+@against(safety.only_liars_are_accused)
+def slander(facts: Facts) -> Doctored:
+    acked = first(a.receipt for a in facts.receipts if a.receipt["kind"] == "acked")
+    side = {"header": acked["parcel"]["header"], "signature": "00" * 64}
+    fork = {"first": side, "second": side | {"header": side["header"] | {"root": OTHER_HASH}}}
+    yield "unsigned evidence", swap(facts, first(facts.replies("evidence")), body=[fork])
+    bars = [{"lane": lane, "until": 1} for lane in facts.validators]
+    yield (
+        "honest lanes barred",
+        edit(facts, line(facts), "batch.header.schedule.bars", lambda _: bars),
+    )
+
+
+@against(safety.refusals_are_truthful)
+def false_refusals(facts: Facts) -> Doctored:
+    sent = first(a.exchange for a in facts.receipts if a.exchange.subject["manner"] == "insistent")
+    for code in ("bad_signature", "too_early", "too_late"):
+        status = safety.REFUSALS[code]
+        refusal = {"code": code, "status": status}
+        yield f"a false {code}", swap(facts, sent, status=status, body=refusal, asked=facts.end)
+    garbage = first(e for e in facts.record.exchanges if e.route == "garbage" and e.status)
+    yield "garbage taken", swap(facts, garbage, status=200, body={})
+
+
+@against(safety.nothing_new_without_a_quorum)
+def progress_without_a_quorum(facts: Facts) -> Doctored:
+    server, start, end = outage(facts)
+    moved = {"server": server, "answered": (start + end) / 2}
+    fresh = first(a.exchange for a in facts.receipts if facts.first_sent[a.claim] > start)
+    yield "a receipt", swap(facts, fresh, **moved)
+    yield "a batch", swap(facts, facts.anchored[facts.genesis.epoch_at(end)], **moved)
+
+
+@against(liveness.refused_within_two_seconds)
+def hanging(facts: Facts) -> Doctored:
+    server, start, _ = outage(facts)
+    sent = first(facts.receipts).exchange
+    yield "a wait of 2.1 s", swap(facts, sent, server=server, asked=start, answered=start + 2.1)
+
+
+@against(liveness.anchored_within_two_epochs)
+def slow_batches(facts: Facts) -> Doctored:
+    ended = facts.anchored[facts.genesis.epoch_at(outage(facts)[2]) - 1]
+    yield "a slow resume", swap(facts, ended, answered=facts.end)
+    yield "an epoch never anchored", keep(facts, lambda exchange: exchange is not ended)
+
+
+@against(liveness.receipted_within_two_epochs)
+def unserved(facts: Facts) -> Doctored:
+    _, claim = min(liveness.receipt_waits(facts), key=lambda wait: wait[1].epoch)
+    served = {id(answer.exchange) for answer in facts.receipts if answer.claim == claim}
+    dropped = [e._replace(status=0) if id(e) in served else e for e in facts.record.exchanges]
+    yield "a client never served", replace(facts.record, exchanges=dropped)
+
+
+@against(liveness.receipts_resume_within_two_epochs)
+def slow_receipts(facts: Facts) -> Doctored:
+    _, start = first(liveness.resume_waits(facts))
+    end = start + 2.1 * facts.genesis.length
+    yield "a slow resume", keep(facts, lambda e: not start < e.answered < end)
+
+
+@against(liveness.lost_disks_are_noticed_and_refilled)
+def unnoticed(facts: Facts) -> Doctored:
+    yield "never noticed", keep(facts, lambda exchange: exchange.route != "status")
+    status = first(e for e in facts.replies("status") if e.body.get("state") == "recovering")
+    yield "ready too soon", edit(facts, status, "state", lambda _: "ready")
+    phases = [phase._replace(forgetful=[*facts.validators]) for phase in facts.record.phases]
+    yield "never whole", replace(facts.record, phases=phases)
+
+
+@against(liveness.all_history_is_served)
+def holes(facts: Facts) -> Doctored:
+    yield (
+        "no batch",
+        keep(facts, lambda e: (e.route, e.server, e.subject) != ("batch", ANCHOR, [1])),
+    )
+    yield "no entries", keep(facts, lambda e: (e.route, e.subject) != ("entries", [1, 0]))
+
+
+@against(liveness.no_process_ends_unasked)
+def crashes(facts: Facts) -> Doctored:
+    yield "a crash", replace(facts.record, exits=["validator-0 ended with status 101"])
+
+
+@against(liveness.the_run_met_every_case)
+def idle_runs(facts: Facts) -> Doctored:
+    yield "no fates asked for", keep(facts, lambda exchange: exchange.route != "fate")

@@ -1,0 +1,131 @@
+"""Runs a real mesh through faults, records what clients see, and checks it against the promises."""
+
+import argparse
+import asyncio
+import gc
+import os
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from aiohttp import ClientSession, TCPConnector
+
+import doctor
+import liveness
+import safety
+import vectors
+from clients import Clients
+from facts import Facts
+from mesh import CORES, Mesh
+from readers import Readers
+from record import ANCHOR, Record
+from scenes import Scenes
+
+CHECKS = [*safety.CHECKS, *liveness.CHECKS]
+
+
+def options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="tests/checker/run", description=__doc__)
+    for flag, kind, default, meaning in [
+        ("--validators", int, 7 if CORES >= 8 else 4, "the size of the mesh"),
+        ("--epoch-ms", int, 3000, "the length of an epoch"),
+        ("--load", float, 0.02 if CORES >= 8 else 0.005, "the share of `quarry` to add, or 0"),
+        ("--rounds", int, 1, "how many times to play each fault"),
+        ("--seed", int, 1, "draws the traffic, and the faults' order, victims and moments"),
+        ("--out", Path, None, "a new folder in which to keep the record and the logs"),
+        ("--recheck", Path, None, "start nothing, and check the record in this folder"),
+    ]:
+        parser.add_argument(flag, type=kind, default=default, help=f"{meaning} [%(default)s]")
+    return parser.parse_args()
+
+
+async def observe(mesh: Mesh, rounds: int) -> None:
+    # Idle connections are dropped well before a server would drop them under us.
+    connector = TCPConnector(limit=0, keepalive_timeout=5)
+    session = ClientSession(connector=connector, read_bufsize=1 << 22)
+    async with session as http, asyncio.TaskGroup() as tasks:
+        readers = Readers(mesh, http, tasks)
+        scenes = Scenes(readers)
+        for work in [readers.poll(), readers.offer_forgeries(), *map(readers.follow, mesh.servers)]:
+            readers.meanwhile(work)
+        clients = Clients(readers)
+        readers.meanwhile(clients.run())
+        if mesh.load:
+            mesh.start_load()
+        await scenes.play(rounds)
+        await clients.finish()
+        await read_back(readers)
+        for task in readers.pending:
+            task.cancel()
+
+
+async def read_back(readers: Readers) -> None:
+    mesh, genesis = readers.mesh, readers.mesh.genesis
+    honest = [validator for validator in mesh.validators if validator not in mesh.liars]
+    # No receipt's deadline is past the next epoch, and each batch has two more in which to come.
+    last = genesis.epoch_at(time.time()) + 1
+    while readers.due[ANCHOR] <= last and time.time() < genesis.cutoff(last + 3):
+        await asyncio.sleep(0.1)
+    async with mesh.change("read everything back"):
+        epochs = readers.due[ANCHOR]
+    await asyncio.sleep(genesis.length)  # a validator may be behind the first to anchor
+    for epoch in range(epochs):
+        await readers.entries(honest[epoch % len(honest)], epoch)
+    await asyncio.gather(*(readers.history(server, epochs) for server in [ANCHOR, *honest]))
+    await asyncio.gather(*(readers.get("evidence", validator) for validator in honest))
+    await readers.get("rivals", ANCHOR)
+
+
+def make_record(arguments: argparse.Namespace, folder: Path) -> Record:
+    program = Path(os.environ["TIDEMARK"]).resolve()
+    size, load, seed = arguments.validators, arguments.load, arguments.seed
+    print(f"{size} validators, {load} of quarry, seed {seed}, on {CORES} cores, in {folder}")
+    mesh = Mesh(program, folder, size, arguments.epoch_ms, load, seed)
+    try:
+        asyncio.run(observe(mesh, arguments.rounds))
+    finally:
+        mesh.end(mesh.running)
+        mesh.record.save(folder / "record.json.gz")
+    return mesh.record
+
+
+def judge(record: Record) -> bool:
+    facts = Facts(record)
+    print(f"\n{len(record.exchanges)} exchanges:", end=" ")
+    print(", ".join(f"{count} {case}" for case, count in sorted(liveness.seen(facts).items())))
+    for what, waits in {
+        "a refusal, without a quorum": liveness.refusal_waits,
+        "a batch, with one": liveness.anchoring_waits,
+        "a receipt, with one": liveness.receipt_waits,
+        "the first receipt, once one returned": liveness.resume_waits,
+    }.items():
+        print(
+            f"longest wait for {what}: {max((wait for wait, _ in waits(facts)), default=0):.2f} s"
+        )
+    sound = True
+    for check in CHECKS:
+        found = list(check(facts))
+        missed = [] if found else doctor.missed_by(check, facts)
+        verdict = f"VIOLATED {len(found)} times" if found else "BLIND" if missed else "ok"
+        print(f"{check.__name__:40}{verdict}", *(found[:5] + missed), sep="\n    ", flush=True)
+        sound = sound and verdict == "ok"
+    return sound
+
+
+def main() -> None:
+    arguments = options()
+    vectors.check()
+    gc.disable()  # the record only grows, and a collection would stall the clients' stopwatches
+    if arguments.recheck:
+        sys.exit(not judge(Record.load(arguments.recheck / "record.json.gz")))
+    folder = (arguments.out or Path(tempfile.mkdtemp(prefix="tidemark-checker-"))).resolve()
+    if not judge(make_record(arguments, folder)):
+        sys.exit(f"FAILED. The record and the logs are in {folder}")
+    if not arguments.out:
+        shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,218 @@
+"""A mesh of real processes on this machine, and the things that can be done to it."""
+
+import asyncio
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import AsyncIterator, Iterable
+from contextlib import ExitStack, asynccontextmanager, suppress
+from itertools import permutations
+from pathlib import Path
+
+from nacl.signing import SigningKey
+
+from encoding import Json
+from proofs import Genesis
+from record import ANCHOR, Phase, Record, name
+
+CORES = len(os.sched_getaffinity(0))
+QUARRY_SUBMITTERS = 40_000
+OWN_SUBMITTERS = 64
+TETHER = ("setpriv", "--pdeathsig", "KILL")  # so that nothing outlives us, however we end
+
+Process = subprocess.Popen[str]
+
+
+def free_ports(count: int) -> int:
+    """The first of a run, below those that the kernel hands out, so that restarts find them free."""
+    while True:
+        first = random.randrange(10_000, 30_000)
+        with suppress(OSError), ExitStack() as held:
+            for port in range(first, first + count):
+                held.enter_context(socket.create_server(("127.0.0.1", port)))
+            return first
+
+
+def ask(relay: Process, order: Json) -> Json:
+    assert relay.stdin and relay.stdout
+    print(json.dumps(order), file=relay.stdin, flush=True)
+    return json.loads(relay.stdout.readline())
+
+
+class Mesh:
+    def __init__(
+        self, program: Path, folder: Path, size: int, epoch_ms: int, load: float, seed: int
+    ) -> None:
+        self.program, self.folder, self.load, self.seed = program, folder, load, seed
+        self.validators = list(range(size))
+        self.servers = [ANCHOR, *self.validators]
+        self.port = free_ports(2 * size + 1)
+        self.running: dict[str, Process] = {}
+        self.frozen: set[int] = set()
+        self.cuts: list[list[int]] = []
+        self.forgetful: set[int] = set()
+        self.liars: set[int] = set()
+        self.lost_disks: list[int] = []
+        self.found(epoch_ms)
+        self.relays = [self.relay(self.validators[i::CORES]) for i in range(min(size, CORES))]
+        for validator in self.validators:
+            self.run("init", "--config", self.config(validator))
+
+    def found(self, epoch_ms: int) -> None:
+        """Lays out a network, and registers our own keys between the load's and the liars'."""
+        hosts = ",".join("127.0.0.1" for _ in self.validators)
+        scale = self.load + 2 * OWN_SUBMITTERS / QUARRY_SUBMITTERS
+        self.run(
+            *("layout", self.folder, "--hosts", hosts, "--anchor", "127.0.0.1"),
+            *("--port", self.port, "--scale", scale, "--epoch-ms", epoch_ms, "--seed", self.seed),
+        )
+        path = self.folder / "genesis.json"
+        charter = json.loads(path.read_text())
+        first = round(self.load * QUARRY_SUBMITTERS) + 1
+        self.keys = {first + i: SigningKey.generate() for i in range(OWN_SUBMITTERS)}
+        for submitter, key in self.keys.items():
+            charter["submitters"][submitter] = bytes(key.verify_key).hex()
+        self.projects = range(charter["projects"], charter["projects"] + max(8, epoch_ms // 300))
+        charter["projects"] = self.projects.stop
+        path.write_text(json.dumps(charter))
+        self.genesis = Genesis(charter)
+        self.record = Record(charter, list(self.keys))
+        for server in self.servers:
+            config = self.config(server)
+            config.write_text(config.read_text().replace("0.0.0.0", "127.0.0.1"))
+
+    def relay(self, callers: list[int]) -> Process:
+        """Starts a relay, and has `callers` reach their peers through it."""
+        relay = self.spawn(
+            f"relay-{callers[0]}", sys.executable, Path(__file__).parent / "relay.py"
+        )
+        pairs = [pair for pair in permutations(self.validators, 2) if pair[0] in callers]
+        links = [(caller, callee, self.port + 2 * callee + 1) for caller, callee in pairs]
+        for (caller, _, direct), relayed in zip(links, ask(relay, links), strict=True):
+            config = self.config(caller)
+            config.write_text(config.read_text().replace(f':{direct}"', f':{relayed}"'))
+        return relay
+
+    def url(self, server: int) -> str:
+        return f"http://127.0.0.1:{self.port + 2 * server + 2}"
+
+    def config(self, server: int) -> Path:
+        return (
+            self.folder / name(server) / ("anchor.toml" if server == ANCHOR else "validator.toml")
+        )
+
+    def disk(self, server: int) -> Path:
+        return self.folder / name(server) / "data"
+
+    def run(self, *arguments: object) -> None:
+        subprocess.run([self.program, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+
+    def spawn(self, label: str, *command: object) -> Process:
+        with (self.folder / f"{label}.log").open("a") as log:
+            self.running[label] = subprocess.Popen(
+                [*TETHER, *map(str, command)],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE if label.startswith("relay") else log,
+                stderr=log,
+                text=True,
+            )
+        return self.running[label]
+
+    def end(self, labels: Iterable[str]) -> None:
+        doomed = {label: self.running.pop(label) for label in list(labels)}
+        for label, process in doomed.items():
+            if process.poll() is not None:
+                self.record.exits.append(f"{label} ended with status {process.returncode}")
+            process.kill()
+        for process in doomed.values():
+            process.wait()
+
+    def start_load(self) -> None:
+        self.spawn(
+            *("load", self.program, "load", "--mesh", self.folder / "mesh.json"),
+            *("--workload", "quarry", "--scale", self.load, "--seed", self.seed),
+            *("--epochs", 100_000, "--out", self.folder / "load"),
+        )
+
+    @asynccontextmanager
+    async def change(self, what: str) -> AsyncIterator[None]:
+        """Everything below is done inside one of these, which writes it into the record."""
+        begun, before, self.lost_disks = time.time(), dict(self.running), []
+        yield
+        up = [server for server in self.servers if name(server) in self.running]
+        self.record.phases.append(
+            Phase(
+                what,
+                begun,
+                done=time.time(),
+                silent=[server for server in self.servers if server not in set(up) - self.frozen],
+                cuts=self.cuts,
+                forgetful=sorted(self.forgetful),
+                liars=sorted(self.liars),
+                started=[s for s in up if self.running[name(s)] is not before.get(name(s))],
+                lost_disks=self.lost_disks,
+            )
+        )
+        epoch, load = self.genesis.epoch_at(begun), os.getloadavg()[0]
+        print(f"{begun:.3f}  epoch {epoch:3}  load average {load:5.1f}  {what}", flush=True)
+
+    async def start(self, servers: list[int]) -> None:
+        for server in servers:
+            if server in self.liars:
+                accomplices = ",".join(map(str, sorted(self.liars)))
+                liar = self.program.with_name("tidemark-liar")
+                command = [liar, "--seed", self.seed, "--accomplices", accomplices]
+            else:
+                command = [self.program, "anchor" if server == ANCHOR else "validator"]
+            self.spawn(name(server), *command, "--config", self.config(server))
+            await asyncio.sleep(0)  # starting many takes time, and the clients' clocks are running
+
+    def kill(self, servers: list[int]) -> None:
+        self.end(map(name, servers))
+
+    def freeze(self, servers: list[int]) -> None:
+        self.frozen |= set(servers)
+        for server in servers:
+            process = self.running[name(server)]
+            process.send_signal(signal.SIGSTOP)
+            if process.returncode is None:
+                os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def thaw(self) -> None:
+        while self.frozen:
+            self.running[name(self.frozen.pop())].send_signal(signal.SIGCONT)
+
+    async def cut(self, cuts: list[list[int]], reset: bool = False) -> None:
+        self.cuts = cuts
+        order = {"cuts": cuts, "reset": reset}
+        await asyncio.gather(*(asyncio.to_thread(ask, relay, order) for relay in self.relays))
+
+    async def back_up(self, server: int) -> Path:
+        backup = self.disk(server).with_name("backup")
+        await asyncio.to_thread(shutil.copytree, self.disk(server), backup)
+        return backup
+
+    async def replace_disk(self, server: int, backup: Path | None = None) -> None:
+        await asyncio.to_thread(shutil.rmtree, self.disk(server))
+        backup.rename(self.disk(server)) if backup else self.disk(server).mkdir()
+        self.lose_disk(server)
+
+    def damage_disk(self, server: int, draw: random.Random) -> None:
+        """Flips a bit somewhere in the middle of each file that is big enough to hold data."""
+        for path in sorted(self.disk(server).rglob("*")):
+            if path.is_file() and (size := path.stat().st_size) > 4096:
+                with path.open("r+b") as file:
+                    place = int(size * draw.uniform(0.25, 0.75))
+                    byte = os.pread(file.fileno(), 1, place)[0]
+                    os.pwrite(file.fileno(), bytes([byte ^ 1]), place)
+        self.lose_disk(server)
+
+    def lose_disk(self, server: int) -> None:
+        self.forgetful.add(server)
+        self.lost_disks.append(server)

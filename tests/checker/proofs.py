@@ -1,0 +1,164 @@
+"""Hashes, signatures, Merkle proofs, receipts and fates, as docs/formats.md defines them."""
+
+from collections.abc import Callable
+from hashlib import sha256
+from typing import NamedTuple
+
+import ed25519
+from encoding import Json, encode, require
+
+PAGE = 16
+
+
+class Claim(NamedTuple):
+    """Sorts as the documents say that claims do."""
+
+    project: int
+    epoch: int
+    submitter: int
+    hash: str
+
+
+def hashed(name: str, value: bytes) -> bytes:
+    return sha256(encode("string", f"tidemark/v1/{name}") + value).digest()
+
+
+def batch_hash(header: Json) -> str:
+    return hashed("batch-header", encode("BatchHeader", header)).hex()
+
+
+def leaf(value: bytes) -> bytes:
+    return sha256(b"\0" + value).digest()
+
+
+def node(left: bytes, right: bytes) -> bytes:
+    return sha256(b"\1" + left + right).digest()
+
+
+def commitment(kind: str, items: list[Json]) -> Json:
+    level = [leaf(encode(f"[{kind}]", items[i : i + PAGE])) for i in range(0, len(items), PAGE)]
+    while len(level) > 1:
+        pairs = (level[i : i + 2] for i in range(0, len(level), 2))
+        level = [node(*pair) if len(pair) == 2 else pair[0] for pair in pairs]
+    return {"count": len(items), "root": (level[0] if level else bytes(32)).hex()}
+
+
+def prove(value: bytes, index: int, count: int, path: list[str], root: str) -> None:
+    require(index < count, "a leaf's index is past the end")
+    climbed, siblings = leaf(value), [bytes.fromhex(sibling) for sibling in path]
+    while count > 1:
+        if index % 2 or index + 1 < count:
+            require(siblings, "a path is too short")
+            sibling = siblings.pop(0)
+            climbed = node(sibling, climbed) if index % 2 else node(climbed, sibling)
+        index, count = index // 2, (count + 1) // 2
+    require(not siblings and climbed.hex() == root, "a path does not lead to its root")
+
+
+def look_up(
+    kind: str, pages: list[Json], committed: Json, key: Callable[[Json], Json], wanted: Json
+) -> Json:
+    """The item that `pages` prove present, or None if they prove that there is none."""
+    leaves = -(-committed["count"] // PAGE)
+    for page in pages:
+        value = encode(f"[{kind}]", page["items"])
+        prove(value, page["index"], leaves, page["path"], committed["root"])
+    items = {key(item): item for page in pages for item in page["items"]}
+    if wanted not in items and leaves:
+        require(pages, "a proof is empty")
+        first, last = pages[0]["index"], pages[-1]["index"]
+        require([page["index"] for page in pages] == [*range(first, last + 1)], "a page is skipped")
+        require(first == 0 or min(items) < wanted, "a proof starts too late")
+        require(last == leaves - 1 or max(items) > wanted, "a proof ends too early")
+    return items.get(wanted)
+
+
+def entry_in(header: Json, pages: list[Json], claim: Claim) -> Json:
+    return look_up("Entry", pages, header["entries"], lambda item: Claim(**item["claim"]), claim)
+
+
+def result_in(header: Json, pages: list[Json], project: int) -> Json:
+    found = look_up("ProjectResult", pages, header["results"], lambda r: r["project"], project)
+    return found or {"project": project, "hash": None, "backers": 0, "submitters": 0}
+
+
+class Genesis:
+    """A network's terms. Methods that verify something raise `Invalid` if it fails."""
+
+    def __init__(self, charter: Json) -> None:
+        self.hash = hashed("genesis", encode("Charter", charter))
+        self.keys = [bytes.fromhex(member["key"]) for member in charter["validators"]]
+        self.size = len(self.keys)
+        self.faults = (self.size - 1) // 3
+        self.quorum = self.size - self.faults
+        self.start: float = charter["start_ms"] / 1000
+        self.length: float = charter["epoch_ms"] / 1000
+        self.late_window: int = charter["limits"]["late_window"]
+        self.projects: int = charter["projects"]
+        self.submitters: list[str] = charter["submitters"]
+
+    def epoch_at(self, moment: float) -> int:
+        return int((moment - self.start) // self.length)
+
+    def cutoff(self, epoch: int) -> float:
+        return self.start + (epoch + 1) * self.length
+
+    def message(self, name: str, value: bytes) -> bytes:
+        tag = f"tidemark/v1/{name}".encode()
+        return bytes([len(tag)]) + tag + self.hash + value
+
+    def ack(self, header: Json) -> bytes:
+        return self.message("ack", hashed("parcel-header", encode("ParcelHeader", header)))
+
+    def signed(self, message: bytes, signer: int, signature: str) -> None:
+        require(signer < self.size, "a signer is not in the genesis")
+        sound = ed25519.verify(self.keys[signer], message, encode("Signature", signature))
+        require(sound, f"validator {signer}'s signature fails")
+
+    def signed_by_quorum(self, message: bytes, quorum: Json) -> None:
+        signers, signatures = quorum["signers"], quorum["signatures"]
+        require(signers == sorted(set(signers)), "signers are not strictly ascending")
+        require(len(signatures) == len(signers) >= self.quorum, "too few signatures")
+        for signer, signature in zip(signers, signatures, strict=True):
+            self.signed(message, signer, signature)
+
+    def final(self, batch: Json) -> Json:
+        """The header of a final batch."""
+        message = self.message("batch", bytes.fromhex(batch_hash(batch["header"])))
+        self.signed_by_quorum(message, batch["signatures"])
+        return batch["header"]
+
+    def deadline(self, receipt: Json) -> int:
+        """The deadline of a valid receipt."""
+        if receipt["kind"] == "listed":
+            header = self.final(receipt["batch"])
+            require(entry_in(header, receipt["proof"], Claim(**receipt["claim"])), "not listed")
+        else:
+            header = receipt["parcel"]["header"]
+            value = encode("Submission", receipt["submission"])
+            prove(value, receipt["index"], header["count"], receipt["path"], header["root"])
+            self.signed_by_quorum(self.ack(header), receipt["parcel"]["acks"])
+        return int(header["epoch"])
+
+    def fate(self, claim: Claim, proofs: list[Json]) -> str:
+        for epoch, proof in enumerate(proofs, claim.epoch):
+            header = self.final(proof["batch"])
+            require(header["epoch"] == epoch, "a proof is for the wrong epoch")
+            entry = entry_in(header, proof["entries"], claim)
+            if entry and entry["listing"] != "counted":
+                return str(entry["listing"])
+            if entry:
+                winner = result_in(header, proof["results"], claim.project)["hash"]
+                return {claim.hash: "backed", None: "no_consensus"}.get(winner, "outvoted")
+            if epoch == claim.epoch + self.late_window:
+                return "absent"
+        return "pending"
+
+    def forker(self, evidence: Json) -> int:
+        """The validator that valid evidence convicts."""
+        first, second = evidence["first"]["header"], evidence["second"]["header"]
+        same_place = all(first[field] == second[field] for field in ("epoch", "lane", "height"))
+        require(same_place and first != second, "the headers are no fork")
+        for side in (evidence["first"], evidence["second"]):
+            self.signed(self.ack(side["header"]), first["lane"], side["signature"])
+        return int(first["lane"])

@@ -1,0 +1,63 @@
+"""All that the clients sent and got back, and all that was done to the mesh. Nothing is judged here."""
+
+import gzip
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+from encoding import Json
+
+ANCHOR = -1  # servers are the validators' indexes, and this
+
+
+class Exchange(NamedTuple):
+    """A request and its answer, or one line of a stream. Times are Unix seconds."""
+
+    route: str
+    server: int
+    subject: Json  # what was asked about, or sent
+    asked: float
+    answered: float
+    status: int  # 0 if the connection failed or the client gave up
+    body: Json
+
+    def __str__(self) -> str:
+        return f"{name(self.server)} ({self.route}, status {self.status} at {self.answered:.3f})"
+
+
+class Phase(NamedTuple):
+    """A change to the mesh, and how things stood from when it was `done` until the next began."""
+
+    what: str
+    begun: float
+    done: float
+    silent: list[int]  # killed or frozen
+    cuts: list[list[int]]  # [a, b]: nothing passes from a to b
+    forgetful: list[int]  # given a bad disk, and not yet whole
+    liars: list[int]
+    started: list[int]  # by this change
+    lost_disks: list[int]  # in this change
+
+
+@dataclass
+class Record:
+    charter: Json
+    submitters: list[int]  # those whose keys only the checker holds
+    exchanges: list[Exchange] = field(default_factory=list)
+    phases: list[Phase] = field(default_factory=list)
+    exits: list[str] = field(default_factory=list)  # processes that ended unasked
+
+    def save(self, path: Path) -> None:
+        path.write_bytes(gzip.compress(json.dumps(vars(self)).encode(), 1))
+
+    @staticmethod
+    def load(path: Path) -> "Record":
+        record = Record(**json.loads(gzip.decompress(path.read_bytes())))
+        record.exchanges = [Exchange(*fields) for fields in record.exchanges]
+        record.phases = [Phase(*fields) for fields in record.phases]
+        return record
+
+
+def name(server: int) -> str:
+    return "anchor" if server == ANCHOR else f"validator-{server}"
