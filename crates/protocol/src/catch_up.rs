@@ -42,7 +42,7 @@ impl CatchUp {
             return;
         }
         let (_, since) = *self.behind.get_or_insert((epoch, cx.now));
-        let hold = if voting { cx.tuning.patience_ms } else { 0 };
+        let hold = if voting { cx.patience_ms() } else { 0 };
         if !cx.due(self.next_at.max(since + hold)) {
             return;
         }
@@ -55,7 +55,7 @@ impl CatchUp {
         let asked = peers.into_iter().take(width).collect();
         (self.unhelpful, self.awaited) = (self.unhelpful | asked, self.awaited | asked);
         self.misses = self.misses.saturating_add(1);
-        self.next_at = cx.now + 2 * cx.tuning.patience_ms;
+        self.next_at = cx.now + 2 * cx.patience_ms();
         cx.due(self.next_at);
         cx.multicast(asked, Message::AskBatches(epoch));
     }
@@ -126,7 +126,7 @@ mod tests {
         let (ahead, ledger) = (cx.peers(), Ledger::new(&cx.genesis));
         for _ in 0..4 {
             catch_up.advance(&mut cx, &ledger, ahead, false);
-            cx.now += 2 * cx.tuning.patience_ms;
+            cx.now += 2 * cx.patience_ms();
         }
         assert!(catch_up.awaited.len() > 8);
     }

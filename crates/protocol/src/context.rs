@@ -22,7 +22,7 @@ pub struct Tuning {
     pub heartbeat_ms: u64,
     /// How long a peer may be silent and still count as reachable.
     pub silence_ms: u64,
-    /// How long to wait for a peer before trying another way: a little over the longest round trip.
+    /// The least time to wait for a peer before trying another way: over the longest round trip.
     pub patience_ms: u64,
     /// How long an epoch may be stuck before all votes are sent again.
     pub repeat_ms: u64,
@@ -57,6 +57,8 @@ pub(crate) struct Context {
     pub now: u64,
     /// The time of day, corrected if it is far from the peers'.
     pub unix_ms: u64,
+    /// How long our parcels have lately taken to gather a quorum of acks, at worst.
+    pub round_trip_ms: u64,
     pub out: Outbox,
 }
 
@@ -84,6 +86,13 @@ impl Context {
     /// Every validator but this one.
     pub fn peers(&self) -> ValidatorSet {
         self.committee().everyone() - ValidatorSet::of(self.me)
+    }
+
+    /// How long to wait for a peer before trying another way. Every other way sends something twice,
+    /// so a mesh that is slow from load would only get slower if this did not grow with it.
+    pub fn patience_ms(&self) -> u64 {
+        let least = self.tuning.patience_ms;
+        (self.round_trip_ms * 5 / 4).clamp(least, 8 * least)
     }
 
     pub fn sign(&self, domain: Domain, payload: &impl BorshSerialize) -> Signature {

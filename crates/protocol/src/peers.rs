@@ -5,15 +5,19 @@ use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
 use crate::context::Context;
 use crate::{Event, Heartbeat, Now, PeerStatus, Phase};
 
-/// What one peer may make us do between two heartbeats, in units of about one signature.
+/// What one peer may make us do at once, in units of about one signature, or 8 KB sent.
 const ALLOWANCE: i64 = 2000;
+/// How much of each account is renewed at each heartbeat. A liar that never stops fetching gets
+/// about 4 MB of parcels a second, and 10 MB of batches.
+const RENEWAL: [i64; 3] = [ALLOWANCE, ALLOWANCE / 16, ALLOWANCE / 4];
 
 /// A peer has an allowance for each. Liars can make an honest peer fetch a great deal, and that
 /// must not cost it its votes.
 #[derive(Clone, Copy)]
 pub(crate) enum Account {
     Votes,
-    Fetches,
+    Parcels,
+    Batches,
 }
 
 pub(crate) struct Peers {
@@ -27,7 +31,7 @@ pub(crate) struct Peers {
 struct Peer {
     last: Option<Report>,
     /// By account.
-    spent: [i64; 2],
+    spent: [i64; 3],
 }
 
 #[derive(Clone, Copy)]
@@ -74,8 +78,10 @@ impl Peers {
 
     /// Once a heartbeat: renews the allowances, and follows the peers' clocks if ours is far out.
     pub fn tick(&mut self, cx: &mut Context) {
-        for spent in self.peers.iter_mut().flat_map(|peer| &mut peer.spent) {
-            *spent = (*spent - ALLOWANCE).max(0);
+        for (spent, renewal) in
+            self.peers.iter_mut().flat_map(|peer| peer.spent.iter_mut().zip(RENEWAL))
+        {
+            *spent = (*spent - renewal).max(0);
         }
 
         let (mut least, mut most): (Vec<_>, Vec<_>) = self

@@ -73,7 +73,7 @@ impl Limits {
             lane_submissions,
             submitter_quota: 64,
             lead_parcels: 64,
-            lead_submissions: lane_submissions / 8,
+            lead_submissions: lane_submissions / 16,
             bar_epochs: 7200,
         }
     }

@@ -72,8 +72,7 @@ impl Desk {
     /// Takes a request, or answers all of it with `refusal`.
     pub fn admit(&mut self, cx: &mut Context, request: Request, refusal: Option<Refusal>) {
         let full = self.waiting() > 4 * cx.limits().lead_submissions as usize;
-        let refusal =
-            refusal.or(full.then(|| RefusalCode::Busy.retry_after(cx.tuning.patience_ms)));
+        let refusal = refusal.or(full.then(|| RefusalCode::Busy.retry_after(cx.patience_ms())));
         let slots = self.requests.open(cx, request.ticket, request.submissions.len());
         for (slot, submission) in slots.zip(request.submissions) {
             match screen(cx, &submission).or(refusal) {
@@ -138,7 +137,7 @@ impl Desk {
 
         // An idle desk lets the first request through at once; a busy one keeps to the beat.
         if self.waiting() > 0 {
-            self.lively_until = cx.now + cx.tuning.patience_ms;
+            self.lively_until = cx.now + cx.patience_ms();
         }
         let (ended, lively) = (floor.ended(cx), cx.now < self.lively_until);
         if let Some(epoch) =

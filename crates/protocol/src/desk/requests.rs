@@ -77,7 +77,7 @@ impl Requests {
 
     pub fn expire(&mut self, cx: &mut Context) {
         while self.open.first_key_value().is_some_and(|(_, oldest)| cx.due(oldest.deadline)) {
-            self.refuse_oldest(cx, RefusalCode::Busy.retry_after(cx.tuning.patience_ms));
+            self.refuse_oldest(cx, RefusalCode::Busy.retry_after(cx.patience_ms()));
         }
     }
 

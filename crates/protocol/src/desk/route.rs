@@ -105,12 +105,12 @@ impl Desk {
             let refusal = if expired {
                 RefusalCode::TooLate.into()
             } else {
-                RefusalCode::Busy.retry_after(cx.tuning.patience_ms)
+                RefusalCode::Busy.retry_after(cx.patience_ms())
             };
             return Route::Answer(Err(refusal));
         };
         let present = floor.reachable | ValidatorSet::of(cx.me);
-        let patient = !waiter.sole && !closing && cx.now < waiter.since + cx.tuning.patience_ms;
+        let patient = !waiter.sole && !closing && cx.now < waiter.since + cx.patience_ms();
         if patient && self.crowds.defers(claim.submitter, cx.me, present) {
             Route::Defer
         } else {

@@ -68,7 +68,7 @@ impl Watch {
 
     /// Whether there is no more to wait for, given how many digests fall `short` of the parcel.
     fn is_over(&self, cx: &mut Context, short: usize, sealed: bool) -> bool {
-        let patience = cx.tuning.patience_ms;
+        let patience = cx.patience_ms();
         match self.state {
             State::Acked { .. } | State::Withheld => true,
             State::Borrowing => cx.due(self.since + patience),
@@ -97,9 +97,7 @@ impl Watch {
     /// Asks again for the acks that have not come, less and less often.
     fn chase(&mut self, cx: &mut Context) {
         if let State::Gathering { acks, asked } = &mut self.state
-            && cx.due(
-                self.since + (cx.tuning.patience_ms << (*asked).min(2)) * u64::from(*asked + 1),
-            )
+            && cx.due(self.since + (cx.patience_ms() << (*asked).min(2)) * u64::from(*asked + 1))
         {
             *asked += 1;
             let missing = cx.peers() - acks.keys().copied().collect();
@@ -165,6 +163,7 @@ impl OpenEpoch {
             .map(|(signer, _)| signer)
             .collect();
         if forgers.is_empty() {
+            cx.round_trip_ms = cx.round_trip_ms.max(cx.now - watch.since);
             return watch.certify(cx, quorum);
         }
         acks.retain(|signer, _| !forgers.contains(*signer));

@@ -12,7 +12,7 @@ use tidemark_types::{
 use super::OpenEpoch;
 use crate::context::Context;
 use crate::evidence::Dossier;
-use crate::lane::inbox::{self, Checked, Delivery, Verified};
+use crate::lane::inbox::{self, Checked, Delivery, Unchecked, Verified};
 use crate::lane::{Breach, Fit, repair};
 use crate::{Fault, Mark, Message, Pull, Record};
 
@@ -57,9 +57,13 @@ impl Index {
 impl OpenEpoch {
     /// Where a verified copy of this claim is.
     pub fn find(&self, claim: &Claim) -> Option<Place> {
+        self.copy_of(claim).map(|(place, _)| place)
+    }
+
+    fn copy_of(&self, claim: &Claim) -> Option<(Place, &Submission)> {
         let place = *self.index.places.get(&self.index.fingerprint(claim))?;
-        let parcel = self.lane(place.lane).at(place.height)?;
-        (parcel.submissions[place.index as usize].claim == *claim).then_some(place)
+        let copy = &self.lane(place.lane).at(place.height)?.submissions[place.index as usize];
+        (copy.claim == *claim).then_some((place, copy))
     }
 
     pub fn take_overlaps(&mut self) -> Vec<(SubmitterId, ValidatorSet)> {
@@ -124,7 +128,7 @@ impl OpenEpoch {
             && !self.lane(from).has(&header.hash());
         welcome.then(|| {
             self.pushed[from.index()] += inbox::weight(1, parcel.submissions.len());
-            Delivery { from, epoch: self.epoch, pull: None, parcels: vec![parcel] }
+            self.delivery(from, None, vec![parcel])
         })
     }
 
@@ -144,7 +148,29 @@ impl OpenEpoch {
         }
         pull.from = Height(pull.from.0.checked_add(parcels.len() as u32)?);
         parcels.retain(|parcel| !self.lane(pull.lane).has(&parcel.header().hash()));
-        Some(Delivery { from, epoch: self.epoch, pull: Some(pull), parcels })
+        Some(self.delivery(from, Some(pull), parcels))
+    }
+
+    /// A signature is checked only once, so replays and other copies cost little.
+    fn delivery(
+        &self,
+        from: ValidatorId,
+        pull: Option<Pull>,
+        parcels: Vec<Arc<Parcel>>,
+    ) -> Delivery {
+        let is_known = |submission: &Submission| {
+            self.copy_of(&submission.claim).is_some_and(|(_, copy)| copy == submission)
+        };
+        let arrive = |parcel: Arc<Parcel>| Unchecked {
+            known: parcel.submissions.iter().map(is_known).collect(),
+            parcel,
+        };
+        Delivery {
+            from,
+            epoch: self.epoch,
+            pull,
+            parcels: parcels.into_iter().map(arrive).collect(),
+        }
     }
 
     /// Takes in a delivery whose signatures have been checked.
@@ -323,7 +349,7 @@ impl OpenEpoch {
     ) {
         for lane in (cx.peers() - checking).iter() {
             let held = &self.lanes[lane.index()];
-            let holders = self.progress.holders(lane, held.next_height()) & reachable;
+            let holders = self.progress.overdue(cx, lane, held.next_height()) & reachable;
             if !holders.is_empty()
                 && !held.is_closed()
                 && !dossier.shuns(lane, self.epoch, &cx.limits())

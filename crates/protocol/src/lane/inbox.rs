@@ -48,8 +48,15 @@ impl std::ops::Deref for Verified {
     }
 }
 
+/// A parcel as it came.
+pub(crate) struct Unchecked {
+    pub parcel: Arc<Parcel>,
+    /// For each submission, whether a verified copy with the very same signature is held.
+    pub known: Vec<bool>,
+}
+
 /// Parcels that came in one message.
-pub(crate) struct Delivery<P = Vec<Arc<Parcel>>> {
+pub(crate) struct Delivery<P = Vec<Unchecked>> {
     pub from: ValidatorId,
     pub epoch: Epoch,
     /// The pull that they answer, moved on to where the answer ends; none for a push.
@@ -67,7 +74,7 @@ pub(crate) fn weight(parcels: usize, submissions: usize) -> usize {
 
 impl Delivery {
     fn weight(&self) -> usize {
-        1 + self.parcels.iter().map(|parcel| weight(1, parcel.submissions.len())).sum::<usize>()
+        1 + self.parcels.iter().map(|it| weight(1, it.parcel.submissions.len())).sum::<usize>()
     }
 }
 
@@ -125,7 +132,7 @@ impl Inbox {
         {
             // Parcels of one beat come close together. But everyone waits on a closing or pulled one.
             let urgent = delivery.pull.is_some()
-                || delivery.parcels.iter().any(|parcel| parcel.header().closes);
+                || delivery.parcels.iter().any(|it| it.parcel.header().closes);
             let at = cx.now + if urgent { 0 } else { cx.tuning.gather_ms };
             self.gathered = Some(self.gathered.map_or(at, |earlier| earlier.min(at)));
             queue.weight += delivery.weight();
@@ -190,7 +197,7 @@ pub(crate) fn check(genesis: &Genesis, deliveries: Vec<Delivery>) -> Vec<Checked
     let judge = |Delivery { from, epoch, pull, parcels }: Delivery| {
         let verdict =
             if together.is_ok() || alone { together } else { check_parcels(genesis, &parcels) };
-        let verify = |parcel: Arc<Parcel>| Verified { hash: parcel.header().hash(), parcel };
+        let verify = |Unchecked { parcel, .. }| Verified { hash: parcel.header().hash(), parcel };
         Delivery {
             from,
             epoch,
@@ -203,10 +210,10 @@ pub(crate) fn check(genesis: &Genesis, deliveries: Vec<Delivery>) -> Vec<Checked
 
 fn check_parcels<'a>(
     genesis: &Genesis,
-    parcels: impl IntoIterator<Item = &'a Arc<Parcel>>,
+    parcels: impl IntoIterator<Item = &'a Unchecked>,
 ) -> Result<(), Invalid> {
     let mut checks = Checks::new(genesis);
-    for parcel in parcels {
+    for Unchecked { parcel, known } in parcels {
         if !parcel.matches_header() {
             return Err(Invalid::Contents);
         }
@@ -214,14 +221,16 @@ fn check_parcels<'a>(
         if let Some(shown) = &parcel.shown {
             shown.acks.check(genesis, Domain::Ack, shown.parcel, &mut checks)?;
         }
-        for submission in &parcel.submissions {
+        for (submission, known) in parcel.submissions.iter().zip(known) {
             let claim = &submission.claim;
             if !genesis.has_project(claim.project)
                 || !claim.window(genesis).contains(&parcel.header().epoch)
             {
                 return Err(Invalid::Contents);
             }
-            submission.check(genesis, &mut checks)?;
+            if !known {
+                submission.check(genesis, &mut checks)?;
+            }
         }
     }
     checks.all_pass().then_some(()).ok_or(Invalid::Signature)

@@ -85,7 +85,7 @@ impl Rota {
     }
 
     fn wait(&mut self, cx: &mut Context) {
-        self.next_at = cx.now + cx.tuning.patience_ms;
+        self.next_at = cx.now + cx.patience_ms();
         cx.due(self.next_at);
     }
 }
@@ -207,6 +207,8 @@ impl Lane {
 pub(crate) struct Progress {
     /// Each peer's last report, and the one before.
     reports: BTreeMap<ValidatorId, [Vec<u32>; 2]>,
+    /// For each lane in which peers are ahead: since when, and our height at the last heartbeat.
+    behind: BTreeMap<ValidatorId, (u64, Height)>,
 }
 
 impl Progress {
@@ -215,8 +217,25 @@ impl Progress {
         *before = std::mem::replace(last, lanes);
     }
 
+    /// Once a heartbeat: the peers to pull a lane from. While it is still growing, the rest is most
+    /// likely queued behind other parcels, and a second copy would only lengthen that queue.
+    pub fn overdue(&mut self, cx: &Context, lane: ValidatorId, height: Height) -> ValidatorSet {
+        let holders = self.holders(lane, height);
+        if holders.is_empty() {
+            self.behind.remove(&lane);
+            return holders;
+        }
+        let (since, last) = self.behind.entry(lane).or_insert((cx.now, Height(u32::MAX)));
+        let stalled = std::mem::replace(last, height) == height;
+        if stalled || cx.now >= *since + 2 * cx.patience_ms() {
+            holders
+        } else {
+            ValidatorSet::EMPTY
+        }
+    }
+
     /// The peers that held this parcel a heartbeat ago. Anything newer may still be on its way.
-    pub fn holders(&self, lane: ValidatorId, height: Height) -> ValidatorSet {
+    fn holders(&self, lane: ValidatorId, height: Height) -> ValidatorSet {
         let held =
             |before: &Vec<u32>| before.get(lane.index()).is_some_and(|&parcels| parcels > height.0);
         self.reports.iter().filter(|(_, [_, before])| held(before)).map(|(peer, _)| *peer).collect()

@@ -2,7 +2,7 @@ use std::ops::Range;
 
 use tidemark_types::{Claim, Epoch, ProjectId, ValidatorId};
 
-use super::inbox::{self, Delivery};
+use super::inbox::{self, Delivery, Unchecked};
 use super::*;
 use crate::fixtures::{LIMITS, Network, claim};
 
@@ -105,7 +105,10 @@ fn one_bad_parcel_spoils_no_other_in_its_batch() {
             from: ValidatorId(0),
             epoch: Epoch(0),
             pull: None,
-            parcels: vec![parcel.shared()],
+            parcels: vec![Unchecked {
+                parcel: parcel.shared(),
+                known: vec![false; parcel.submissions.len()],
+            }],
         };
         let checked = inbox::check(&net.genesis, vec![deliver(&bad), deliver(&good)]);
         assert!(checked[0].parcels.is_err() && checked[1].parcels.is_ok(), "{:?}", *bad);

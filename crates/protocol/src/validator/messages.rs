@@ -12,8 +12,11 @@ impl Validator {
             self.witness.see(from, position);
         }
         for message in packet.messages {
-            let fetches = matches!(message, Message::Pull(_) | Message::AskBatches(_));
-            let account = if fetches { Account::Fetches } else { Account::Votes };
+            let account = match message {
+                Message::Pull(_) => Account::Parcels,
+                Message::AskBatches(_) => Account::Batches,
+                _ => Account::Votes,
+            };
             if self.peers.afford(from, account, cost(&message))
                 || matches!(message, Message::Heartbeat(_))
             {
@@ -83,7 +86,7 @@ impl Validator {
             Message::Pull(pull) if cx.committee().contains(pull.lane) => {
                 let parcels = open.lane(pull.lane).answer(&pull);
                 let size: usize = parcels.iter().map(|parcel| 16 + parcel.submissions.len()).sum();
-                if !parcels.is_empty() && self.peers.afford(from, Account::Fetches, size / 64) {
+                if !parcels.is_empty() && self.peers.afford(from, Account::Parcels, size / 64) {
                     cx.send(from, Message::Pulled(pull, parcels));
                 }
             }

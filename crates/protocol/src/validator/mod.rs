@@ -80,7 +80,16 @@ impl Validator {
         let me = genesis.validator_with(&key.public()).expect("the shell has checked the key");
         let mut ledger = Ledger::new(&genesis);
         recent.into_iter().for_each(|batch| ledger.push(batch));
-        let cx = Context { genesis, me, key, tuning, now: 0, unix_ms: 0, out: Outbox::default() };
+        let cx = Context {
+            genesis,
+            me,
+            key,
+            tuning,
+            now: 0,
+            unix_ms: 0,
+            round_trip_ms: 0,
+            out: Outbox::default(),
+        };
 
         let (mut witness, mut dossier) = (Witness::default(), Dossier::default());
         let (mut standing, mut rescued, mut open) = (None, false, Vec::new());
@@ -264,6 +273,7 @@ impl Validator {
             cx.send(peer, Message::Heartbeat(Box::new(heartbeat)));
         }
         self.peers.tick(cx);
+        cx.round_trip_ms = cx.round_trip_ms.min(cx.patience_ms()) * 9 / 10;
         self.recovery.ask(cx, self.peers.heard(cx));
         self.witness.write_moved(cx);
 
