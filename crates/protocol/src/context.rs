@@ -119,8 +119,11 @@ impl Context {
         self.out.events.push(event);
     }
 
+    /// Notes a rare path, once a step.
     pub fn mark(&mut self, mark: Mark) {
-        self.report(Event::Mark(mark));
+        if !self.out.events.contains(&Event::Mark(mark)) {
+            self.report(Event::Mark(mark));
+        }
     }
 
     pub fn blame(&mut self, peer: ValidatorId, fault: Fault) {

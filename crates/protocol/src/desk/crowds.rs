@@ -25,17 +25,20 @@ impl Crowds {
     }
 
     /// Whether another of the `present` lanes should pack for this submitter first.
-    pub fn defers(&self, submitter: SubmitterId, me: ValidatorId, present: ValidatorSet) -> bool {
-        // The rank is a fixed scramble, so that each lane is first for its share of submitters.
+    pub fn defers(
+        &self,
+        submitter: SubmitterId,
+        epoch: Epoch,
+        me: ValidatorId,
+        present: ValidatorSet,
+    ) -> bool {
+        // One ranking serves all crowds, so a few lanes pack for everyone, and there are few parcels
+        // whose acks the others must borrow. It is scrambled anew each epoch, to share the work.
         let rank = |lane: &ValidatorId| {
-            let mixed = (u64::from(submitter.0) << 8 | u64::from(lane.0))
-                .wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let mixed = (epoch.0 << 8 | u64::from(lane.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             (mixed ^ mixed >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
         };
-        let first = self
-            .by_submitter
-            .get(&submitter)
-            .and_then(|(_, crowd)| (*crowd & present).iter().min_by_key(rank));
-        first.is_some_and(|first| first != me)
+        let crowd = self.by_submitter.get(&submitter).map(|(_, crowd)| *crowd & present);
+        crowd.and_then(|crowd| crowd.iter().min_by_key(rank)).is_some_and(|first| first != me)
     }
 }

@@ -111,7 +111,7 @@ impl Desk {
         };
         let present = floor.reachable | ValidatorSet::of(cx.me);
         let patient = !waiter.sole && !closing && cx.now < waiter.since + cx.patience_ms();
-        if patient && self.crowds.defers(claim.submitter, cx.me, present) {
+        if patient && self.crowds.defers(claim.submitter, claim.epoch, cx.me, present) {
             Route::Defer
         } else {
             Route::Pack(target)
