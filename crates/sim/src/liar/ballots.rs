@@ -3,33 +3,34 @@
 use std::mem;
 
 use tidemark_protocol::Message;
-use tidemark_protocol::subset::{Ballot, Endorsement, Pick, Round, View, Vote};
+use tidemark_protocol::subset::{Ballot, Endorsement, Round, View, Vote};
 use tidemark_types::{Epoch, Hash, ValidatorId, ValidatorSet};
 
+use super::digests;
 use super::kit::{Kit, Letter, Mail};
 
-/// The dupes get another pick, and a signed echo to match.
+/// The dupes get another digest, and a pick that lists it, with a signed echo to match. In some
+/// epochs everyone gets that pick, cut down to f + 1 digests or listing one that does not exist.
 pub(super) fn fork_pick(kit: &mut Kit, mail: &mut Mail) {
+    let kind = |kit: &Kit, epoch| kit.shared_dice("pick", epoch).roll(0..=3);
+    let victims =
+        |kit: &Kit, epoch| if kind(kit, epoch) < 2 { kit.honest() } else { kit.dupes(epoch) };
+    digests::rewrite(kit, mail, victims, |kit, digest| *digest = digests::blank(kit, digest.epoch));
+
     for (peer, epoch, ballot) in ballots(mail, kit.honest()) {
-        let Some(Pick(digests)) = ballot.picks.get_mut(&kit.me) else { continue };
-        let mut dice = kit.shared_dice("pick", epoch);
-        let (kind, victims) = (dice.roll(0..=5), dice.pick(&[kit.dupes(epoch), kit.honest()]));
-        if !victims.contains(peer) {
-            continue;
-        }
-        let heard = kit.digests.range((epoch, ValidatorId(0))..(epoch.next(), ValidatorId(0)));
-        match kind {
-            0 => digests.retain(|owner, _| !kit.confidants(epoch).contains(*owner)),
-            1 => _ = digests.insert(kit.me, Hash(dice.bytes())),
-            // The confidants are the ones who acked what the liars showed.
-            _ => {
-                digests.extend(heard.map(|((_, owner), hash)| (*owner, *hash)));
-                let spare = digests.len() - kit.genesis.committee().quorum();
-                let left_out = dice.some_of(kit.confidants(epoch), spare);
-                digests.retain(|owner, _| !left_out.contains(*owner));
+        let pick = ballot.picks.get_mut(&kit.me).filter(|_| victims(kit, epoch).contains(peer));
+        let Some(pick) = pick else { continue };
+        pick.0.insert(kit.me, digests::blank(kit, epoch).hash());
+        match kind(kit, epoch) {
+            0 => {
+                let others = pick.0.keys().copied().filter(|owner| *owner != kit.me);
+                let kept: ValidatorSet = others.take(kit.genesis.committee().faults()).collect();
+                pick.0.retain(|owner, _| *owner == kit.me || kept.contains(*owner));
             }
+            1 => _ = pick.0.insert(kit.me, Hash::ZERO),
+            _ => {}
         }
-        let hash = ballot.picks[&kit.me].hash();
+        let hash = pick.hash();
         ballot.echoes.insert(kit.me, hash);
         ballot.endorsement = Some(Endorsement::sign(&kit.genesis, &kit.key, epoch, kit.me, hash));
     }
@@ -55,18 +56,25 @@ pub(super) fn split(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// Some of the honest are left out, to fall behind those who are flattered.
+/// One validator is left out, to fall behind. Each of the others is flattered about some picks and
+/// for some rounds, and then deserted.
 pub(super) fn parrot(kit: &mut Kit, mail: &mut Mail) {
-    for (peer, epoch, heard) in ballots(mail, kit.honest()) {
-        let honest = kit.honest();
-        let flattered = kit.shared_dice("flattered", epoch).some_of(honest, honest.len() - 1);
-        let Ballot { echoes, nevers, readies, votes, .. } = heard.clone();
-        let mut ballot = Ballot { echoes, nevers, readies, votes, ..Ballot::default() };
-        ballot.votes.retain(|vote, _| !matches!(vote, Vote::Done(_)));
-
-        if flattered.contains(peer) {
-            kit.replies.push(Letter::new(peer, Message::Ballot(epoch, Box::new(ballot))));
+    let (honest, everyone) = (kit.honest(), kit.genesis.committee().everyone());
+    for (peer, epoch, heard) in ballots(mail, honest) {
+        let mut dice = kit.shared_dice("flattery", epoch);
+        if dice.one_of(honest) == peer {
+            continue;
         }
+        let last_round = dice.pick(&[0, 0, 1, Round::MAX, Round::MAX]);
+        let some =
+            kit.shared_dice(&format!("flattery of {peer}"), epoch).up_to(everyone, everyone.len());
+        let subjects = dice.pick(&[everyone, some]);
+
+        let Ballot { echoes, nevers, readies, mut votes, .. } = heard.clone();
+        votes.retain(|vote, _| vote.round().is_some_and(|round| round <= last_round));
+        votes.values_mut().for_each(|all| *all = *all & subjects);
+        let ballot = Ballot { echoes, nevers, readies, votes, ..Ballot::default() };
+        kit.replies.push(Letter::new(peer, Message::Ballot(epoch, Box::new(ballot))));
     }
 }
 

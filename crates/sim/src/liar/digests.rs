@@ -70,6 +70,19 @@ pub(super) fn frame(kit: &mut Kit, mail: &mut Mail) {
     });
 }
 
+/// A digest that lists nothing.
+pub(super) fn blank(kit: &Kit, epoch: Epoch) -> Digest {
+    let tips = vec![None; kit.genesis.committee().size()];
+    Digest {
+        epoch,
+        owner: kit.me,
+        tips,
+        clock: epoch,
+        hint: ValidatorSet::EMPTY,
+        evidence: Vec::new(),
+    }
+}
+
 pub(super) fn everyone(kit: &Kit, _: Epoch) -> ValidatorSet {
     kit.genesis.committee().everyone()
 }

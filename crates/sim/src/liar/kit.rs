@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tidemark_protocol::{Message, Now, Output, Request, Setup, SignedPosition, Ticket, Writes};
 use tidemark_types::{
-    Epoch, FinalBatch, Genesis, Hash, ParcelHeader, Schedule, SecretKey, Submission, ValidatorId,
+    Epoch, FinalBatch, Genesis, ParcelHeader, Schedule, SecretKey, Submission, ValidatorId,
     ValidatorSet,
 };
 
@@ -56,8 +56,6 @@ pub(super) struct Kit {
     /// For each open epoch in which the lane has forked, the end of the chain that the core knows
     /// nothing of.
     pub forks: BTreeMap<Epoch, ParcelHeader>,
-    /// The hash of each digest that has come for an open epoch.
-    pub digests: BTreeMap<(Epoch, ValidatorId), Hash>,
 
     /// For the core to pack.
     pub requests: Vec<Request>,
@@ -83,7 +81,7 @@ impl Kit {
             position: None,
             shown_position: None,
             forks: BTreeMap::new(),
-            digests: BTreeMap::new(),
+
             requests: Vec::new(),
             replies: Vec::new(),
             genesis,
@@ -149,10 +147,6 @@ impl Kit {
         for letter in mail {
             match &mut letter.message {
                 Message::Recalled(recalled) => recalled.positions = [None, self.position],
-                Message::Digest(signed) if honest.contains(letter.peer) => {
-                    let digest = &signed.digest;
-                    self.digests.insert((digest.epoch, digest.owner), digest.hash());
-                }
                 Message::Parcel(parcel) if honest.contains(letter.peer) => {
                     self.overheard.extend(parcel.submissions.first());
                     self.overheard.drain(..self.overheard.len().saturating_sub(OVERHEARD));
@@ -182,6 +176,5 @@ impl Kit {
         self.batches.drain(..self.batches.len().saturating_sub(BATCHES));
         self.stock.retain(|epoch, _| *epoch > batch.epoch());
         self.forks.retain(|epoch, _| *epoch > batch.epoch());
-        self.digests.retain(|(epoch, _), _| *epoch > batch.epoch());
     }
 }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use tidemark_protocol::{Digest, Message, Pull};
-use tidemark_types::{Epoch, Hash, Height, ParcelHeader, Signature, ValidatorSet};
+use tidemark_protocol::{Message, Pull};
+use tidemark_types::{Epoch, Hash, Height, ParcelHeader, Signature};
 
 use super::kit::{Kit, Letter, Mail};
-use super::{ballots, lanes};
+use super::{ballots, digests, lanes};
 
 /// One bad signature spoils a whole batch check.
 pub(super) fn spoil_signatures(_: &mut Kit, mail: &mut Mail) {
@@ -85,20 +85,11 @@ fn volley(kit: &mut Kit) -> Vec<Message> {
         shown: None,
         closes: true,
     };
-    let tips = vec![None; committee.size()];
-    let digest = Digest {
-        epoch: future,
-        owner,
-        tips,
-        clock: future,
-        hint: ValidatorSet::EMPTY,
-        evidence: Vec::new(),
-    };
     let pull = Pull { epoch: open, lane, tip: None, from: Height(0) };
     let signature = Signature(kit.dice.bytes());
     vec![
         Message::Parcel(Arc::new(lanes::pack(kit, place, None, Vec::new()))),
-        Message::Digest(Arc::new(digest.sign(&kit.genesis, &kit.key))),
+        Message::Digest(Arc::new(digests::blank(kit, future).sign(&kit.genesis, &kit.key))),
         ballots::far_rounds(kit, last),
         ballots::far_rounds(kit, future),
         Message::BatchSignatures(vec![(hash, signature); 64].into()),

@@ -95,6 +95,15 @@ impl Watch {
         if let Some(bar) = schedule.bars.iter().find(|bar| self.trusts(bar.lane)) {
             log.fail(Rule::NoSlander, format_args!("v{id} archives a batch with {bar:?}"));
         }
+        for batch in &writes.batches {
+            let header = batch.header();
+            if batch.is_hollow() {
+                log.fail(Rule::Recovery, format_args!("v{id} archives {header:?} without entries"));
+            }
+            if !header.is_gap() && header.digests.len() < genesis.committee().quorum() {
+                log.fail(Rule::AnyQuorum, format_args!("{header:?} has too few digests"));
+            }
+        }
         for record in &writes.records {
             let Record::Parcel(parcel) = record else { continue };
             let header = parcel.header();

@@ -8,8 +8,8 @@ use crate::scenario::{Aftermath, Trigger};
 
 pub(super) struct Host {
     pub id: ValidatorId,
-    /// Whom it talks to: everyone, unless it is a twin.
-    pub reach: ValidatorSet,
+    /// If it is a twin, the part of the mesh that it talks to.
+    pub reach: Option<ValidatorSet>,
     pub platter: Platter,
     /// Earlier states of the disk, to roll back to.
     pub backups: Vec<Platter>,
@@ -50,10 +50,10 @@ pub(super) enum Local {
 }
 
 impl Host {
-    pub fn new(id: ValidatorId, reach: ValidatorSet, origin_ms: u64) -> Self {
+    pub fn new(id: ValidatorId, origin_ms: u64) -> Self {
         Self {
             id,
-            reach,
+            reach: None,
             platter: Platter::first_start(),
             backups: vec![Platter::first_start()],
             origin_ms,
@@ -62,6 +62,15 @@ impl Host {
             crashes: 0,
             pauses: 0,
             ambush: None,
+        }
+    }
+
+    pub fn talks_to(&self, other: &Self) -> bool {
+        match (self.reach, other.reach) {
+            (None, None) => true,
+            (Some(reach), None) => reach.contains(other.id),
+            (None, Some(reach)) => reach.contains(self.id),
+            (Some(ours), Some(theirs)) => ours == theirs,
         }
     }
 

@@ -194,7 +194,7 @@ fn hosts(scenario: &Scenario, founding: &Founding, dice: &mut Dice) -> Vec<Host>
     let mut host = |id| {
         let between = dice.roll(0..=scenario.skew_ms);
         let origin_ms = earliest_ms + dice.pick(&[0, between, scenario.skew_ms]);
-        Host::new(id, committee.everyone(), origin_ms)
+        Host::new(id, origin_ms)
     };
     let twins = scenario.cast(|role| *role == Role::Twins);
     let mut hosts: Vec<_> = committee.members().chain(twins.iter()).map(&mut host).collect();
@@ -204,7 +204,7 @@ fn hosts(scenario: &Scenario, founding: &Founding, dice: &mut Dice) -> Vec<Host>
     let firsts = dice.up_to(others, others.len() - 1);
     let both = dice.up_to(others, others.len()) & dice.pick(&[ValidatorSet::EMPTY, others]);
     for (index, host) in hosts.iter_mut().enumerate().filter(|(_, host)| twins.contains(host.id)) {
-        host.reach = twins | both | if index < committee.size() { firsts } else { others - firsts };
+        host.reach = Some(both | if index < committee.size() { firsts } else { others - firsts });
     }
     hosts
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use tidemark_lab::record::Recovery;
 use tidemark_lab::workload::{Action, Fault};
 use tidemark_protocol::{Event, Mark, Phase, Record};
 use tidemark_types::{ValidatorId, ValidatorSet};
@@ -196,7 +195,6 @@ impl World<'_> {
                     self.log
                         .fail(Rule::Recovery, format_args!("v{id} serves in an epoch it forgot"));
                 }
-                self.record.recoveries.push(Recovery { validator: id, at_ms: self.unix_ms() });
             }
             _ => {}
         }

@@ -3,6 +3,7 @@
 use std::mem;
 
 use tidemark_protocol::{Envelope, Event, Input, Machine, Output, Setup, Step, Validator, Writes};
+use tidemark_types::Epoch;
 
 use super::host::{Local, Process, Syncing};
 use super::{Due, World};
@@ -70,7 +71,7 @@ impl World<'_> {
         let plot = Plot {
             seed: self.scenario.seed,
             accomplices: self.scenario.liars(),
-            from: Default::default(),
+            from: Epoch(0),
             plan: Plan::Only(attacks),
         };
         Box::new(Liar::new(plot, setup, recent, records))
@@ -154,7 +155,7 @@ impl World<'_> {
         events.into_iter().for_each(|event| self.observe(index, event));
         let now = self.agenda.now();
         let host = &self.hosts[index];
-        let read = |epoch: tidemark_types::Epoch| {
+        let read = |epoch: Epoch| {
             Some(host.platter.archive.get(usize::try_from(epoch.0).ok()?)?.to_bytes())
         };
         let served: Vec<_> = output.serves.iter().map(|serve| serve.answer(read)).collect();
@@ -177,18 +178,15 @@ impl World<'_> {
     }
 
     fn send(&mut self, index: usize, Envelope { to, channel, packet }: Envelope) {
-        let (sender, size) = (&self.hosts[index], self.committee.size());
-        if !sender.reach.contains(to) || !self.network.connects(sender.id, to) {
+        let (sender, now) = (&self.hosts[index], self.agenda.now());
+        if !self.network.connects(sender.id, to) {
             return;
         }
-        let twins = self.hosts.len() - size;
-        let is_twin = |host: &super::Host| host.reach != self.committee.everyone();
-        for other in [to.index()].into_iter().chain(size..size + twins) {
-            let receiver = &self.hosts[other];
-            let apart = is_twin(sender) && is_twin(receiver) && (index < size) != (other < size);
-            if receiver.id == to && receiver.reach.contains(sender.id) && !apart {
-                let arrivals = self.network.arrivals(self.agenda.now(), (sender.id, to, channel));
-                for at in arrivals.into_iter().flatten() {
+        let second_twins = self.committee.size()..self.hosts.len();
+        for other in second_twins.chain([to.index()]) {
+            if self.hosts[other].id == to && sender.talks_to(&self.hosts[other]) {
+                for at in self.network.arrivals(now, (sender.id, to, channel)).into_iter().flatten()
+                {
                     self.agenda.add(at, Due::Arrival(other, sender.id, packet.clone()));
                 }
             }
