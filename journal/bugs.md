@@ -28,8 +28,6 @@ What was wrong, how it was found, and what changed.
   to decide for different picks, and each pair voted 0 on the other's. The fifth honest validator had
   decided nothing, so it counted no 0, and neither agreement could end. A first-round 0 now counts for
   everyone, and only casting one waits for a winner ([common-subset.md](common-subset.md)).
-  decided nothing, so it counted no 0, and neither agreement could end. A 0 now waits for a quorum of
-  DONEs, which everyone is bound to see.
 - **Reading old history could stop the mesh for good** (a fault script on real processes). A validator
   that met a damaged batch cut its archive there, and so had forgotten and sat out. But rot builds up
   unseen: three of four disks were damaged one at a time, each validator said that it was whole, and
