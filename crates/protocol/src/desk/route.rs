@@ -110,7 +110,9 @@ impl Desk {
             return Route::Answer(Err(refusal));
         };
         let present = floor.reachable | ValidatorSet::of(cx.me);
-        let patient = !waiter.sole && !closing && cx.now < waiter.since + cx.patience_ms();
+        // The first lane's copy should come within one patience. Before the cutoff it gets a second.
+        let patience = cx.patience_ms() * if closing { 1 } else { 2 };
+        let patient = !waiter.sole && cx.now < waiter.since + patience;
         if patient && self.crowds.defers(claim.submitter, claim.epoch, cx.me, present) {
             Route::Defer
         } else {
