@@ -36,3 +36,7 @@ What was wrong, how it was found, and what changed.
 - **Liars that claim to be ahead could each hold up a catch-up for 800 ms** (review), and one that
   trickled batches kept its turn. Each miss now doubles the number asked, and only a full answer keeps
   a turn.
+- **After a power cut, clients blamed live validators for dead connections** (25 separate machines). A
+  machine that loses power closes nothing, so each old connection failed once at its next use, and the
+  client backed off as if the mesh were still down. After an outage of 2 s, 1,026 submissions went
+  15 s without a receipt. A request that fails on an old connection is now repeated once on a new one.

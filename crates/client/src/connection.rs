@@ -1,6 +1,6 @@
 //! One HTTP/2 connection, opened when first needed and again whenever it has failed.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +22,7 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_UNANSWERED: usize = 1024;
 
 type Fault = Box<dyn std::error::Error + Send + Sync>;
+type Sender = SendRequest<Full<Bytes>>;
 
 static CONNECTOR: LazyLock<HttpsConnector<HttpConnector>> = LazyLock::new(|| {
     let mut tcp = HttpConnector::new();
@@ -38,7 +39,7 @@ static CONNECTOR: LazyLock<HttpsConnector<HttpConnector>> = LazyLock::new(|| {
 });
 
 pub(crate) struct Connection {
-    open: Mutex<Option<SendRequest<Full<Bytes>>>>,
+    open: Mutex<Option<Arc<Sender>>>,
     room: Semaphore,
 }
 
@@ -53,24 +54,92 @@ impl Connection {
         request: Request<Full<Bytes>>,
     ) -> Result<Response<Incoming>, Fault> {
         let _room = self.room.try_acquire().map_err(|_| "too many requests await its answer")?;
-        let reply = {
-            let mut open = self.open.lock().await;
-            let sender = match &mut *open {
-                Some(sender) if !sender.is_closed() => sender,
-                // Boxed, or every request's future would have room for a TLS handshake.
-                slot => slot.insert(timeout(TIMEOUT, Box::pin(connect(request.uri()))).await??),
-            };
-            sender.send_request(request)
-        };
-        Ok(reply.await?)
+        let (sender, was_open) = self.sender(request.uri(), None).await?;
+        match send(&sender, request.clone()).await {
+            // A machine that lost power closed nothing, and resets each old connection at its next
+            // use. That says nothing of the server that runs there now, and any request may be
+            // repeated.
+            Err(_) if was_open => {
+                let (fresh, _) = self.sender(request.uri(), Some(&sender)).await?;
+                send(&fresh, request).await
+            }
+            reply => reply,
+        }
+    }
+
+    /// A way to send other than the one that has `failed`, and whether it was open already.
+    async fn sender(
+        &self,
+        uri: &Uri,
+        failed: Option<&Arc<Sender>>,
+    ) -> Result<(Arc<Sender>, bool), Fault> {
+        let mut open = self.open.lock().await;
+        open.take_if(|open| open.is_closed() || failed.is_some_and(|it| Arc::ptr_eq(it, open)));
+        if let Some(sender) = &*open {
+            return Ok((sender.clone(), true));
+        }
+        // Boxed, or every request's future would have room for a TLS handshake.
+        let sender = timeout(TIMEOUT, Box::pin(connect(uri))).await??;
+        Ok((open.insert(Arc::new(sender)).clone(), false))
     }
 }
 
-async fn connect(uri: &Uri) -> Result<SendRequest<Full<Bytes>>, Fault> {
+async fn send(sender: &Sender, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Fault> {
+    Ok(sender.clone().send_request(request).await?)
+}
+
+async fn connect(uri: &Uri) -> Result<Sender, Fault> {
     let stream = CONNECTOR.clone().call(uri.clone()).await?;
     let mut builder = Builder::new(TokioExecutor::new());
     builder.timer(TokioTimer::new()).keep_alive_interval(TIMEOUT / 2).keep_alive_timeout(TIMEOUT);
     let (sender, connection) = builder.handshake(stream).await?;
     tokio::spawn(connection);
     Ok(sender)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use hyper::server::conn::http2;
+    use hyper::service::service_fn;
+    use hyper_util::rt::TokioIo;
+    use tokio::net::TcpListener;
+    use tokio::sync::Notify;
+
+    use super::*;
+
+    /// A server that answers once on each connection, and drops it at its next use.
+    async fn forgetful(listener: TcpListener) {
+        while let Ok((stream, _)) = listener.accept().await {
+            let (answers, used_again) = (Semaphore::new(1), Arc::new(Notify::new()));
+            let service = service_fn(|_| {
+                let first = answers.forget_permits(1) == 1;
+                let used_again = used_again.clone();
+                async move {
+                    if !first {
+                        used_again.notify_one();
+                        std::future::pending::<()>().await;
+                    }
+                    Ok::<_, Infallible>(Response::new(Full::<Bytes>::default()))
+                }
+            });
+            let server = http2::Builder::new(TokioExecutor::new());
+            tokio::select! {
+                _ = server.serve_connection(TokioIo::new(stream), service) => {}
+                () = used_again.notified() => {}
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_died_unnoticed_is_not_held_against_the_server() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        tokio::spawn(forgetful(listener));
+        let connection = Connection::new();
+        for _ in 0..10 {
+            connection.request(Request::get(&url).body(Full::default()).unwrap()).await.unwrap();
+        }
+    }
 }
