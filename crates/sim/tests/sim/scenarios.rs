@@ -101,6 +101,18 @@ fn no_single_attack_by_f_liars_costs_as_much_as_an_epoch() {
 }
 
 #[test]
+fn a_liar_that_flatters_and_then_deserts_cannot_strand_an_agreement() {
+    let weather = Weather { stragglers: 50, straggle_ms: 1_400, ..Weather::default() };
+    let sweep = sweep(0..400, all_cores(), 1, |seed| {
+        let mut scenario = Scenario { weather, ..Scenario::quiet(4, seed, 12 * EPOCH_MS) };
+        scenario.roles[3] = Role::Liar(vec![Attack::Parrot]);
+        scenario.traffic.errands = 1;
+        scenario
+    });
+    assert!(sweep.failures.is_empty(), "\n{sweep}");
+}
+
+#[test]
 fn a_lane_that_forks_is_barred() {
     let mut scenario = Scenario::quiet(4, 0, 4 * EPOCH_MS);
     scenario.roles[1] = Role::Liar(vec![Attack::ForkLane]);

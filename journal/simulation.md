@@ -1,0 +1,104 @@
+# Simulation
+
+## The problem
+
+The promises must hold under every ordering of messages, crashes and lies. A run of real processes
+tries one ordering in minutes, and cannot try it again. So the protocol is a pure state machine, and
+`crates/sim` runs it in one thread and in simulated time, with real signatures and the real coin.
+
+```
+cargo run -p tidemark-sim -- --seeds 0..10000     # any range, so machines can share the work
+cargo run -p tidemark-sim -- --trace 1234         # one seed's scenario, and all that happens in it
+crates/sim/planted/run.py                         # every planted bug, one at a time
+```
+
+## What a run is
+
+A storm of a few 6 s epochs, and then a calm in which only the liars go on. Each seed draws its own
+mix, leaving most kinds of trouble out so that the rest go deep:
+
+- **network**: delay, loss, repeats, overtaking, partitions, and cuts of one direction or one channel;
+- **machines**: pauses, slow syncs and jobs, power lost in mid-sync or just after a send, outages of
+  hundreds of epochs, and disks that are wiped, rolled back or damaged;
+- **the f**: liars, twins, and clocks that are out by years. The honest are up to 2 s apart;
+- **clients** that resend, fan out, dissent, come late and forge, against limits as low as one
+  submission a parcel.
+
+Two things judge it. The lab's audit checks the five promises, including the return within two epochs.
+The watch checks what they rest on: the `Rule`s in `crates/sim/src/log.rs`.
+
+Not simulated: the shell, the bytes on the wire and on disk, the anchor log's own failures, and a
+rescue. Tests on real processes and the fuzz targets cover those.
+
+## Choices
+
+- **Real signatures.** They are over half of the time. Faking them would need a switch in the product,
+  and half of the liars' attacks are on signatures. On a busy machine a seed took 45 ms at n = 4, 101 ms
+  at 6, 137 ms at 7 and 3.6 s at 25.
+- **Judge the slip, not only the broken promise.** A stripped batch taken from one peer needed 1,684
+  seeds to end in a submission listed twice, and 20 once the watch looked at the archive itself.
+  Likewise the watch counts every quorum that liars *could* complete from honest signatures.
+- **Liars are honest validators whose mail is tampered with.** They stay plausible with no protocol of
+  their own to keep up, and the same code runs as `tidemark-liar`.
+
+## Rare paths
+
+Of seeds 0 to 2,999, which every test run includes, this many reached each. The test fails if any has none.
+
+| path | runs | path | runs |
+|---|---|---|---|
+| the real coin | 43 | both sides of a fork agreed | 155 |
+| a bad coin share | 10 | a lane barred | 258 |
+| a late BVAL relay | 29 | repacking | 324 |
+| the favourite skipped | 1,259 | a gap | 316 |
+| a digest sealed alone | 1,138 | forgetting | 506 |
+
+## Planted bugs
+
+All 28 in `crates/sim/planted/bugs.toml` are caught. The table gives the first seed that failed and the
+rule that it broke or, where the seeds of a test run did not, the scenario that failed. Seeds shift
+whenever the protocol or the simulator changes.
+
+| planted bug | caught by |
+|---|---|
+| a quorum is one short | seed 0 (n = 4): `NoPanic` |
+| a vote is sent before its sync | seed 0 (n = 4): `SyncFirst` |
+| votes are not read back after a restart | seed 13 (n = 4): `OneVoice` |
+| a digest is sealed afresh after a restart | seed 2 (n = 6): `OneVoice` |
+| the reduction needs f+1 listings | seed 15 (n = 7): `AnyQuorum` |
+| an ack follows sealing | seed 0 (n = 4): `AcksListed` |
+| one who forgot does not sit out | seed 27 (n = 7): `OneVoice` |
+| one who forgot sits out one epoch too few | `one_who_loses_a_batch_that_nobody_else_has_sits_out_the_epoch_that_it_opened` † |
+| a position past the disk goes unnoticed | seed 33 (n = 4): `Recovery` |
+| peers' positions are not read back after a restart | seed 55 (n = 7): `Recovery` |
+| the journal is pruned one epoch too far | seed 2 (n = 6): `SyncFirst` |
+| a digest counts without its parcels | seed 0 (n = 4): `SyncFirst` |
+| a pushed submission's signature is not checked | seed 3 (n = 7): `Audit(NeverSent)` |
+| a lane may run past its lead | seed 0 (n = 4): `ValidParcels` |
+| half is a majority | seed 0 (n = 4): `Audit(WrongResult)` |
+| a late submission is listed again | seed 0 (n = 4): `Audit(ListedTwice)` |
+| the highest clock opens the next epoch | seed 133 (n = 4): `Audit(SlowResume)` |
+| evidence is taken on trust | seed 18 (n = 6): `NoSlander` |
+| a stripped batch is taken from one peer | seed 19 (n = 7): `Recovery` † |
+| a pick may have only f+1 digests | seed 149 (n = 4): `AnyQuorum` † |
+| f+1 echoes make a READY | seed 1 (n = 4): `Agreement` † |
+| f+1 NEVERs decide against a pick | seed 192 (n = 4): `Agreement` † |
+| f DONEs decide | seed 58 (n = 6): `Agreement` |
+| an agreement stops on its own decision | seed 163 (n = 7): `Recovery` |
+| BVALs are not relayed in rounds already left | seed 138 (n = 6): `Recovery` |
+| a first-round 0 counts only for those who may cast one | `a_liar_that_flatters_and_then_deserts_cannot_strand_an_agreement` † |
+| a value stays accepted whatever the coin | seed 71 (n = 7): `Agreement` |
+| a stuck epoch's votes are not repeated | seed 17 (n = 4): `Recovery` |
+
+† Missed at first by the simulator, or found only after 1,600 seeds. The row is from after this was mended:
+
+- **The liars' second pick was usually the same as their first**, because they had heard only one
+  quorum of digests to choose from. The attack ran, and did nothing. They now make a digest for it.
+- **Nothing compared honest validators' READYs and decisions**, so a split showed only if it spread to
+  the batches.
+- **Sitting out one epoch too few** was caught by no test at all. It matters only to a validator that
+  loses a batch that nobody else has yet. There is now a scenario for that, and a rule that a validator
+  sits out every epoch that was open on the disk it lost.
+- **The first-round 0** was a real deadlock ([bugs.md](bugs.md)), met once in 4,000 seeds, and not again in
+  3,000 when planted. It needs a liar that helps two validators to different decisions and then falls
+  silent. A scenario with just that liar finds it at its 56th seed.
