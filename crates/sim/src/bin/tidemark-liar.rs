@@ -56,7 +56,7 @@ impl Machine for Blocking {
     }
 
     fn step(&mut self, now: Now) -> Step {
-        if self.0.is_making(Attack::ReadSlowly) && now.steady_ms / 1000 % 8 == 0 {
+        if self.0.is_making(Attack::ReadSlowly) && now.steady_ms % 8_000 < 1_000 {
             std::thread::sleep(Duration::from_secs(4));
         }
         self.0.step(now)
