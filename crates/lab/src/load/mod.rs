@@ -40,10 +40,10 @@ use self::recorder::Tally;
 use crate::record::{Manifest, SendLog};
 use crate::workload::{Trace, submitter_key};
 
+/// A sending thread is not worth having for fewer submitters than this.
+const SUBMITTERS_PER_SENDER: u32 = 5000;
 /// How many slices of the trace may wait at each stage.
 const SLICES_AHEAD: usize = 64;
-/// Requests a second for each sender, on average. A burst or a fan-out brings ten times as many.
-const RATE_PER_SENDER: u64 = 800;
 
 /// What to send, where and when.
 #[derive(Clone, Debug)]
@@ -141,11 +141,12 @@ impl Plan {
         self.first_epoch..Epoch(self.first_epoch.0.saturating_add(self.trace.spec.epochs))
     }
 
+    /// Enough for a burst or a fan-out, which no average rate foretells.
     fn senders(&self) -> usize {
-        let spec = &self.trace.spec;
-        let rate = u64::from(spec.submitters / self.shard.stride()) * 1000 / spec.epoch_ms;
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        ((rate / RATE_PER_SENDER) as usize).min(cores / 3).max(1)
+        let most =
+            (self.trace.spec.submitters / self.shard.stride() / SUBMITTERS_PER_SENDER) as usize;
+        most.min(cores / 3).max(1)
     }
 }
 
