@@ -30,6 +30,8 @@ pub struct EpochUsage {
     pub disk_mb: f64,
     /// What the busiest sent to its peers.
     pub outbound_mb_per_s: f64,
+    /// Copies of submissions received by validators from validators.
+    pub deliveries_per_s: f64,
 }
 
 /// What the validators used in a whole run.
@@ -106,6 +108,7 @@ impl Meter {
             };
             usage.validator_cores = rates(|gauge| &gauge.cpu_s).sum();
             usage.outbound_mb_per_s = most(rates(|gauge| &gauge.sent_bytes)) / MB;
+            usage.deliveries_per_s = rates(|gauge| &gauge.deliveries).sum();
             let disks = (0..self.gauges.len()).map(|index| mesh.disk(Node::Validator(index)));
             usage.disk_mb = most(disks.map(|disk| disk.bytes() as f64)) / MB;
             self.epochs.push(usage);
