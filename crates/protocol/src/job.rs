@@ -19,6 +19,7 @@ pub(crate) enum Work {
     CheckParcels(Track, Vec<Delivery>),
     CheckBatches(ValidatorId, Vec<Vec<u8>>),
     Reduce(Box<Reduction>),
+    Audit(Vec<inbox::Verified>),
 }
 
 /// What a job computed. Only running the job can make one.
@@ -27,6 +28,7 @@ pub struct Done(pub(crate) Finding);
 pub(crate) enum Finding {
     Submissions { genuine: Vec<Waiter>, forged: Vec<Waiter> },
     Parcels(Track, Vec<Checked>),
+    Audited,
     Batches(ValidatorId, Result<Vec<FinalBatch>, Invalid>),
     Reduced { batch: Box<Batch>, forked: bool },
 }
@@ -47,6 +49,10 @@ impl Job {
                 peer,
                 batches.iter().map(|bytes| FinalBatch::from_untrusted(genesis, bytes)).collect(),
             ),
+            Work::Audit(parcels) => {
+                inbox::audit(genesis, parcels.iter());
+                Finding::Audited
+            }
             Work::Reduce(reduction) => {
                 let (batch, forked) = reduction.run(genesis);
                 Finding::Reduced { batch: Box::new(batch), forked }
@@ -71,6 +77,7 @@ impl std::fmt::Debug for Job {
             Work::CheckBatches(peer, batches) => {
                 write!(f, "check {} batches from {peer}", batches.len())
             }
+            Work::Audit(_) => write!(f, "audit"),
             Work::Reduce(_) => write!(f, "reduce"),
         }
     }
@@ -82,6 +89,7 @@ impl std::fmt::Debug for Done {
             Finding::Submissions { .. } => "submissions checked",
             Finding::Parcels(..) => "parcels checked",
             Finding::Batches(..) => "batches checked",
+            Finding::Audited => "audited",
             Finding::Reduced { .. } => "reduced",
         })
     }

@@ -124,6 +124,8 @@ pub struct Heartbeat {
     pub next_epoch: Epoch,
     /// For each open epoch in which it holds anything, how many parcels of each lane.
     pub lanes: Vec<(Epoch, Vec<u32>)>,
+    /// For each of those epochs, how far each lane is free of forgeries.
+    pub clean: Vec<(Epoch, Vec<Option<Tip>>)>,
     /// Its clock, uncorrected.
     pub unix_ms: u64,
     /// How far ahead of that clock the receiver's last heartbeat seemed; none if none came lately.

@@ -93,7 +93,7 @@ impl Desk {
             let trusted = |place: &Place| {
                 place.lane == cx.me || !waiter.wary && floor.reachable.contains(place.lane)
             };
-            if let Some(place) = open.find(claim).filter(trusted) {
+            if let Some(place) = open.find_copy(&waiter.submission).filter(trusted) {
                 return Route::Join(epoch, place);
             }
         }

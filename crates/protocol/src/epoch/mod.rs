@@ -7,6 +7,7 @@ mod digests;
 pub mod parcels;
 #[cfg(test)]
 mod tests;
+mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,6 +32,7 @@ pub(crate) struct OpenEpoch {
     /// The lanes whose chain is held up to its closing parcel.
     closed: ValidatorSet,
     index: Index,
+    verdicts: Vec<verdicts::Verdicts>,
     /// Pushed parcels whose predecessors have yet to come, by lane.
     early: Vec<BTreeMap<Height, Verified>>,
     /// Peers that sent an invalid parcel or ack. Their pushes and acks go unread for the rest of the epoch.
@@ -72,6 +74,7 @@ impl OpenEpoch {
                 .collect(),
             closed: ValidatorSet::EMPTY,
             index: Index::default(),
+            verdicts: members.clone().map(|_| Default::default()).collect(),
             early: members.map(|_| BTreeMap::new()).collect(),
             muted: ValidatorSet::EMPTY,
             pushed: vec![0; cx.committee().size()],
@@ -93,7 +96,7 @@ impl OpenEpoch {
     /// Replays one of this epoch's records. Replaying them in order rebuilds the same chains.
     pub fn restore(&mut self, cx: &Context, record: Record) {
         match record {
-            Record::Parcel(parcel) => self.restore_parcel(cx, Verified::own(parcel)),
+            Record::Parcel(parcel) => self.restore_parcel(cx, Verified::stored(parcel)),
             Record::Digest(signed) => self.restore_digest(cx, signed),
             Record::Note(_, note) => {
                 self.subset.restore(note);

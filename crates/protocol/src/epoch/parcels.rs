@@ -62,6 +62,14 @@ impl OpenEpoch {
         (parcel.submissions[place.index as usize].claim == *claim).then_some(place)
     }
 
+    /// Where a copy with this very signature is. Another might be forged.
+    pub fn find_copy(&self, submission: &Submission) -> Option<Place> {
+        self.find(&submission.claim).filter(|place| {
+            let parcel = self.lane(place.lane).at(place.height);
+            parcel.is_some_and(|parcel| parcel.submissions[place.index as usize] == *submission)
+        })
+    }
+
     pub fn take_overlaps(&mut self) -> Vec<(SubmitterId, ValidatorSet)> {
         std::mem::take(&mut self.index.overlaps)
     }
@@ -111,7 +119,9 @@ impl OpenEpoch {
         dossier: &Dossier,
         from: ValidatorId,
         parcel: Arc<Parcel>,
+        reachable: ValidatorSet,
     ) -> Option<Delivery> {
+        let thorough = self.checks(cx, from, reachable);
         let (header, limits) = (parcel.header(), cx.limits());
         let full =
             inbox::weight(limits.lane_parcels as usize + 1, limits.lane_submissions as usize);
@@ -124,7 +134,7 @@ impl OpenEpoch {
             && !self.lane(from).has(&header.hash());
         welcome.then(|| {
             self.pushed[from.index()] += inbox::weight(1, parcel.submissions.len());
-            Delivery { from, epoch: self.epoch, pull: None, parcels: vec![parcel] }
+            Delivery { from, epoch: self.epoch, pull: None, thorough, parcels: vec![parcel] }
         })
     }
 
@@ -144,7 +154,7 @@ impl OpenEpoch {
         }
         pull.from = Height(pull.from.0.checked_add(parcels.len() as u32)?);
         parcels.retain(|parcel| !self.lane(pull.lane).has(&parcel.header().hash()));
-        Some(Delivery { from, epoch: self.epoch, pull: Some(pull), parcels })
+        Some(Delivery { from, epoch: self.epoch, pull: Some(pull), thorough: true, parcels })
     }
 
     /// Takes in a delivery whose signatures have been checked.

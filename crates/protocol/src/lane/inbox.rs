@@ -23,12 +23,29 @@ const LIGHT: usize = 512;
 pub(crate) struct Verified {
     parcel: Arc<Parcel>,
     hash: Hash,
+    forged: Arc<std::sync::OnceLock<Vec<u32>>>,
 }
 
 impl Verified {
     /// Vouches for a parcel that this validator packed from checked submissions, or read from its own journal.
     pub fn own(parcel: Arc<Parcel>) -> Self {
-        Self { hash: parcel.header().hash(), parcel }
+        let verified = Self::stored(parcel);
+        verified.trust();
+        verified
+    }
+
+    /// A parcel whose submissions' signatures have no verdict yet.
+    pub fn stored(parcel: Arc<Parcel>) -> Self {
+        Self { hash: parcel.header().hash(), parcel, forged: Arc::default() }
+    }
+
+    pub fn trust(&self) {
+        let _ = self.forged.set(Vec::new());
+    }
+
+    /// The places of its forged submissions, once that is known.
+    pub fn forged(&self) -> Option<&[u32]> {
+        self.forged.get().map(Vec::as_slice)
     }
 
     pub fn hash(&self) -> Hash {
@@ -54,6 +71,7 @@ pub(crate) struct Delivery<P = Vec<Arc<Parcel>>> {
     pub epoch: Epoch,
     /// The pull that they answer, moved on to where the answer ends; none for a push.
     pub pull: Option<Pull>,
+    pub thorough: bool,
     pub parcels: P,
 }
 
@@ -187,18 +205,30 @@ impl Inbox {
 pub(crate) fn check(genesis: &Genesis, deliveries: Vec<Delivery>) -> Vec<Checked> {
     let together = check_parcels(genesis, deliveries.iter().flat_map(|delivery| &delivery.parcels));
     let alone = deliveries.len() == 1;
-    let judge = |Delivery { from, epoch, pull, parcels }: Delivery| {
+    let judge = |Delivery { from, epoch, pull, thorough, parcels }: Delivery| {
         let verdict =
             if together.is_ok() || alone { together } else { check_parcels(genesis, &parcels) };
-        let verify = |parcel: Arc<Parcel>| Verified { hash: parcel.header().hash(), parcel };
-        Delivery {
-            from,
-            epoch,
-            pull,
-            parcels: verdict.map(|()| parcels.into_iter().map(verify).collect()),
-        }
+        let parcels = verdict.map(|()| parcels.into_iter().map(Verified::stored).collect());
+        Delivery { from, epoch, pull, thorough, parcels }
     };
-    deliveries.into_iter().map(judge).collect()
+    let checked: Vec<Checked> = deliveries.into_iter().map(judge).collect();
+    let thorough = checked.iter().filter(|delivery| delivery.thorough);
+    audit(genesis, thorough.flat_map(|delivery| delivery.parcels.iter().flatten()));
+    checked
+}
+
+/// Checks the submissions of those parcels that have no verdict yet.
+pub(crate) fn audit<'a>(genesis: &Genesis, parcels: impl Iterator<Item = &'a Verified>) {
+    let parcels: Vec<_> = parcels.filter(|parcel| parcel.forged().is_none()).collect();
+    let mut checks = Checks::new(genesis);
+    for submission in parcels.iter().flat_map(|parcel| &parcel.submissions) {
+        submission.check(genesis, &mut checks).expect("its submitter is registered");
+    }
+    let mut verdicts = checks.verdicts().into_iter();
+    for parcel in parcels {
+        let forged = (0..parcel.header().count).filter(|_| verdicts.next() == Some(false));
+        let _ = parcel.forged.set(forged.collect());
+    }
 }
 
 fn check_parcels<'a>(
@@ -221,7 +251,7 @@ fn check_parcels<'a>(
             {
                 return Err(Invalid::Contents);
             }
-            submission.check(genesis, &mut checks)?;
+            genesis.submitter_key(claim.submitter).ok_or(Invalid::Signature)?;
         }
     }
     checks.all_pass().then_some(()).ok_or(Invalid::Signature)

@@ -28,7 +28,14 @@ pub(crate) struct Reduction {
 impl Reduction {
     /// The batch, and whether the parcels include both sides of a fork.
     pub fn run(self, genesis: &Genesis) -> (Batch, bool) {
-        let submissions = self.parcels.iter().flat_map(|parcel| &parcel.submissions);
+        crate::lane::inbox::audit(genesis, self.parcels.iter());
+        let submissions = self.parcels.iter().flat_map(|parcel| {
+            let forged = parcel.forged().expect("all were just audited");
+            let genuine = (0..)
+                .zip(&parcel.submissions)
+                .filter(|(index, _)| forged.binary_search(index).is_err());
+            genuine.map(|(_, submission)| submission)
+        });
         let entries = list(&self.ledger, submissions.map(|submission| submission.claim).collect());
         let results =
             entries.chunk_by(|a, b| a.claim.project == b.claim.project).filter_map(tally).collect();

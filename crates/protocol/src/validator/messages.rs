@@ -56,6 +56,9 @@ impl Validator {
         {
             self.repeat(ValidatorSet::of(from));
         }
+        for (epoch, tips) in &heartbeat.clean {
+            self.epochs.get_mut(epoch).into_iter().for_each(|open| open.on_verdicts(from, tips));
+        }
         for (epoch, mut lanes) in heartbeat.lanes {
             if let Some(open) = self.epochs.get_mut(&epoch) {
                 lanes.truncate(self.cx.committee().size());
@@ -74,9 +77,9 @@ impl Validator {
         };
         let cx = &mut self.cx;
         match message {
-            Message::Parcel(parcel) => {
-                self.inbox.push(cx, open.on_push(cx, &self.dossier, from, parcel))
-            }
+            Message::Parcel(parcel) => self
+                .inbox
+                .push(cx, open.on_push(cx, &self.dossier, from, parcel, self.peers.reachable(cx))),
             Message::Pulled(pull, parcels) => {
                 self.inbox.push(cx, open.on_pulled(cx, from, *pull, parcels))
             }

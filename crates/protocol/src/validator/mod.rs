@@ -178,7 +178,7 @@ impl Validator {
                 }
                 self.finality.on_reduced(cx, &self.ledger, *batch);
             }
-            Finding::Reduced { .. } => {}
+            Finding::Reduced { .. } | Finding::Audited => {}
             Finding::Batches(from, batches) => {
                 let batches = self.catch_up.on_checked(cx, &self.ledger, from, batches);
                 if self.recovery.has_started() {
@@ -253,11 +253,14 @@ impl Validator {
         let serving = self.phase == Phase::Serving;
         let open = self.epochs.values().filter(|_| serving);
         let lanes: Vec<_> = open.filter_map(|open| Some((open.epoch, open.heights()?))).collect();
+        let active = self.epochs.values_mut().filter(|open| serving && open.heights().is_some());
+        let clean: Vec<_> = active.map(|open| (open.epoch, open.audit(cx))).collect();
         for peer in cx.peers().iter() {
             let heartbeat = Heartbeat {
                 phase: self.phase,
                 next_epoch: self.ledger.next_epoch(),
                 lanes: lanes.clone(),
+                clean: clean.clone(),
                 unix_ms: now.unix_ms,
                 your_lead_ms: self.peers.lead_ms(cx, peer),
             };
