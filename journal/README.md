@@ -13,6 +13,7 @@ won, and our wrong guesses.
 | [libraries.md](libraries.md) | what we did not write |
 | [storage.md](storage.md) | our own journal against a key-value store |
 | [ceremony.md](ceremony.md) | a coin key with no dealer |
+| [links.md](links.md) | delays, cuts and processes without root |
 | [baseline.md](baseline.md) | the first version that did the job, and its figures |
 | [signature-checks.md](signature-checks.md) | everyone checks, against sharing the work |
 | [fill-grace-lead.md](fill-grace-lead.md) | the three settings, and where the cores went |
