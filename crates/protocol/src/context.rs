@@ -37,7 +37,7 @@ impl Default for Tuning {
         Self {
             fill_ms: 40,
             gather_ms: 3,
-            grace_ms: 50,
+            grace_ms: 80,
             heartbeat_ms: 250,
             silence_ms: 1500,
             patience_ms: 400,
@@ -59,6 +59,8 @@ pub(crate) struct Context {
     pub unix_ms: u64,
     /// How long our parcels have lately taken to gather a quorum of acks, at worst.
     pub round_trip_ms: u64,
+    /// The peers that kept an agreement waiting for something that they claimed to hold.
+    pub unhelpful: ValidatorSet,
     pub out: Outbox,
 }
 

@@ -73,7 +73,17 @@ impl Network {
         let me = ValidatorId(self.validators.len() as u8 - 1);
         let (genesis, key) = (Arc::new(self.genesis.clone()), self.validators[me.index()].clone());
         let (tuning, out) = Default::default();
-        Context { genesis, me, key, tuning, now: 0, unix_ms: 0, round_trip_ms: 0, out }
+        Context {
+            genesis,
+            me,
+            key,
+            tuning,
+            now: 0,
+            unix_ms: 0,
+            round_trip_ms: 0,
+            unhelpful: ValidatorSet::EMPTY,
+            out,
+        }
     }
 
     /// A parcel of lane 0 in epoch 0, with these claims.

@@ -270,6 +270,8 @@ impl OpenEpoch {
         // Even an answer with nothing new moves the pull on: another holder may have supplied that part.
         if unfinished {
             self.repair.go_on(cx, holder, pull, headway);
+        } else if pull.tip.is_some() {
+            cx.unhelpful.remove(holder);
         }
         // A bad parcel that was waiting is its owner's fault, not the holder's.
         if self.join_early(cx, dossier, pull.lane).is_err() {

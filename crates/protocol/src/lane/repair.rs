@@ -43,6 +43,8 @@ struct Want {
 pub(crate) struct Rota {
     /// Those asked in this round of turns.
     asked: ValidatorSet,
+    /// The one whose turn it is.
+    last: Option<ValidatorId>,
     next_at: u64,
     /// Those ever asked urgently, and whether one of them has let its time run out.
     urged: ValidatorSet,
@@ -53,14 +55,19 @@ impl Rota {
     /// The holder to ask now, unless the last one still has time to answer.
     pub fn next(&mut self, cx: &mut Context, holders: ValidatorSet) -> Option<ValidatorId> {
         let holders = holders & cx.peers();
-        if holders.is_empty() || !cx.due(self.next_at) {
+        // A holder that has let us down before gets its turn only until a better one turns up.
+        let better = holders - self.asked - cx.unhelpful;
+        let overtaken =
+            !better.is_empty() && self.last.is_some_and(|last| cx.unhelpful.contains(last));
+        if holders.is_empty() || !(overtaken || cx.due(self.next_at)) {
             return None;
         }
         if holders.is_subset(self.asked) {
             self.asked = ValidatorSet::EMPTY;
         }
-        let holder = in_turn(cx.me, holders - self.asked).next()?;
+        let holder = in_turn(cx.me, better).chain(in_turn(cx.me, holders - self.asked)).next()?;
         self.asked.insert(holder);
+        self.last = Some(holder);
         self.wait(cx);
         Some(holder)
     }
@@ -73,7 +80,10 @@ impl Rota {
         holders: ValidatorSet,
         checking: ValidatorSet,
     ) -> ValidatorSet {
-        self.let_down |= !self.urged.is_empty() && cx.now >= self.next_at;
+        if !self.urged.is_empty() && cx.now >= self.next_at {
+            self.let_down = true;
+            cx.unhelpful = cx.unhelpful | self.last.into_iter().collect();
+        }
         let mut ask: ValidatorSet = self.next(cx, holders).into_iter().collect();
         if self.let_down && (self.urged & checking).is_empty() {
             let urged = self.urged | ask;
@@ -239,5 +249,30 @@ impl Progress {
         let held =
             |before: &Vec<u32>| before.get(lane.index()).is_some_and(|&parcels| parcels > height.0);
         self.reports.iter().filter(|(_, [_, before])| held(before)).map(|(peer, _)| *peer).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::Network;
+
+    #[test]
+    fn a_holder_that_sat_out_one_turn_is_not_waited_for_again() {
+        let mut cx = Network::of(7).context();
+        let (liar, honest) = {
+            let mut peers = in_turn(cx.me, cx.peers());
+            (peers.next().unwrap(), peers.next().unwrap())
+        };
+        let both = [liar, honest].into_iter().collect();
+        let mut first = Rota::default();
+        assert_eq!(first.urgently(&mut cx, both, ValidatorSet::EMPTY), ValidatorSet::of(liar));
+        cx.now += cx.patience_ms();
+        assert_eq!(first.urgently(&mut cx, both, ValidatorSet::EMPTY), ValidatorSet::of(honest));
+
+        assert_eq!(Rota::default().next(&mut cx, both), Some(honest));
+        let mut later = Rota::default();
+        assert_eq!(later.next(&mut cx, ValidatorSet::of(liar)), Some(liar));
+        assert_eq!(later.next(&mut cx, both), Some(honest));
     }
 }

@@ -88,6 +88,7 @@ impl Validator {
             now: 0,
             unix_ms: 0,
             round_trip_ms: 0,
+            unhelpful: ValidatorSet::EMPTY,
             out: Outbox::default(),
         };
 
