@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import gc
 import os
+import secrets
 import shutil
 import sys
 import tempfile
@@ -120,7 +121,9 @@ def main() -> None:
     gc.disable()  # the record only grows, and a collection would stall the clients' stopwatches
     if arguments.recheck:
         sys.exit(not judge(Record.load(arguments.recheck / "record.json.gz")))
-    folder = (arguments.out or Path(tempfile.mkdtemp(prefix="tidemark-checker-"))).resolve()
+    # Only named here: `tidemark layout` refuses a folder that exists.
+    scratch = Path(tempfile.gettempdir(), f"tidemark-checker-{secrets.token_hex(4)}")
+    folder = (arguments.out or scratch).resolve()
     if not judge(make_record(arguments, folder)):
         sys.exit(f"FAILED. The record and the logs are in {folder}")
     if not arguments.out:
