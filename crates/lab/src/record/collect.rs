@@ -29,7 +29,8 @@ pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
     let epochs: Vec<_> = (manifest.measured.start.minus(1).0..end.0).map(Epoch).collect();
 
     let members = client.genesis().committee().members();
-    let reports = join_all(members.map(|validator| ask(client, validator, &epochs))).await.concat();
+    let asked = members.map(|validator| ask(client, validator, &epochs, &manifest.reports));
+    let reports = join_all(asked).await.concat();
     // Those that answered are the ones to ask for entries.
     let mut sources: Vec<_> = (reports.iter())
         .map(|(Report::Final(validator, _) | Report::NotFinal(validator, _))| *validator)
@@ -60,15 +61,30 @@ async fn anchored_until(anchor: &Server, expected: Epoch) -> Result<Epoch> {
 
 /// What a validator says of each epoch. The latest is asked first, so that any hole in its history
 /// shows as a denial after a report.
-async fn ask(client: &Client, validator: ValidatorId, epochs: &[Epoch]) -> Vec<Report> {
+async fn ask(
+    client: &Client,
+    validator: ValidatorId,
+    epochs: &[Epoch],
+    earlier: &[Report],
+) -> Vec<Report> {
+    let lacks = async |epoch| matches!(client.validator(validator).header(epoch).await, Ok(None));
+    let mut reports = Vec::new();
+    // What it has already reported is owed at once, or the wait would let it cover up a loss.
+    let reported = earlier.iter().filter_map(|report| match report {
+        Report::Final(who, seen) if *who == validator => Some(seen.epoch),
+        _ => None,
+    });
+    if let Some(highest) = reported.max()
+        && lacks(highest).await
+    {
+        reports.push(Report::NotFinal(validator, highest));
+    }
     if let Some(&last) = epochs.last() {
         let give_up_at = Instant::now() + STRAGGLE;
-        let lacks = async || matches!(client.validator(validator).header(last).await, Ok(None));
-        while lacks().await && Instant::now() < give_up_at {
+        while lacks(last).await && Instant::now() < give_up_at {
             sleep(POLL).await;
         }
     }
-    let mut reports = Vec::new();
     for &epoch in epochs.iter().rev() {
         reports.push(match client.validator(validator).header(epoch).await {
             Ok(Some(reply)) => {
