@@ -169,6 +169,28 @@ async fn a_batch_found_damaged_is_never_served_and_is_refilled_from_peers() {
 }
 
 #[tokio::test]
+async fn damage_to_the_last_batches_is_noticed_although_the_journal_is_sound() {
+    let rig = Rig::start().await;
+    let receipt = rig.save().await;
+    let last = Epoch(receipt.deadline().0 + 10);
+    until("ten more epochs", async || rig.server(0).header(last).await.ok()?).await;
+    let node = VALIDATORS[0];
+    rig.mesh.kill(&[node]);
+    let archive = rig.mesh.network.disk(node).join("batches.records");
+    let archive = fs::File::options().write(true).open(archive).unwrap();
+    archive.write_all_at(&[0xff; 512], archive.metadata().unwrap().len() - 1024).unwrap();
+
+    rig.resume(&[node]).await;
+    assert!(rig.log(node).contains("recovering"), "it should have noticed");
+    for (epoch, hash) in (0..=last.0).map(Epoch).zip(rig.anchored().await) {
+        assert_eq!(rig.server(0).header(epoch).await.unwrap().unwrap().hash, hash);
+    }
+    rig.mesh.kill(&[VALIDATORS[1]]);
+    rig.save().await;
+    rig.expect_kept(&receipt).await;
+}
+
+#[tokio::test]
 async fn rot_in_old_batches_on_every_disk_stops_nobody_and_is_mended_for_good() {
     let rig = Rig::start().await;
     for index in 0..4 {
