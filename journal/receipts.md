@@ -29,7 +29,7 @@ subsets, of f+1 digests, which would lose receipts.
   journal. This way a restart needs only the parcels.
 - **A copy held in another lane is answered with that lane's acks, asked of its owner.** Asking every peer to
   repeat its ack, as first planned, would make each of 25 validators collect 24 signatures for every parcel
-  under `fanout`. If the owner is silent for 400 ms the submission is packed again.
+  under `fanout`. If the owner is silent for one patience (400 ms, or more in a slow mesh) the submission is packed again.
 
 ## Wrong guess
 

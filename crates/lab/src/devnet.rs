@@ -96,7 +96,8 @@ impl Args {
         let process = mesh.process_id(last).unwrap_or_default();
         println!(
             "
-Each validator has a status page, such as {page}. In another terminal, try:
+Each validator has an API and a status page, such as {page}.
+The anchor log is at {anchor}. In another terminal, try:
 
   export TIDEMARK_MESH={dir}/mesh.json
   {program} status
@@ -108,6 +109,7 @@ Each validator has a status page, such as {page}. In another terminal, try:
 
 Ctrl-C stops everything. The first batch is due in {wait_s} s.
 ",
+            anchor = mesh.directory.anchor,
             hash = mesh.network.genesis.hash(),
             wait_s = mesh.network.genesis.cutoff_ms(first).saturating_sub(unix_ms()) / 1000,
         );

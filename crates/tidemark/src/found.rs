@@ -193,7 +193,7 @@ impl Finish {
         show(
             &desk.output,
             &genesis,
-            "\nCheck that every operator has this hash. Then: tidemark init",
+            "\nCheck that every operator has this hash. Then write validator.toml, and run: tidemark init",
         )
     }
 }

@@ -85,8 +85,8 @@ async fn validator(client: &Client, id: ValidatorId) -> Result<api::Status> {
     same_network(client, status.genesis)?;
     ensure!(
         status.validator == id,
-        "its URL leads to validator {}: check the order in the mesh file",
-        status.validator
+        "its URL leads to {}: list the URLs in the order that `tidemark genesis` gives",
+        status.name
     );
     Ok(status)
 }

@@ -97,10 +97,15 @@ impl Document {
 /// What a valid receipt promises.
 pub fn promise(receipt: &Receipt) -> String {
     let Claim { project, epoch, submitter, hash } = receipt.claim();
+    let deadline = receipt.deadline();
+    let place = if deadline == *epoch {
+        "in that epoch's batch".to_owned()
+    } else {
+        format!("by the batch of epoch {deadline}, so it may be late")
+    };
     format!(
         "Saved: submitter {submitter} says {hash} for project {project} in epoch {epoch}.\n\
-         A quorum promises that the batch of epoch {} or an earlier one lists it.",
-        receipt.deadline()
+         A quorum promises it a place {place}."
     )
 }
 

@@ -3,7 +3,7 @@ use sha2::{Digest, Sha256};
 
 crate::hex::hex_bytes! {
     /// A SHA-256 hash. As text it is written in hex, and read from hex or from a raw SHA-256 CID.
-    Hash, 32, or from_cid, "bafkrei[a-h][a-z2-7]{50}[aeimquy4]"
+    Hash, 32, or from_cid, "bafkrei[a-h][a-z2-7]{50}[aeimquy4]", "a raw SHA-256 CID (bafkrei...)"
 }
 
 impl Hash {

@@ -2,13 +2,14 @@
 
 /// The text is not hex of the right length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("expected {digits} hex digits")]
+#[error("expected {digits} hex digits{alternative}")]
 pub struct ParseHexError {
     pub(crate) digits: usize,
+    pub(crate) alternative: &'static str,
 }
 
 macro_rules! hex_bytes {
-    ($(#[$doc:meta])* $name:ident, $len:literal $(, or $other:path, $pattern:literal)?) => {
+    ($(#[$doc:meta])* $name:ident, $len:literal $(, or $other:path, $pattern:literal, $called:literal)?) => {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, borsh::BorshSerialize, borsh::BorshDeserialize)]
         pub struct $name(pub [u8; $len]);
@@ -30,7 +31,8 @@ macro_rules! hex_bytes {
 
             fn from_str(text: &str) -> Result<Self, Self::Err> {
                 let bytes = const_hex::decode_to_array(text).ok()$(.or_else(|| $other(text)))?;
-                bytes.map(Self).ok_or($crate::ParseHexError { digits: 2 * $len })
+                let alternative = concat!("" $(, ", or ", $called)?);
+                bytes.map(Self).ok_or($crate::ParseHexError { digits: 2 * $len, alternative })
             }
         }
 
