@@ -15,8 +15,10 @@ use crate::experience::Letdowns;
 
 /// Twice the round trip to a quorum across the world, so that a sound validator is seldom doubled.
 const FIRST_HEDGE: Duration = Duration::from_millis(700);
+/// Time for the second validator to get a receipt, or one slow validator would cost four copies.
+const SECOND_HEDGE: Duration = Duration::from_millis(450);
 /// Nine validators have then been asked by 1.6 s, which leaves a round trip before 2 s.
-const NEXT_HEDGE: Duration = Duration::from_millis(300);
+const NEXT_HEDGE: Duration = Duration::from_millis(225);
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
@@ -95,8 +97,12 @@ impl Failover {
     /// When [`Self::next`] has something new to say, if no answer comes first.
     pub fn wake_at(&self) -> Instant {
         if self.in_a_hurry() {
-            return self.last_step
-                + self.stretched(if self.width == 1 { FIRST_HEDGE } else { NEXT_HEDGE });
+            let hedge = match self.width {
+                1 => FIRST_HEDGE,
+                2 => SECOND_HEDGE,
+                _ => NEXT_HEDGE,
+            };
+            return self.last_step + self.stretched(hedge);
         }
         let hedge = self.stretched(FIRST_HEDGE);
         let pause = if self.waiting.is_empty() { self.pause } else { self.pause.max(hedge) };

@@ -43,6 +43,8 @@ pub(crate) struct Floor<'a> {
     pub epochs: &'a mut BTreeMap<Epoch, OpenEpoch>,
     pub ledger: &'a Ledger,
     pub reachable: ValidatorSet,
+    /// The lanes that closed late in the last epoch.
+    pub tardy: ValidatorSet,
     /// Our lane must stay empty in the open epochs before this one.
     pub silent_before: Epoch,
 }

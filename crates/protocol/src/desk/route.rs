@@ -84,15 +84,19 @@ impl Desk {
         let last = *claim.window(&cx.genesis).end();
         let target = packing.iter().copied().find(|&epoch| epoch >= earliest);
 
+        // A client that comes to us alone, with what a slow lane holds, has given up on that lane.
+        let lenders = match waiter {
+            Waiter { wary: true, .. } => ValidatorSet::EMPTY,
+            Waiter { sole: true, .. } => floor.reachable - floor.tardy,
+            _ => floor.reachable,
+        };
         // A copy serves only if its deadline is no later than a new parcel's would be.
         let copies = floor
             .epochs
             .range(earliest..)
             .take_while(|(epoch, _)| target.is_none_or(|target| **epoch <= target));
         for (&epoch, open) in copies {
-            let trusted = |place: &Place| {
-                place.lane == cx.me || !waiter.wary && floor.reachable.contains(place.lane)
-            };
+            let trusted = |place: &Place| place.lane == cx.me || lenders.contains(place.lane);
             if let Some(place) = open.find(claim).filter(trusted) {
                 return Route::Join(epoch, place);
             }

@@ -209,7 +209,13 @@ impl Validator {
         let reachable = self.peers.reachable(cx);
         self.desk.advance(
             cx,
-            &mut Floor { epochs: &mut self.epochs, ledger: &self.ledger, reachable, silent_before },
+            &mut Floor {
+                epochs: &mut self.epochs,
+                ledger: &self.ledger,
+                reachable,
+                tardy: self.tardy,
+                silent_before,
+            },
         );
 
         let sealing = Sealing {
