@@ -14,7 +14,7 @@ use crate::{Event, Fault, Job, Mark, Message, Record, Reply, Serve, Writes};
 pub struct Tuning {
     /// How long a parcel fills.
     pub fill_ms: u64,
-    /// How long a peer's parcel waits for others, to be checked and synced with them.
+    /// The least time that a peer's parcel waits for others, to be checked and synced with them.
     pub gather_ms: u64,
     /// How long to wait for the remaining lanes, once a quorum have closed.
     pub grace_ms: u64,
@@ -95,6 +95,12 @@ impl Context {
     pub fn patience_ms(&self) -> u64 {
         let least = self.tuning.patience_ms;
         (self.round_trip_ms * 5 / 4).clamp(least, 8 * least)
+    }
+
+    /// How long a peer's parcel waits for others. Far apart, parcels of one beat come spread out,
+    /// and a few milliseconds are little beside the round trip.
+    pub fn gather_ms(&self) -> u64 {
+        (self.round_trip_ms / 32).min(self.tuning.fill_ms / 4).max(self.tuning.gather_ms)
     }
 
     pub fn sign(&self, domain: Domain, payload: &impl BorshSerialize) -> Signature {

@@ -133,7 +133,7 @@ impl Inbox {
             // Parcels of one beat come close together. But everyone waits on a closing or pulled one.
             let urgent = delivery.pull.is_some()
                 || delivery.parcels.iter().any(|it| it.parcel.header().closes);
-            let at = cx.now + if urgent { 0 } else { cx.tuning.gather_ms };
+            let at = cx.now + if urgent { 0 } else { cx.gather_ms() };
             self.gathered = Some(self.gathered.map_or(at, |earlier| earlier.min(at)));
             queue.weight += delivery.weight();
             queue.deliveries.push_back(delivery);
