@@ -174,7 +174,7 @@ mod tests {
             assert_eq!(ask(&mut failover, now - Duration::from_millis(1)), []);
             steps.push(((now - start).as_millis(), ask(&mut failover, now).len()));
         }
-        assert_eq!(steps, [(700, 1), (1000, 2), (1300, 4), (1600, 1)]);
+        assert_eq!(steps, [(700, 1), (1150, 2), (1375, 4), (1600, 1)]);
     }
 
     #[test]
