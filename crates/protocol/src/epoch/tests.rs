@@ -143,8 +143,8 @@ fn a_digest_sent_before_the_cutoff_does_not_make_us_give_up_on_slow_acks() {
     scene.hear_digest(LIAR, 0, &parcel);
     let Scene { mut cx, open, .. } = scene;
     let (mut epochs, ledger) = (BTreeMap::from([(Epoch(0), open)]), &Ledger::new(&cx.genesis));
-    let (reachable, silent_before) = (cx.peers(), Epoch(0));
-    let mut floor = Floor { epochs: &mut epochs, ledger, reachable, silent_before };
+    let (reachable, tardy, silent_before) = (cx.peers(), ValidatorSet::EMPTY, Epoch(0));
+    let mut floor = Floor { epochs: &mut epochs, ledger, reachable, tardy, silent_before };
 
     let (mut desk, submissions) = (Desk::default(), parcel.submissions.clone());
     desk.admit(&mut cx, Request { ticket: Ticket(0), submissions, sole: true }, None);
