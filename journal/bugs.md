@@ -40,3 +40,6 @@ What was wrong, how it was found, and what changed.
   machine that loses power closes nothing, so each old connection failed once at its next use, and the
   client backed off as if the mesh were still down. After an outage of 2 s, 1,026 submissions went
   15 s without a receipt. A request that fails on an old connection is now repeated once on a new one.
+- **In the simulator: a calm with nobody asking** (2 seeds in a million). The gap after a storm's last
+  request could be as long as the two epochs allowed for receipts to resume, so a mesh that was serving
+  was charged with the silence. Clients now ask at the calm's own pace from its start. The limit is unchanged.

@@ -106,7 +106,10 @@ impl Clients {
                 calls.push((at, Call { to, submissions, sole: most == 1, failovers: 0 }));
             }
         }
-        let next_at = now + dice.roll(1..=2 * EPOCH_MS / traffic.errands);
+        let longest_gap = |traffic: Traffic| 2 * EPOCH_MS / traffic.errands;
+        // Receipts cannot be seen to resume in a calm in which nobody asks for one.
+        let latest = now.max(self.calm_at) + longest_gap(calm);
+        let next_at = latest.min(now + dice.roll(1..=longest_gap(traffic)));
         (calls, (next_at < self.calm_at + LAST_ERRAND_MS).then_some(next_at))
     }
 
