@@ -43,3 +43,8 @@ What was wrong, how it was found, and what changed.
 - **In the simulator: a calm with nobody asking** (2 seeds in a million). The gap after a storm's last
   request could be as long as the two epochs allowed for receipts to resume, so a mesh that was serving
   was charged with the silence. Clients now ask at the calm's own pace from its start. The limit is unchanged.
+- **A liar could stop the mesh for good by relaying an honest digest** (simulator, 1 seed in a million).
+  A validator asked for a digest's parcels only from whoever had sent it first, and those who vouched for
+  it. A liar forked its lane, got an honest digest to another honest validator before its owner did, and
+  withheld the fork. With the liar's own digest held back too, no quorum of digests could be gathered.
+  Everyone whose copy is accepted, the owner included, now counts as a holder.

@@ -15,8 +15,8 @@ use crate::{Fault, Message, Record, SignedDigest};
 /// A genuine digest.
 pub(super) struct Listed {
     signed: Arc<SignedDigest>,
-    /// Who sent it, and so should hold its parcels.
-    source: ValidatorId,
+    /// Those who sent it, and so should hold its parcels. The first may be a liar.
+    sources: ValidatorSet,
     state: State,
 }
 
@@ -48,21 +48,19 @@ impl OpenEpoch {
     }
 
     pub(super) fn list(&mut self, cx: &Context, source: ValidatorId, signed: Arc<SignedDigest>) {
-        self.digests.entry(signed.digest.hash()).or_insert(Listed {
-            signed,
-            source,
-            state: State::New,
-        });
+        let hash = signed.digest.hash();
+        let new = Listed { signed, sources: ValidatorSet::EMPTY, state: State::New };
+        self.digests.entry(hash).or_insert(new).sources.insert(source);
         self.stir(cx);
     }
 
     pub(super) fn restore_digest(&mut self, cx: &Context, signed: Arc<SignedDigest>) {
-        let source = signed.digest.owner;
-        if source == cx.me {
+        let sources = ValidatorSet::of(signed.digest.owner);
+        if sources.contains(cx.me) {
             self.sealed.get_or_insert_with(|| signed.clone());
         }
         self.digests
-            .insert(signed.digest.hash(), Listed { signed, source, state: State::Restored });
+            .insert(signed.digest.hash(), Listed { signed, sources, state: State::Restored });
         self.stir(cx);
     }
 
@@ -99,8 +97,7 @@ impl OpenEpoch {
         for (hash, listed) in
             self.digests.iter().filter(|(_, listed)| listed.state != State::Offered)
         {
-            let holders =
-                ValidatorSet::of(listed.source) | vouchers.get(hash).copied().unwrap_or_default();
+            let holders = listed.sources | vouchers.get(hash).copied().unwrap_or_default();
             for (lane, tip) in listed
                 .signed
                 .digest

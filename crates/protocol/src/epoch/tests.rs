@@ -40,13 +40,17 @@ impl Scene {
     }
 
     /// A peer's digest, which lists a parcel of lane 0 as being at this height.
-    fn hear_digest(&mut self, owner: ValidatorId, height: u32, parcel: &Verified) {
+    fn digest(&self, owner: ValidatorId, height: u32, parcel: &Verified) -> Arc<SignedDigest> {
         let mut tips = vec![None; self.cx.committee().size()];
         tips[LANE.index()] = Some(Tip { height: Height(height), hash: parcel.hash() });
         let (epoch, hint) = (Epoch(0), ValidatorSet::EMPTY);
         let digest = Digest { epoch, owner, tips, clock: epoch, hint, evidence: Vec::new() };
-        let signed = digest.sign(&self.cx.genesis, &self.network.validators[owner.index()]);
-        self.open.on_digest(&mut self.cx, owner, Arc::new(signed));
+        Arc::new(digest.sign(&self.cx.genesis, &self.network.validators[owner.index()]))
+    }
+
+    fn hear_digest(&mut self, owner: ValidatorId, height: u32, parcel: &Verified) {
+        let signed = self.digest(owner, height, parcel);
+        self.open.on_digest(&mut self.cx, owner, signed);
     }
 
     /// Steps, and steps again after one patience. Gives the pull that went to each peer.
@@ -82,6 +86,16 @@ fn a_digest_that_lists_a_tip_at_a_false_height_does_not_keep_us_from_asking_its_
     let mut scene = Scene::new(4);
     let [.., tip] = scene.chain(0);
     scene.hear_digest(LIAR, 0, &tip);
+    scene.hear_digest(HONEST, 2, &tip);
+    assert!(scene.pulls_within_patience().contains_key(&HONEST));
+}
+
+#[test]
+fn a_digest_that_a_liar_relayed_first_does_not_keep_us_from_asking_its_owner() {
+    let mut scene = Scene::new(4);
+    let [first, _, tip] = scene.chain(0);
+    scene.hear_digest(LANE, 0, &first);
+    scene.open.list(&scene.cx, LIAR, scene.digest(HONEST, 2, &tip));
     scene.hear_digest(HONEST, 2, &tip);
     assert!(scene.pulls_within_patience().contains_key(&HONEST));
 }
