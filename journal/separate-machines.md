@@ -1,0 +1,109 @@
+# Separate machines
+
+## The problem
+
+On one machine, validators share a clock, a disk and a kernel, and a killed process keeps its page
+cache. So such runs cannot show what a real link costs, or whether a write was really synced.
+
+## The set-up
+
+Each validator had a virtual machine of its own (AMD EPYC with AVX-512), as did the anchor log. The
+machines were in eight regions with the round trips of [`data/world-rtt.csv`](../data/world-rtt.csv).
+Each region had one more machine for its clients:
+
+```sh
+tidemark layout net --hosts HOST,... --anchor HOST
+tidemark load --mesh net/mesh.json --workload quarry --first-epoch E --shard I/8 --by-validator
+tidemark audit record --mesh net/mesh.json
+```
+
+Four things differ from a real deployment:
+
+- Traffic goes through user-space tunnels. With the kernel they took about 0.3 cores of each machine at
+  `quarry`, and 1.1 of the busiest at `tenfold`. Packets may be 60,000 bytes, and none is lost at random.
+- A sync takes about 0.4 ms.
+- Processors vary between machines and from hour to hour, so cores compare only roughly between runs.
+- Clocks drifted by up to 140 ms from the reader's. That shifts lag by as much, and a client whose clock
+  is behind misses cutoffs: the same settings gave a last-moment share of about 92% before we set the clocks,
+  and 99.4% after. Runs marked \* had them set a few minutes before.
+
+## With no fault
+
+Times are in ms. In every run here all submissions were receipted, and the audit found nothing.
+
+| workload | machines | epochs | commit | lag p50, max | receipt p50, p99, max | last moment | cores | RSS, MB | busiest sends, Mbit/s |
+|---|---|---|---|---|---|---|---|---|---|
+| `quarry` | 25 × 2 cores | 25 | `622f395` | 540, 591 | 194, 299, 1,250 | 99.0% | 5.2 | 176 | 59 |
+| `burst` | 25 × 2 | 4 | `69d9aee` | 537, 545 | 217, 546, 1,030 | 90.0% | 6.1 | 120 | 59 |
+| `fanout` | 25 × 2 | 4 | `69d9aee` | 735, 1,054 | 291, 995, 1,669 | 71.2% | 12.7 | 532 | 60 |
+| `tenfold` | 25 × 4 | 25 | `622f395` | 989, 1,320 | 217, 539, 1,606 | 90.9% | 17.9 | 1,041 | 580 |
+| `tenfold` * | 25 × 4 | 25 | `e04b5e1` | 911, 1,223 | 220, 573, 1,794 | 95.3% | 21.9 | 1,070 | 580 |
+| `quarry` | 100 × 2 | 25 | `2df5983` | 654, 728 | 206, 314, 1,221 | 90.1% | 29.9 | 183 | 184 |
+
+The 25-machine `quarry` run had 10,440 client connections. One of the 100 validators started seven
+epochs late. Agreement takes about 380 ms at both `quarry` and `tenfold`. From there to the signature
+took about 40 ms at `quarry`, and at `tenfold` 250 to 760 ms, depending on the validator and the run.
+
+Lag is read in the anchor log's region. Readers elsewhere had a batch up to 0.9 s later in their first
+epoch, and up to 0.5 s later by their fourth.
+
+## The highest rate
+
+`tenfold` with `--scale`, on 4-core machines, for 4 epochs.
+
+| a second | commit | receipted | worst lag | receipt p99 | cores | RSS, MB |
+|---|---|---|---|---|---|---|
+| 30,000 | `69d9aee` | all | 605 | 306 | 11.7 | 239 |
+| 125,000 | `69d9aee` | all | 1,437 | 1,102 | 27.2 | 1,016 |
+| 150,000 | `e04b5e1` | all | 2,777 | 7,925 | 38.1 | 1,624 |
+| 200,000 | `e04b5e1` | 12% | 61,334 | 14,370 | 48.6 | 4,000 |
+
+The first limit is the busiest validator's machine, which at 125,000 used 3.4 of its 4 cores and sent
+708 Mbit/s. Our first tries at the last two rates measured only our own load, which fell seconds behind
+in the busiest region (87% and 78% receipted). The rows are from after it was given more threads, when
+it still ran 0.5 s and 2 s late at the p99.
+
+**At 200,000 the mesh collapsed rather than shedding the excess.** Clients that waited sent again
+elsewhere, deliveries rose from 24 a submission to over 60, and no batch appeared until 25 s after the load
+had ended. Then it caught up by itself, and every receipt was honoured. This is not fixed. Validators did
+refuse as `busy`, but only once hundreds of thousands of submissions were waiting at the busiest.
+
+## Losing the eight busiest
+
+Under `quarry` with 10,440 connections, validators 0 to 7 were killed 100 ms before a cutoff and started
+30 s later. Then they were frozen at the same point, for as long. Everything was receipted.
+
+| commit | their clients' worst wait: killed | frozen | other clients' p99 | worst lag |
+|---|---|---|---|---|
+| `622f395` | 1,904 | 2,391 | 444 | 1,284 |
+| `e04b5e1` * | 1,854 | 2,329 | 436 | 1,186 |
+
+A kill meets the aim of 2 s, narrowly. A freeze misses it, though its p99 was 1.7 s: a client learns of
+silence only by waiting, may then pick other silent validators, and must open a connection across the
+world to each. Failing over left about 3,200 connections at each validator, and RSS at 355 MB.
+
+## Partitions and power loss
+
+A power loss here drops unsynced writes and closes no connection. All runs had 25 validators, and the first two had a machine for each.
+
+| run | commit | epochs | faults | violations | slowest resume |
+|---|---|---|---|---|---|
+| scripted, `quarry` | `81cc273` | 46 | 4 partitions (8 from 17, 12 from 13 for 58 s, and two one-way); power lost by single machines, by 8, and 6 times by all 26 at once: twice at a cutoff, once while restarting | 0 | 3,189 ms |
+| random, `quarry` | `69d9aee` | 122 | 44: power lost by one machine 12 times and by all 26 at once 9 times, 12 pauses, and 11 partitions, 6 of them leaving no quorum | 0 | 4,072 ms |
+| `bench --chaos --scale 0.5`, one 8-core machine | `69d9aee` | 155 | 36 episodes of kills, pauses, partitions and lost disks | 0 | 15,399 ms |
+| the same with `--scale 0.25 --seed 2` | `69d9aee` | 155 | 35 episodes | 0 | 6,313 ms |
+
+The scripted run broke no promise, but showed that clients blamed live validators for dead connections
+([bugs.md](bugs.md)). The random runs come to 86 minutes, but none lasted an hour, and only 24 minutes
+were at `quarry`'s full rate.
+
+## 300 epochs
+
+`tidemark bench --workload quarry --epochs 300` on one 8-core machine, at `622f395`: all 36,230,013
+submissions were receipted with no violation, on 3.9 cores. Lag was 323 at the median and 639 at worst.
+Lasting disk was 0.52 MB an epoch.
+
+| epochs | 1–50 | 51–100 | 101–150 | 151–200 | 201–250 | 251–300 |
+|---|---|---|---|---|---|---|
+| largest RSS in MB: mean | 170 | 196 | 205 | 206 | 217 | 211 |
+| peak | 195 | 207 | 222 | 221 | 236 | 224 |
