@@ -53,6 +53,28 @@ Of seeds 0 to 2,999, which every test run includes, this many reached each. The 
 | the favourite skipped | 1,259 | a gap | 316 |
 | a digest sealed alone | 1,138 | forgetting | 506 |
 
+## A million seeds
+
+We ran seeds 0 to 999,999 three times: 500,000 at n = 4, 250,000 at 6, 249,000 at 7 and 1,000 at 25.
+
+| commit | failed | why |
+|---|---|---|
+| `e04b5e1` | 190243, 556858 | the simulator's own clients asked for nothing while receipts were due to resume |
+| `c70bd04`, with that mended | 721828 | a real stall: a digest's parcels were sought only from the liar that had relayed it |
+| `8c7af8b` | none | |
+
+Both faults are in [bugs.md](bugs.md). The stall was there in the first million too, which missed it, so
+a clean million is evidence and not proof. The last one made 33,952,532 receipts and 8,025,058 batches,
+and this many of its runs reached each path:
+
+| path | runs | path | runs |
+|---|---|---|---|
+| the real coin | 12,520 | both sides of a fork agreed | 49,558 |
+| a bad coin share | 2,718 | a lane barred | 84,422 |
+| a late BVAL relay | 7,605 | repacking | 112,237 |
+| the favourite skipped | 415,853 | a gap | 107,624 |
+| a digest sealed alone | 376,374 | forgetting | 162,731 |
+
 ## Planted bugs
 
 All 28 in `crates/sim/planted/bugs.toml` are caught. The table gives the first seed that failed and the
