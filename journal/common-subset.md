@@ -95,3 +95,15 @@ Two rows beat the chosen one, and were still left.
   Waiting for a quorum of DONEs before voting 0 would also cure it, at the cost of a step.
 - *Agreements behind the winner are harmless.* Splitters drove them to real coins with bad shares, and
   the model all but stopped under the checks. They are now left once the winner is sure.
+
+## On real processes
+
+`quarry` with world round trips, 25 epochs, median / worst lag in ms. The two were on different 32-core machines;
+[docs/performance.md](../docs/performance.md) has them timed alternately on one.
+
+| | all up | 8 crashed | 8 slow | 8 lying |
+|---|---|---|---|---|
+| vote on each (`baseline`) | 996 / 1,065 | 1,933 / 1,978 | did not keep up | not run |
+| pick one (`c698298`) | 616 / 639 | 692 / 745 | 792 / 904 | 1,347 / 2,137 |
+
+With liars the time goes mostly to fetching what they show late to a few, which the model has no payloads for.

@@ -55,7 +55,8 @@ also what each liar may spring on the mesh at the cutoff.
 So 12,500 is enough, and we halved our first guess of 25,000. What liars can do with it:
 
 - **Every epoch:** each shows most of its lead to one honest validator at the last moment, and everyone must fetch
-  that. `--liar-plan Dump,Phantom` does so, and withholds their digests so that the victim's is needed. DUMP
+  that. `--liar-plan Dump,Phantom` does so, and withholds their digests so that the victim's is needed.
+  With 8 of them on one machine, three epochs took 1,392, 1,810 and 1,394 ms, against about 620 with no liar.
   Replays are not checked again; liars with 200 submitters' keys could also make everyone check 100,000 signatures.
 - **Once in 7,200 epochs:** each forks, differently for each honest validator. By arithmetic that is 8 × 17 × 12,500 =
   1.7 million submissions, 190 MB and 6 s of checking for each validator, and up to eight times that if they also

@@ -13,7 +13,7 @@ These were weighed by counting round trips and signatures; only the third was bu
 | wait for the batch | half an epoch and the lag, on average | too slow to fail over within the epoch |
 | the client collects a quorum of signatures itself | one round trip | 17 requests and 17 signatures a submission: 170,000 of each a second |
 | **a quorum acks a parcel, and a Merkle path ties each submission to it** | one round trip, and the parcel's filling | chosen: 25 signatures a parcel, whatever it holds |
-| one ack for all the parcels of a step | the same | fewer signatures, but 17 more Merkle paths in each receipt, and acks cost only about 2% of the CPU |
+| one ack for all the parcels of a step | the same | fewer signatures, but 17 more Merkle paths in each receipt, and signing acks is only a few percent of the CPU |
 | BLS acks, aggregated | the same | a 48-byte quorum, but milliseconds to check, on the receipt's path, for every parcel |
 
 What makes one round trip enough is that an ack promises two things: the parcel is on my disk, and my digest
