@@ -71,8 +71,10 @@ draw(
     range(0, 26, 5),
     range(0, 3001, 500),
     {
-        "8 slow": lags("rtt-8slow", "xeon", "69d9aee"),
-        "8 lying": lags("rtt-8lying", "xeon", "69d9aee"),
+        "all up": lags("rtt", "xeon", "c698298"),
+        "8 crashed": lags("rtt-8crashed", "xeon", "c698298"),
+        "8 slow": lags("rtt-8slow", "xeon", "c698298"),
+        "8 lying": lags("rtt-8lying", "xeon", "c698298"),
         "baseline, 8 crashed": lags("rtt-8crashed", "epyc", "2faa0db"),
     },
 )
