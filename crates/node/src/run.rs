@@ -84,14 +84,13 @@ pub fn run_machine<M: Machine>(
 
     let report = Arc::new(Report::new(genesis.clone(), *me));
     let handle = Handle { inbox: Arc::default(), history: history.clone(), report: report.clone() };
-    let outbox = network.block_on(async {
+    let (outbox, mending) = network.block_on(async {
         tokio::spawn(anchoring::fill(anchor_log, history.clone(), report.clone()));
         let mender = Arc::<Mender>::default();
         let deliver = deliver_to(handle.clone(), mender.clone());
         let peers = Peers::start(genesis, key, &addresses, peer_port, deliver, &report.metrics);
         let outbox = Outbox::start(peers, history);
-        tokio::spawn(mender.run(*me, handle.clone(), outbox.clone()));
-        outbox
+        (outbox.clone(), mender.run(*me, handle.clone(), outbox))
     });
     let (serving, stop_serving) = oneshot::channel::<()>();
     let api = clients.spawn(api::serve(api_port, handle.clone(), async { _ = stop_serving.await }));
@@ -103,16 +102,19 @@ pub fn run_machine<M: Machine>(
             let make = |recent, records| make(identity.setup(threads), recent, records);
             drive(&folder, &handle, &outbox, threads, make)
         })?;
-        network.block_on(async {
+        let mended = network.block_on(async {
             tokio::select! {
                 () = stop => info!("stopping"),
                 _ = driver_ended => {}
+                error = mending => return Err(error),
             }
+            Ok(())
         });
         handle.inbox.close();
         // A name lookup cannot be interrupted, and is not worth waiting for.
         network.shutdown_background();
-        driver.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        driver.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        Ok(mended?)
     });
 
     // Those who were waiting have been refused by now; this lets them hear it.

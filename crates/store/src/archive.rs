@@ -131,6 +131,8 @@ impl Archive {
         {
             index.push(frame::HEADER + record.len());
         }
+        // A mark vouches for the sync of all before it. What follows the last may never have had one.
+        self.records.write_again(end..index.end)?;
         // In this order, no mark ever points at a record that may still be replaced.
         self.marks.cut((written * MARK_BYTES) as u64)?;
         self.records.cut(index.end)?;

@@ -1,10 +1,14 @@
 //! Files and directories whose errors name them.
 
 use std::fs;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crate::error::{Result, failed};
+
+/// How much is held in memory while a stretch is written again.
+const PIECE: u64 = 1 << 20;
 
 /// An open file, read and written at explicit offsets so that threads can share it.
 pub(crate) struct File {
@@ -39,9 +43,16 @@ impl File {
     /// Writes at the end of what the file usefully holds, and syncs.
     pub fn append(&self, end: u64, bytes: &[u8]) -> Result<()> {
         self.write(end, bytes).and_then(|()| self.sync()).inspect_err(|_| {
-            // After a failed sync the kernel may show pages that it will never write, and the next
-            // run would take them for durable. The first error is the one worth reporting.
+            // A torn write only takes up room. The first error is the one worth reporting.
             let _ = self.cut(end);
+        })
+    }
+
+    /// Writes a stretch again, so that the next sync covers it. After a failed sync the kernel goes
+    /// on showing pages that it will never write, even to a later process, whose syncs then succeed.
+    pub fn write_again(&self, stretch: Range<u64>) -> Result<()> {
+        stretch.clone().step_by(PIECE as usize).try_for_each(|offset| {
+            self.write(offset, &self.read(offset, PIECE.min(stretch.end - offset) as usize)?)
         })
     }
 
@@ -64,7 +75,8 @@ pub(crate) fn create_dir(path: &Path) -> Result<()> {
     create_dir(parent(path))?;
     // Unlike `create_dir`, this lets a neighbour that shares the parent get there first.
     fs::create_dir_all(path).map_err(failed("create", path))?;
-    sync_parent(path)
+    // If it stayed, the next run would take it for durable.
+    sync_parent(path).inspect_err(|_| _ = fs::remove_dir(path))
 }
 
 /// The paths in a directory, sorted.

@@ -44,7 +44,7 @@ impl Journal {
         let dir = folder.path().join("journal");
         file::create_dir(&dir)?;
         let paths = file::list(&dir)?;
-        let Replay { mut segments, groups, end, .. } = Replay::of(&paths)?;
+        let Replay { mut segments, groups, last_group, end, .. } = Replay::of(&paths)?;
 
         // A crash in here leaves the same bad frame or gap for the next run to find.
         for path in paths.iter().rev() {
@@ -57,6 +57,8 @@ impl Journal {
             segments.push_back(Segment { start, expiry: 0 });
         }
         let file = File::open(path_of(&dir, start))?;
+        // Each group was synced before the next was written, so only the last is in doubt.
+        file.write_again(last_group - start..end - start)?;
         file.cut(end - start)?;
         Ok((Self { dir, segment_bytes, segments, file, end, spares: Vec::new() }, groups))
     }
@@ -121,6 +123,8 @@ struct Replay {
     segments: VecDeque<Segment>,
     groups: Vec<Vec<u8>>,
     floor: u64,
+    /// Where the last segment's last group starts, or the segment itself if it has none.
+    last_group: u64,
     end: u64,
 }
 
@@ -140,7 +144,7 @@ impl Replay {
 
     fn read(&mut self, start: u64, mut bytes: &[u8]) {
         let mut segment = Segment { start, expiry: 0 };
-        self.end = start;
+        (self.last_group, self.end) = (start, start);
         while let Some(payload) = frame::parse(bytes, self.end)
             && let Some((floor, rest)) = payload.split_first_chunk()
             && let Some((expiry, group)) = rest.split_first_chunk()
@@ -149,7 +153,7 @@ impl Replay {
             segment.expiry = segment.expiry.max(u64::from_le_bytes(*expiry));
             self.groups.push(group.to_vec());
             let size = frame::HEADER + payload.len();
-            self.end += size as u64;
+            (self.last_group, self.end) = (self.end, self.end + size as u64);
             bytes = &bytes[size..];
         }
         self.segments.push_back(segment);

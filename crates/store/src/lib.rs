@@ -3,7 +3,8 @@
 //! A [`Folder`] is locked and says whose it is. In it, a [`Journal`] holds what is needed for a
 //! while, and an [`Archive`] what is kept for good. Both are made of checksummed [`frame`]s.
 //!
-//! What may be lost: an append that had not returned, in whole or in part. If the disk itself
+//! What may be lost: an append that failed or had not returned, in whole or in part. Whatever of it
+//! the next run finds is written and synced again before it is used. If the disk itself
 //! loses or changes bytes, what remains is a prefix of what was written, never something else.
 //! Neither store can tell that its end is missing: that is for peers to say.
 
