@@ -13,6 +13,8 @@ pub(crate) struct Ledger {
     next_epoch: Epoch,
     previous: Hash,
     schedule: Schedule,
+    /// How many agreements there were at the last rescue.
+    rescued_at: u64,
 }
 
 impl Ledger {
@@ -23,7 +25,12 @@ impl Ledger {
             next_epoch: Epoch(0),
             previous: genesis.hash(),
             schedule: Schedule::at_genesis(genesis),
+            rescued_at: 0,
         }
+    }
+
+    pub fn note_rescue(&mut self, agreements: u64) {
+        self.rescued_at = agreements;
     }
 
     pub fn push(&mut self, batch: Arc<FinalBatch>) {
@@ -58,10 +65,17 @@ impl Ledger {
         self.recent.back().map(|batch| batch.signed.clone())
     }
 
-    /// The recent batch that lists a claim.
-    pub fn listing(&self, claim: &Claim) -> Option<&FinalBatch> {
+    /// The last of the recent batches that lists a claim.
+    fn listing(&self, claim: &Claim) -> Option<&FinalBatch> {
         let candidates = self.recent.iter().rev().take_while(|batch| batch.epoch() >= claim.epoch);
         candidates.map(AsRef::as_ref).find(|batch| batch.lists(claim))
+    }
+
+    /// Whether the next batch must leave a claim out. Every validator has to answer alike, and a
+    /// batch from before a rescue may be hollow at some, so none goes by those.
+    pub fn has_listed(&self, claim: &Claim) -> bool {
+        self.listing(claim)
+            .is_some_and(|batch| batch.header().schedule.agreements > self.rescued_at)
     }
 
     pub fn receipt_for(&self, claim: &Claim) -> Option<Receipt> {

@@ -29,8 +29,8 @@ pub enum Record {
     /// by *every* operator, those with intact disks too, with the whole mesh stopped. The validator
     /// then drops its digests and votes for the open epochs, takes its disk to be current, and
     /// packs nothing in any epoch in which it might have packed before. Receipts for those epochs
-    /// are honoured only if their parcels survive, and a batch that was final but not yet anchored
-    /// may be replaced.
+    /// are honoured only if their parcels survive, a batch that was final but not yet anchored may
+    /// be replaced, and a submission that is listed already may be listed once more, as late.
     Rescued,
 }
 

@@ -139,6 +139,11 @@ impl Recovery {
         self.forgot && !self.has_started() || ledger.schedule().agreements < self.standing.sit_out
     }
 
+    /// How many agreements there were at the last rescue, or none if there has been no rescue.
+    pub fn rescued_at(&self, cx: &Context) -> u64 {
+        self.standing.silent.saturating_sub(beyond_reach(cx, 0))
+    }
+
     /// The first epoch in which our lane may have parcels.
     pub fn silent_before(&self, ledger: &Ledger) -> Epoch {
         let schedule = ledger.schedule();

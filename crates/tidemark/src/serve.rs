@@ -88,9 +88,9 @@ impl Rescue {
         ensure!(
             self.accept_the_risk,
             "a rescue keeps every anchored batch and gives up the rest: receipts for epochs that are \
-             not anchored may never be honoured, and a batch that was final but not anchored may be \
-             replaced. Agree on it with the other operators (docs/operators.md), then repeat this \
-             with --accept-the-risk"
+             not anchored may never be honoured, a batch that was final but not anchored may be \
+             replaced, and a recent submission may be listed again, as late. Agree on it with the \
+             other operators (docs/operators.md), then repeat this with --accept-the-risk"
         );
         let rescue =
             tidemark_node::rescue(&self.flags.resolve()?, &self.from, self.without_entries)?;

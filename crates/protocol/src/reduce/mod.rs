@@ -106,9 +106,8 @@ fn list(ledger: &Ledger, mut claims: Vec<Claim>) -> Vec<Entry> {
             [_] => Listing::Counted,
             _ => Listing::Conflict,
         };
-        let fresh = hashes
-            .iter()
-            .filter(|claim| listing != Listing::Late || ledger.listing(claim).is_none());
+        let fresh =
+            hashes.iter().filter(|claim| listing != Listing::Late || !ledger.has_listed(claim));
         entries.extend(fresh.map(|&claim| Entry { claim, listing }));
     }
     entries

@@ -1,3 +1,5 @@
+use tidemark_types::FinalBatch;
+
 use super::*;
 use crate::Digest;
 use crate::fixtures::{Network, claim, no_signatures};
@@ -77,6 +79,23 @@ fn a_late_submission_is_listed_once_and_changes_no_result() {
     assert_eq!(*second.entries, [Entry { claim: late, listing: Listing::Late }]);
     assert!(second.results.is_empty());
     assert!(reduce(&net, ledger, &[&[on_time, late]], [3; 3], &[]).entries.is_empty());
+}
+
+#[test]
+fn after_a_rescue_the_next_batch_is_the_same_with_or_without_the_last_entries() {
+    let net = Network::new();
+    let (mut whole, mut hollow) = (Ledger::new(&net.genesis), Ledger::new(&net.genesis));
+    let (old, new) = (claim(0, 0, 1), claim(1, 1, 1));
+    let first = reduce(&net, &mut whole, &[&[old]], [1; 3], &[]).with_signatures(no_signatures());
+    hollow.push(Arc::new(FinalBatch::hollow((*first.signed).clone(), first.results.to_vec())));
+
+    let [whole, hollow] = [whole, hollow].map(|mut ledger| {
+        ledger.note_rescue(1);
+        let second = reduce(&net, &mut ledger, &[&[old, new]], [2; 3], &[]);
+        assert!(reduce(&net, &mut ledger, &[&[old, new]], [3; 3], &[]).entries.is_empty());
+        second
+    });
+    assert_eq!(whole, hollow);
 }
 
 #[test]

@@ -108,10 +108,12 @@ impl Validator {
             }
         }
 
+        let recovery = Recovery::new(&cx, &ledger, standing, rescued, nonce);
+        ledger.note_rescue(recovery.rescued_at(&cx));
         let mut validator = Self {
             coin: Arc::new(coin),
             phase: Phase::Starting,
-            recovery: Recovery::new(&cx, &ledger, standing, rescued, nonce),
+            recovery,
             witness,
             peers: Peers::new(&cx),
             heartbeat: Metronome::default(),
