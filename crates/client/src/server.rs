@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
@@ -14,14 +15,16 @@ use serde::de::DeserializeOwned;
 use tidemark_types::api::{
     AnchorReply, AnchorStatus, BatchReply, Offer, Problem, RequestCode, Status,
 };
-use tidemark_types::{Epoch, Invalid, encode};
+use tidemark_types::{Epoch, Invalid, SignedHeader, encode};
 use tokio::time::timeout;
 
 use crate::Error;
 use crate::connection::{Connection, TIMEOUT};
 
-/// Bounds what a hostile server can make us hold. It is ten times the largest honest reply.
+/// Bounds what a hostile server can make us hold. Only a whole batch can honestly be larger.
 const MAX_REPLY_BYTES: usize = 64 << 20;
+/// How slowly such a batch may come.
+const LEAST_BYTES_A_SECOND: usize = 2 << 20;
 
 /// One validator or anchor log. What it says is passed on **unverified**.
 #[derive(Clone)]
@@ -90,6 +93,16 @@ impl Server {
     /// A validator's copy of a whole batch, for [`tidemark_types::FinalBatch::from_untrusted`].
     pub async fn batch_bytes(&self, epoch: Epoch) -> Result<Bytes, Error> {
         self.get(&format!("batches/{epoch}/binary")).await
+    }
+
+    /// The same for a batch whose header has been verified, and so may vouch for any size.
+    pub async fn bytes_of(&self, batch: &SignedHeader) -> Result<Bytes, Error> {
+        let request = self.get_request(&format!("batches/{}/binary", batch.header.epoch))?;
+        let (body, limit) = (self.in_time(self.exchange(request)).await??, batch.most_bytes());
+        let patience = TIMEOUT + Duration::from_secs((limit / LEAST_BYTES_A_SECOND) as u64);
+        let body = timeout(patience, Limited::new(body, limit).collect()).await;
+        let body = body.map_err(|_| self.unreachable("it timed out"))?;
+        Ok(body.map_err(|error| self.failed(&*error))?.to_bytes())
     }
 
     /// Its batches from an epoch on, each as soon as it is final here.

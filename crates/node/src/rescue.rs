@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidemark_client::Server;
 use tidemark_protocol::Record;
 use tidemark_types::api::BatchReply;
-use tidemark_types::{Epoch, FinalBatch, Genesis, Hash};
+use tidemark_types::{Epoch, FinalBatch, Genesis, SignedHeader};
 
 use crate::Config;
 use crate::anchoring::backlog;
@@ -82,7 +82,7 @@ impl Fetcher<'_> {
             ensure!(linked, "the anchor log's epoch {epoch} does not follow the one before it");
             let mut batch = FinalBatch::hollow(batch, results.context("results are missing")?);
             if batch.is_hollow() {
-                match self.whole(epoch, hash).await {
+                match self.whole(&batch.signed).await {
                     Some(whole) => batch = whole,
                     None if allow_hollow => rescue.hollow += 1,
                     None => bail!(
@@ -106,12 +106,12 @@ impl Fetcher<'_> {
         read.await.with_context(|| format!("cannot read epoch {epoch} from the anchor log"))
     }
 
-    /// The batch with this hash and all its entries, from whoever has it. No source is trusted.
-    async fn whole(&self, epoch: Epoch, hash: Hash) -> Option<FinalBatch> {
+    /// The batch with this header and all its entries, from whoever has it. No source is trusted.
+    async fn whole(&self, signed: &SignedHeader) -> Option<FinalBatch> {
         for source in &self.sources {
-            if let Ok(body) = source.batch_bytes(epoch).await
+            if let Ok(body) = source.bytes_of(signed).await
                 && let Ok(batch) = FinalBatch::from_untrusted(self.genesis, &body)
-                && batch.header().hash() == hash
+                && *batch.header() == signed.header
                 && !batch.is_hollow()
             {
                 return Some(batch);

@@ -105,7 +105,7 @@ async fn fetch_whole(
 ) -> Result<Vec<u8>> {
     let epoch = anchored.header.epoch;
     for _ in 0..sources.len() {
-        if let Ok(bytes) = sources[0].batch_bytes(epoch).await
+        if let Ok(bytes) = sources[0].bytes_of(&anchored).await
             && let Ok(batch) = FinalBatch::from_untrusted(client.genesis(), &bytes)
             && *batch.header() == anchored.header
             && !batch.is_hollow()

@@ -9,6 +9,7 @@ use tokio::io::{AsyncReadExt, join, sink};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::link::Link;
+use super::oversize::Oversize;
 use super::tls::Tls;
 use super::{Arrival, Bounds, Deliver};
 use crate::metrics::Metrics;
@@ -23,7 +24,8 @@ impl Port {
     /// The port of the validator with this key.
     pub fn new(genesis: &Genesis, key: &SecretKey) -> Self {
         let traffic = Metrics::default().traffic("control");
-        let link = Link::new(ValidatorId(0), Bounds::of(Channel::Control), traffic);
+        let oversize = Arc::new(Oversize::new(genesis));
+        let link = Link::new(ValidatorId(0), Bounds::of(Channel::Control), oversize, traffic);
         Self { tls: Tls::new(genesis, key), link }
     }
 

@@ -17,9 +17,10 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout
 use tracing::debug;
 
 use super::dial::Dialer;
+use super::oversize::Oversize;
 use super::queue::Queue;
 use super::tls::Stream;
-use super::{Arrival, Bounds, Deliver, MAX_BATCHES, MAX_PACKET, RETRY};
+use super::{Arrival, Bounds, Deliver, MAX_PACKET, RETRY};
 use crate::metrics::Traffic;
 
 pub const HEARTBEAT: [u8; 4] = [0; 4];
@@ -51,6 +52,7 @@ pub struct Link {
     pub traffic: Traffic,
     pub batches_until: Mutex<Instant>,
     bounds: Bounds,
+    oversize: Arc<Oversize>,
     /// The bytes that may yet be delivered before the validator has handled earlier ones.
     credit: Arc<Semaphore>,
 }
@@ -62,10 +64,16 @@ pub enum Source {
 }
 
 impl Link {
-    pub fn new(peer: ValidatorId, bounds: Bounds, traffic: Traffic) -> Self {
+    pub fn new(
+        peer: ValidatorId,
+        bounds: Bounds,
+        oversize: Arc<Oversize>,
+        traffic: Traffic,
+    ) -> Self {
         let (queue, state) = (Queue::new(bounds.queue), watch::Sender::new(State::Down));
         let credit = Arc::new(Semaphore::new(bounds.credit));
-        Self { peer, queue, state, traffic, batches_until: Instant::now().into(), bounds, credit }
+        let batches_until = Instant::now().into();
+        Self { peer, queue, state, traffic, batches_until, bounds, oversize, credit }
     }
 
     /// Keeps the link up for ever. All links beat together from `origin`, to share their wake-ups.
@@ -122,9 +130,13 @@ impl Link {
             if length == 0 {
                 continue;
             }
-            let asked = || length <= MAX_BATCHES && Instant::now() < *self.batches_until.lock();
-            if length > MAX_PACKET && !asked() {
-                return Err(io::Error::other("it sent too large a packet"));
+            let mut _turn = None;
+            if length > MAX_PACKET {
+                if Instant::now() >= *self.batches_until.lock() {
+                    return Err(io::Error::other("it sent too large a packet"));
+                }
+                self.fill(&mut reader, &mut buffer, MAX_PACKET).await?;
+                _turn = Some(self.oversize.admit(&buffer, length).await?);
             }
             self.fill(&mut reader, &mut buffer, length).await?;
             self.traffic.received.inc_by((HEARTBEAT.len() + length) as u64);

@@ -9,6 +9,7 @@ mod dial;
 pub mod fuzzing;
 mod link;
 mod listen;
+mod oversize;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ use tokio::time::Instant;
 
 use self::dial::Dialer;
 use self::link::{Link, Source, State};
+use self::oversize::Oversize;
 use self::tls::Tls;
 use crate::metrics::Metrics;
 
@@ -37,8 +39,7 @@ const RETRY: Duration = Duration::from_millis(250);
 
 /// The largest packet: room for the longest answer to a pull.
 const MAX_PACKET: usize = 8 << 20;
-/// The largest from a peer that was asked for batches, and for how long after it may send such.
-const MAX_BATCHES: usize = 64 << 20;
+/// For how long a peer that was asked for batches may begin a [larger one](oversize).
 const BATCHES_WITHIN: Duration = Duration::from_secs(120);
 
 /// What a link may hold, in bytes.
@@ -92,6 +93,7 @@ impl Peers {
     ) -> Self {
         let me = genesis.validator_with(&key.public()).expect("the key was checked");
         let (tls, origin) = (Arc::new(Tls::new(genesis, key)), Instant::now());
+        let oversize = Arc::new(Oversize::new(genesis));
         let mut callers = listen::Callers::new();
         let mut start = |peer, address: &String, channel| {
             let source = if me < peer {
@@ -103,7 +105,7 @@ impl Peers {
                 Source::Accept(calls)
             };
             let traffic = metrics.traffic(name(channel));
-            let link = Arc::new(Link::new(peer, Bounds::of(channel), traffic));
+            let link = Arc::new(Link::new(peer, Bounds::of(channel), oversize.clone(), traffic));
             tokio::spawn(link.clone().run(source, deliver.clone(), origin));
             link
         };

@@ -3,7 +3,11 @@
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tidemark_types::{Charter, Limits, Member};
+use tidemark_protocol::{Message, SignedPosition};
+use tidemark_types::{
+    BatchHeader, Charter, Commitment, Domain, Epoch, Hash, Limits, Member, Quorum, Schedule,
+    SignedHeader, Totals, ValidatorSet, encode,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -84,6 +88,30 @@ impl Node {
     }
 }
 
+/// A final header, of a batch with this many entries.
+fn header(entries: u32) -> SignedHeader {
+    let genesis = genesis(0);
+    let header = BatchHeader {
+        epoch: Epoch(0),
+        previous: genesis.hash(),
+        results: Commitment { count: 0, root: Hash::ZERO },
+        entries: Commitment { count: entries, root: Hash::ZERO },
+        totals: Totals::default(),
+        digests: ValidatorSet::EMPTY,
+        schedule: Schedule::at_genesis(&genesis),
+    };
+    let sign = |(id, key): (_, SecretKey)| (id, key.sign(&genesis, Domain::Batch, &header.hash()));
+    let signatures = IDS.into_iter().zip(keys()).map(sign).collect();
+    SignedHeader { header, signatures: Quorum::gather(&genesis, &signatures).unwrap() }
+}
+
+/// An answer with a small batch, and then one that has this header and this size.
+fn answer(header: &SignedHeader, size: usize) -> Vec<u8> {
+    let mut batch = encode(header);
+    batch.resize(size, 0);
+    encode(&(None::<SignedPosition>, Message::Batches(vec![vec![1; 100], batch])))
+}
+
 /// Calls as `key` would, and says whether anything at all comes back.
 async fn is_heard(address: SocketAddr, genesis: &Genesis, key: &SecretKey) -> bool {
     let call = async {
@@ -129,7 +157,8 @@ async fn packets_of_any_size_cross_both_ways_in_order() {
     let mut low = Node::start(IDS[0], &[high.address]).await;
     tokio::join!(low.connected(2), high.connected(2));
     high.peers.expect_batches(IDS[0]);
-    let packets = [1, 16_380, 3, 16_385, 5, 20 << 20].map(|size| vec![size as u8; size]);
+    let mut packets = Vec::from([1, 16_380, 3, 16_385, 5].map(|size| vec![size as u8; size]));
+    packets.push(answer(&header(1 << 20), 20 << 20));
     for packet in &packets {
         low.peers.send(IDS[1], Channel::Bulk, |out| out.extend(packet));
     }
@@ -175,6 +204,32 @@ async fn a_packet_as_large_as_a_batch_that_nobody_asked_for_ends_the_connection(
     let mut stream = call(node.address, &genesis(0), &keys()[0]).await.unwrap();
     stream.write_u32_le(MAX_PACKET as u32 + 1).await.unwrap();
     let _ = timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_peer_that_was_asked_may_send_no_more_than_a_signed_header_accounts_for() {
+    let (real, mut forged) = (header(200_000), header(200_000));
+    forged.header.entries.count = u32::MAX;
+    let size = real.most_bytes();
+    for packet in [vec![0; size], answer(&forged, size), answer(&real, size + 1)] {
+        let node = Node::start(IDS[2], &[]).await;
+        node.peers.expect_batches(IDS[0]);
+        let mut stream = call(node.address, &genesis(0), &keys()[0]).await.unwrap();
+        stream.write_u32_le(packet.len() as u32).await.unwrap();
+        let _ = stream.write_all(&packet[..MAX_PACKET]).await;
+        let _ = stream.flush().await;
+        let _ = timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn only_one_more_huge_packet_is_read_at_once_than_there_can_be_liars() {
+    let (oversize, packet) = (Oversize::new(&genesis(0)), answer(&header(1 << 20), 1000));
+    let admit = || timeout(Duration::from_millis(100), oversize.admit(&packet, 20 << 20));
+    let turns = [admit().await.unwrap().unwrap(), admit().await.unwrap().unwrap()];
+    assert!(admit().await.is_err());
+    drop(turns);
+    assert!(admit().await.unwrap().is_ok());
 }
 
 #[tokio::test]

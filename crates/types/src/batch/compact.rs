@@ -11,6 +11,9 @@ use crate::{Claim, Epoch, Hash, ProjectId, SubmitterId};
 
 const LISTINGS: [Listing; 3] = [Listing::Counted, Listing::Late, Listing::Conflict];
 
+/// The most that an entry takes: a group to itself, the largest numbers, and its hash.
+pub(super) const MOST_ENTRY_BYTES: usize = (5 + 10 + 1) + 5 + 1 + 32;
+
 pub(super) fn write(entries: &[Entry], out: &mut Vec<u8>) {
     for group in entries
         .chunk_by(|a, b| (a.claim.project, a.claim.epoch) == (b.claim.project, b.claim.epoch))
@@ -103,5 +106,14 @@ mod tests {
         assert!(bytes.len() < 5 * entries.len());
         assert_eq!(read(&bytes, 1000), Some(entries));
         assert_eq!(read(&bytes, 999), None);
+    }
+
+    #[test]
+    fn the_costliest_entry_takes_just_what_is_allowed_for() {
+        let (project, submitter) = (ProjectId(u32::MAX), SubmitterId(u32::MAX));
+        let claim = Claim { project, epoch: Epoch(u64::MAX), submitter, hash: Hash::ZERO };
+        let mut bytes = Vec::new();
+        write(&[Entry { claim, listing: Listing::Conflict }], &mut bytes);
+        assert_eq!(bytes.len(), MOST_ENTRY_BYTES);
     }
 }

@@ -1,9 +1,10 @@
 //! A batch's header: all that a reader needs to trust its contents, and a validator to carry on from it.
 
+use super::compact::MOST_ENTRY_BYTES;
 use super::{Commitment, Entry, ProjectResult, RangeProof};
 use crate::{
-    Claim, Domain, Epoch, Genesis, Hash, Invalid, ProjectId, Quorum, ValidatorId, ValidatorSet,
-    data,
+    Claim, Domain, Epoch, Genesis, Hash, Invalid, ProjectId, Quorum, Signature, ValidatorId,
+    ValidatorSet, data, encode,
 };
 
 data! {
@@ -128,5 +129,16 @@ impl SignedHeader {
     /// Checks that a quorum signed the header.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
         self.signatures.verify(genesis, Domain::Batch, self.header.hash())
+    }
+
+    /// The most that this batch's compact form can take, whichever quorum's signatures it has.
+    pub fn most_bytes(&self) -> usize {
+        let result =
+            ProjectResult { hash: Some(Hash::ZERO), ..ProjectResult::unsubmitted(ProjectId(0)) };
+        let signatures = self.header.schedule.order.len() * size_of::<Signature>();
+        let outline = encode(&(self, Vec::<ProjectResult>::new())).len() + signatures;
+        outline
+            + self.header.results.count as usize * encode(&result).len()
+            + self.header.entries.count as usize * MOST_ENTRY_BYTES
     }
 }
