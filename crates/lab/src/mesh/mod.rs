@@ -8,6 +8,7 @@ mod process;
 mod wiring;
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
@@ -136,8 +137,15 @@ impl Mesh {
 
     /// Starts a process on whatever its disk holds. It must not be running.
     pub fn launch(&self, node: Node) -> Result<()> {
+        self.launch_with(node, &[])
+    }
+
+    /// The same, with these added to its environment.
+    pub fn launch_with(&self, node: Node, variables: &[(&str, &OsStr)]) -> Result<()> {
         let lying = self.setup.liars.as_ref().and_then(|liars| liars.command(node));
-        let process = self.spawn(node, lying.unwrap_or_else(|| self.tidemark(node.role())))?;
+        let mut command = lying.unwrap_or_else(|| self.tidemark(node.role()));
+        command.envs(variables.iter().copied());
+        let process = self.spawn(node, command)?;
         self.running.lock().insert(node, process);
         Ok(())
     }

@@ -1,0 +1,211 @@
+//! Writes and syncs that fail, one after another at each place where they can, under load.
+//!
+//! After each the process is started again and used, and then its power is cut: whatever it built
+//! on bytes that were only in the cache is lost then, and shows at the next start.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use rustix::io::Errno;
+use tidemark_client::Server;
+use tidemark_lab::mesh::Node;
+use tidemark_protocol::Record;
+use tidemark_store::Journal;
+use tidemark_types::{Epoch, decode, encode};
+
+use crate::platter::{Fate, Fault, Platter, Point};
+use crate::rig::{PATIENCE, Rig, VALIDATORS, until};
+use crate::traffic::Traffic;
+
+const FATES: [Fate; 4] = [Fate::Cached, Fate::Lost, Fate::Kept, Fate::Hiccup];
+const VICTIM: Node = VALIDATORS[0];
+
+fn at(call: &'static str, path: &'static str, nth: u32) -> Point {
+    Point { call, path, nth }
+}
+
+/// The first few calls of one kind.
+fn first(count: u32, call: &'static str) -> impl Iterator<Item = Point> {
+    (1..=count).map(move |nth| at(call, "*", nth))
+}
+
+/// An append to a file that fails in each way, with each fate.
+fn appends(path: &'static str, nth: u32) -> impl Iterator<Item = Fault> {
+    let ways = [("sync", Errno::IO), ("sync", Errno::NOSPC), ("write", Errno::NOSPC)];
+    ways.into_iter().flat_map(move |(call, error)| {
+        FATES.map(|fate| Fault { point: at(call, path, nth), error, fate })
+    })
+}
+
+/// One fault at each point, with errors and fates taking turns.
+fn in_turn(points: impl IntoIterator<Item = Point>) -> impl Iterator<Item = Fault> {
+    points.into_iter().enumerate().map(|(turn, point)| Fault {
+        point,
+        error: [Errno::IO, Errno::NOSPC, Errno::IO][turn % 3],
+        fate: FATES[turn % FATES.len()],
+    })
+}
+
+/// A mesh under load, and one process of it on a failing disk.
+struct Trial<'a> {
+    rig: &'a Rig,
+    node: Node,
+    platter: Platter<'a>,
+    traffic: Traffic,
+}
+
+/// Short epochs, since each fault waits for a batch or two.
+async fn rig() -> Rig {
+    Rig::start_with(|charter| charter.epoch_ms = 200).await
+}
+
+impl<'a> Trial<'a> {
+    /// One validator is stopped throughout, so that every receipt and batch needs all the others.
+    fn of(rig: &'a Rig, node: Node) -> Self {
+        rig.mesh.kill(&[VALIDATORS[3]]);
+        Self { rig, node, traffic: Traffic::start(rig), platter: Platter::under(rig, node) }
+    }
+
+    fn server(&self) -> &Server {
+        if self.node == Node::Anchor { self.rig.client.anchor() } else { self.rig.server(0) }
+    }
+
+    async fn suffer(&self, fault: Fault) {
+        eprintln!("{fault:?}");
+        self.platter.expect_stop(fault, async || _ = self.shown().await).await;
+        self.assert_acks_are_durable();
+        if matches!(fault.fate, Fate::Lost | Fate::Kept) {
+            self.platter.cut_power();
+        }
+        self.go_on().await;
+        self.platter.cut_power();
+        self.assert_acks_are_durable();
+    }
+
+    /// Starts the process on a disk that works, and sees it through an epoch.
+    async fn go_on(&self) {
+        self.platter.launch(None);
+        self.rig.mesh.until_ready(self.node, PATIENCE).await.unwrap();
+        assert!(!self.rig.log(self.node).contains("recovering"), "it forgot what its peers saw");
+        let epoch = self.traffic.expect_receipt(self.rig).await;
+        until("a new batch", async || self.shown().await.filter(|&last| last >= epoch)).await;
+    }
+
+    /// The last batch that the process shows, which it must have on its disk.
+    async fn shown(&self) -> Option<Epoch> {
+        let last = self.server().latest_header().await.ok()??.batch.header.epoch;
+        assert!(last.0 < self.platter.durable_batches(), "epoch {last} is shown, and not on disk");
+        Some(last)
+    }
+
+    fn assert_acks_are_durable(&self) {
+        if self.node == VICTIM {
+            let journal = self.platter.durable_journal();
+            for claim in self.traffic.acked_from(Epoch(self.platter.durable_batches())) {
+                let held = journal.windows(32).rev().any(|bytes| bytes == claim.hash.0);
+                assert!(held, "{claim:?} was acked, and is not on disk");
+            }
+        }
+    }
+
+    async fn judge(self) {
+        self.go_on().await;
+        self.rig.resume(&[VALIDATORS[3]]).await;
+        self.traffic.judge(self.rig).await;
+    }
+}
+
+async fn suffer_all(node: Node, faults: impl Iterator<Item = Fault>) {
+    let rig = rig().await;
+    rig.save().await;
+    let trial = Trial::of(&rig, node);
+    for fault in faults {
+        trial.suffer(fault).await;
+    }
+    trial.judge().await;
+}
+
+#[tokio::test]
+async fn a_validator_whose_journal_fails_stops_with_a_sentence_and_loses_nothing() {
+    suffer_all(VICTIM, appends(".segment", 25)).await;
+}
+
+#[tokio::test]
+async fn a_validator_whose_archive_fails_stops_with_a_sentence_and_loses_nothing() {
+    let faults = appends("batches.records", 3).chain(in_turn([at("write", "batches.marks", 2)]));
+    suffer_all(VICTIM, faults).await;
+}
+
+#[tokio::test]
+async fn a_validator_whose_disk_fails_at_any_point_of_its_start_stops_and_loses_nothing() {
+    let points = first(12, "sync").chain(first(5, "cut")).chain(first(4, "write"));
+    suffer_all(VICTIM, in_turn(points)).await;
+}
+
+#[tokio::test]
+async fn an_anchor_log_whose_disk_fails_stops_with_a_sentence_and_loses_nothing() {
+    let start = first(8, "sync").chain(first(4, "cut")).chain(first(2, "write"));
+    let points = start.chain([at("write", "batches.marks", 2)]);
+    suffer_all(Node::Anchor, appends("batches.records", 3).chain(in_turn(points))).await;
+}
+
+#[tokio::test]
+async fn an_anchor_log_whose_new_disk_fails_stops_and_is_then_refilled() {
+    let rig = rig().await;
+    let trial = Trial::of(&rig, Node::Anchor);
+    let data = rig.mesh.network.disk(Node::Anchor);
+    fs::remove_dir_all(&data).unwrap();
+    let fault = Fault { point: at("sync", "anchor", 1), error: Errno::IO, fate: Fate::Cached };
+    trial.platter.expect_stop(fault, async || {}).await;
+    assert!(!data.exists(), "a folder that may not be on disk would be used as if it were");
+
+    let points = first(5, "sync").chain([at("write", "LABEL.new", 1), at("rename", "LABEL", 1)]);
+    for fault in in_turn(points.chain([at("sync", "batches.records", 2)])) {
+        rig.mesh.disk(Node::Anchor).wipe().unwrap();
+        trial.platter.sync_everything();
+        trial.suffer(fault).await;
+    }
+    trial.judge().await;
+}
+
+#[tokio::test]
+async fn a_validator_that_cannot_begin_or_retire_a_segment_stops_and_loses_nothing() {
+    let rig = rig().await;
+    let trial = Trial::of(&rig, VICTIM);
+    let points = [at("sync", "journal", 2), at("rename", ".spare", 1), at("sync", "journal", 3)];
+    for fault in in_turn(points) {
+        fill_segment(&rig);
+        trial.platter.sync_everything();
+        trial.suffer(fault).await;
+    }
+    trial.judge().await;
+}
+
+/// Pads the victim's last segment to its full 16 MiB, by repeating a record that says nothing new.
+/// Whatever else a start would clear away goes too, so that it syncs the journal's folder just once.
+fn fill_segment(rig: &Rig) {
+    let (mut journal, groups) = Journal::open(&rig.data(0), u64::MAX).unwrap();
+    let mut records = groups.iter().flat_map(|group| decode::<Vec<Record>>(group).unwrap());
+    let standing = records.rfind(|record| matches!(record, Record::Standing(_))).unwrap();
+    let copies = (16 << 20) / encode(&standing).len();
+    journal.append(&encode(&vec![standing; copies]), 0, 0).unwrap();
+}
+
+#[tokio::test]
+async fn a_validator_that_cannot_keep_a_mended_batch_stops_and_mends_it_at_its_next_start() {
+    let rig = rig().await;
+    // Far enough on that opening the archive no longer reads its first batch.
+    until("20 epochs", async || rig.server(0).header(Epoch(20)).await.ok()?).await;
+    let archive = rig.mesh.network.disk(VICTIM).join("batches.records");
+    fs::File::options().write(true).open(archive).unwrap().write_all_at(&[0xff; 8], 60).unwrap();
+
+    let platter = Platter::under(&rig, VICTIM);
+    let read = async || rig.server(0).batch_bytes(Epoch(0)).await.ok();
+    let point = at("sync", "patches.records", 2);
+    let fault = Fault { point, error: Errno::IO, fate: Fate::Hiccup };
+    platter.expect_stop(fault, async || assert_eq!(read().await, None)).await;
+    platter.cut_power();
+    platter.launch(None);
+    until("the mending", read).await;
+    rig.save().await;
+}

@@ -1,0 +1,159 @@
+//! One process's disk, told apart from its page cache, and failing to order.
+//!
+//! `platter.c` does the work, from inside the program that operators run. It keeps track of what
+//! files hold; their names count as durable at once.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::io::Errno;
+use tidemark_lab::mesh::Node;
+use tidemark_store::frame;
+
+use crate::rig::{Rig, assert_succeeds, until};
+
+/// The `nth` call of one kind, on paths with one ending, or on any if that is `*`.
+#[derive(Clone, Copy, Debug)]
+pub struct Point {
+    pub call: &'static str,
+    pub path: &'static str,
+    pub nth: u32,
+}
+
+/// What becomes of the bytes that a failed call was about.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fate {
+    /// They miss the disk, which then works again.
+    Hiccup,
+    /// They miss the disk, which fails from then on, and the power is cut before the next start.
+    Lost,
+    /// The same, but they do reach the disk.
+    Kept,
+    /// They miss the disk, which fails from then on, and the next start finds them in the cache.
+    Cached,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    pub point: Point,
+    pub error: Errno,
+    pub fate: Fate,
+}
+
+pub struct Platter<'a> {
+    rig: &'a Rig,
+    node: Node,
+    data: PathBuf,
+    twins: PathBuf,
+    library: PathBuf,
+}
+
+impl<'a> Platter<'a> {
+    /// Kills a process, and takes what its folder holds to be on the disk.
+    pub fn under(rig: &'a Rig, node: Node) -> Self {
+        let library = rig.folder.path().join("platter.so");
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/disks/platter.c");
+        let mut compile = Command::new("cc");
+        compile.args(["-shared", "-fPIC", "-O1", "-pthread", source, "-o"]).arg(&library);
+        assert_succeeds(compile.output().unwrap());
+
+        rig.mesh.kill(&[node]);
+        let data = fs::canonicalize(rig.mesh.network.disk(node)).unwrap();
+        let platter = Self { rig, node, twins: data.with_file_name("platter"), data, library };
+        platter.sync_everything();
+        platter
+    }
+
+    /// Makes the disk hold just what the folder does.
+    pub fn sync_everything(&self) {
+        let _ = fs::remove_dir_all(&self.twins);
+        fs::create_dir(&self.twins).unwrap();
+        for file in files(&self.data) {
+            fs::copy(&file, self.twin(&file)).unwrap();
+        }
+    }
+
+    /// Kills the process, and makes the folder hold just what the disk does.
+    pub fn cut_power(&self) {
+        self.rig.mesh.kill(&[self.node]);
+        for file in files(&self.data) {
+            fs::write(&file, self.durable(&file)).unwrap();
+        }
+    }
+
+    /// Starts the process, on a disk that works unless there is a fault.
+    pub fn launch(&self, fault: Option<Fault>) {
+        let orders = fault.map_or(String::new(), |Fault { point, error, fate }| {
+            let (kept, lasting) = (u8::from(fate == Fate::Kept), u8::from(fate != Fate::Hiccup));
+            let (Point { call, path, nth }, error) = (point, error.raw_os_error());
+            format!("{call} {path} {nth} {error} {kept} {lasting}")
+        });
+        let variables = [
+            ("LD_PRELOAD", self.library.as_os_str()),
+            ("PLATTER", self.twins.as_os_str()),
+            ("PLATTER_HOME", self.data.parent().unwrap().as_os_str()),
+            ("PLATTER_FAULT", OsStr::new(&orders)),
+        ];
+        self.rig.mesh.launch_with(self.node, &variables).unwrap();
+    }
+
+    /// Starts the process, and does something again and again until the fault has stopped it. Its
+    /// last words must name the place, the trouble and the cure.
+    pub async fn expect_stop(&self, fault: Fault, meanwhile: impl AsyncFn()) {
+        let (mesh, logged) = (&self.rig.mesh, self.rig.log(self.node).len());
+        let deaths = mesh.deaths().len();
+        self.launch(Some(fault));
+        let stopped = async || {
+            meanwhile().await;
+            mesh.deaths().get(deaths).cloned()
+        };
+        let death = until(&format!("a stop after {fault:?}"), stopped).await;
+        assert!(
+            death.starts_with(&format!("{} ended unasked (exit status: 1)", self.node)),
+            "{death}"
+        );
+
+        let log = self.rig.log(self.node).split_off(logged);
+        assert!(log.contains("platter: failing"), "it stopped before {fault:?}: {death}");
+        let advice = match fault.error {
+            Errno::NOSPC => "is full: make room and start again",
+            _ => "(Input/output error (os error 5)): check the disk and start again",
+        };
+        let (last, place) = (log.lines().last().unwrap(), format!("/{}", self.node));
+        let clear = last.starts_with("error: ") && last.contains(&place) && last.contains(advice);
+        assert!(clear, "after {fault:?} it said: {last}");
+    }
+
+    /// How many batches a power cut would leave.
+    pub fn durable_batches(&self) -> u64 {
+        let archive = self.durable(&self.data.join("batches.records"));
+        let (mut rest, mut count) = (&archive[..], 0);
+        while let Some(batch) = frame::parse(rest, count) {
+            (rest, count) = (&rest[frame::HEADER + batch.len()..], count + 1);
+        }
+        count
+    }
+
+    /// What a power cut would leave of the journal's files, end to end.
+    pub fn durable_journal(&self) -> Vec<u8> {
+        files(&self.data.join("journal")).iter().flat_map(|file| self.durable(file)).collect()
+    }
+
+    fn durable(&self, file: &Path) -> Vec<u8> {
+        if file.exists() { fs::read(self.twin(file)).unwrap_or_default() } else { Vec::new() }
+    }
+
+    fn twin(&self, file: &Path) -> PathBuf {
+        self.twins.join(file.metadata().unwrap().ino().to_string())
+    }
+}
+
+fn files(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| files(&entry.unwrap().path())).collect(),
+        Err(_) => Vec::from_iter(path.is_file().then(|| path.to_owned())),
+    }
+}
