@@ -6,6 +6,7 @@ from dataclasses import replace
 from typing import TypeVar
 
 import liveness
+import pace
 import safety
 from encoding import Json
 from facts import Facts
@@ -50,7 +51,7 @@ def edit(facts: Facts, exchange: Exchange, path: str, change: Callable[[Json], J
     """The record with one value changed, at a dotted path into one reply."""
     root = {"body": deepcopy(exchange.body)}
     holder: Json = root
-    *steps, last = (int(s) if s.isdigit() else s for s in ["body", *path.split(".")])
+    *steps, last = (int(s) if s[-1].isdigit() else s for s in ["body", *path.split(".")])
     for step in steps:
         holder = holder[step]
     holder[last] = change(holder[last])
@@ -59,6 +60,15 @@ def edit(facts: Facts, exchange: Exchange, path: str, change: Callable[[Json], J
 
 def keep(facts: Facts, wanted: Callable[[Exchange], bool]) -> Record:
     return replace(facts.record, exchanges=[*filter(wanted, facts.record.exchanges)])
+
+
+def rephase(facts: Facts, **fields: Json) -> Record:
+    return replace(facts.record, phases=[phase._replace(**fields) for phase in facts.record.phases])
+
+
+def hold_up(facts: Facts, delay: Callable[[Exchange], float]) -> Record:
+    exchanges = [e._replace(answered=e.answered + delay(e)) for e in facts.record.exchanges]
+    return replace(facts.record, exchanges=exchanges)
 
 
 def other(_: Json) -> str:
@@ -200,6 +210,9 @@ def full_gaps(facts: Facts) -> Doctored:
 def lost_batches(facts: Facts) -> Doctored:
     read = first(e for e in reversed(facts.replies("batch")) if e.server == ANCHOR)
     yield "a lost batch", swap(facts, read, subject=[0], status=404, body={"code": "not_final"})
+    rot = first(liveness.reads_of_rot(facts))
+    yield "rot called not final", edit(facts, rot, "code", lambda _: "not_final")
+    yield "unreadable with no rot", rephase(facts, rotten=[])
     yield "a step back", edit(facts, facts.replies("latest")[-1], "epoch", lambda _: 0)
 
 
@@ -226,6 +239,13 @@ def slander(facts: Facts) -> Doctored:
         "honest lanes barred",
         edit(facts, line(facts), "batch.header.schedule.bars", lambda _: bars),
     )
+
+
+@against(safety.barred_lanes_carry_nothing)
+def leaky_bars(facts: Facts) -> Doctored:
+    last, newest = facts.anchored[max(facts.anchored)], "batch.header.schedule.open.-1.barred"
+    yield "a bar lifted early", edit(facts, last, newest, lambda _: [])
+    yield "acks despite a bar", edit(facts, line(facts), newest, lambda _: [*facts.validators])
 
 
 @against(safety.refusals_are_truthful)
@@ -282,8 +302,21 @@ def unnoticed(facts: Facts) -> Doctored:
     yield "never noticed", keep(facts, lambda exchange: exchange.route != "status")
     status = first(e for e in facts.replies("status") if e.body.get("state") == "recovering")
     yield "ready too soon", edit(facts, status, "state", lambda _: "ready")
-    phases = [phase._replace(forgetful=[*facts.validators]) for phase in facts.record.phases]
-    yield "never whole", replace(facts.record, phases=phases)
+    yield "never whole", rephase(facts, forgetful=[*facts.validators])
+
+
+@against(liveness.rot_is_mended_in_passing)
+def lasting_rot(facts: Facts) -> Doctored:
+    yield "never mended", rephase(facts, rotten=[0])
+    status = first(e for e in facts.replies("status") if facts.phase_at(e.asked).rotten)
+    yield "forgetting over rot", edit(facts, status, "state", lambda _: "recovering")
+
+
+@against(liveness.forkers_are_barred)
+def unpunished(facts: Facts) -> Doctored:
+    last = facts.anchored[max(facts.anchored)]
+    yield "no bar", edit(facts, last, "batch.header.schedule.bars", lambda _: [])
+    yield "an open lane", edit(facts, last, "batch.header.schedule.open.0.barred", lambda _: [])
 
 
 @against(liveness.all_history_is_served)
@@ -303,3 +336,45 @@ def crashes(facts: Facts) -> Doctored:
 @against(liveness.the_run_met_every_case)
 def idle_runs(facts: Facts) -> Doctored:
     yield "no fates asked for", keep(facts, lambda exchange: exchange.route != "fate")
+
+
+@against(pace.stragglers_set_no_pace)
+def waiting_for_stragglers(facts: Facts) -> Doctored:
+    phase, _ = first(pace.straggling(facts))
+    yield "batches that wait", hold_up(facts, lambda e: phase.delay * (e.route == "stream"))
+    yield "receipts that wait", hold_up(facts, lambda e: phase.delay * (e.route == "submit"))
+    yield "nobody slow", hold_up(facts, lambda e: (e.asked - e.answered) * (e.server in phase.slow))
+
+
+@against(pace.no_backlog_grows)
+def backlogs(facts: Facts) -> Doctored:
+    phase, end = first(pace.stretched(facts))
+
+    def queue(exchange: Exchange) -> float:
+        """As if each agreement took a fifth more than an epoch, and waited for the one before."""
+        return max(0, exchange.answered - phase.done) / 5
+
+    yield "one agreement at a time", hold_up(facts, queue)
+    halfway = (phase.done + end) / 2
+    yield "a stall", hold_up(facts, lambda e: (end - halfway) * (e.answered > halfway))
+    batch = facts.anchored[facts.genesis.epoch_at(halfway)]
+    yield "an epoch dropped", edit(facts, batch, "batch.header.digests", lambda _: [])
+    yield "nothing stretched", hold_up(facts, lambda _: -facts.genesis.length * 2)
+
+
+@against(pace.overload_is_shed)
+def unshed(facts: Facts) -> Doctored:
+    phase, _ = first(pace.overloads(facts))
+    refusals = {id(answer.exchange) for answer in pace.refused_as_busy(facts)}
+    yield "no refusals", keep(facts, lambda exchange: id(exchange) not in refusals)
+    sent = first(a.exchange for a in facts.answers if a.exchange.asked > phase.done)
+    yield "a client left hanging", swap(facts, sent, status=0, answered=sent.asked + 15)
+    yield "unbounded memory", rephase(facts, peak_mb=pace.MEMORY_MB + 1)
+
+
+@against(pace.overload_ends_with_the_load)
+def lasting_overload(facts: Facts) -> Doctored:
+    _, end = first(pace.overloads(facts))
+    later = end + 2.1 * facts.genesis.length
+    refusal = first(pace.refused_as_busy(facts)).exchange
+    yield "still busy", swap(facts, refusal, asked=later, answered=later)

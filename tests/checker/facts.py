@@ -159,6 +159,16 @@ class Facts:
                 listings[Claim(**entry["claim"])].append((epoch, entry["listing"]))
         return dict(listings)
 
+    @cached_property
+    def forkers(self) -> dict[int, float]:
+        """When an honest validator first served sound evidence against each."""
+        return {
+            self.genesis.forker(evidence): exchange.answered
+            for exchange in reversed(self.replies("evidence"))
+            for evidence in exchange.body
+            if not flaw_in(self.genesis.forker, evidence)
+        }
+
     def spans(self, holds: Callable[[Phase], bool]) -> Iterator[tuple[float, float]]:
         """The stretches of time in which something certainly held."""
         phases = self.record.phases
@@ -182,8 +192,10 @@ class Facts:
         return self.spans(lambda phase: self.cut_off(phase, server))
 
     def has_quorum(self, phase: Phase) -> bool:
-        """Whether a quorum of honest validators with sound disks all reach each other."""
-        sound = self.validators - {*phase.silent, *phase.forgetful, *phase.liars}
+        """Whether a quorum of honest validators with sound disks all reach each other promptly."""
+        if phase.overloaded:
+            return False
+        sound = self.validators - {*phase.silent, *phase.forgetful, *phase.liars, *phase.slow}
         while cuts := [v for cut in phase.cuts if sound.issuperset(cut) for v in cut]:
             sound.remove(max(sound, key=cuts.count))
         return len(sound) >= self.genesis.quorum

@@ -94,6 +94,29 @@ def lost_disks_are_noticed_and_refilled(facts: Facts) -> Evidence:
                 yield f"{read} lacked epoch {read.subject} after it said that it was ready"
 
 
+def rot_is_mended_in_passing(facts: Facts) -> Evidence:
+    """Each validator serves its whole history again, and none stops voting meanwhile."""
+    for validator in facts.record.phases[-1].rotten:
+        yield f"{name(validator)} never served all its history after it rotted"
+    for status in facts.replies("status"):
+        rotten = status.server in facts.phase_at(status.asked).rotten
+        if rotten and status.body["state"] == "recovering":
+            yield f"{status} took rot in an old batch for a lost disk"
+
+
+def forkers_are_barred(facts: Facts) -> Evidence:
+    """Evidence gets one window of epochs to be agreed, and the bar another to reach all open ones."""
+    last, limits = max(facts.anchored), facts.record.charter["limits"]
+    schedule = facts.header(last)["schedule"]
+    until = {bar["lane"]: bar["until"] for bar in schedule["bars"]}
+    for lane, proved in facts.forkers.items():
+        epoch = facts.genesis.epoch_at(proved)
+        if epoch + 2 * limits["window"] <= last:
+            shut = all(lane in terms["barred"] for terms in schedule["open"])
+            if not shut or until.get(lane, 0) < limits["bar_epochs"]:
+                yield f"lane {lane} was proved forked in epoch {epoch}, and is not barred in {last}"
+
+
 def all_history_is_served(facts: Facts) -> Evidence:
     """In the end, each honest server gives every batch that was anchored when the reading began."""
     last = facts.record.phases[-1]
@@ -112,6 +135,12 @@ def no_process_ends_unasked(facts: Facts) -> Evidence:
     return iter(facts.record.exits)
 
 
+def reads_of_rot(facts: Facts) -> Iterator[Exchange]:
+    refused = (e for e in facts.record.exchanges if e.status == 503 and facts.honest(e))
+    rotten = (e for e in refused if e.server in facts.phase_at(e.asked).rotten)
+    return (exchange for exchange in rotten if exchange.body.get("code") == "unreadable")
+
+
 def seen(facts: Facts) -> Counter[str]:
     results = [result for line in facts.anchored.values() for result in line.body["results"]]
     return Counter(
@@ -121,14 +150,15 @@ def seen(facts: Facts) -> Counter[str]:
         + [f"{entry['listing']} entries" for entries in facts.entries.values() for entry in entries]
         + ["ties" for result in results if 2 * result["backers"] == result["submitters"]]
         + ["batches" if facts.header(epoch)["digests"] else "gaps" for epoch in facts.anchored]
-        + ["forks proved" for exchange in facts.replies("evidence") for _ in exchange.body]
+        + ["forks proved" for _ in facts.forkers]
+        + ["reads of rot" for _ in reads_of_rot(facts)]
     )
 
 
 def the_run_met_every_case(facts: Facts) -> Evidence:
     """Checks that had nothing to judge would pass for nothing."""
     counts = seen(facts)
-    cases = ["acked receipts", "listed receipts", "ties", "gaps"]
+    cases = ["acked receipts", "listed receipts", "ties", "gaps", "forks proved", "reads of rot"]
     cases += [f"refused {code}" for code in ("no_quorum", "bad_signature", "too_early", "too_late")]
     cases += [f"fate {fate}" for fate in ("backed", "outvoted", "no_consensus", "late", "conflict")]
     return (f"never seen: {case}" for case in [*cases, "fate absent"] if not counts[case])
@@ -140,6 +170,8 @@ CHECKS = [
     receipted_within_two_epochs,
     receipts_resume_within_two_epochs,
     lost_disks_are_noticed_and_refilled,
+    rot_is_mended_in_passing,
+    forkers_are_barred,
     all_history_is_served,
     no_process_ends_unasked,
     the_run_met_every_case,

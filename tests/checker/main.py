@@ -15,6 +15,7 @@ from aiohttp import ClientSession, TCPConnector
 
 import doctor
 import liveness
+import pace
 import safety
 import vectors
 from clients import Clients
@@ -23,8 +24,9 @@ from mesh import CORES, Mesh
 from readers import Readers
 from record import ANCHOR, Record
 from scenes import Scenes
+from strains import Strains
 
-CHECKS = [*safety.CHECKS, *liveness.CHECKS]
+CHECKS = [*safety.CHECKS, *liveness.CHECKS, *pace.CHECKS]
 
 
 def options() -> argparse.Namespace:
@@ -33,29 +35,43 @@ def options() -> argparse.Namespace:
         ("--validators", int, 7 if CORES >= 8 else 4, "the size of the mesh"),
         ("--epoch-ms", int, 3000, "the length of an epoch"),
         ("--load", float, 0.02 if CORES >= 8 else 0.005, "the share of `quarry` to add, or 0"),
+        (
+            "--overload",
+            float,
+            0,
+            "the share of `quarry` with which to overload the mesh, or 0",
+        ),
         ("--rounds", int, 1, "how many times to play each fault"),
         ("--seed", int, 1, "draws the traffic, and the faults' order, victims and moments"),
         ("--out", Path, None, "a new folder in which to keep the record and the logs"),
         ("--recheck", Path, None, "start nothing, and check the record in this folder"),
     ]:
         parser.add_argument(flag, type=kind, default=default, help=f"{meaning} [%(default)s]")
+    parser.add_argument(
+        "--thorough",
+        action="store_true",
+        help="replace every disk, and keep agreements slow longer",
+    )
     return parser.parse_args()
 
 
-async def observe(mesh: Mesh, rounds: int) -> None:
+async def observe(mesh: Mesh, rounds: int, thorough: bool) -> None:
     # Idle connections are dropped well before a server would drop them under us.
     connector = TCPConnector(limit=0, keepalive_timeout=5)
     session = ClientSession(connector=connector, read_bufsize=1 << 22)
     async with session as http, asyncio.TaskGroup() as tasks:
         readers = Readers(mesh, http, tasks)
         scenes = Scenes(readers)
-        for work in [readers.poll(), readers.offer_forgeries(), *map(readers.follow, mesh.servers)]:
+        chores = [readers.poll(), readers.offer_forgeries(), readers.collect_evidence()]
+        for work in [*chores, *map(readers.follow, mesh.servers)]:
             readers.meanwhile(work)
         clients = Clients(readers)
         readers.meanwhile(clients.run())
         if mesh.load:
-            mesh.start_load()
+            mesh.start_load("load", mesh.load)
         await scenes.play(rounds)
+        await Strains(readers).apply(thorough)
+        await scenes.lie()  # last, because a forked lane stays barred
         await clients.finish()
         await read_back(readers)
         for task in readers.pending:
@@ -83,9 +99,9 @@ def make_record(arguments: argparse.Namespace, folder: Path) -> Record:
     program = Path(os.environ["TIDEMARK"]).resolve()
     size, load, seed = arguments.validators, arguments.load, arguments.seed
     print(f"{size} validators, {load} of quarry, seed {seed}, on {CORES} cores, in {folder}")
-    mesh = Mesh(program, folder, size, arguments.epoch_ms, load, seed)
+    mesh = Mesh(program, folder, size, arguments.epoch_ms, load, arguments.overload, seed)
     try:
-        asyncio.run(observe(mesh, arguments.rounds))
+        asyncio.run(observe(mesh, arguments.rounds, arguments.thorough))
     finally:
         mesh.end(mesh.running)
         mesh.record.save(folder / "record.json.gz")
@@ -105,8 +121,10 @@ def judge(record: Record) -> bool:
         print(
             f"longest wait for {what}: {max((wait for wait, _ in waits(facts)), default=0):.2f} s"
         )
+    print(*pace.figures(facts), sep="\n")
+    overloaded = any(phase.overloaded for phase in record.phases)
     sound = True
-    for check in CHECKS:
+    for check in CHECKS + (pace.OVERLOAD_CHECKS if overloaded else []):
         found = list(check(facts))
         missed = [] if found else doctor.missed_by(check, facts)
         verdict = f"VIOLATED {len(found)} times" if found else "BLIND" if missed else "ok"

@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -45,17 +46,34 @@ def ask(relay: Process, order: Json) -> Json:
     return json.loads(relay.stdout.readline())
 
 
+def flip_bit(path: Path, place: int) -> None:
+    with path.open("r+b") as file:
+        byte = os.pread(file.fileno(), 1, place)[0]
+        os.pwrite(file.fileno(), bytes([byte ^ 1]), place)
+
+
 class Mesh:
     def __init__(
-        self, program: Path, folder: Path, size: int, epoch_ms: int, load: float, seed: int
+        self,
+        program: Path,
+        folder: Path,
+        size: int,
+        epoch_ms: int,
+        load: float,
+        overload: float,
+        seed: int,
     ) -> None:
-        self.program, self.folder, self.load, self.seed = program, folder, load, seed
+        self.program, self.folder, self.seed = program, folder, seed
+        self.load, self.overload = load, overload
         self.validators = list(range(size))
         self.servers = [ANCHOR, *self.validators]
         self.port = free_ports(2 * size + 1)
         self.running: dict[str, Process] = {}
         self.frozen: set[int] = set()
         self.cuts: list[list[int]] = []
+        self.slow: list[int] = []
+        self.delay = 0.0
+        self.rotten: set[int] = set()
         self.forgetful: set[int] = set()
         self.liars: set[int] = set()
         self.lost_disks: list[int] = []
@@ -67,14 +85,15 @@ class Mesh:
     def found(self, epoch_ms: int) -> None:
         """Lays out a network, and registers our own keys between the load's and the liars'."""
         hosts = ",".join("127.0.0.1" for _ in self.validators)
-        scale = self.load + 2 * OWN_SUBMITTERS / QUARRY_SUBMITTERS
+        load = max(self.load, self.overload)
+        scale = load + 2 * OWN_SUBMITTERS / QUARRY_SUBMITTERS
         self.run(
             *("layout", self.folder, "--hosts", hosts, "--anchor", "127.0.0.1"),
             *("--port", self.port, "--scale", scale, "--epoch-ms", epoch_ms, "--seed", self.seed),
         )
         path = self.folder / "genesis.json"
         charter = json.loads(path.read_text())
-        first = round(self.load * QUARRY_SUBMITTERS) + 1
+        first = round(load * QUARRY_SUBMITTERS) + 1
         self.keys = {first + i: SigningKey.generate() for i in range(OWN_SUBMITTERS)}
         for submitter, key in self.keys.items():
             charter["submitters"][submitter] = bytes(key.verify_key).hex()
@@ -133,12 +152,19 @@ class Mesh:
         for process in doomed.values():
             process.wait()
 
-    def start_load(self) -> None:
+    def start_load(self, label: str, scale: float, *options: object) -> None:
         self.spawn(
-            *("load", self.program, "load", "--mesh", self.folder / "mesh.json"),
-            *("--workload", "quarry", "--scale", self.load, "--seed", self.seed),
-            *("--epochs", 100_000, "--out", self.folder / "load"),
+            *(label, self.program, "load", "--mesh", self.folder / "mesh.json"),
+            *("--workload", "quarry", "--scale", scale, "--seed", self.seed),
+            *("--epochs", 100_000, "--out", self.folder / label, *options),
         )
+
+    def peak_mb(self) -> int:
+        labels = [name(v) for v in self.validators if v not in self.liars]
+        running = [self.running[label] for label in labels if label in self.running]
+        pids = [process.pid for process in running if process.poll() is None]
+        statuses = "".join(Path(f"/proc/{pid}/status").read_text() for pid in pids)
+        return max(map(int, re.findall(r"VmHWM:\s*(\d+)", statuses)), default=0) // 1024
 
     @asynccontextmanager
     async def change(self, what: str) -> AsyncIterator[None]:
@@ -157,17 +183,22 @@ class Mesh:
                 liars=sorted(self.liars),
                 started=[s for s in up if self.running[name(s)] is not before.get(name(s))],
                 lost_disks=self.lost_disks,
+                slow=self.slow,
+                delay=self.delay,
+                rotten=sorted(self.rotten),
+                overloaded=any(label.startswith("overload") for label in self.running),
+                peak_mb=self.peak_mb(),
             )
         )
         epoch, load = self.genesis.epoch_at(begun), os.getloadavg()[0]
         print(f"{begun:.3f}  epoch {epoch:3}  load average {load:5.1f}  {what}", flush=True)
 
-    async def start(self, servers: list[int]) -> None:
+    async def start(self, servers: list[int], plan: str = "mix") -> None:
         for server in servers:
             if server in self.liars:
                 accomplices = ",".join(map(str, sorted(self.liars)))
                 liar = self.program.with_name("tidemark-liar")
-                command = [liar, "--seed", self.seed, "--accomplices", accomplices]
+                command = [liar, "--seed", self.seed, "--accomplices", accomplices, "--plan", plan]
             else:
                 command = [self.program, "anchor" if server == ANCHOR else "validator"]
             self.spawn(name(server), *command, "--config", self.config(server))
@@ -188,9 +219,22 @@ class Mesh:
         while self.frozen:
             self.running[name(self.frozen.pop())].send_signal(signal.SIGCONT)
 
+    def pin(self, labels: Iterable[str], cores: list[int]) -> None:
+        for label in labels:
+            for thread in Path(f"/proc/{self.running[label].pid}/task").glob("*"):
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), cores)
+
     async def cut(self, cuts: list[list[int]], reset: bool = False) -> None:
         self.cuts = cuts
-        order = {"cuts": cuts, "reset": reset}
+        await self.tell_relays(reset)
+
+    async def slow_down(self, senders: list[int], delay: float) -> None:
+        self.slow, self.delay = senders, delay
+        await self.tell_relays(reset=False)
+
+    async def tell_relays(self, reset: bool) -> None:
+        order = {"cuts": self.cuts, "reset": reset, "slow": self.slow, "delay": self.delay}
         await asyncio.gather(*(asyncio.to_thread(ask, relay, order) for relay in self.relays))
 
     async def back_up(self, server: int) -> Path:
@@ -207,11 +251,14 @@ class Mesh:
         """Flips a bit somewhere in the middle of each file that is big enough to hold data."""
         for path in sorted(self.disk(server).rglob("*")):
             if path.is_file() and (size := path.stat().st_size) > 4096:
-                with path.open("r+b") as file:
-                    place = int(size * draw.uniform(0.25, 0.75))
-                    byte = os.pread(file.fileno(), 1, place)[0]
-                    os.pwrite(file.fileno(), bytes([byte ^ 1]), place)
+                flip_bit(path, int(size * draw.uniform(0.25, 0.75)))
         self.lose_disk(server)
+
+    def rot(self, server: int, depth: float) -> None:
+        """Flips a bit that far through the archive of a running validator."""
+        archive = self.disk(server) / "batches.records"
+        flip_bit(archive, int(archive.stat().st_size * depth))
+        self.rotten.add(server)
 
     def lose_disk(self, server: int) -> None:
         self.forgetful.add(server)

@@ -95,6 +95,12 @@ class Readers:
             route, *subject = draw.choice(questions)
             self.meanwhile(self.get(route, server, *subject))
 
+    async def collect_evidence(self) -> None:
+        while True:
+            await asyncio.sleep(self.mesh.genesis.length)
+            for validator in self.mesh.validators if self.mesh.liars else []:
+                self.meanwhile(self.get("evidence", validator))
+
     async def offer_forgeries(self) -> None:
         """Offers the anchor log the batch that it wants next, under the last one's signatures."""
         while True:

@@ -38,6 +38,11 @@ class Phase(NamedTuple):
     liars: list[int]
     started: list[int]  # by this change
     lost_disks: list[int]  # in this change
+    slow: list[int]  # all that these send to their peers arrives late
+    delay: float  # by this much
+    rotten: list[int]  # an old batch was damaged under them, and they have not yet served them all
+    overloaded: bool
+    peak_mb: int  # the most memory that any running validator has held
 
 
 @dataclass

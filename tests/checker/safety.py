@@ -205,6 +205,10 @@ def reported_batches_stay(facts: Facts) -> Evidence:
         losses = facts.disk_losses(exchange.server)
         if any(lost <= exchange.answered and exchange.asked <= whole for lost, whole in losses):
             continue
+        moments = (exchange.asked, exchange.answered)
+        rotten = any(exchange.server in facts.phase_at(moment).rotten for moment in moments)
+        if rotten and exchange.body.get("code") == "unreadable":
+            continue
         had = any(at < exchange.asked and epoch >= lacks for at, epoch in reports[exchange.server])
         if had and exchange.body.get("code") != "busy":
             yield f"{exchange} lacks epoch {lacks}, which it had reported: {exchange.body.get('code')}"
@@ -238,6 +242,24 @@ def only_liars_are_accused(facts: Facts) -> Evidence:
         for bar in facts.header(epoch)["schedule"]["bars"]:
             if bar["lane"] not in liars:
                 yield f"epoch {epoch} bars the honest lane {bar['lane']}"
+
+
+def barred_lanes_carry_nothing(facts: Facts) -> Evidence:
+    """A bar holds for every epoch opened under it, and no quorum acks that lane's parcels there."""
+    barred: dict[int, list[int]] = {}
+    bars: dict[int, int] = {}
+    for epoch in sorted(facts.anchored):
+        schedule = facts.header(epoch)["schedule"]
+        for terms in (each for each in schedule["open"] if each["epoch"] not in barred):
+            barred[terms["epoch"]] = terms["barred"]
+            for lane, until in bars.items():
+                if terms["epoch"] < until and lane not in terms["barred"]:
+                    yield f"epoch {terms['epoch']} is open to lane {lane}, barred until {until}"
+        bars |= {bar["lane"]: bar["until"] for bar in schedule["bars"]}
+    for answer in (each for each in facts.receipts if each.receipt["kind"] == "acked"):
+        header = answer.receipt["parcel"]["header"]
+        if header["lane"] in barred.get(header["epoch"], []):
+            yield f"{answer.exchange} has acks for the barred lane {header['lane']}"
 
 
 def refusals_are_truthful(facts: Facts) -> Evidence:
@@ -293,6 +315,7 @@ CHECKS = [
     catches_up_before_answering,
     anchor_refuses_forgeries,
     only_liars_are_accused,
+    barred_lanes_carry_nothing,
     refusals_are_truthful,
     nothing_new_without_a_quorum,
 ]

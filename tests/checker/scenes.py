@@ -43,7 +43,6 @@ class Scenes:
         for _ in range(rounds):
             for scene in self.draw.sample(scenes, len(scenes)):
                 await scene()
-        await self.lie()  # last, because a forked lane stays barred
 
     def some(self, count: int) -> list[int]:
         honest = [v for v in self.mesh.validators if v not in self.mesh.liars]
@@ -110,14 +109,17 @@ class Scenes:
             await self.mesh.start([v for v in self.mesh.validators if v not in first])
         await self.rest()
 
-    async def wipe_and_roll_back(self) -> None:
-        victims = self.some(self.f)
+    async def wipe(self, victims: list[int]) -> None:
         async with self.mesh.change(f"wipe {victims}"):
             self.mesh.kill(victims)
             for victim in victims:
                 await self.mesh.replace_disk(victim)
             await self.mesh.start(victims)
         await self.await_whole(victims)
+
+    async def wipe_and_roll_back(self) -> None:
+        victims = self.some(self.f)
+        await self.wipe(victims)
         async with self.mesh.change(f"freeze {victims} and copy their disks"):
             self.mesh.freeze(victims)
             backups = {victim: await self.mesh.back_up(victim) for victim in victims}
@@ -178,3 +180,15 @@ class Scenes:
         await self.rest(4)
         await self.crash(self.some(self.f + 1))
         await self.partition(self.some(self.f))
+        await self.make_sure_of_a_fork()
+
+    async def make_sure_of_a_fork(self) -> None:
+        """Liars draw their attacks, so they may not have forked, and then there is no bar to judge."""
+        liars = sorted(self.mesh.liars)
+        honest = [v for v in self.mesh.validators if v not in liars]
+        replies = [await self.readers.get("evidence", validator) for validator in honest]
+        if not any(reply.status == 200 and reply.body for reply in replies):
+            async with self.mesh.change(f"have {liars} do nothing but fork"):
+                self.mesh.kill(liars)
+                await self.mesh.start(liars, plan="ForkLane")
+            await self.rest(4)
