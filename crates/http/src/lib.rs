@@ -1,14 +1,16 @@
 //! What the validator's and the anchor log's HTTP servers share.
 //!
-//! [`serve`] faces strangers, and bounds what each can cost. [`batch_routes`] are the routes that
-//! both services have, over any [`Source`] of batches. [`finish`] adds the OpenAPI description,
-//! which is generated from the same declarations that route the requests.
+//! [`serve`] faces strangers, and bounds what each can make it hold; a [`Ration`] bounds the work
+//! that they can waste. [`batch_routes`] are the routes that both services have, over any [`Source`]
+//! of batches. [`finish`] adds the OpenAPI description, which is generated from the same declarations
+//! that route the requests.
 
 mod batches;
 mod cache;
 mod clients;
 mod exchange;
 mod pool;
+mod ration;
 mod reply;
 mod server;
 mod stream;
@@ -19,6 +21,7 @@ use axum::routing::get;
 pub use batches::{Reader, Source, batch_routes};
 pub use cache::Cache;
 pub use pool::Pool;
+pub use ration::{Account, Deposit, Ration};
 pub use reply::{Error, Json, Path, Query, Result, malformed};
 pub use server::{Limits, listen, serve};
 use tidemark_types::api::{Problem, RequestCode};

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use hyper::Request;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
@@ -16,6 +17,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
+use crate::Account;
 use crate::clients::{Client, Clients, Seat};
 use crate::exchange::exchange;
 
@@ -23,6 +25,8 @@ use crate::exchange::exchange;
 const MAX_HEAD_BYTES: u32 = 16 * 1024;
 /// Requests at once on an HTTP/2 connection. Many submitters may share one.
 const MAX_STREAMS: u32 = 4096;
+/// A crowd is let in this many at a time, so that those inside get their turns meanwhile.
+const NEWCOMERS_IN_TURN: u64 = 8;
 /// How long answers under way get to finish when their connection is closed.
 const PARTING: Duration = Duration::from_secs(1);
 
@@ -75,6 +79,7 @@ pub async fn serve(
     let server = Arc::new(Server { http, router, limits, stopping: watch::Sender::new(false) });
 
     let mut connections = JoinSet::new();
+    let mut newcomers = 0_u64;
     let mut stop = pin!(stop);
     loop {
         tokio::select! {
@@ -83,6 +88,10 @@ pub async fn serve(
             accepted = listener.accept() => match accepted {
                 Ok((socket, from)) => {
                     connections.spawn(server.clone().converse(socket, clients.admit(from.ip())));
+                    newcomers += 1;
+                    if newcomers.is_multiple_of(NEWCOMERS_IN_TURN) {
+                        tokio::task::yield_now().await;
+                    }
                 }
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a client's connection");
@@ -127,7 +136,9 @@ impl Server {
     }
 
     async fn speak_http(&self, socket: TcpStream, seat: Arc<Seat>) {
-        let service = service_fn(|request| {
+        let account = Account::default();
+        let service = service_fn(|mut request: Request<_>| {
+            request.extensions_mut().insert(account.clone());
             let answer = exchange(request, self.router.clone(), seat.clone(), self.limits);
             async { Ok::<_, Infallible>(answer.await) }
         });

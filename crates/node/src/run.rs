@@ -93,7 +93,8 @@ pub fn run_machine<M: Machine>(
         (outbox.clone(), mender.run(*me, handle.clone(), outbox))
     });
     let (serving, stop_serving) = oneshot::channel::<()>();
-    let api = clients.spawn(api::serve(api_port, handle.clone(), async { _ = stop_serving.await }));
+    let stop_serving = async { _ = stop_serving.await };
+    let api = clients.spawn(api::serve(api_port, handle.clone(), threads, stop_serving));
 
     let outcome = thread::scope(|scope| {
         let (driving, driver_ended) = oneshot::channel::<()>();

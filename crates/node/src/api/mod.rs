@@ -9,17 +9,23 @@ mod read;
 mod submit;
 #[cfg(test)]
 mod tests;
+mod worth;
 
 use std::sync::Arc;
 
 use axum::Router;
-use tidemark_http::{Cache, Limits, Reader};
+use tidemark_http::{Cache, Limits, Ration, Reader};
 use tidemark_types::{Epoch, FinalBatch};
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::worth::Receipted;
 use crate::Handle;
+
+/// The submissions a second that clients may waste for each thread that checks signatures. If all
+/// are forgeries, finding them takes about a tenth of those threads' time.
+const WASTE_PER_THREAD: u32 = 1250;
 
 /// What every handler is given.
 struct Api {
@@ -27,16 +33,29 @@ struct Api {
     reader: Arc<Reader>,
     /// Old batches, expanded from the archive. Few are kept: each is an epoch's whole traffic.
     expanded: Cache<Epoch, Arc<FinalBatch>>,
+    ration: Ration,
+    receipted: Receipted,
 }
 
 /// Serves the API until `stop` resolves.
-pub async fn serve(listener: TcpListener, validator: Handle, stop: impl Future<Output = ()>) {
-    let router = router(Reader::new(validator.clone()), validator);
+pub async fn serve(
+    listener: TcpListener,
+    validator: Handle,
+    threads: usize,
+    stop: impl Future<Output = ()>,
+) {
+    let router = router(Reader::new(validator.clone()), validator, threads);
     tidemark_http::serve(listener, router, Limits::default(), stop).await;
 }
 
-fn router(reader: Arc<Reader>, validator: Handle) -> Router {
-    let api = Api { validator, reader: reader.clone(), expanded: Cache::new(2) };
+fn router(reader: Arc<Reader>, validator: Handle, threads: usize) -> Router {
+    let api = Api {
+        validator,
+        reader: reader.clone(),
+        expanded: Cache::new(2),
+        ration: Ration::new(WASTE_PER_THREAD.saturating_mul(threads as u32)),
+        receipted: Receipted::new(),
+    };
     let routes = OpenApiRouter::new()
         .routes(routes!(submit::submit_many))
         .routes(routes!(submit::submit_one))

@@ -2,16 +2,21 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tidemark_http::{Json, Query, Result, malformed};
+use tidemark_http::{Account, Deposit, Json, Query, Result, malformed};
 use tidemark_types::api::{MAX_SUBMISSIONS, Problem, SubmitReply, SubmitRequest};
-use tidemark_types::{Receipt, RefusalCode, Submission};
+use tidemark_types::{Receipt, Refusal, RefusalCode, Submission};
 use utoipa::IntoParams;
 
 use super::Api;
+use super::worth::Worth;
+
+/// About the length of a submission's JSON, so that a body can be priced before it is parsed.
+const SUBMISSION_BYTES: usize = 256;
 
 /// A [`SubmitRequest`] whose items are parsed one by one, so that a bad one fails alone.
 #[derive(Deserialize)]
@@ -30,6 +35,28 @@ impl Api {
         }
         problem
     }
+
+    async fn admit<'a>(&'a self, account: &'a Account, body: &[u8]) -> Result<Deposit<'a>> {
+        let deposit = self.ration.admit(account, body.len() / SUBMISSION_BYTES).await;
+        Ok(deposit.map_err(|busy| self.refuse(busy.into()))?)
+    }
+
+    /// Answers the `sound` ones among a request's `items`, and settles for all of them.
+    async fn submit(
+        &self,
+        deposit: Deposit<'_>,
+        items: usize,
+        sound: Vec<Submission>,
+        sole: bool,
+    ) -> Vec<std::result::Result<Receipt, Refusal>> {
+        let answers =
+            if sound.is_empty() { Vec::new() } else { self.validator.submit(sound, sole).await };
+        let worths: Vec<_> = answers.iter().map(|answer| self.receipted.judge(answer)).collect();
+        let count = |worth| worths.iter().filter(|&&it| it == worth).count();
+        let (items, useful) = (items.max(1), count(Worth::Useful));
+        deposit.settle(items, useful, items - useful - count(Worth::Neither));
+        answers
+    }
 }
 
 /// Submits up to 256 submissions, and waits for a receipt or a refusal for each.
@@ -37,9 +64,14 @@ impl Api {
 /// A refusal means "not promised", never "not included". Sending again is always safe.
 #[utoipa::path(post, path = "/v1/submissions", request_body = SubmitRequest, responses(
     (status = 200, description = "An outcome for each, even if all are refusals.", body = SubmitReply),
-    (status = "default", description = "The request as a whole is `malformed` or `too_large`.", body = Problem),
+    (status = "default", description = "The request as a whole is `malformed` or `too_large`, or the validator is `busy`.", body = Problem),
 ))]
-pub(super) async fn submit_many(State(api): State<Arc<Api>>, body: Bytes) -> Result<Json> {
+pub(super) async fn submit_many(
+    State(api): State<Arc<Api>>,
+    Extension(account): Extension<Account>,
+    body: Bytes,
+) -> Result<Json> {
+    let deposit = api.admit(&account, &body).await?;
     let Envelope { submissions, sole } =
         serde_json::from_slice(&body).map_err(|why| api.refuse(malformed(why)))?;
     if submissions.len() > MAX_SUBMISSIONS {
@@ -50,9 +82,7 @@ pub(super) async fn submit_many(State(api): State<Arc<Api>>, body: Bytes) -> Res
         submissions.into_iter().map(|item| serde_json::from_str(item.get())).collect();
 
     let sound: Vec<_> = parsed.iter().flatten().copied().collect();
-    let answers =
-        if sound.is_empty() { Vec::new() } else { api.validator.submit(sound, sole).await };
-    let mut answers = answers.into_iter();
+    let mut answers = api.submit(deposit, parsed.len(), sound, sole).await.into_iter();
     let mut reply = SubmitReply::default();
     for item in parsed {
         reply.push(match item {
@@ -78,9 +108,11 @@ pub(super) struct Options {
 pub(super) async fn submit_one(
     State(api): State<Arc<Api>>,
     Query(options): Query<Options>,
+    Extension(account): Extension<Account>,
     body: Bytes,
 ) -> Result<Json> {
+    let deposit = api.admit(&account, &body).await?;
     let submission = serde_json::from_slice(&body).map_err(|why| api.refuse(malformed(why)))?;
-    let mut answers = api.validator.submit(vec![submission], options.sole == Some(true)).await;
+    let mut answers = api.submit(deposit, 1, vec![submission], options.sole == Some(true)).await;
     Ok(Json::of(&answers.pop().expect("an answer for each")?))
 }

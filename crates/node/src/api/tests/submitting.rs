@@ -2,6 +2,7 @@ use serde_json::json;
 use tidemark_types::api::{MAX_SUBMISSIONS, SubmitReply};
 
 use super::*;
+use crate::api::worth::{Receipted, Worth};
 
 impl Fixture {
     fn submission(&self, project: u32) -> Submission {
@@ -94,6 +95,18 @@ async fn a_request_that_is_unreadable_or_too_long_is_refused_whole_and_briefly()
     }
     let many = json!({"submissions": vec![api.submission(0); MAX_SUBMISSIONS + 1]});
     assert!(problem(many.to_string()).await.is(RefusalCode::TooLarge));
+}
+
+#[tokio::test]
+async fn only_a_first_receipt_is_useful_and_only_the_clients_own_faults_are_waste() {
+    let (api, receipted) = (Fixture::start(), Receipted::new());
+    let (response, _) =
+        tokio::join!(api.post("/v1/submission", json!(api.submission(0))), api.pack());
+    let receipt = Ok(parse::<Receipt>(response).await.unwrap());
+    assert_eq!([(); 2].map(|()| receipted.judge(&receipt)), [Worth::Useful, Worth::Wasted]);
+    let judge = |code: RefusalCode| receipted.judge(&Err(code.into()));
+    assert_eq!([RefusalCode::BadSignature, RefusalCode::OverQuota].map(judge), [Worth::Wasted; 2]);
+    assert_eq!([RefusalCode::Busy, RefusalCode::NoQuorum].map(judge), [Worth::Neither; 2]);
 }
 
 #[tokio::test]

@@ -1,0 +1,245 @@
+//! Bounds the work that clients can waste, without slowing those who waste none.
+//!
+//! Whether a request was worth its work is known only once the work is done. So each leaves a
+//! deposit, which comes back unless the work was wasted. Useful work earns a connection credit, and
+//! one with credit pays its own deposits and never waits. The rest borrow from one common fund,
+//! which refills at the rate that the server can afford to waste. When that runs dry they stand in
+//! line, the least overdrawn first.
+//!
+//! Nothing here depends on addresses, so sharing one costs an honest client nothing, and having many
+//! gains an attacker nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_types::{Refusal, RefusalCode};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+/// The most that the fund holds, and so the most that strangers can start at one blow.
+const FUND: i64 = 4096;
+/// The most credit that a connection can save up.
+const MAX_CREDIT: i64 = 16_384;
+/// Deeper debts are forgiven. Connections that a proxy shares with an attacker all sink this far,
+/// and then small requests go first.
+const MAX_DEBT: i64 = 1024;
+/// How long a request may stand in line. A flood is slowed by waiting for its refusals, too.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// How often the head of the line looks at the fund.
+const GLANCE: Duration = Duration::from_millis(2);
+
+/// One connection's standing. Every request carries its connection's as an extension.
+#[derive(Clone, Default)]
+pub struct Account(Arc<Mutex<Standing>>);
+
+#[derive(Default)]
+struct Standing {
+    /// Useful work, less wasted work.
+    credit: i64,
+    /// The deposits of requests in line or at work.
+    pledged: i64,
+}
+
+/// A server's common fund, and the line for it. The unit of work is the caller's choice.
+pub struct Ration {
+    per_second: u32,
+    fund: Mutex<Fund>,
+}
+
+struct Fund {
+    balance: f64,
+    refilled: Instant,
+    arrivals: u64,
+    line: BTreeMap<Rank, Arc<Notify>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    overdraft: i64,
+    size: i64,
+    arrival: u64,
+}
+
+/// Leave to do a request's work. Dropped unsettled, all of it counts as wasted: a client cannot
+/// escape the cost by hanging up.
+pub struct Deposit<'a> {
+    ration: &'a Ration,
+    account: &'a Account,
+    size: i64,
+    borrowed: bool,
+    useful: i64,
+    wasted: i64,
+}
+
+impl Ration {
+    /// Lets all clients together waste this much each second.
+    pub fn new(per_second: u32) -> Self {
+        let (balance, refilled) = (FUND as f64, Instant::now());
+        let fund = Fund { balance, refilled, arrivals: 0, line: BTreeMap::new() };
+        Self { per_second, fund: Mutex::new(fund) }
+    }
+
+    /// Takes a deposit for work of this size, in its turn, or refuses as busy if that is long in coming.
+    pub async fn admit<'a>(
+        &'a self,
+        account: &'a Account,
+        size: usize,
+    ) -> Result<Deposit<'a>, Refusal> {
+        let size = size.clamp(1, FUND as usize) as i64;
+        let overdraft = {
+            let mut standing = account.0.lock();
+            standing.pledged += size;
+            (standing.pledged - standing.credit).min(MAX_DEBT)
+        };
+        let mut deposit =
+            Deposit { ration: self, account, size, borrowed: false, useful: 0, wasted: 0 };
+        if overdraft > 0 {
+            let busy = RefusalCode::Busy.retry_after(PATIENCE.as_millis() as u64);
+            timeout(PATIENCE, self.borrow(overdraft, size)).await.map_err(|_| busy)?;
+            deposit.borrowed = true;
+        }
+        deposit.wasted = size;
+        Ok(deposit)
+    }
+
+    async fn borrow(&self, overdraft: i64, size: i64) {
+        let (place, called) = Place::join(self, overdraft, size);
+        loop {
+            match self.lend(place.rank) {
+                Some(true) => return,
+                Some(false) => sleep(GLANCE).await,
+                None => called.notified().await,
+            }
+        }
+    }
+
+    /// Whether the fund has paid for this request, if it is at the head of the line.
+    fn lend(&self, rank: Rank) -> Option<bool> {
+        let mut fund = self.fund.lock();
+        fund.line.keys().next().filter(|&&head| head == rank)?;
+        let since = std::mem::replace(&mut fund.refilled, Instant::now());
+        let refill = (fund.refilled - since).as_secs_f64() * f64::from(self.per_second);
+        fund.balance = (fund.balance + refill).min(FUND as f64);
+        let enough = fund.balance >= rank.size as f64;
+        if enough {
+            fund.balance -= rank.size as f64;
+        }
+        Some(enough)
+    }
+}
+
+/// A place in the line, given up when dropped.
+struct Place<'a> {
+    ration: &'a Ration,
+    rank: Rank,
+}
+
+impl<'a> Place<'a> {
+    /// The place, and the call that comes when it reaches the head.
+    fn join(ration: &'a Ration, overdraft: i64, size: i64) -> (Self, Arc<Notify>) {
+        let mut fund = ration.fund.lock();
+        fund.arrivals += 1;
+        let rank = Rank { overdraft, size, arrival: fund.arrivals };
+        (Self { ration, rank }, fund.line.entry(rank).or_default().clone())
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let mut fund = self.ration.fund.lock();
+        fund.line.remove(&self.rank);
+        if let Some(head) = fund.line.values().next() {
+            head.notify_one();
+        }
+    }
+}
+
+impl Deposit<'_> {
+    /// Says how many of a request's `items` were useful, and how many wasted by the client's fault.
+    pub fn settle(mut self, items: usize, useful: usize, wasted: usize) {
+        // A request costs by its size or by its items, whichever is more.
+        let items = items.max(1) as i64;
+        self.wasted = wasted as i64 * self.size.max(items) / items;
+        self.useful = useful as i64;
+    }
+}
+
+impl Drop for Deposit<'_> {
+    fn drop(&mut self) {
+        let mut standing = self.account.0.lock();
+        standing.pledged -= self.size;
+        standing.credit =
+            (standing.credit + self.useful - self.wasted).clamp(-MAX_DEBT, MAX_CREDIT);
+        drop(standing);
+        if self.borrowed {
+            self.ration.fund.lock().balance += (self.size - self.wasted) as f64;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::task::JoinSet;
+
+    use super::*;
+
+    /// Wastes all that it can for ever, and counts it.
+    fn flood(ration: &Arc<Ration>, shared: Option<&Account>) -> (JoinSet<()>, Arc<Mutex<usize>>) {
+        let (mut tasks, wasted) = (JoinSet::new(), Arc::new(Mutex::new(0)));
+        for _ in 0..100 {
+            let (ration, shared, wasted) = (ration.clone(), shared.cloned(), wasted.clone());
+            tasks.spawn(async move {
+                loop {
+                    if ration.admit(&shared.clone().unwrap_or_default(), 256).await.is_ok() {
+                        *wasted.lock() += 256;
+                    }
+                }
+            });
+        }
+        (tasks, wasted)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn waste_is_bounded_however_many_connections_hang_up_and_return() {
+        let (_flood, wasted) = flood(&Arc::new(Ration::new(1000)), None);
+        sleep(Duration::from_secs(10)).await;
+        assert!((13_000..=14_096).contains(&*wasted.lock()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_requests_pass_a_flood_from_a_new_connection_or_from_the_flooding_one() {
+        let (ration, proxy) = (Arc::new(Ration::new(1000)), Account::default());
+        let _flood = flood(&ration, Some(&proxy));
+        for _ in 0..100 {
+            sleep(Duration::from_millis(37)).await;
+            for account in [&Account::default(), &proxy] {
+                let start = Instant::now();
+                ration.admit(account, 3).await.unwrap().settle(3, 3, 0);
+                assert!(start.elapsed() < Duration::from_millis(10));
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_useful_connection_needs_no_fund_although_some_of_its_items_are_bad() {
+        let (ration, honest) = (Ration::new(0), Account::default());
+        ration.admit(&honest, 256).await.unwrap().settle(256, 256, 0);
+        drop(ration.admit(&Account::default(), FUND as usize).await.unwrap());
+        for _ in 0..1000 {
+            ration.admit(&honest, 256).now_or_never().unwrap().unwrap().settle(256, 200, 56);
+        }
+        let refusal = ration.admit(&Account::default(), 1).await.err().unwrap();
+        assert_eq!(refusal.code, RefusalCode::Busy);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn what_fails_by_no_fault_of_the_client_costs_nothing() {
+        let (ration, account) = (Ration::new(0), Account::default());
+        for _ in 0..1000 {
+            ration.admit(&account, 256).now_or_never().unwrap().unwrap().settle(250, 0, 0);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! Whether a submission was worth its work, so that the [`Ration`](tidemark_http::Ration) can tell
+//! honest connections from hostile ones.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::{AtomicU16, Ordering};
+
+use tidemark_types::{Claim, Receipt, Refusal, RefusalCode};
+
+/// Several times the claims of the epochs that are open at once.
+const SLOTS: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Worth {
+    /// It got its first receipt here.
+    Useful,
+    /// A replay, or a refusal that the client brought on itself.
+    Wasted,
+    /// The validator could not serve it.
+    Neither,
+}
+
+/// Fingerprints of the claims lately receipted. A mistake either way only misprices one submission.
+pub(super) struct Receipted {
+    hasher: RandomState,
+    slots: Box<[AtomicU16]>,
+}
+
+impl Receipted {
+    pub fn new() -> Self {
+        Self { hasher: RandomState::new(), slots: (0..SLOTS).map(|_| 0.into()).collect() }
+    }
+
+    pub fn judge(&self, answer: &Result<Receipt, Refusal>) -> Worth {
+        use RefusalCode::{Busy, NoQuorum, Recovering};
+        match answer {
+            Ok(receipt @ Receipt::Acked { .. }) if self.is_new(receipt.claim()) => Worth::Useful,
+            Err(Refusal { code: Busy | NoQuorum | Recovering, .. }) => Worth::Neither,
+            Ok(_) | Err(_) => Worth::Wasted,
+        }
+    }
+
+    fn is_new(&self, claim: &Claim) -> bool {
+        let hash = self.hasher.hash_one(claim);
+        let fingerprint = (hash >> 48) as u16 | 1;
+        self.slots[hash as usize % SLOTS].swap(fingerprint, Ordering::Relaxed) != fingerprint
+    }
+}
