@@ -9,4 +9,5 @@ mod devnet;
 mod disks;
 mod faulty;
 mod harness;
+mod hostile;
 mod network;
