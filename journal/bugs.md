@@ -48,3 +48,19 @@ What was wrong, how it was found, and what changed.
   it. A liar forked its lane, got an honest digest to another honest validator before its owner did, and
   withheld the fork. With the liar's own digest held back too, no quorum of digests could be gathered.
   Everyone whose copy is accepted, the owner included, now counts as a holder.
+- **A restart after a failed sync could build on bytes that were never on disk** (failing syncs under real
+  processes). If the cut that followed failed too, the next run found the frame in the cache and took it for
+  synced. The anchor log confirmed a batch that a power cut would have taken, and a validator forgot. A start
+  now writes again what is in doubt ([storage.md](storage.md)).
+- **A failed sync of a mended batch was only logged** (review), and the validator went on writing to that
+  file. It now stops. And a new folder whose name could not be synced was left for the next run to trust.
+- **Nobody could catch up past a batch of over 64 MiB, or be rescued past it** (review, then real processes).
+  With a distinct hash an entry takes about 36 bytes, so ten of Quarry's 25 lanes, filled, are enough, and one
+  lane at tenfold. Raising the limit would have let each liar make us hold gigabytes. Sending in pieces bounds
+  the sender's memory too, but needs state on both sides and reads of part of a record. The batch's signed header
+  now sets the limit, so a liar can cost no more than a batch that exists.
+- **After a rescue the mesh could stall for good** (review, then real processes), if some validators had a recent
+  batch hollow and others whole. Given one of its submissions again, the first listed it as late and the second
+  left it out, and neither batch had a quorum. Fetching the entries and signing again could have made two final
+  batches, and leaving out all old submissions would have broken receipts. Now nobody goes by a batch from before
+  the rescue, at the price of a second, late listing.

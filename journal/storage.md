@@ -63,6 +63,18 @@ old disk, which recovery handles anyway.
   frame records where the journal then began. And a reused segment is full of well-formed old frames,
   so each checksum is seeded with the frame's offset.
 
+- We thought that cutting off a failed append was enough. After a failed sync Linux marks the pages
+  clean and goes on showing them, and a disk that fails a sync may well fail the cut. The next run then
+  read a sound frame, synced with success, and built on bytes that no disk held. Opening now writes the
+  journal's last group again, and the archive's records after its last mark.
+
+## How failures are tested
+
+A small library, preloaded into the real program, keeps a second copy of each file that only syncs
+reach, and fails the n-th write, sync, cut or rename. A device that fails to order would need root, and
+hooks in the store would test a program that nobody runs. It does not model a lost file *name*, and it
+needs Linux and a program that is linked dynamically.
+
 ## What it costs
 
 Damage deep in the archive is found only when that batch is read. That batch alone is then fetched

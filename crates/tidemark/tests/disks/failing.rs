@@ -72,7 +72,11 @@ impl<'a> Trial<'a> {
 
     async fn suffer(&self, fault: Fault) {
         eprintln!("{fault:?}");
-        self.platter.expect_stop(fault, async || _ = self.shown().await).await;
+        let watch = async || {
+            self.shown().await;
+            self.assert_nothing_is_forgotten();
+        };
+        self.platter.expect_stop(fault, watch).await;
         self.assert_acks_are_durable();
         if matches!(fault.fate, Fate::Lost | Fate::Kept) {
             self.platter.cut_power();
@@ -86,7 +90,7 @@ impl<'a> Trial<'a> {
     async fn go_on(&self) {
         self.platter.launch(None);
         self.rig.mesh.until_ready(self.node, PATIENCE).await.unwrap();
-        assert!(!self.rig.log(self.node).contains("recovering"), "it forgot what its peers saw");
+        self.assert_nothing_is_forgotten();
         let epoch = self.traffic.expect_receipt(self.rig).await;
         until("a new batch", async || self.shown().await.filter(|&last| last >= epoch)).await;
     }
@@ -96,6 +100,11 @@ impl<'a> Trial<'a> {
         let last = self.server().latest_header().await.ok()??.batch.header.epoch;
         assert!(last.0 < self.platter.durable_batches(), "epoch {last} is shown, and not on disk");
         Some(last)
+    }
+
+    /// Every packet says how far its sender's journal is synced, and peers hold it to that.
+    fn assert_nothing_is_forgotten(&self) {
+        assert!(!self.rig.log(self.node).contains("recovering"), "it forgot what its peers saw");
     }
 
     fn assert_acks_are_durable(&self) {
@@ -182,7 +191,7 @@ async fn a_validator_that_cannot_begin_or_retire_a_segment_stops_and_loses_nothi
 }
 
 /// Pads the victim's last segment to its full 16 MiB, by repeating a record that says nothing new.
-/// Whatever else a start would clear away goes too, so that it syncs the journal's folder just once.
+/// Opening the journal also removes its spares, so the next start syncs its folder just once.
 fn fill_segment(rig: &Rig) {
     let (mut journal, groups) = Journal::open(&rig.data(0), u64::MAX).unwrap();
     let mut records = groups.iter().flat_map(|group| decode::<Vec<Record>>(group).unwrap());
