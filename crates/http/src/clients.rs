@@ -17,7 +17,7 @@ const SMALL_BYTES: usize = 16 * 1024;
 
 /// One connection.
 pub(crate) struct Client {
-    address: IpAddr,
+    pub address: IpAddr,
     pub connected: Instant,
     progress: Mutex<Option<Instant>>,
     eviction: Notify,

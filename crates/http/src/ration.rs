@@ -6,10 +6,11 @@
 //! which refills at the rate that the server can afford to waste. When that runs dry they stand in
 //! line, the least overdrawn first.
 //!
-//! Nothing here depends on addresses, so sharing one costs an honest client nothing, and having many
-//! gains an attacker nothing.
+//! Addresses only break ties in the line. So having many wins an attacker no more work, and sharing
+//! one with it costs a connection in credit nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,14 +26,25 @@ const MAX_CREDIT: i64 = 16_384;
 /// Deeper debts are forgiven. Connections that a proxy shares with an attacker all sink this far,
 /// and then small requests go first.
 const MAX_DEBT: i64 = 1024;
+/// Sizes up to this rank alike, or a flood of the very smallest would outrank every honest request.
+const SMALL: i64 = 8;
 /// How long a request may stand in line. A flood is slowed by waiting for its refusals, too.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How often the head of the line looks at the fund.
 const GLANCE: Duration = Duration::from_millis(2);
 
 /// One connection's standing. Every request carries its connection's as an extension.
-#[derive(Clone, Default)]
-pub struct Account(Arc<Mutex<Standing>>);
+#[derive(Clone)]
+pub struct Account {
+    address: IpAddr,
+    standing: Arc<Mutex<Standing>>,
+}
+
+impl Account {
+    pub(crate) fn new(address: IpAddr) -> Self {
+        Self { address, standing: Arc::default() }
+    }
+}
 
 #[derive(Default)]
 struct Standing {
@@ -53,12 +65,16 @@ struct Fund {
     refilled: Instant,
     arrivals: u64,
     line: BTreeMap<Rank, Arc<Notify>>,
+    /// How many in the line are from each address.
+    crowds: HashMap<IpAddr, u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     overdraft: i64,
     size: i64,
+    /// The order of magnitude of its address's crowd, when it came.
+    crowd: u32,
     arrival: u64,
 }
 
@@ -77,7 +93,8 @@ impl Ration {
     /// Lets all clients together waste this much each second.
     pub fn new(per_second: u32) -> Self {
         let (balance, refilled) = (FUND as f64, Instant::now());
-        let fund = Fund { balance, refilled, arrivals: 0, line: BTreeMap::new() };
+        let fund =
+            Fund { balance, refilled, arrivals: 0, line: BTreeMap::new(), crowds: HashMap::new() };
         Self { per_second, fund: Mutex::new(fund) }
     }
 
@@ -89,7 +106,7 @@ impl Ration {
     ) -> Result<Deposit<'a>, Refusal> {
         let size = size.clamp(1, FUND as usize) as i64;
         let overdraft = {
-            let mut standing = account.0.lock();
+            let mut standing = account.standing.lock();
             standing.pledged += size;
             (standing.pledged - standing.credit).min(MAX_DEBT)
         };
@@ -97,17 +114,19 @@ impl Ration {
             Deposit { ration: self, account, size, borrowed: false, useful: 0, wasted: 0 };
         if overdraft > 0 {
             let busy = RefusalCode::Busy.retry_after(PATIENCE.as_millis() as u64);
-            timeout(PATIENCE, self.borrow(overdraft, size)).await.map_err(|_| busy)?;
+            timeout(PATIENCE, self.borrow(account.address, overdraft, size))
+                .await
+                .map_err(|_| busy)?;
             deposit.borrowed = true;
         }
         deposit.wasted = size;
         Ok(deposit)
     }
 
-    async fn borrow(&self, overdraft: i64, size: i64) {
-        let (place, called) = Place::join(self, overdraft, size);
+    async fn borrow(&self, address: IpAddr, overdraft: i64, size: i64) {
+        let (place, called) = Place::join(self, address, overdraft, size);
         loop {
-            match self.lend(place.rank) {
+            match self.lend(place.rank, size) {
                 Some(true) => return,
                 Some(false) => sleep(GLANCE).await,
                 None => called.notified().await,
@@ -116,15 +135,15 @@ impl Ration {
     }
 
     /// Whether the fund has paid for this request, if it is at the head of the line.
-    fn lend(&self, rank: Rank) -> Option<bool> {
+    fn lend(&self, rank: Rank, size: i64) -> Option<bool> {
         let mut fund = self.fund.lock();
         fund.line.keys().next().filter(|&&head| head == rank)?;
         let since = std::mem::replace(&mut fund.refilled, Instant::now());
         let refill = (fund.refilled - since).as_secs_f64() * f64::from(self.per_second);
         fund.balance = (fund.balance + refill).min(FUND as f64);
-        let enough = fund.balance >= rank.size as f64;
+        let enough = fund.balance >= size as f64;
         if enough {
-            fund.balance -= rank.size as f64;
+            fund.balance -= size as f64;
         }
         Some(enough)
     }
@@ -133,16 +152,19 @@ impl Ration {
 /// A place in the line, given up when dropped.
 struct Place<'a> {
     ration: &'a Ration,
+    address: IpAddr,
     rank: Rank,
 }
 
 impl<'a> Place<'a> {
     /// The place, and the call that comes when it reaches the head.
-    fn join(ration: &'a Ration, overdraft: i64, size: i64) -> (Self, Arc<Notify>) {
+    fn join(ration: &'a Ration, address: IpAddr, overdraft: i64, size: i64) -> (Self, Arc<Notify>) {
         let mut fund = ration.fund.lock();
         fund.arrivals += 1;
-        let rank = Rank { overdraft, size, arrival: fund.arrivals };
-        (Self { ration, rank }, fund.line.entry(rank).or_default().clone())
+        let crowd = fund.crowds.entry(address).and_modify(|crowd| *crowd += 1).or_insert(1).ilog2();
+        let (overdraft, size) = (overdraft.max(SMALL), size.max(SMALL));
+        let rank = Rank { overdraft, size, crowd, arrival: fund.arrivals };
+        (Self { ration, address, rank }, fund.line.entry(rank).or_default().clone())
     }
 }
 
@@ -150,6 +172,9 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut fund = self.ration.fund.lock();
         fund.line.remove(&self.rank);
+        if let Some(crowd @ 2..) = fund.crowds.remove(&self.address) {
+            fund.crowds.insert(self.address, crowd - 1);
+        }
         if let Some(head) = fund.line.values().next() {
             head.notify_one();
         }
@@ -168,7 +193,7 @@ impl Deposit<'_> {
 
 impl Drop for Deposit<'_> {
     fn drop(&mut self) {
-        let mut standing = self.account.0.lock();
+        let mut standing = self.account.standing.lock();
         standing.pledged -= self.size;
         standing.credit =
             (standing.credit + self.useful - self.wasted).clamp(-MAX_DEBT, MAX_CREDIT);
@@ -186,15 +211,23 @@ mod tests {
 
     use super::*;
 
+    fn newcomer(host: u8) -> Account {
+        Account::new([10, 0, 0, host].into())
+    }
+
     /// Wastes all that it can for ever, and counts it.
-    fn flood(ration: &Arc<Ration>, shared: Option<&Account>) -> (JoinSet<()>, Arc<Mutex<usize>>) {
+    fn flood(
+        ration: &Arc<Ration>,
+        shared: Option<&Account>,
+        size: usize,
+    ) -> (JoinSet<()>, Arc<Mutex<usize>>) {
         let (mut tasks, wasted) = (JoinSet::new(), Arc::new(Mutex::new(0)));
         for _ in 0..100 {
             let (ration, shared, wasted) = (ration.clone(), shared.cloned(), wasted.clone());
             tasks.spawn(async move {
                 loop {
-                    if ration.admit(&shared.clone().unwrap_or_default(), 256).await.is_ok() {
-                        *wasted.lock() += 256;
+                    if ration.admit(&shared.clone().unwrap_or(newcomer(1)), size).await.is_ok() {
+                        *wasted.lock() += size;
                     }
                 }
             });
@@ -204,18 +237,18 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn waste_is_bounded_however_many_connections_hang_up_and_return() {
-        let (_flood, wasted) = flood(&Arc::new(Ration::new(1000)), None);
+        let (_flood, wasted) = flood(&Arc::new(Ration::new(1000)), None, 256);
         sleep(Duration::from_secs(10)).await;
         assert!((13_000..=14_096).contains(&*wasted.lock()));
     }
 
     #[tokio::test(start_paused = true)]
     async fn small_requests_pass_a_flood_from_a_new_connection_or_from_the_flooding_one() {
-        let (ration, proxy) = (Arc::new(Ration::new(1000)), Account::default());
-        let _flood = flood(&ration, Some(&proxy));
+        let (ration, proxy) = (Arc::new(Ration::new(1000)), newcomer(1));
+        let _flood = flood(&ration, Some(&proxy), 256);
         for _ in 0..100 {
             sleep(Duration::from_millis(37)).await;
-            for account in [&Account::default(), &proxy] {
+            for account in [&newcomer(1), &proxy] {
                 let start = Instant::now();
                 ration.admit(account, 3).await.unwrap().settle(3, 3, 0);
                 assert!(start.elapsed() < Duration::from_millis(10));
@@ -224,20 +257,32 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_flood_of_the_smallest_requests_delays_only_its_own_address_and_starves_nobody() {
+        let ration = Arc::new(Ration::new(1000));
+        let _flood = flood(&ration, None, 1);
+        sleep(Duration::from_secs(1)).await;
+        for (host, within_ms) in [(2, 10), (1, 200)] {
+            let start = Instant::now();
+            ration.admit(&newcomer(host), 3).await.unwrap().settle(3, 3, 0);
+            assert!(start.elapsed() < Duration::from_millis(within_ms));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_useful_connection_needs_no_fund_although_some_of_its_items_are_bad() {
-        let (ration, honest) = (Ration::new(0), Account::default());
+        let (ration, honest) = (Ration::new(0), newcomer(1));
         ration.admit(&honest, 256).await.unwrap().settle(256, 256, 0);
-        drop(ration.admit(&Account::default(), FUND as usize).await.unwrap());
+        drop(ration.admit(&newcomer(1), FUND as usize).await.unwrap());
         for _ in 0..1000 {
             ration.admit(&honest, 256).now_or_never().unwrap().unwrap().settle(256, 200, 56);
         }
-        let refusal = ration.admit(&Account::default(), 1).await.err().unwrap();
+        let refusal = ration.admit(&newcomer(1), 1).await.err().unwrap();
         assert_eq!(refusal.code, RefusalCode::Busy);
     }
 
     #[tokio::test(start_paused = true)]
     async fn what_fails_by_no_fault_of_the_client_costs_nothing() {
-        let (ration, account) = (Ration::new(0), Account::default());
+        let (ration, account) = (Ration::new(0), newcomer(1));
         for _ in 0..1000 {
             ration.admit(&account, 256).now_or_never().unwrap().unwrap().settle(250, 0, 0);
         }

@@ -136,7 +136,7 @@ impl Server {
     }
 
     async fn speak_http(&self, socket: TcpStream, seat: Arc<Seat>) {
-        let account = Account::default();
+        let account = Account::new(seat.client.address);
         let service = service_fn(|mut request: Request<_>| {
             request.extensions_mut().insert(account.clone());
             let answer = exchange(request, self.router.clone(), seat.clone(), self.limits);

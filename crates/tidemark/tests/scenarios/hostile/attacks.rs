@@ -18,6 +18,8 @@ use tokio::time::sleep;
 const CONNECTIONS: usize = 8;
 /// Together, more full requests than a validator's desk has room for.
 const REQUESTS: usize = 256;
+/// The attackers hold the first so many of the spare keys.
+pub const HOSTILE_KEYS: u32 = 5;
 pub const CROWD: usize = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,7 +100,8 @@ impl Attack {
     /// What it sends in `epoch`: bodies, or for some attacks the bytes of whole connections.
     pub fn prepare(self, genesis: &Genesis, epoch: Epoch) -> Vec<Vec<u8>> {
         let spare = genesis.charter().submitters.len() as u32 - SPARE_SUBMITTERS;
-        let keys: Vec<_> = (0..5).map(|key| submitter_key(DEFAULT_SEED, spare + key)).collect();
+        let keys: Vec<_> =
+            (0..HOSTILE_KEYS).map(|key| submitter_key(DEFAULT_SEED, spare + key)).collect();
         let sign = |key: usize, nth: usize, forged: bool| {
             let (project, submitter) = (ProjectId(0), SubmitterId(spare + key as u32));
             let hash = content_hash(project, epoch, nth as u64);
@@ -143,6 +146,7 @@ impl Attack {
             Self::Huge => (64, 20),
             Self::SparseForgeries => (16, 10),
             Self::Deluge => (CROWD / 2, 0),
+            Self::PettyForgers => (2000, 0),
             Self::Strangers => (1200, 200),
             Self::Idle | Self::Slow => (CROWD / targets.len(), 1000),
             _ => (REQUESTS, 0),

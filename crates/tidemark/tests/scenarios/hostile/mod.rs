@@ -1,12 +1,14 @@
 //! Hostile clients beside honest load, and what the honest ones pay.
 
 mod attacks;
+mod newcomers;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 use std::{fmt, fs};
 
+use futures_util::future::join_all;
 use tidemark_client::unix_ms;
 use tidemark_lab::audit;
 use tidemark_lab::load::{self, Plan};
@@ -15,6 +17,7 @@ use tidemark_lab::record::{self, Conditions, Outcome, Record};
 use tidemark_lab::workload::{DEFAULT_SEED, Spec, Trace, Workload};
 use tidemark_types::{Epoch, SubmitterId};
 use tokio::runtime::Builder;
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use self::attacks::{Answers, Attack, CROWD, Target};
@@ -33,12 +36,18 @@ struct Round {
 /// What a round cost the honest clients, and the first validator in memory. Half of them ask it first.
 struct Cost {
     attack: Attack,
-    receipted: f64,
-    p50_ms: u32,
-    p99_ms: u32,
+    load: Waits,
+    /// Newcomers at the attackers' address, and at another.
+    newcomers: [Waits; 2],
     lag_ms: u64,
     rss_mb: u64,
     answers: BTreeMap<String, u64>,
+}
+
+struct Waits {
+    receipted: f64,
+    p50_ms: u32,
+    p99_ms: u32,
 }
 
 #[tokio::test]
@@ -68,7 +77,7 @@ async fn hostile_clients_get_clear_errors_and_cost_honest_ones_little() {
         let count = |answer| cost.answers.get(answer).copied().unwrap_or(0);
         assert!(count(expected) > 0, "{cost}");
         // A client turns to another validator after 700 ms, which would hide the harm.
-        assert!(cost.receipted == 1.0 && cost.p50_ms < 500, "{cost}");
+        assert!(cost.load.receipted == 1.0 && cost.load.p50_ms < 500, "{cost}");
         assert!(cost.lag_ms < EPOCH_MS && cost.rss_mb < 1024, "{cost}");
         match attack {
             DenseForgeries | FreshForgers | FloodingKey | Replays => {
@@ -76,6 +85,7 @@ async fn hostile_clients_get_clear_errors_and_cost_honest_ones_little() {
                 let ration = 4096 + 5000 * (EPOCH_MS / 1000 + 1);
                 let served = count("bad_signature") + count("over_quota") + count("accepted");
                 assert!(256 * served <= targets as u64 * ration && count("busy") > 0, "{cost}");
+                assert!(cost.newcomers.iter().all(|waits| waits.receipted == 1.0), "{cost}");
             }
             Strangers => assert!(cost.answers.keys().eq(["closed", "connected"]), "{cost}"),
             Idle | Slow => assert!(count("connected") >= CROWD as u64, "{cost}"),
@@ -128,14 +138,16 @@ async fn besiege(program: &str, spec: Spec, rounds: &[Round]) -> Vec<Cost> {
     assert_eq!(audit::violations(&record), []);
     let figures = audit::figures(&record);
     assert_eq!((figures.epochs as u64, figures.unsettled), (epochs, 0));
+    let costs = join_all(played.into_iter().map(|played| played.cost(&record, &figures))).await;
     clear_away(mesh);
-    played.into_iter().map(|played| played.cost(&record, &figures)).collect()
+    costs
 }
 
 struct Played {
     attack: Attack,
     epochs: Range<Epoch>,
     rss_mb: u64,
+    newcomers: [JoinHandle<Vec<u32>>; 2],
     answers: Answers,
 }
 
@@ -153,6 +165,11 @@ async fn play(mesh: &Mesh, mut epoch: Epoch, rounds: &[Round]) -> Vec<Played> {
             let _entered = hostile.enter();
             attack.launch(payloads, &targets[..aim], &answers)
         };
+        let newcomers = [1, 2].map(|host| {
+            let (genesis, from) = (genesis.clone(), [127, 0, 0, host].into());
+            let (to, until_ms) = (targets[0].api, genesis.start_ms(epochs.end));
+            tokio::spawn(async move { newcomers::ask(&genesis, from, to, until_ms).await })
+        });
         // It goes on past its last cutoff, so that it meets that epoch's agreement too.
         let mut rss_mb = 0;
         while unix_ms() < genesis.start_ms(epochs.end) + 300 {
@@ -160,7 +177,7 @@ async fn play(mesh: &Mesh, mut epoch: Epoch, rounds: &[Round]) -> Vec<Played> {
             rss_mb = rss_mb.max(resident_mb(mesh));
         }
         epoch = epochs.end;
-        played.push(Played { attack, epochs, rss_mb, answers });
+        played.push(Played { attack, epochs, rss_mb, newcomers, answers });
     }
     hostile.shutdown_background();
     played
@@ -180,21 +197,19 @@ fn resident_mb(mesh: &Mesh) -> u64 {
 }
 
 impl Played {
-    fn cost(self, record: &Record, figures: &audit::Figures) -> Cost {
+    async fn cost(self, record: &Record, figures: &audit::Figures) -> Cost {
         let during = |at_ms| self.epochs.contains(&record.genesis.epoch_at(at_ms));
         let sends = record.sends.iter().filter(|sent| !sent.forged && during(sent.at_ms));
         let wait_ms = |outcome| match outcome {
             Outcome::Receipt { wait_us, .. } => wait_us / 1000,
             Outcome::Refused(_) | Outcome::Unanswered => u32::MAX,
         };
-        let mut waits: Vec<_> = sends.map(|sent| wait_ms(sent.outcome)).collect();
-        waits.sort_unstable();
+        let [near, far] = self.newcomers;
         let lags = figures.lag_by_epoch.iter().filter(|lag| self.epochs.contains(&lag.epoch));
         Cost {
             attack: self.attack,
-            receipted: waits.partition_point(|&wait| wait < u32::MAX) as f64 / waits.len() as f64,
-            p50_ms: waits[waits.len() / 2],
-            p99_ms: waits[waits.len() * 99 / 100],
+            load: Waits::of(sends.map(|sent| wait_ms(sent.outcome)).collect()),
+            newcomers: [near.await, far.await].map(|waits| Waits::of(waits.unwrap())),
             lag_ms: lags.map(|lag| lag.lag_ms).max().expect("every epoch is anchored"),
             rss_mb: self.rss_mb,
             answers: self.answers.counts(),
@@ -202,10 +217,28 @@ impl Played {
     }
 }
 
+impl Waits {
+    fn of(mut waits: Vec<u32>) -> Self {
+        waits.sort_unstable();
+        Self {
+            receipted: waits.partition_point(|&wait| wait < u32::MAX) as f64 / waits.len() as f64,
+            p50_ms: waits[waits.len() / 2],
+            p99_ms: waits[waits.len() * 99 / 100],
+        }
+    }
+}
+
+impl fmt::Display for Waits {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { receipted, p50_ms, p99_ms } = self;
+        write!(f, "{receipted:.3} receipted, p50 {p50_ms} ms, p99 {p99_ms} ms")
+    }
+}
+
 impl fmt::Display for Cost {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { attack, receipted, p50_ms, p99_ms, lag_ms, rss_mb, answers } = self;
-        write!(f, "{attack:?}: {receipted:.4} receipted, p50 {p50_ms} ms, p99 {p99_ms} ms, ")?;
+        let Self { attack, load, newcomers: [near, far], lag_ms, rss_mb, answers } = self;
+        write!(f, "{attack:?}: {load}; newcomers {near}; from elsewhere {far}; ")?;
         write!(f, "lag {lag_ms} ms, {rss_mb} MB; the attackers got {answers:?}")
     }
 }
