@@ -245,7 +245,14 @@ def slander(facts: Facts) -> Doctored:
 def leaky_bars(facts: Facts) -> Doctored:
     last, newest = facts.anchored[max(facts.anchored)], "batch.header.schedule.open.-1.barred"
     yield "a bar lifted early", edit(facts, last, newest, lambda _: [])
-    yield "acks despite a bar", edit(facts, line(facts), newest, lambda _: [*facts.validators])
+    parcels = (a.receipt["parcel"] for a in facts.receipts if a.receipt["kind"] == "acked")
+    acked = {parcel["header"]["epoch"] for parcel in parcels}
+    opener = first(
+        batch
+        for epoch, batch in facts.anchored.items()
+        if facts.header(epoch)["schedule"]["open"][-1]["epoch"] in acked
+    )
+    yield "acks despite a bar", edit(facts, opener, newest, lambda _: [*facts.validators])
 
 
 @against(safety.refusals_are_truthful)
