@@ -24,6 +24,8 @@ pub struct Tuning {
     pub silence_ms: u64,
     /// The least time to wait for a peer before trying another way: over the longest round trip.
     pub patience_ms: u64,
+    /// How long submissions may queue, here and at our peers, before the desk takes fewer.
+    pub queue_ms: u64,
     /// How long an epoch may be stuck before all votes are sent again.
     pub repeat_ms: u64,
     /// How long a request may wait for its receipts.
@@ -41,6 +43,7 @@ impl Default for Tuning {
             heartbeat_ms: 250,
             silence_ms: 1500,
             patience_ms: 400,
+            queue_ms: 400,
             repeat_ms: 1500,
             request_ms: 15_000,
             skew_ms: 2500,
@@ -59,6 +62,8 @@ pub(crate) struct Context {
     pub unix_ms: u64,
     /// How long our parcels have lately taken to gather a quorum of acks, at worst.
     pub round_trip_ms: u64,
+    /// How long honest peers' parcels are waiting here for their checks.
+    pub backlog_ms: u64,
     /// The peers that kept an agreement waiting for something that they claimed to hold.
     pub unhelpful: ValidatorSet,
     pub out: Outbox,
@@ -94,7 +99,7 @@ impl Context {
     /// so a mesh that is slow from load would only get slower if this did not grow with it.
     pub fn patience_ms(&self) -> u64 {
         let least = self.tuning.patience_ms;
-        (self.round_trip_ms * 5 / 4).clamp(least, 8 * least)
+        (self.round_trip_ms * 5 / 4 + self.backlog_ms).clamp(least, 8 * least)
     }
 
     /// How long a peer's parcel waits for others. Far apart, parcels of one beat come spread out,

@@ -81,6 +81,7 @@ impl Network {
             now: 0,
             unix_ms: 0,
             round_trip_ms: 0,
+            backlog_ms: 0,
             unhelpful: ValidatorSet::EMPTY,
             out,
         }

@@ -11,6 +11,9 @@ const ALLOWANCE: i64 = 2000;
 /// about 4 MB of parcels a second, and 10 MB of batches.
 const RENEWAL: [i64; 3] = [ALLOWANCE, ALLOWANCE / 16, ALLOWANCE / 4];
 
+/// How much further off a peer may seem with each heartbeat. Queues grow faster, and so don't count.
+const DRIFT_MS: u64 = 20;
+
 /// A peer has an allowance for each. Liars can make an honest peer fetch a great deal, and that
 /// must not cost it its votes.
 #[derive(Clone, Copy)]
@@ -25,11 +28,15 @@ pub(crate) struct Peers {
     peers: Vec<Peer>,
     /// What we add to our clock.
     correction_ms: i64,
+    /// The round trip to the nearest quorum, as of the last heartbeat.
+    distance_ms: u64,
 }
 
 #[derive(Default)]
 struct Peer {
     last: Option<Report>,
+    /// About the shortest recent round trip of heartbeats, which is what distance alone costs.
+    round_trip_ms: Option<u64>,
     /// By account.
     spent: [i64; 3],
 }
@@ -50,6 +57,7 @@ impl Peers {
         Self {
             peers: cx.committee().members().map(|_| Peer::default()).collect(),
             correction_ms: 0,
+            distance_ms: 0,
         }
     }
 
@@ -62,7 +70,13 @@ impl Peers {
             least_lead_ms: heartbeat.unix_ms.checked_signed_diff(now.unix_ms).unwrap_or(i64::MAX),
             most_lead_ms: heartbeat.your_lead_ms.map(i64::saturating_neg),
         };
-        let before = self.peers[from.index()].last.replace(report);
+        let peer = &mut self.peers[from.index()];
+        if let Some(most_lead_ms) = report.most_lead_ms {
+            let sample = most_lead_ms.saturating_sub(report.least_lead_ms).max(0) as u64;
+            let most = peer.round_trip_ms.map_or(sample, |known| known + DRIFT_MS);
+            peer.round_trip_ms = Some(sample.min(most).min(u32::MAX.into()));
+        }
+        let before = peer.last.replace(report);
         report.phase == Phase::Serving && before.is_none_or(|before| before.phase != Phase::Serving)
     }
 
@@ -76,7 +90,7 @@ impl Peers {
         within
     }
 
-    /// Once a heartbeat: renews the allowances, and follows the peers' clocks if ours is far out.
+    /// Once a heartbeat: renews the allowances, and takes stock of the peers' distances and clocks.
     pub fn tick(&mut self, cx: &mut Context) {
         for (spent, renewal) in
             self.peers.iter_mut().flat_map(|peer| peer.spent.iter_mut().zip(RENEWAL))
@@ -84,6 +98,23 @@ impl Peers {
             *spent = (*spent - renewal).max(0);
         }
 
+        self.measure_distance(cx);
+        self.follow_clocks(cx);
+    }
+
+    /// Whatever liars claim, the result lies between the round trips of two honest validators.
+    fn measure_distance(&mut self, cx: &Context) {
+        let reachable = self.reachable(cx);
+        let peers = reachable.iter().filter_map(|peer| self.peers[peer.index()].round_trip_ms);
+        let mut round_trips: Vec<_> = peers.chain([0]).collect();
+        round_trips.sort_unstable();
+        if let Some(&distance_ms) = round_trips.get(cx.committee().quorum() - 1) {
+            self.distance_ms = distance_ms;
+        }
+    }
+
+    /// Follows the peers' clocks if ours is far out.
+    fn follow_clocks(&mut self, cx: &mut Context) {
         let (mut least, mut most): (Vec<_>, Vec<_>) = self
             .fresh(cx)
             .filter_map(|(_, report)| Some((report.least_lead_ms, report.most_lead_ms?)))
@@ -105,6 +136,10 @@ impl Peers {
             self.correction_ms = correction;
             cx.report(Event::ClockCorrected(correction));
         }
+    }
+
+    pub fn distance_ms(&self) -> u64 {
+        self.distance_ms
     }
 
     pub fn correction_ms(&self) -> i64 {

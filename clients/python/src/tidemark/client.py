@@ -34,6 +34,7 @@ T = TypeVar("T")
 # Refusals that no wait and no other honest validator will change.
 _FINAL = {"malformed", "bad_signature", "unknown_submitter", "unknown_project", "too_late"}
 _PAUSE_S = 0.25
+_LONGEST_PAUSE_S = 8.0
 
 
 class Unavailable(TimeoutError):
@@ -149,16 +150,17 @@ class Client:
 
     def _ask(self, ask: Callable[[str], T], timeout: float, good: Callable[[T], bool]) -> T:
         """The first good answer; or a poor one, once an honest validator had no better."""
-        end = time.monotonic() + timeout
+        end, pause = time.monotonic() + timeout, _PAUSE_S
         while True:
             poor: list[T] = []
             refusals: Counter[str] = Counter()
-            failure = None
+            failure, busy = None, 0
             for server, answer in in_turn(self.validators, ask, self.patience):
                 if isinstance(answer, Refused) and answer.code in _FINAL:
                     refusals[answer.code] += 1
                     if refusals[answer.code] > self.genesis.faults and not poor:
                         raise answer
+                busy += isinstance(answer, Refused) and answer.code == "busy"
                 if isinstance(answer, Exception):
                     failure = answer
                 elif good(answer):
@@ -166,13 +168,18 @@ class Client:
                     return answer
                 else:
                     poor.append(answer)
-                if len(poor) > self.genesis.faults or time.monotonic() > end:
+                if max(len(poor), busy) > self.genesis.faults or time.monotonic() > end:
                     break
             if poor:
                 return poor[0]
             if time.monotonic() > end:
                 raise Unavailable(f"no validator could answer; the last: {failure}") from failure
-            time.sleep(_PAUSE_S)
+            if busy > self.genesis.faults:
+                # The mesh is overloaded, and even refusing costs it something. Come back later,
+                # and to other validators, since a few may be all that are busy.
+                pause = min(4 * pause, _LONGEST_PAUSE_S)
+                self.validators = self.validators[busy:] + self.validators[:busy]
+            time.sleep(min(pause * random.uniform(0.5, 1.5), max(0, end - time.monotonic())))
 
 
 class Submitter:

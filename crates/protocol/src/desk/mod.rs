@@ -1,10 +1,11 @@
 //! The front desk: from a client's request to its receipts.
 //!
-//! A submission is screened, waits for the next beat, has its signature checked with all the others
-//! of that beat, and is then [routed](route): to a receipt that exists already, to a parcel that holds
-//! a copy, or into a new parcel. If the parcel that it waits on fails it, it is routed again.
+//! A submission is screened, passes the [gate], waits for the next beat, has its signature checked with
+//! all the others of that beat, and is then [routed](route): to a receipt that exists already, to a parcel
+//! that holds a copy, or into a new parcel. If the parcel that it waits on fails it, it is routed again.
 
 mod crowds;
+mod gate;
 mod requests;
 mod route;
 
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 use tidemark_types::{Checks, Epoch, Genesis, Refusal, RefusalCode, Submission, ValidatorSet};
 
 use self::crowds::Crowds;
+use self::gate::Gate;
 use self::requests::{Requests, Slot};
 use crate::context::{Context, Metronome};
 use crate::epoch::OpenEpoch;
@@ -30,6 +32,10 @@ pub(crate) struct Waiter {
     submission: Submission,
     /// The steady time at which it came.
     since: u64,
+    /// When it came, or last stopped waiting for something other than its turn.
+    in_line_since: u64,
+    /// A parcel of ours was packed for it.
+    packed: bool,
     /// Its client sent it to this validator only.
     sole: bool,
     /// Another lane has failed it once, so it will rely on no lane but ours.
@@ -43,6 +49,8 @@ pub(crate) struct Floor<'a> {
     pub epochs: &'a mut BTreeMap<Epoch, OpenEpoch>,
     pub ledger: &'a Ledger,
     pub reachable: ValidatorSet,
+    /// The round trip to a quorum, when nothing queues.
+    pub distance_ms: u64,
     /// The lanes that closed late in the last epoch.
     pub tardy: ValidatorSet,
     /// Our lane must stay empty in the open epochs before this one.
@@ -51,6 +59,7 @@ pub(crate) struct Floor<'a> {
 
 #[derive(Default)]
 pub(crate) struct Desk {
+    gate: Gate,
     requests: Requests,
     unchecked: Vec<Waiter>,
     /// How many jobs are checking signatures.
@@ -73,7 +82,7 @@ impl Desk {
 
     /// Takes a request, or answers all of it with `refusal`.
     pub fn admit(&mut self, cx: &mut Context, request: Request, refusal: Option<Refusal>) {
-        let full = self.waiting() > 4 * cx.limits().lead_submissions as usize;
+        let full = !self.gate.admits(cx, self.waiting());
         let refusal = refusal.or(full.then(|| RefusalCode::Busy.retry_after(cx.patience_ms())));
         let slots = self.requests.open(cx, request.ticket, request.submissions.len());
         for (slot, submission) in slots.zip(request.submissions) {
@@ -83,6 +92,8 @@ impl Desk {
                     slot,
                     submission,
                     since: cx.now,
+                    in_line_since: cx.now,
+                    packed: false,
                     sole: request.sole,
                     wary: false,
                     not_before: Epoch(0),
@@ -96,12 +107,14 @@ impl Desk {
         forged.into_iter().for_each(|waiter| {
             self.requests.answer(cx, waiter.slot, Err(RefusalCode::BadSignature.into()))
         });
-        self.requeue(genuine);
+        self.queue.extend(genuine);
+        self.stirred = true;
     }
 
-    /// Has submissions routed in this step.
-    pub fn requeue(&mut self, waiters: impl IntoIterator<Item = Waiter>) {
-        self.queue.extend(waiters);
+    /// Has submissions routed again in this step.
+    pub fn requeue(&mut self, cx: &Context, waiters: impl IntoIterator<Item = Waiter>) {
+        let again = |waiter| Waiter { in_line_since: cx.now, packed: false, ..waiter };
+        self.queue.extend(waiters.into_iter().map(again));
         self.stirred = true;
     }
 
@@ -126,16 +139,22 @@ impl Desk {
             self.crowds.observe(open.epoch, open.take_overlaps());
             for (waiter, verdict) in open.settle(cx) {
                 match verdict {
-                    Verdict::Receipt(receipt) => self.requests.answer(cx, waiter.slot, Ok(receipt)),
-                    Verdict::Withheld => self.requeue([Waiter { wary: true, ..waiter }]),
+                    Verdict::Receipt(receipt) => {
+                        if waiter.packed {
+                            self.gate.on_acked(waiter.in_line_since);
+                        }
+                        self.requests.answer(cx, waiter.slot, Ok(receipt));
+                    }
+                    Verdict::Withheld => self.requeue(cx, [Waiter { wary: true, ..waiter }]),
                     Verdict::Missed => {
                         cx.mark(Mark::Repacked);
-                        self.requeue([Waiter { not_before: open.epoch.next(), ..waiter }]);
+                        self.requeue(cx, [Waiter { not_before: open.epoch.next(), ..waiter }]);
                     }
                 }
             }
         }
         self.requests.expire(cx);
+        self.gate.adjust(cx, self.waiting(), floor.distance_ms);
 
         // An idle desk lets the first request through at once; a busy one keeps to the beat.
         if self.waiting() > 0 {

@@ -7,6 +7,7 @@ use tidemark_types::{
     Claim, Epoch, Receipt, Refusal, RefusalCode, Submission, SubmitterId, ValidatorSet,
 };
 
+use super::gate::Gate;
 use super::{Desk, Floor, Waiter};
 use crate::Mark;
 use crate::context::Context;
@@ -58,7 +59,7 @@ impl Desk {
                 Route::Pack(epoch) => to_pack.entry(epoch).or_default().push(waiter),
                 Route::Defer => {
                     cx.mark(Mark::Deferred);
-                    self.queue.push(waiter);
+                    self.queue.push(Waiter { in_line_since: cx.now, ..waiter });
                 }
             }
         }
@@ -131,7 +132,7 @@ impl Desk {
         let mut room = if waiters.is_empty() { 0 } else { open.room(cx) };
         for waiter in waiters {
             if room > 0 && draft.submissions.len() == room as usize {
-                std::mem::take(&mut draft).pack(cx, open, false);
+                std::mem::take(&mut draft).pack(cx, open, &mut self.gate, false);
                 room = open.room(cx);
             }
             let claim = waiter.submission.claim;
@@ -161,7 +162,7 @@ impl Desk {
             }
         }
         if close || !draft.submissions.is_empty() {
-            draft.pack(cx, open, close);
+            draft.pack(cx, open, &mut self.gate, close);
         }
     }
 }
@@ -175,10 +176,17 @@ impl Draft {
         self.waiters.push((waiter, index));
     }
 
-    fn pack(self, cx: &mut Context, open: &mut OpenEpoch, closes: bool) {
+    fn pack(self, cx: &mut Context, open: &mut OpenEpoch, gate: &mut Gate, closes: bool) {
+        if let Some(since) = self.waiters.iter().map(|(waiter, _)| waiter.in_line_since).max() {
+            gate.on_packed(since);
+        }
         let height = open.pack(cx, self.submissions, closes);
         for (waiter, index) in self.waiters {
-            open.wait_at(cx, Place { lane: cx.me, height, index }, waiter);
+            open.wait_at(
+                cx,
+                Place { lane: cx.me, height, index },
+                Waiter { packed: true, ..waiter },
+            );
         }
     }
 }

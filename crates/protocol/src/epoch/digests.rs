@@ -108,10 +108,13 @@ impl OpenEpoch {
                 *known = *known | holders;
             }
         }
+        // Each digest lists another tip over the same gap, so a congested lane is left to its one stream.
+        let congested = self.progress.congested(cx, &self.lanes);
+        missing.retain(|(lane, _), _| !congested.contains(*lane));
         for ((lane, tip), holders) in missing {
             // It may be in the inbox already. A liar could keep its queue full, so that excuse expires.
             let since = *self.missing_since.entry(tip.hash).or_insert(cx.now);
-            if !checking.contains(lane) || cx.due(since + cx.tuning.grace_ms) {
+            if !checking.contains(lane) || cx.due(since + cx.tuning.grace_ms + 2 * cx.backlog_ms) {
                 self.repair.want(
                     cx,
                     self.epoch,

@@ -21,7 +21,8 @@ use self::parcels::Index;
 use crate::context::Context;
 use crate::lane::Lane;
 use crate::lane::inbox::Verified;
-use crate::lane::repair::{Progress, Repair, Rota};
+use crate::lane::progress::Progress;
+use crate::lane::repair::{Repair, Rota};
 use crate::subset::{Ballot, CoinKey, Subset};
 use crate::{Message, Record, SignedDigest};
 

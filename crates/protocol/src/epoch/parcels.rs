@@ -266,7 +266,9 @@ impl OpenEpoch {
                 }
             }
         }
-        let unfinished = pull.tip.map_or(headway, |tip| !self.lane(pull.lane).has(&tip.hash));
+        let held = self.lane(pull.lane);
+        let leads = headway && pull.from >= held.next_height();
+        let unfinished = pull.tip.map_or(leads, |tip| !held.has(&tip.hash));
         // Even an answer with nothing new moves the pull on: another holder may have supplied that part.
         if unfinished {
             self.repair.go_on(cx, holder, pull, headway);
@@ -349,9 +351,13 @@ impl OpenEpoch {
         reachable: ValidatorSet,
         checking: ValidatorSet,
     ) {
+        self.progress.tick(cx, &self.lanes);
+        let congested = self.progress.congested(cx, &self.lanes);
         for lane in (cx.peers() - checking).iter() {
             let held = &self.lanes[lane.index()];
-            let holders = self.progress.overdue(cx, lane, held.next_height()) & reachable;
+            let holders =
+                self.progress.overdue(cx, lane, held.next_height(), congested.contains(lane))
+                    & reachable;
             if !holders.is_empty()
                 && !held.is_closed()
                 && !dossier.shuns(lane, self.epoch, &cx.limits())

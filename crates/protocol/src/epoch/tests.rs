@@ -135,6 +135,45 @@ fn liars_that_list_a_parcel_and_withhold_it_cost_one_patience_between_them() {
     assert_eq!(scene.pulls_within_patience().len(), scene.cx.committee().faults() + 1);
 }
 
+/// Has these owners say that they have packed far more than we hold, at so many heartbeats.
+fn fall_behind(scene: &mut Scene, owners: &[ValidatorId], heartbeats: usize) {
+    for peer in scene.cx.peers().iter() {
+        let packed = if owners.contains(&peer) { 100 } else { 0 };
+        scene.open.progress.report(peer, vec![packed; 4]);
+    }
+    (0..heartbeats).for_each(|_| scene.open.progress.tick(&scene.cx, &scene.open.lanes));
+}
+
+#[test]
+fn a_validator_that_is_far_behind_does_not_fetch_the_same_gap_for_every_digest() {
+    let mut scene = Scene::new(4);
+    let [_, lower, higher] = scene.chain(0);
+    scene.hear_digest(LIAR, 1, &lower);
+    scene.hear_digest(HONEST, 2, &higher);
+    fall_behind(&mut scene, &[LANE, HONEST], 3);
+    assert!(scene.pulls_within_patience().is_empty());
+
+    // One owner alone may be lying, so its word holds only for as long again.
+    fall_behind(&mut scene, &[LANE], 2);
+    assert!(scene.pulls_within_patience().is_empty());
+    fall_behind(&mut scene, &[LANE], 1);
+    assert!(scene.pulls_within_patience().contains_key(&HONEST));
+}
+
+#[test]
+fn a_congested_lane_that_stands_still_is_pulled_less_and_less_often() {
+    let mut scene = Scene::new(4);
+    let mut pulled_at = Vec::new();
+    for _ in 0..40 {
+        fall_behind(&mut scene, &[LANE, HONEST], 0);
+        let Scene { cx, open, .. } = &mut scene;
+        open.pull_overdue(cx, &Dossier::default(), cx.peers(), cx.peers() - ValidatorSet::of(LANE));
+        pulled_at.extend(scene.pulls().into_keys().map(|_| scene.cx.now));
+        scene.cx.now += scene.cx.tuning.heartbeat_ms;
+    }
+    assert_eq!(pulled_at, [750, 2000, 4000, 6750]);
+}
+
 #[test]
 fn a_peer_that_forged_one_ack_cannot_spoil_the_next_quorum() {
     let scene = Scene::new(4);
@@ -158,7 +197,8 @@ fn a_digest_sent_before_the_cutoff_does_not_make_us_give_up_on_slow_acks() {
     let Scene { mut cx, open, .. } = scene;
     let (mut epochs, ledger) = (BTreeMap::from([(Epoch(0), open)]), &Ledger::new(&cx.genesis));
     let (reachable, tardy, silent_before) = (cx.peers(), ValidatorSet::EMPTY, Epoch(0));
-    let mut floor = Floor { epochs: &mut epochs, ledger, reachable, tardy, silent_before };
+    let mut floor =
+        Floor { epochs: &mut epochs, ledger, reachable, distance_ms: 0, tardy, silent_before };
 
     let (mut desk, submissions) = (Desk::default(), parcel.submissions.clone());
     desk.admit(&mut cx, Request { ticket: Ticket(0), submissions, sole: true }, None);

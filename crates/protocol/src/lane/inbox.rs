@@ -99,13 +99,17 @@ pub(crate) struct Inbox {
 
 #[derive(Default)]
 struct Queue {
-    deliveries: VecDeque<Delivery>,
+    /// Each with the time at which it came.
+    deliveries: VecDeque<(u64, Delivery)>,
     weight: usize,
+    /// When the delivery that was taken last had come.
+    taken: u64,
 }
 
 impl Queue {
     fn pop_if(&mut self, take: impl FnOnce(usize) -> bool) -> Option<Delivery> {
-        let delivery = self.deliveries.pop_front_if(|delivery| take(delivery.weight()))?;
+        let (came, delivery) = self.deliveries.pop_front_if(|(_, first)| take(first.weight()))?;
+        self.taken = came;
         self.weight -= delivery.weight();
         Some(delivery)
     }
@@ -136,14 +140,29 @@ impl Inbox {
             let at = cx.now + if urgent { 0 } else { cx.gather_ms() };
             self.gathered = Some(self.gathered.map_or(at, |earlier| earlier.min(at)));
             queue.weight += delivery.weight();
-            queue.deliveries.push_back(delivery);
+            queue.deliveries.push_back((cx.now, delivery));
         }
     }
 
     /// The peers of whom something is still being checked.
     pub fn pending(&self) -> ValidatorSet {
         self.busy
-            | self.queues.iter().filter_map(|queue| Some(queue.deliveries.front()?.from)).collect()
+            | self
+                .queues
+                .iter()
+                .filter_map(|queue| Some(queue.deliveries.front()?.1.from))
+                .collect()
+    }
+
+    /// How long parcels have waited, from more peers than can be flooding us on purpose.
+    pub fn backlog_ms(&self, cx: &Context) -> u64 {
+        let oldest = |peer: ValidatorId| match &self.queues[peer.index()] {
+            queue if self.busy.contains(peer) => Some(queue.taken),
+            queue => queue.deliveries.front().map(|(came, _)| *came),
+        };
+        let mut arrivals: Vec<_> = cx.peers().iter().filter_map(oldest).collect();
+        arrivals.sort_unstable();
+        arrivals.get(cx.committee().faults()).map_or(0, |came| cx.now - came)
     }
 
     /// Starts whatever jobs there is room for.

@@ -9,6 +9,7 @@
 //! same everywhere, and an honest validator never refuses an honest parcel.
 
 pub mod inbox;
+pub mod progress;
 pub mod repair;
 #[cfg(test)]
 mod tests;

@@ -1,13 +1,13 @@
 //! Pulling the parcels that never came: the "pull" of push-pull gossip.
 //!
-//! A parcel is wanted if a digest lists it, or if a peer has held it for a whole heartbeat. One
+//! A parcel is wanted if a digest lists it, or if it is [overdue](super::progress). One
 //! holder is asked at a time, and the next if that one does not deliver; or, if an agreement is
 //! waiting, enough of them to include an honest one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_types::{Epoch, Hash, Height, Parcel, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, Hash, Parcel, ValidatorId, ValidatorSet};
 
 use super::Lane;
 use super::inbox::Verified;
@@ -209,46 +209,6 @@ impl Lane {
             answer.push(parcel.shared());
         }
         answer
-    }
-}
-
-/// How far each peer says that it holds each lane of one epoch.
-#[derive(Default)]
-pub(crate) struct Progress {
-    /// Each peer's last report, and the one before.
-    reports: BTreeMap<ValidatorId, [Vec<u32>; 2]>,
-    /// For each lane in which peers are ahead: since when, and our height at the last heartbeat.
-    behind: BTreeMap<ValidatorId, (u64, Height)>,
-}
-
-impl Progress {
-    pub fn report(&mut self, peer: ValidatorId, lanes: Vec<u32>) {
-        let [last, before] = self.reports.entry(peer).or_default();
-        *before = std::mem::replace(last, lanes);
-    }
-
-    /// Once a heartbeat: the peers to pull a lane from. While it is still growing, the rest is most
-    /// likely queued behind other parcels, and a second copy would only lengthen that queue.
-    pub fn overdue(&mut self, cx: &Context, lane: ValidatorId, height: Height) -> ValidatorSet {
-        let holders = self.holders(lane, height);
-        if holders.is_empty() {
-            self.behind.remove(&lane);
-            return holders;
-        }
-        let (since, last) = self.behind.entry(lane).or_insert((cx.now, Height(u32::MAX)));
-        let stalled = std::mem::replace(last, height) == height;
-        if stalled || cx.now >= *since + 2 * cx.patience_ms() {
-            holders
-        } else {
-            ValidatorSet::EMPTY
-        }
-    }
-
-    /// The peers that held this parcel a heartbeat ago. Anything newer may still be on its way.
-    fn holders(&self, lane: ValidatorId, height: Height) -> ValidatorSet {
-        let held =
-            |before: &Vec<u32>| before.get(lane.index()).is_some_and(|&parcels| parcels > height.0);
-        self.reports.iter().filter(|(_, [_, before])| held(before)).map(|(peer, _)| *peer).collect()
     }
 }
 

@@ -88,6 +88,7 @@ impl Validator {
             now: 0,
             unix_ms: 0,
             round_trip_ms: 0,
+            backlog_ms: 0,
             unhelpful: ValidatorSet::EMPTY,
             out: Outbox::default(),
         };
@@ -207,6 +208,7 @@ impl Validator {
 
         let cx = &mut self.cx;
         self.inbox.dispatch(cx);
+        cx.backlog_ms = self.inbox.backlog_ms(cx);
         let silent_before = self.recovery.silent_before(&self.ledger);
         let reachable = self.peers.reachable(cx);
         self.desk.advance(
@@ -215,6 +217,7 @@ impl Validator {
                 epochs: &mut self.epochs,
                 ledger: &self.ledger,
                 reachable,
+                distance_ms: self.peers.distance_ms(),
                 tardy: self.tardy,
                 silent_before,
             },
@@ -247,7 +250,7 @@ impl Validator {
         let cx = &mut self.cx;
         for batch in batches.into_iter().map(Arc::new) {
             if let Some(mut done) = self.epochs.remove(&batch.epoch()) {
-                self.desk.requeue(done.dismiss());
+                self.desk.requeue(cx, done.dismiss());
                 self.hint = done.subset.hint();
                 self.tardy = done.tardy();
             }
