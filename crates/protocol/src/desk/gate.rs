@@ -11,13 +11,17 @@ use crate::context::Context;
 
 /// So that a desk always has parcels under way, and learns when the mesh is quick again.
 const LEAST_WINDOW: u64 = 128;
+/// For how long, in target delays, a queue may be a passing burst.
+const BURST_TARGETS: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Gate {
-    /// None while it has never had to shrink.
+    /// None until it is first adjusted.
     window: Option<u64>,
     /// For each of our parcels that awaits its acks, when the last of its submissions joined the line.
     under_way: VecDeque<u64>,
+    /// Since when the delay has been over its target.
+    slow_since: Option<u64>,
     adjusted_at: u64,
 }
 
@@ -52,18 +56,21 @@ impl Gate {
         let unacked_ms = self.under_way.front().map_or(0, |since| cx.now - since);
         // A quorum may be quick while this validator falls behind.
         let delay = unacked_ms.max(distance_ms + cx.backlog_ms);
-        // A change shows only after about one target, so more than half of it in that time would overshoot.
-        let change = |window: u64| {
-            window * delay.abs_diff(target).min(target) / target * elapsed.min(target)
-                / (2 * target)
-        };
-        let window = self.window.unwrap_or(widest(cx));
-        let window = if delay > target {
-            let window = window.min(waiting as u64);
-            window - change(window)
+        // A change shows only after about one target, so more than half in that time would overshoot.
+        let error = delay.abs_diff(target).min(target);
+        let change = |window| window * error / target * elapsed.min(target) / (2 * target);
+
+        let mut window = self.window.unwrap_or(widest(cx));
+        if delay <= target {
+            self.slow_since = None;
+            window += change(window) + 1;
         } else {
-            window + change(window) + 1
-        };
+            // A burst is better queued than refused and sent again, so at first the queue is only capped.
+            window = window.min(2 * waiting as u64);
+            if cx.now > *self.slow_since.get_or_insert(cx.now) + BURST_TARGETS * target {
+                window -= change(window);
+            }
+        }
         self.window = Some(window.max(LEAST_WINDOW).min(widest(cx)));
     }
 }
@@ -143,9 +150,10 @@ mod tests {
     #[test]
     fn neither_distance_nor_a_burst_that_the_mesh_can_take_is_mistaken_for_overload() {
         assert_eq!(Model::new(2000, 10_000).offer(5000, 30).0, 5000);
-        let mut model = Model::new(200, 15_000);
+        let mut model = Model::new(200, 6000);
         model.offer(1000, 5);
         assert_eq!(model.offer(20_000, 1).0, 20_000);
+        assert_eq!(model.offer(1000, 5).0, 1000);
     }
 
     #[test]
