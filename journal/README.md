@@ -17,7 +17,8 @@ won, and our wrong guesses.
 | [baseline.md](baseline.md) | the first version that did the job, and its figures |
 | [signature-checks.md](signature-checks.md) | everyone checks, against sharing the work |
 | [fill-grace-lead.md](fill-grace-lead.md) | the three settings, and where the cores went |
-| [hostile-clients.md](hostile-clients.md) | what a client can cost |
+| [hostile-clients.md](hostile-clients.md) | what a client can make a server hold |
+| [wasted-work.md](wasted-work.md) | what floods and forgeries cost honest clients, and how they are rationed |
 | [simulation.md](simulation.md) | the simulator, planted bugs and a million seeds |
 | [separate-machines.md](separate-machines.md) | real networks and real power loss |
 | [bugs.md](bugs.md) | every bug found, and by what |

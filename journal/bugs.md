@@ -64,3 +64,8 @@ What was wrong, how it was found, and what changed.
   left it out, and neither batch had a quorum. Fetching the entries and signing again could have made two final
   batches, and leaving out all old submissions would have broken receipts. Now nobody goes by a batch from before
   the rescue, at the price of a second, late listing.
+- **Anyone could put receipts and batches five seconds late, without a key** (attacking a loaded mesh). Full
+  requests of forgeries filled every desk, and the workers that also check peers' parcels. Wasted work is now
+  [rationed](wasted-work.md).
+- **The first ration let a flood of single forgeries starve honest newcomers** (the same, once it had clients
+  without credit), because the smallest request went first. Small requests now rank alike, and addresses break ties.

@@ -47,5 +47,5 @@ the byte did.
 
 ## Left open
 
-Bandwidth and processor time are not rationed among clients. Readers of history share two threads, so
+Bandwidth is not rationed among clients; for processor time see [wasted-work.md](wasted-work.md). Readers of history share two threads, so
 they can make each other wait, though not submitters or followers of the newest batch.

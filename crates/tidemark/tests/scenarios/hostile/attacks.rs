@@ -27,7 +27,7 @@ pub enum Attack {
     None,
     /// Megabytes of JSON that go wrong only at the end.
     Malformed,
-    /// Bodies that never end.
+    /// Bodies announced as a terabyte.
     Huge,
     /// Full requests of genuine submissions, over and over.
     Replays,
