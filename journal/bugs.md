@@ -69,3 +69,6 @@ What was wrong, how it was found, and what changed.
   [rationed](wasted-work.md).
 - **The first ration let a flood of single forgeries starve honest newcomers** (the same, once it had clients
   without credit), because the smallest request went first. Small requests now rank alike, and addresses break ties.
+- **In the second checker: damage that harmed nothing** (25 validators, seed 4). Two of eight damaged validators
+  mended their archives and never said `recovering`. The journal reuses its files, and we take it that their
+  flipped bits fell on dead bytes. The scene now also flips one that the journal has just written. The check is unchanged.

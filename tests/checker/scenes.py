@@ -134,10 +134,14 @@ class Scenes:
 
     async def damage(self) -> None:
         victims = self.some(self.f)
+        journals, _ = await asyncio.gather(
+            asyncio.to_thread(lambda: {v: self.mesh.read_journal(v) for v in victims}),
+            asyncio.sleep(self.genesis.length),  # a whole epoch, to keep our place in it
+        )
         async with self.mesh.change(f"damage {victims}"):
             self.mesh.kill(victims)
             for victim in victims:
-                self.mesh.damage_disk(victim, self.draw)
+                await asyncio.to_thread(self.mesh.damage_disk, victim, self.draw, journals[victim])
             await self.mesh.start(victims)
         await self.await_whole(victims)
 
