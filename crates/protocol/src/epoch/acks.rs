@@ -72,11 +72,11 @@ impl Watch {
         match self.state {
             State::Acked { .. } | State::Withheld => true,
             State::Borrowing => cx.due(self.since + patience),
-            // Liars may neither ack nor say so. One digest that falls short and a long wait must
+            // Liars may neither ack nor say so. One digest that falls short and one patience must
             // do, but only once we have sealed too: a liar can send its digest at any time.
             State::Gathering { .. } => {
                 short > cx.committee().faults()
-                    || (short > 0 && sealed && cx.due(self.since + 2 * patience))
+                    || (short > 0 && sealed && cx.due(self.since + patience))
             }
         }
     }
