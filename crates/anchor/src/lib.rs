@@ -30,7 +30,12 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
     tracing::info!(%address, next = log.next().0, "the anchor log is listening");
 
     let (failure, mut failed) = mpsc::channel(1);
-    let limits = Limits { body_bytes: MAX_OFFER_BYTES, held_bytes: 1 << 30, ..Limits::default() };
+    let limits = Limits {
+        body_bytes: MAX_OFFER_BYTES,
+        held_bytes: 1 << 30,
+        turn_bytes: 1 << 20,
+        ..Limits::default()
+    };
     tokio::select! {
         () = tidemark_http::serve(listener, routes::router(log, failure), limits, stop) => Ok(()),
         Some(error) = failed.recv() => Err(error.into()),

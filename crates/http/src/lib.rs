@@ -14,6 +14,7 @@ mod ration;
 mod reply;
 mod server;
 mod stream;
+mod turns;
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;

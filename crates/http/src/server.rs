@@ -20,6 +20,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 use crate::Account;
 use crate::clients::{Client, Clients, Seat};
 use crate::exchange::exchange;
+use crate::turns::Turns;
 
 /// The most that a request's line and headers may take.
 const MAX_HEAD_BYTES: u32 = 16 * 1024;
@@ -39,6 +40,8 @@ pub struct Limits {
     pub body_bytes: usize,
     /// All requests not yet answered and answers not yet sent, together.
     pub held_bytes: usize,
+    /// How much of one connection is read before the others have their turns.
+    pub turn_bytes: usize,
     /// For a new connection's first headers, and again for any request's body.
     pub request_timeout: Duration,
     /// For a connection that neither asks anything nor takes its answers.
@@ -51,6 +54,7 @@ impl Default for Limits {
             connections: 20_000,
             body_bytes: 1 << 20,
             held_bytes: 256 << 20,
+            turn_bytes: 4096,
             request_timeout: Duration::from_secs(10),
             idle_timeout: Duration::from_secs(60),
         }
@@ -76,7 +80,8 @@ pub async fn serve(
     let mut http = Builder::new(TokioExecutor::new());
     http.http1().max_buf_size(MAX_HEAD_BYTES as usize).header_read_timeout(None);
     http.http2().max_header_list_size(MAX_HEAD_BYTES).max_concurrent_streams(MAX_STREAMS);
-    let server = Arc::new(Server { http, router, limits, stopping: watch::Sender::new(false) });
+    let (turns, stopping) = (Turns::start(limits.turn_bytes), watch::Sender::new(false));
+    let server = Arc::new(Server { http, router, limits, turns, stopping });
 
     let mut connections = JoinSet::new();
     let mut newcomers = 0_u64;
@@ -116,6 +121,7 @@ struct Server {
     http: Builder<TokioExecutor>,
     router: Router,
     limits: Limits,
+    turns: Turns,
     stopping: watch::Sender<bool>,
 }
 
@@ -142,7 +148,8 @@ impl Server {
             let answer = exchange(request, self.router.clone(), seat.clone(), self.limits);
             async { Ok::<_, Infallible>(answer.await) }
         });
-        let mut connection = pin!(self.http.serve_connection(TokioIo::new(socket), service));
+        let socket = TokioIo::new(self.turns.pace(socket));
+        let mut connection = pin!(self.http.serve_connection(socket, service));
         tokio::select! {
             _ = &mut connection => return,
             () = seat.client.evicted() => return,

@@ -11,8 +11,8 @@ const ALLOWANCE: i64 = 2000;
 /// about 4 MB of parcels a second, and 10 MB of batches.
 const RENEWAL: [i64; 3] = [ALLOWANCE, ALLOWANCE / 16, ALLOWANCE / 4];
 
-/// How much further off a peer may seem with each heartbeat. Queues grow faster, and so don't count.
-const DRIFT_MS: u64 = 20;
+/// How much further off a peer may seem with each heartbeat, so that a passing queue hardly counts.
+const DRIFT_MS: u64 = 100;
 
 /// A peer has an allowance for each. Liars can make an honest peer fetch a great deal, and that
 /// must not cost it its votes.

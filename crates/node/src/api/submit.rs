@@ -36,11 +36,6 @@ impl Api {
         problem
     }
 
-    async fn admit<'a>(&'a self, account: &'a Account, body: &[u8]) -> Result<Deposit<'a>> {
-        let deposit = self.ration.admit(account, body.len() / SUBMISSION_BYTES).await;
-        Ok(deposit.map_err(|busy| self.refuse(busy.into()))?)
-    }
-
     /// Answers the `sound` ones among a request's `items`, and settles for all of them.
     async fn submit(
         &self,
@@ -71,13 +66,15 @@ pub(super) async fn submit_many(
     Extension(account): Extension<Account>,
     body: Bytes,
 ) -> Result<Json> {
-    let deposit = api.admit(&account, &body).await?;
+    // A bad request waits for its turn too, but is not told `busy`, which would bring it back.
+    let deposit = api.ration.admit(&account, body.len() / SUBMISSION_BYTES).await;
     let Envelope { submissions, sole } =
         serde_json::from_slice(&body).map_err(|why| api.refuse(malformed(why)))?;
     if submissions.len() > MAX_SUBMISSIONS {
         let advice = format!("Send at most {MAX_SUBMISSIONS} submissions in one request.");
         return Err(api.refuse(Problem::new(RefusalCode::TooLarge, advice)).into());
     }
+    let deposit = deposit.map_err(|busy| api.refuse(busy.into()))?;
     let parsed: Vec<serde_json::Result<Submission>> =
         submissions.into_iter().map(|item| serde_json::from_str(item.get())).collect();
 
@@ -111,8 +108,9 @@ pub(super) async fn submit_one(
     Extension(account): Extension<Account>,
     body: Bytes,
 ) -> Result<Json> {
-    let deposit = api.admit(&account, &body).await?;
+    let deposit = api.ration.admit(&account, body.len() / SUBMISSION_BYTES).await;
     let submission = serde_json::from_slice(&body).map_err(|why| api.refuse(malformed(why)))?;
+    let deposit = deposit.map_err(|busy| api.refuse(busy.into()))?;
     let mut answers = api.submit(deposit, 1, vec![submission], options.sole == Some(true)).await;
     Ok(Json::of(&answers.pop().expect("an answer for each")?))
 }
