@@ -372,8 +372,9 @@ def backlogs(facts: Facts) -> Doctored:
 @against(pace.overload_is_shed)
 def unshed(facts: Facts) -> Doctored:
     phase, _ = first(pace.overloads(facts))
-    refusals = {id(answer.exchange) for answer in pace.refused_as_busy(facts)}
-    yield "no refusals", keep(facts, lambda exchange: id(exchange) not in refusals)
+    page = first(facts.replies("metrics")).body
+    unmoved = [e._replace(body=page) if e.route == "metrics" else e for e in facts.record.exchanges]
+    yield "no refusals", replace(facts.record, exchanges=unmoved)
     sent = first(a.exchange for a in facts.answers if a.exchange.asked > phase.done)
     yield "a client left hanging", swap(facts, sent, status=0, answered=sent.asked + 15)
     yield "unbounded memory", rephase(facts, peak_mb=pace.MEMORY_MB + 1)
@@ -383,5 +384,5 @@ def unshed(facts: Facts) -> Doctored:
 def lasting_overload(facts: Facts) -> Doctored:
     _, end = first(pace.overloads(facts))
     later = end + 2.1 * facts.genesis.length
-    refusal = first(pace.refused_as_busy(facts)).exchange
-    yield "still busy", swap(facts, refusal, asked=later, answered=later)
+    sent, busy = first(facts.receipts).exchange, {"code": "busy", "status": 503}
+    yield "still busy", swap(facts, sent, asked=later, answered=later, status=503, body=busy)

@@ -4,6 +4,7 @@ Waiting for somebody slows every epoch, and a busy machine only some. So these j
 and leave the worst ones to liveness.py.
 """
 
+import re
 from collections.abc import Callable, Iterator
 from math import inf
 from statistics import median
@@ -94,9 +95,21 @@ def refused_as_busy(facts: Facts) -> list[Answer]:
     return [answer for answer in refused if answer.refusal["code"] == "busy"]
 
 
+def shed(facts: Facts, start: float) -> int:
+    """How many refusals as busy the validators counted, from just before `start` until well after.
+
+    Our own clients can't tell: a mesh may well serve them all, and refuse only the flood.
+    """
+    total = 0
+    for page in facts.replies("metrics"):
+        counts = re.findall(rb'refusals_total\{code="busy"\} (\d+)', bytes.fromhex(page.body))
+        total += sum(map(int, counts)) * (1 if page.asked > start else -1)
+    return total
+
+
 def overload_is_shed(facts: Facts) -> Evidence:
     for phase, end in overloads(facts):
-        if not any(phase.done < a.exchange.answered < end for a in refused_as_busy(facts)):
+        if shed(facts, phase.done) <= 0:
             yield "nobody was refused as busy: the load was not shed, or --overload is too small"
         for request in (e for e in facts.record.exchanges if e.route == "submit"):
             gave_up = request.answered - request.asked >= (PATIENCE.total or inf) - 0.1
@@ -125,6 +138,8 @@ def figures(facts: Facts) -> Iterator[str]:
             each = " ".join(f"{lag:.2f}" for lag in lags(facts, phase.done, end).values())
             wait = receipt_wait(facts, phase, end, at_slow=found is stretched)
             yield f"with {what}, the median receipt took {wait:.2f} s, and the lags were {each}"
+    for phase, _ in overloads(facts):
+        yield f"the overload drew {shed(facts, phase.done)} refusals as busy"
     yield f"most memory in one validator: {max(p.peak_mb for p in facts.record.phases)} MB"
 
 

@@ -26,6 +26,7 @@ ROUTES = {
     "result": "/v1/batches/{}/results/{}",
     "fate": "/v1/submissions/{1}/{0}/{2}/{3}",
     "status": "/v1/status",
+    "metrics": "/metrics",
     "evidence": "/v1/evidence",
     "rivals": "/v1/rivals",
 }

@@ -81,12 +81,16 @@ class Strains(Scenes):
                 await self.wipe(sorted(order[first : first + self.f]))
         await self.wipe_anchor()
 
+    async def read_metrics(self) -> None:
+        await asyncio.gather(*(self.readers.get("metrics", v) for v in self.mesh.validators))
+
     async def overload(self) -> None:
         """Clients can outrun only validators that have less of the machine than they do."""
         cores, validators = sorted(os.sched_getaffinity(0)), [*map(name, self.mesh.validators)]
         few = max(1, min(len(validators) // VALIDATORS_A_CORE, len(cores) // 2))
         others = cores[few:] or cores
         shards = [f"overload-{core}" for core in others[:SHARDS]]
+        await self.read_metrics()
         first = self.genesis.epoch_at(time.time()) + 2
         async with self.mesh.change(f"add {self.mesh.overload} of quarry, against {few} cores"):
             for shard, label in enumerate(shards):
@@ -98,4 +102,5 @@ class Strains(Scenes):
         async with self.mesh.change("end the overload"):
             self.mesh.end(shards)
         await self.rest(RESUME + 1)
+        await self.read_metrics()
         self.mesh.pin(self.mesh.running, cores)
