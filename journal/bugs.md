@@ -72,5 +72,6 @@ What was wrong, how it was found, and what changed.
 - **In the second checker: damage that harmed nothing** (25 validators, seed 4). Two of eight damaged validators
   mended their archives and never said `recovering`. The journal reuses its files, and we take it that their
   flipped bits fell on dead bytes. The scene now also flips one that the journal has just written. The check is unchanged.
-- **In the second checker: an overload judged by who was refused** (4 validators). It wanted its own clients
+- **In the second checker: an overload judged by who was refused** (review). It wanted its own clients
   refused, which fails a mesh that serves them and refuses only the flood. It now reads the validators' counts.
+  With 4 validators it still fails: they served its clients, and left most of the flood waiting, with no refusal.
