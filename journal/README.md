@@ -19,6 +19,7 @@ won, and our wrong guesses.
 | [fill-grace-lead.md](fill-grace-lead.md) | the three settings, and where the cores went |
 | [hostile-clients.md](hostile-clients.md) | what a client can make a server hold |
 | [wasted-work.md](wasted-work.md) | what floods and forgeries cost honest clients, and how they are rationed |
+| [overload.md](overload.md) | shedding what the mesh cannot take |
 | [simulation.md](simulation.md) | the simulator, planted bugs and a million seeds |
 | [separate-machines.md](separate-machines.md) | real networks and real power loss |
 | [bugs.md](bugs.md) | every bug found, and by what |

@@ -75,3 +75,10 @@ What was wrong, how it was found, and what changed.
 - **In the second checker: an overload judged by who was refused** (review). It wanted its own clients
   refused, which fails a mesh that serves them and refuses only the flood. It now reads the validators' counts.
   With 4 validators it still fails: they served its clients, and left most of the flood waiting, with no refusal.
+- **Overload stopped all batches** (200,000 a second on separate machines). Desks took minutes of work before
+  they refused any. They now [take only what is acked promptly](overload.md).
+- **A lagging validator pulled each gap dozens of times** (studying that), which kept the mesh down for over a
+  minute after the load had ended. A congested lane now has one stream.
+- **Under a flood, other clients hung, and for 11 s after it** (second checker). The server read requests faster
+  than it could refuse them. Backlogged connections are now read in turns.
+- **An oversized request could be told `busy`** (second checker), and so to come back. It now gets its real error.

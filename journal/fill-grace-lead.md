@@ -63,8 +63,10 @@ So 12,500 is enough, and we halved our first guess of 25,000. What liars can do 
   fork their digests. We have not run it at that size. Their lanes are then barred.
 
 Liars that ack nothing also leave no slack: a receipt then needs all 17 honest validators, and if one of them has
-sealed, the parcel is given up only after two patiences. We believe that this is why the receipt p99 with 8 liars is
-about 1.1 s. Giving up as soon as those who do ack can no longer make a quorum is the next thing to try.
+sealed, the parcel is given up only after a patience. It was two at first. On separate machines, 8 epochs each, the
+receipt p99 with 8 liars was 867 ms before (`dc7803e`) and 742 after (`ce3a641`, which also [pulls less](overload.md)).
+It cannot reach 500 ms this way: over 1% of `quarry` is sent too late for the furthest honest validator's digest, and
+that takes one round trip to learn and another to repair.
 
 ## A wrong guess about the reduction
 

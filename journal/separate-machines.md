@@ -65,8 +65,8 @@ it still ran 0.5 s and 2 s late at the p99.
 
 **At 200,000 the mesh collapsed rather than shedding the excess.** Clients that waited sent again
 elsewhere, deliveries rose from 24 a submission to over 60, and no batch appeared until 25 s after the load
-had ended. Then it caught up by itself, and every receipt was honoured. This is not fixed. Validators did
-refuse as `busy`, but only once hundreds of thousands of submissions were waiting at the busiest.
+had ended. Then it caught up by itself, and every receipt was honoured. Validators did refuse as `busy`,
+but only once hundreds of thousands of submissions were waiting at the busiest. [overload.md](overload.md) has the cure.
 
 ## Losing the eight busiest
 

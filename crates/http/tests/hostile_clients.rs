@@ -1,6 +1,8 @@
 //! Clients that are huge, slow, silent or many get an error or are dropped, and others are served.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::Router;
@@ -191,4 +193,35 @@ async fn ten_thousand_idle_connections_lock_nobody_out() {
             echo(&mut send(address, "").await).await;
         }
     }
+}
+
+/// How many of 10,000 requests, sent first over 20 HTTP/2 connections, are served before one more.
+async fn served_before_a_latecomer(limits: Limits) -> usize {
+    let served = Arc::new(AtomicUsize::new(0));
+    let count = get(move || async move { served.fetch_add(1, Ordering::Relaxed).to_string() });
+    let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap();
+
+    // The preface, empty settings, and for each stream `GET http://aaa…/` with nothing to follow.
+    let mut flood = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+    for stream in (1..1000_u32).step_by(2) {
+        let (frame, headers) = ([0, 0, 105, 1, 5], [0x82, 0x86, 0x84, 1, 100]);
+        flood.extend([&frame[..], &stream.to_be_bytes(), &headers, &[b'a'; 100]].concat());
+    }
+    let mut floods = Vec::new();
+    for _ in 0..20 {
+        floods.push(TcpStream::connect(address).await.unwrap());
+        floods.last_mut().unwrap().write_all(&flood).await.unwrap();
+    }
+    let latecomer = send(address, "GET / HTTP/1.1\r\nconnection: close\r\n\r\n").await;
+    tokio::spawn(serve(listener, Router::new().route("/", count), limits, std::future::pending()));
+    until_closed(latecomer).await.lines().last().unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn a_flood_waits_in_its_own_sockets_while_others_go_ahead() {
+    let without_turns =
+        served_before_a_latecomer(Limits { turn_bytes: 1 << 20, ..patient() }).await;
+    let with_turns = served_before_a_latecomer(patient()).await;
+    assert!(with_turns < 1500 && without_turns > 5000, "{with_turns} against {without_turns}");
 }

@@ -202,3 +202,37 @@ impl Report {
         cx.now < self.at + cx.tuning.silence_ms
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::Network;
+
+    /// The distance after so many heartbeats from three peers, with these round trips.
+    fn distance(peers: &mut Peers, cx: &mut Context, round_trips: [i64; 3], beats: usize) -> u64 {
+        for _ in 0..beats {
+            for (peer, round_trip) in cx.peers().iter().zip(round_trips) {
+                let heartbeat = Heartbeat {
+                    phase: Phase::Serving,
+                    next_epoch: Epoch(0),
+                    lanes: Vec::new(),
+                    unix_ms: 0,
+                    your_lead_ms: Some(-round_trip),
+                };
+                peers.on_heartbeat(Now { unix_ms: 0, steady_ms: cx.now }, peer, &heartbeat);
+            }
+            peers.tick(cx);
+        }
+        peers.distance_ms()
+    }
+
+    #[test]
+    fn the_distance_to_a_quorum_follows_a_lasting_change_and_neither_a_liar_nor_a_passing_queue() {
+        let cx = &mut Network::new().context();
+        let peers = &mut Peers::new(cx);
+        assert_eq!(distance(peers, cx, [100, 200, i64::MAX], 100), 200);
+        assert_eq!(distance(peers, cx, [100, 200, -i64::MAX], 1), 100);
+        assert_eq!(distance(peers, cx, [2000; 3], 1), 200);
+        assert_eq!(distance(peers, cx, [2000; 3], 20), 2000);
+    }
+}
