@@ -20,6 +20,8 @@ pub(crate) struct Client {
     pub address: IpAddr,
     pub connected: Instant,
     progress: Mutex<Option<Instant>>,
+    /// Since when there has always been more to read.
+    backlogged: Mutex<Option<Instant>>,
     eviction: Notify,
 }
 
@@ -33,6 +35,17 @@ impl Client {
     /// When it last made progress, if it ever did.
     pub fn progress(&self) -> Option<Instant> {
         *self.progress.lock()
+    }
+
+    pub fn set_backlogged(&self, more_to_read: bool) {
+        let mut since = self.backlogged.lock();
+        *since = more_to_read.then(|| since.unwrap_or_else(Instant::now));
+    }
+
+    /// Whether its next request has waited so long to be read that its sender has turned elsewhere.
+    /// Refusing may not clear the backlog either, so in every other second requests are served.
+    pub fn is_stale(&self) -> bool {
+        self.backlogged.lock().is_some_and(|since| since.elapsed().as_secs() % 2 == 1)
     }
 
     /// Resolves once this connection must be dropped to make room.
@@ -101,6 +114,7 @@ impl Clients {
             address,
             connected: Instant::now(),
             progress: Mutex::default(),
+            backlogged: Mutex::default(),
             eviction: Notify::new(),
         });
         let mut table = self.table.lock();

@@ -31,6 +31,7 @@ pub(crate) async fn exchange(
     limits: Limits,
 ) -> Response<Answer> {
     seat.client.made_progress();
+    let stale = seat.client.is_stale();
     let (head, body) = request.into_parts();
     let mut charges = Vec::new();
     let overhead = seat.charge(OVERHEAD_BYTES);
@@ -39,6 +40,7 @@ pub(crate) async fn exchange(
         Err(Problem::new(RequestCode::TooSlow, "The body took too long to arrive; send it again."))
     });
     let response = match body {
+        Ok(_) if stale => Error::from(RefusalCode::Busy.retry_after(1000)).into_response(),
         Ok(body) => {
             let Ok(response) = router.call(Request::from_parts(head, Body::from(body))).await;
             response

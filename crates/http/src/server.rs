@@ -148,7 +148,7 @@ impl Server {
             let answer = exchange(request, self.router.clone(), seat.clone(), self.limits);
             async { Ok::<_, Infallible>(answer.await) }
         });
-        let socket = TokioIo::new(self.turns.pace(socket));
+        let socket = TokioIo::new(self.turns.pace(socket, seat.client.clone()));
         let mut connection = pin!(self.http.serve_connection(socket, service));
         tokio::select! {
             _ = &mut connection => return,

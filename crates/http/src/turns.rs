@@ -6,11 +6,14 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
+
+use crate::clients::Client;
 
 /// The line of connections that have used up a turn. Each stands in it at most once.
 #[derive(Clone)]
@@ -33,14 +36,15 @@ impl Turns {
         Self { line, bytes }
     }
 
-    pub fn pace(&self, socket: TcpStream) -> Paced {
-        Paced { socket, turns: self.clone(), left: self.bytes, call: None }
+    pub fn pace(&self, socket: TcpStream, client: Arc<Client>) -> Paced {
+        Paced { socket, client, turns: self.clone(), left: self.bytes, call: None }
     }
 }
 
 /// A socket that is read in turns.
 pub(crate) struct Paced {
     socket: TcpStream,
+    client: Arc<Client>,
     turns: Turns,
     /// What remains of this turn.
     left: usize,
@@ -54,7 +58,7 @@ impl AsyncRead for Paced {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { socket, turns, left, call } = self.get_mut();
+        let Self { socket, client, turns, left, call } = self.get_mut();
         if *left == 0 {
             let called = call.get_or_insert_with(|| {
                 let (call, called) = oneshot::channel();
@@ -67,12 +71,13 @@ impl AsyncRead for Paced {
         }
         let room = buffer.remaining().min(*left);
         let mut part = ReadBuf::new(buffer.initialize_unfilled_to(room));
-        ready!(Pin::new(socket).poll_read(context, &mut part))?;
+        let outcome = Pin::new(socket).poll_read(context, &mut part);
         let read = part.filled().len();
         buffer.advance(read);
         // A short read has emptied the socket, and a connection that keeps up needs no turn.
         *left = if read < room { turns.bytes } else { *left - read };
-        Poll::Ready(Ok(()))
+        client.set_backlogged(read == room);
+        outcome
     }
 }
 

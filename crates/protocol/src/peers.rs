@@ -102,7 +102,7 @@ impl Peers {
         self.follow_clocks(cx);
     }
 
-    /// Whatever liars claim, the result lies between the round trips of two honest validators.
+    /// While all the honest are reachable, liars can move this only between two of their round trips.
     fn measure_distance(&mut self, cx: &Context) {
         let reachable = self.reachable(cx);
         let peers = reachable.iter().filter_map(|peer| self.peers[peer.index()].round_trip_ms);

@@ -351,13 +351,12 @@ impl OpenEpoch {
         reachable: ValidatorSet,
         checking: ValidatorSet,
     ) {
-        self.progress.tick(cx, &self.lanes);
+        self.progress.tick(cx, &self.lanes, reachable);
         let congested = self.progress.congested(cx, &self.lanes);
         for lane in (cx.peers() - checking).iter() {
             let held = &self.lanes[lane.index()];
             let holders =
-                self.progress.overdue(cx, lane, held.next_height(), congested.contains(lane))
-                    & reachable;
+                self.progress.overdue(cx, lane, held.next_height(), congested.contains(lane));
             if !holders.is_empty()
                 && !held.is_closed()
                 && !dossier.shuns(lane, self.epoch, &cx.limits())

@@ -141,7 +141,8 @@ fn fall_behind(scene: &mut Scene, owners: &[ValidatorId], heartbeats: usize) {
         let packed = if owners.contains(&peer) { 100 } else { 0 };
         scene.open.progress.report(peer, vec![packed; 4]);
     }
-    (0..heartbeats).for_each(|_| scene.open.progress.tick(&scene.cx, &scene.open.lanes));
+    (0..heartbeats)
+        .for_each(|_| scene.open.progress.tick(&scene.cx, &scene.open.lanes, scene.cx.peers()));
 }
 
 #[test]
@@ -160,18 +161,34 @@ fn a_validator_that_is_far_behind_does_not_fetch_the_same_gap_for_every_digest()
     assert!(scene.pulls_within_patience().contains_key(&HONEST));
 }
 
-#[test]
-fn a_congested_lane_that_stands_still_is_pulled_less_and_less_often() {
-    let mut scene = Scene::new(4);
-    let mut pulled_at = Vec::new();
-    for _ in 0..40 {
-        fall_behind(&mut scene, &[LANE, HONEST], 0);
-        let Scene { cx, open, .. } = &mut scene;
-        open.pull_overdue(cx, &Dossier::default(), cx.peers(), cx.peers() - ValidatorSet::of(LANE));
-        pulled_at.extend(scene.pulls().into_keys().map(|_| scene.cx.now));
+/// When lane 0 is pulled, and from whom, over some seconds in which these peers are reachable.
+fn pulls_of_lane(scene: &mut Scene, reachable: ValidatorSet, seconds: u64) -> Vec<(u64, u8)> {
+    let (start, others) = (scene.cx.now, scene.cx.peers() - ValidatorSet::of(LANE));
+    let mut pulls = Vec::new();
+    while scene.cx.now < start + 1000 * seconds {
+        scene.open.pull_overdue(&mut scene.cx, &Dossier::default(), reachable, others);
+        pulls.extend(scene.pulls().into_keys().map(|peer| (scene.cx.now - start, peer.0)));
         scene.cx.now += scene.cx.tuning.heartbeat_ms;
     }
-    assert_eq!(pulled_at, [750, 2000, 4000, 6750]);
+    pulls
+}
+
+#[test]
+fn a_congested_lane_that_stands_still_is_pulled_seldom_and_from_its_owner_before_any_liar() {
+    let mut scene = Scene::new(4);
+    (0..2).for_each(|_| fall_behind(&mut scene, &[LANE, LIAR], 0));
+    let everyone = scene.cx.peers();
+    assert_eq!(pulls_of_lane(&mut scene, everyone, 6), [(500, 0), (1500, 0), (3250, 0), (5000, 0)]);
+}
+
+#[test]
+fn an_outage_that_began_in_congestion_does_not_put_off_the_first_pull_after_it() {
+    let mut scene = Scene::new(4);
+    (0..2).for_each(|_| fall_behind(&mut scene, &[LANE, LIAR], 0));
+    let everyone = scene.cx.peers();
+    pulls_of_lane(&mut scene, everyone, 5);
+    assert_eq!(pulls_of_lane(&mut scene, ValidatorSet::EMPTY, 3600), []);
+    assert_eq!(pulls_of_lane(&mut scene, everyone, 1), [(500, 0)]);
 }
 
 #[test]

@@ -17,17 +17,20 @@ pub(crate) struct Progress {
     reports: BTreeMap<ValidatorId, [Vec<u32>; 2]>,
     /// The lanes in which peers are ahead.
     behind: BTreeMap<ValidatorId, Behind>,
-    /// Goes up with each heartbeat at which we lag, and down with each other one.
-    lagged: u32,
+    /// As of the last heartbeat.
+    unreachable: ValidatorSet,
+    /// Goes up while we lag, to an epoch at most, and down while we don't.
+    lagged_ms: u64,
 }
 
 #[derive(Clone, Copy)]
 struct Behind {
     since: u64,
-    /// Our height at the last heartbeat, when we reached it, and how often it has been overdue since.
+    /// Our height at the last heartbeat.
     height: Height,
-    moved_at: u64,
-    pulls: u32,
+    /// When the lane last moved, or was pulled although congested; and how long to leave it after that.
+    stirred_at: u64,
+    patiences: u64,
 }
 
 impl Progress {
@@ -37,9 +40,13 @@ impl Progress {
     }
 
     /// Once a heartbeat.
-    pub fn tick(&mut self, cx: &Context, lanes: &[Lane]) {
-        let lags = self.far(lanes).len() > cx.committee().faults();
-        self.lagged = if lags { self.lagged + 1 } else { self.lagged.saturating_sub(1) };
+    pub fn tick(&mut self, cx: &Context, lanes: &[Lane], reachable: ValidatorSet) {
+        self.unreachable = cx.peers() - reachable;
+        self.lagged_ms = if self.far(lanes).len() > cx.committee().faults() {
+            (self.lagged_ms + cx.tuning.heartbeat_ms).min(cx.genesis.charter().epoch_ms.into())
+        } else {
+            self.lagged_ms.saturating_sub(cx.tuning.heartbeat_ms)
+        };
     }
 
     /// The lanes that are held up by our own links or processor.
@@ -49,7 +56,7 @@ impl Progress {
     pub fn congested(&self, cx: &Context, lanes: &[Lane]) -> ValidatorSet {
         match self.far(lanes) {
             far if far.len() > cx.committee().faults() => cx.peers(),
-            far if self.lagged > 0 => far,
+            far if self.lagged_ms > 0 => far,
             _ => ValidatorSet::EMPTY,
         }
     }
@@ -63,33 +70,35 @@ impl Progress {
         height: Height,
         congested: bool,
     ) -> ValidatorSet {
-        let holders = self.holders(lane, height);
+        let holders = self.holders(lane, height) - self.unreachable;
         if holders.is_empty() {
             self.behind.remove(&lane);
             return holders;
         }
-        let new = Behind { since: cx.now, height, moved_at: cx.now, pulls: 0 };
+        let new = Behind { since: cx.now, height, stirred_at: cx.now, patiences: 1 };
         let behind = self.behind.entry(lane).or_insert(new);
         if behind.height != height {
             *behind = Behind { since: behind.since, ..new };
         }
-        let (still_ms, patience) = (cx.now - behind.moved_at, cx.patience_ms());
-        let overdue = if congested {
-            still_ms >= patience * u64::from(behind.pulls + 1).pow(2)
+        let (still_ms, patience) = (cx.now - behind.stirred_at, cx.patience_ms());
+        if congested && still_ms >= behind.patiences * patience {
+            (behind.stirred_at, behind.patiences) = (cx.now, (2 * behind.patiences).min(4));
+            // An honest owner's answer is what ends congestion, so liars get no turn before it.
+            if holders.contains(lane) { ValidatorSet::of(lane) } else { holders }
+        } else if !congested && (still_ms > 0 || cx.now >= behind.since + 2 * patience) {
+            holders
         } else {
-            still_ms > 0 || cx.now >= behind.since + 2 * patience
-        };
-        behind.pulls += u32::from(overdue && congested);
-        if overdue { holders } else { ValidatorSet::EMPTY }
+            ValidatorSet::EMPTY
+        }
     }
 
-    /// The lanes whose owners say that they have packed much more than we hold.
+    /// The lanes whose owners can be asked, and say that they have packed much more than we hold.
     fn far(&self, lanes: &[Lane]) -> ValidatorSet {
         let is_far = |owner: &ValidatorId| {
             let packed = self.reports[owner][0].get(owner.index());
             packed.is_some_and(|&packed| packed > lanes[owner.index()].next_height().0 + FAR)
         };
-        self.reports.keys().copied().filter(is_far).collect()
+        self.reports.keys().copied().filter(is_far).collect::<ValidatorSet>() - self.unreachable
     }
 
     /// The peers that held this parcel a heartbeat ago. Anything newer may still be on its way.
