@@ -9,8 +9,6 @@ use std::collections::VecDeque;
 
 use crate::context::Context;
 
-/// So that a desk always has parcels under way, and learns when the mesh is quick again.
-const LEAST_WINDOW: u64 = 128;
 /// For how long, in target delays, a queue may be a passing burst.
 const BURST_TARGETS: u64 = 4;
 
@@ -71,8 +69,14 @@ impl Gate {
                 window -= change(window);
             }
         }
-        self.window = Some(window.max(LEAST_WINDOW).min(widest(cx)));
+        self.window = Some(window.max(narrowest(cx)).min(widest(cx)));
     }
+}
+
+/// With every desk's, a second or two of the load that the genesis was made for. Refused clients come
+/// back, so with less their retries alone could keep the mesh slow, and the windows shut.
+fn narrowest(cx: &Context) -> u64 {
+    u64::from(cx.limits().lead_submissions / 32).max(1024)
 }
 
 /// What bounds a desk's memory, however quick the mesh.
@@ -92,6 +96,8 @@ mod tests {
         cx: Context,
         gate: Gate,
         distance_ms: u64,
+        /// A further delay, which heartbeats do not show.
+        hidden_ms: u64,
         per_second: u64,
         /// When each parcel was packed and will be acked, and its size.
         parcels: VecDeque<(u64, u64, u64)>,
@@ -103,7 +109,14 @@ mod tests {
             let limits = Limits::for_submitters(40_000);
             cx.genesis =
                 Genesis::new(Charter { limits, ..cx.genesis.charter().clone() }).unwrap().into();
-            Self { cx, gate: Gate::default(), distance_ms, per_second, parcels: VecDeque::new() }
+            Self {
+                cx,
+                gate: Gate::default(),
+                distance_ms,
+                hidden_ms: 0,
+                per_second,
+                parcels: VecDeque::new(),
+            }
         }
 
         /// Offers a load for a while. Gives how much was taken each second, and the longest wait.
@@ -121,7 +134,8 @@ mod tests {
                 let fits = |more: &usize| gate.admits(cx, waiting + more);
                 let size = (0..per_second as usize / 25).take_while(fits).count() as u64;
                 if size > 0 {
-                    let turn = parcels.back().map_or(0, |last| last.1).max(cx.now + *distance_ms);
+                    let soonest = cx.now + *distance_ms + self.hidden_ms;
+                    let turn = parcels.back().map_or(0, |last| last.1).max(soonest);
                     parcels.push_back((cx.now, turn + size * 1000 / self.per_second, size));
                     gate.on_packed(cx.now);
                     taken += size;
@@ -133,18 +147,25 @@ mod tests {
 
     #[test]
     fn five_times_too_much_is_shed_while_the_mesh_stays_busy_and_quick() {
-        let mut model = Model::new(200, 1000);
-        model.offer(5000, 15);
-        let (taken, longest_ms) = model.offer(5000, 30);
-        assert!(taken > 900 && longest_ms < 1000, "{taken} a second, in up to {longest_ms} ms");
+        let mut model = Model::new(200, 4000);
+        model.offer(20_000, 15);
+        let (taken, longest_ms) = model.offer(20_000, 30);
+        assert!(taken > 3600 && longest_ms < 1000, "{taken} a second, in up to {longest_ms} ms");
     }
 
     #[test]
     fn nothing_is_refused_soon_after_an_overload_has_ended() {
-        let mut model = Model::new(200, 1000);
-        model.offer(5000, 30);
-        model.offer(750, 2);
-        assert_eq!(model.offer(750, 5).0, 750);
+        let mut model = Model::new(200, 4000);
+        model.offer(20_000, 30);
+        model.offer(3000, 2);
+        assert_eq!(model.offer(3000, 5).0, 3000);
+    }
+
+    #[test]
+    fn a_delay_that_refusing_does_not_cure_leaves_room_for_a_share_of_the_rated_load() {
+        let mut model = Model::new(200, 100_000);
+        model.hidden_ms = 1800;
+        assert_eq!(model.offer(400, 60).0, 400);
     }
 
     #[test]
