@@ -259,13 +259,13 @@ class Mesh:
         """Flips a bit somewhere in the middle of each file that is big enough to hold data.
 
         The journal reuses its files, so that may hit only dead bytes, and then there is nothing to
-        notice. So it also flips one amid what the journal has gained since it was `earlier`.
+        notice. So it also flips one anywhere in what the journal has gained since it was `earlier`.
         """
         for path in self.disk(server).glob("journal/*"):
             old, new = earlier.get(path.stat().st_ino, b""), path.read_bytes()
             places = range(0, len(new), 512)
             if fresh := [at for at in places if new[at : at + 8] != old[at : at + 8]]:
-                flip_bit(path, fresh[len(fresh) // 2])
+                flip_bit(path, random.Random(len(fresh)).choice(fresh))
         for path in sorted(self.disk(server).rglob("*")):
             if path.is_file() and (size := path.stat().st_size) > 4096:
                 flip_bit(path, int(size * draw.uniform(0.25, 0.75)))

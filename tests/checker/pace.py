@@ -96,21 +96,31 @@ def refused_as_busy(facts: Facts) -> list[Answer]:
 
 
 def shed(facts: Facts, start: float) -> int:
-    """How many refusals as busy the validators counted, from just before `start` until well after.
+    """How many refusals as busy the validators counted, from just before `start` until the load's end.
 
-    Our own clients can't tell: a mesh may well serve them all, and refuse only the flood.
+    Our own clients can't tell: a mesh may well serve them all, and refuse only the flood. A validator
+    counts only if it was read both times.
     """
-    total = 0
+    before: dict[int, int] = {}
+    after: dict[int, int] = {}
     for page in facts.replies("metrics"):
         counts = re.findall(rb'refusals_total\{code="busy"\} (\d+)', bytes.fromhex(page.body))
-        total += sum(map(int, counts)) * (1 if page.asked > start else -1)
-    return total
+        (after if page.asked > start else before)[page.server] = sum(map(int, counts))
+    return sum(after[server] - before[server] for server in before.keys() & after.keys())
 
 
 def overload_is_shed(facts: Facts) -> Evidence:
     for phase, end in overloads(facts):
         if shed(facts, phase.done) <= 0:
             yield "nobody was refused as busy: the load was not shed, or --overload is too small"
+        # Refusing everything is not shedding.
+        bound = RESUME_BOUND * facts.genesis.length
+        for epoch, lag in lags(facts, phase.done, end).items():
+            if lag > bound:
+                yield f"epoch {epoch} was anchored {lag:.2f} s after its cutoff"
+        fresh = (a.exchange for a in facts.receipts if a.receipt["kind"] == "acked")
+        if not any(end - bound < each.asked and each.answered < end for each in fresh):
+            yield "none of our clients got a receipt in the overload's last two epochs"
         for request in (e for e in facts.record.exchanges if e.route == "submit"):
             gave_up = request.answered - request.asked >= (PATIENCE.total or inf) - 0.1
             if phase.done < request.asked < end and not request.status and gave_up:

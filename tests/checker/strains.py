@@ -101,6 +101,5 @@ class Strains(Scenes):
         await self.rest(OVERLOADED)
         async with self.mesh.change("end the overload"):
             self.mesh.end(shards)
-        await self.rest(RESUME + 1)
-        await self.read_metrics()
+        await asyncio.gather(self.read_metrics(), self.rest(RESUME + 1))
         self.mesh.pin(self.mesh.running, cores)
