@@ -73,8 +73,10 @@ What was wrong, how it was found, and what changed.
   mended their archives and never said `recovering`. The journal reuses its files, and we take it that their
   flipped bits fell on dead bytes. The scene now also flips one that the journal has just written. The check is unchanged.
 - **In the second checker: an overload judged by who was refused** (review). It wanted its own clients
-  refused, which fails a mesh that serves them and refuses only the flood. It now reads the validators' counts.
-  With 4 validators it still fails: they served its clients, and left most of the flood waiting, with no refusal.
+  refused, which fails a mesh that serves them and refuses only the flood. It now reads the validators' counts, and
+  also wants batches and receipts meanwhile.
+- **A flood could be held back and never refused** (second checker, 4 validators), when reading it was what the
+  validators were slowest at. Requests that have gone stale in their socket are now refused.
 - **Overload stopped all batches** (200,000 a second on separate machines). Desks took minutes of work before
   they refused any. They now [take only what is acked promptly](overload.md).
 - **A lagging validator pulled each gap dozens of times** (studying that), which kept the mesh down for over a
@@ -82,3 +84,8 @@ What was wrong, how it was found, and what changed.
 - **Under a flood, other clients hung, and for 11 s after it** (second checker). The server read requests faster
   than it could refuse them. Backlogged connections are now read in turns.
 - **An oversized request could be told `busy`** (second checker), and so to come back. It now gets its real error.
+- **Eight liars could hold a congested validator up for 32 s** (review), by sitting out the turns of its growing
+  backoff. It now asks a lane's owner.
+- **That backoff also grew through an outage** (review), to 76 s after an hour. It is now capped, and starts afresh.
+- **Liars could narrow the gates** (review), by understating their distance and acking nothing, if one honest
+  validator was very far off. The narrowest window now [carries the rated load](overload.md).
