@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_types::{ValidatorId, ValidatorSet};
+use tokio::time::Instant;
 
 /// What one submitter has learned: the validators that let it down the last time it asked them.
 #[derive(Debug, Default)]
@@ -15,6 +16,8 @@ pub(crate) struct Letdowns {
     pub failed: ValidatorSet,
     /// Those that kept it waiting while another was prompt. They are not waited for either.
     pub silent: ValidatorSet,
+    /// Until then a validator that says it is busy is believed, because f + 1 lately said so.
+    pub swamped_until: Option<Instant>,
 }
 
 impl Letdowns {

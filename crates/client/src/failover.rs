@@ -4,6 +4,9 @@
 //! replaced at once, and silence doubles the number being asked. If all of those have been tried,
 //! the trouble is the mesh's, and more hurry would add to it. From then on it is one more validator
 //! after each of a growing series of pauses.
+//!
+//! If the trouble is overload, even refusing costs the mesh something. So the pauses are longer, and
+//! for a while the submitter takes the first `busy` at its word.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +24,10 @@ const SECOND_HEDGE: Duration = Duration::from_millis(450);
 const NEXT_HEDGE: Duration = Duration::from_millis(225);
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+const FIRST_SWAMPED_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_SWAMPED_PAUSE: Duration = Duration::from_secs(8);
+/// A few epochs, since most submitters send once in each.
+const SWAMPED_FOR: Duration = Duration::from_secs(60);
 
 pub(crate) struct Failover {
     committee: Committee,
@@ -32,6 +39,10 @@ pub(crate) struct Failover {
     waiting: ValidatorSet,
     /// Those that were still silent when a hedge was due.
     overdue: ValidatorSet,
+    /// Those that have refused as busy.
+    busy: ValidatorSet,
+    /// The whole mesh is taken to be overloaded.
+    swamped: bool,
     /// For each that has failed, when it may be asked again.
     not_before: BTreeMap<ValidatorId, Instant>,
     /// How many to be waiting for at once, while in a hurry.
@@ -56,11 +67,12 @@ impl Failover {
             asked: first,
             waiting: first,
             overdue: ValidatorSet::EMPTY,
+            busy: ValidatorSet::EMPTY,
+            swamped: false,
             not_before: BTreeMap::new(),
             width: 1,
             last_step: now,
-            // Clients that failed together should not all come back together.
-            pause: FIRST_PAUSE.mul_f32(rand::random_range(0.5..1.5)),
+            pause: jittered(FIRST_PAUSE),
         }
     }
 
@@ -73,7 +85,8 @@ impl Failover {
             if in_a_hurry {
                 self.width *= 2;
             } else {
-                self.pause = LONGEST_PAUSE.min(2 * self.pause);
+                let longest = if self.swamped { LONGEST_SWAMPED_PAUSE } else { LONGEST_PAUSE };
+                self.pause = longest.min(2 * self.pause);
             }
         }
         let wanted =
@@ -92,6 +105,19 @@ impl Failover {
         self.waiting.remove(validator);
         self.overdue.remove(validator);
         self.not_before.insert(validator, now + retry_after);
+    }
+
+    /// Notes that an answer was a refusal as busy. If f + 1 have been, says how long to remember that.
+    pub fn found_busy(&mut self, validator: ValidatorId, now: Instant) -> Option<Instant> {
+        self.busy.insert(validator);
+        let proven = self.busy.len() > self.committee.faults();
+        let believed = proven || self.letdowns.swamped_until.is_some_and(|until| now < until);
+        if believed && !self.swamped {
+            self.swamped = true;
+            self.last_step = now;
+            self.pause = self.pause.max(jittered(FIRST_SWAMPED_PAUSE));
+        }
+        proven.then(|| now + SWAMPED_FOR)
     }
 
     /// When [`Self::next`] has something new to say, if no answer comes first.
@@ -122,7 +148,7 @@ impl Failover {
     }
 
     fn in_a_hurry(&self) -> bool {
-        self.asked.len() <= self.committee.faults()
+        self.asked.len() <= self.committee.faults() && !self.swamped
     }
 
     /// At random, so that a dead validator's clients spread over all the others.
@@ -134,6 +160,11 @@ impl Failover {
         let choice = choices.into_iter().find(|choice| !choice.is_empty())?;
         choice.iter().nth(rand::random_range(0..choice.len()))
     }
+}
+
+/// Clients that failed together should not all come back together.
+fn jittered(pause: Duration) -> Duration {
+    pause.mul_f32(rand::random_range(0.5..1.5))
 }
 
 #[cfg(test)]
@@ -191,6 +222,32 @@ mod tests {
         assert!((6..=8).contains(&asks), "{asks}");
     }
 
+    /// How many validators are asked in 15 s if all are busy, and what the submitter remembers of it.
+    fn asks_of_a_busy_mesh(swamped_until: Option<Instant>) -> (usize, Option<Instant>) {
+        let (mut failover, start) = start(Letdowns { swamped_until, ..Letdowns::default() });
+        let (mut now, mut asked, mut asks, mut until) = (start, Some(FIRST), 0, None);
+        while now < start + Duration::from_secs(15) {
+            if let Some(validator) = asked {
+                asks += 1;
+                failover.answered(validator, Duration::ZERO, now);
+                until = failover.found_busy(validator, now);
+            } else {
+                now = failover.wake_at();
+            }
+            asked = failover.next(now);
+        }
+        (asks, until)
+    }
+
+    #[test]
+    fn busy_is_believed_only_from_f_plus_one_and_then_for_a_while_from_any() {
+        let (asks, until) = asks_of_a_busy_mesh(None);
+        assert!((12..=13).contains(&asks), "{asks}");
+        let (asks, until) = asks_of_a_busy_mesh(until);
+        assert!((4..=5).contains(&asks) && until.is_none(), "{asks}");
+        assert!(asks_of_a_busy_mesh(Some(Instant::now())).0 >= 12);
+    }
+
     #[test]
     fn retry_times_are_honoured_but_f_liars_cannot_stretch_them() {
         let (mut failover, start) = start(Letdowns::default());
@@ -203,7 +260,8 @@ mod tests {
     #[test]
     fn one_that_was_silent_is_not_waited_for_and_those_that_failed_are_passed_over() {
         let failed = (1..24).map(ValidatorId).collect();
-        let (mut failover, now) = start(Letdowns { failed, silent: ValidatorSet::of(FIRST) });
+        let (mut failover, now) =
+            start(Letdowns { failed, silent: ValidatorSet::of(FIRST), swamped_until: None });
         assert_eq!(ask(&mut failover, now), [ValidatorId(24)]);
         failover.answered(FIRST, Duration::ZERO, now);
         assert_eq!(ask(&mut failover, now), []);
@@ -212,7 +270,7 @@ mod tests {
     #[test]
     fn clients_of_a_mesh_that_was_down_do_not_send_twice_when_it_is_back() {
         let failed = Committee::new(25).unwrap().everyone();
-        let (mut failover, now) = start(Letdowns { failed, silent: ValidatorSet::EMPTY });
+        let (mut failover, now) = start(Letdowns { failed, ..Letdowns::default() });
         assert_eq!(ask(&mut failover, now), []);
     }
 

@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tidemark_types::api::{MAX_SUBMISSIONS, SubmitReply, SubmitRequest};
-use tidemark_types::{Receipt, Submission, ValidatorId, ValidatorSet};
+use tidemark_types::{Receipt, RefusalCode, Submission, ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::failover::Failover;
@@ -74,8 +74,12 @@ impl Client {
                     if taken.is_ok() {
                         letdowns.silent = letdowns.silent | failover.outrun_by(validator);
                     }
-                    let retry_after = taken.unwrap_or_default().min(self.options.patience);
-                    failover.answered(validator, retry_after, Instant::now());
+                    let Advice { retry_after, busy } = taken.unwrap_or_default();
+                    let now = Instant::now();
+                    failover.answered(validator, retry_after.min(self.options.patience), now);
+                    if busy && let Some(until) = failover.found_busy(validator, now) {
+                        letdowns.swamped_until = Some(until);
+                    }
                 }
                 () = sleep_until(wake_at.min(give_up_at)) => {}
             }
@@ -89,9 +93,9 @@ impl Client {
         items.into_iter().map(Item::into_answer).collect()
     }
 
-    /// Applies a validator's answer to the items that it is about. Returns the soonest of its retry
-    /// times, or an error if the validator is down or dishonest.
-    async fn take_answer(&self, answer: Answer, items: &mut [Item<'_>]) -> Result<Duration, Error> {
+    /// Applies a validator's answer to the items that it is about. Gives an error if the
+    /// validator is down or dishonest.
+    async fn take_answer(&self, answer: Answer, items: &mut [Item<'_>]) -> Result<Advice, Error> {
         let Answer { validator, places, reply, took } = answer;
         let sent: Vec<_> = places.iter().map(|&place| *items[place].submission).collect();
         let answers = match reply {
@@ -99,7 +103,7 @@ impl Client {
             reply => server::parse::<SubmitReply>(&reply?)?.into_answers(&sent)?,
         };
         let any_receipt = answers.iter().any(Result::is_ok);
-        let mut retry_ms = Vec::new();
+        let mut refusals = Vec::new();
         for (&place, answer) in places.iter().zip(answers) {
             match answer {
                 Ok(receipt) => {
@@ -108,7 +112,7 @@ impl Client {
                 }
                 Err(problem) => {
                     let refusal = problem.refusal().ok_or(problem)?;
-                    retry_ms.extend(refusal.retry_after_ms);
+                    refusals.push(refusal);
                     items[place].add_refusal(self.genesis(), validator, refusal);
                 }
             }
@@ -116,8 +120,20 @@ impl Client {
         if any_receipt {
             self.congestion.observe(took);
         }
-        Ok(Duration::from_millis(retry_ms.into_iter().min().unwrap_or(0)))
+        let retry_ms = refusals.iter().filter_map(|refusal| refusal.retry_after_ms).min();
+        Ok(Advice {
+            retry_after: Duration::from_millis(retry_ms.unwrap_or(0)),
+            busy: refusals.iter().any(|refusal| refusal.code == RefusalCode::Busy),
+        })
     }
+}
+
+/// What a validator's refusals say about asking again.
+#[derive(Default)]
+struct Advice {
+    /// The soonest of their retry times.
+    retry_after: Duration,
+    busy: bool,
 }
 
 struct Answer {
