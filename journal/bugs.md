@@ -70,8 +70,8 @@ What was wrong, how it was found, and what changed.
 - **The first ration let a flood of single forgeries starve honest newcomers** (the same, once it had clients
   without credit), because the smallest request went first. Small requests now rank alike, and addresses break ties.
 - **In the second checker: damage that harmed nothing** (25 validators, seed 4). Two of eight damaged validators
-  mended their archives and never said `recovering`. The journal reuses its files, and we take it that their
-  flipped bits fell on dead bytes. The scene now also flips one that the journal has just written. The check is unchanged.
+  mended their archives and never said `recovering`. The journal reuses its files, and a flip in their dead
+  bytes goes unnoticed (2 of 2, against 0 of 24 in live ones). The scene now also flips one that the journal has just written. The check is unchanged.
 - **In the second checker: an overload judged by who was refused** (review). It wanted its own clients
   refused, which fails a mesh that serves them and refuses only the flood. It now reads the validators' counts, and
   also wants batches and receipts meanwhile.

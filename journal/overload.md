@@ -68,24 +68,40 @@ validators that share one core.
 
 A request needs about eight rounds of the scheduler, so rounds must be short, and equal turns were not enough.
 
-## What did not help
+Then four validators, slowest at reading, held a flood back and refused none of it. A request that has waited a second in
+its socket has been sent elsewhere by then, so it is now refused; but only in every other second, or a flood too large to
+refuse would leave nothing served. At 200,000 a second that took the share on time from 49% to 55%.
 
-Clients that remembered a busy mesh, and then asked 4 validators in 15 s where ours ask 16 (`87f6cf6`). At 200,000 a
-second they got 85.5% and 88.3% receipted, against 85.0% and 89.5% without. Most clients get in before they have
-heard `busy` from f + 1, so few ever learn anything. It was taken out.
+## 4. Retries after an outage
+
+Under random faults, on eight-core machines that also ran the clients and world round trips, a 40 s outage could leave
+under 45% receipted for many minutes. Batches kept coming. The retries of 15 s arrive together, the clients' two threads fall
+behind, and they ask more validators still. The code from before the gate did the same on one such machine, and not on another.
+
+- *Wrong guess: the gates were stuck at their narrowest,* then 128. We raised it to 1,024 or more, and it happened again,
+  with hardly a `busy`. The wider floor stayed, because it also limits what liars or a sudden delay can make a desk refuse.
+- *Wrong guess: clients need not remember a busy mesh.* Those that do ask 4 validators in 15 s, and not 16. At 200,000 a second
+  it made no difference (85.5% and 88.3% receipted, against 85.0% and 89.5%), so we took it out (`c535e37`). But over 14
+  epochs with such an outage, on three machines in turn, it got 46, 78 and 63% receipted, against 32, 40 and 58%. It is back.
+
+**This is eased and not cured:** two of those three had not recovered nine epochs later. With a machine for each validator
+and one for the clients, 99% were receipted again within three epochs of each outage.
 
 ## The result, and its price
 
-On four-core machines in the same three regions, with clients that do not back off:
+On four-core machines in the same three regions. The rows before `1bac269` have clients that do not back off.
 
 | | commit | receipted | worst lag, ms | receipt p50, p99, ms | RSS, MB |
 |---|---|---|---|---|---|
 | 200,000 a second, before (eight regions) | `e04b5e1` | 12% | 61,334 | p99 14,370 | 4,000 |
 | 200,000 a second | `87f6cf6` | 89.5% | 4,104 | 5,983, 14,437 | 1,400 |
+| 200,000 a second, from half as many machines | `1bac269` | 99.96% | 5,108 | 2,330, 10,383 | 1,680 |
 | `tenfold`, before | `dc7803e` | all | 1,255 | 217, 928 | 820 |
 | `tenfold`, before the turns | `ce3a641` | all | 1,327 | 255, 987 | 930 |
 | `burst`, before | `dc7803e` | all | 456 | 158, 542 | 110 |
 | `burst` | `87f6cf6` | all | 428 | 158, 466 | 110 |
 
-Half of the 200,000 were on time. Refusals are not cheap here: each submission was refused about three times, and the
-API took a quarter of a validator's work. A client that floods one connection is made to wait, and not told `busy` promptly.
+At `87f6cf6` half of the 200,000 were on time, and at `1bac269` 91%. But that load ran 1.1 s late at the p99, which will
+have held its retries down. Refusals are not cheap: at `87f6cf6` each submission was refused about three times, and the API
+took a quarter of a validator's work. Far past capacity, most of a flood is held back in its sockets and not refused, and
+nearly all of it that is listed is late. The one-core table was not run again with the wider floor.

@@ -90,6 +90,7 @@ A power loss here drops unsynced writes and closes no connection. All runs had 2
 |---|---|---|---|---|---|
 | scripted, `quarry` | `81cc273` | 46 | 4 partitions (8 from 17, 12 from 13 for 58 s, and two one-way); power lost by single machines, by 8, and 6 times by all 26 at once: twice at a cutoff, once while restarting | 0 | 3,189 ms |
 | random, `quarry` | `69d9aee` | 122 | 44: power lost by one machine 12 times and by all 26 at once 9 times, 12 pauses, and 11 partitions, 6 of them leaving no quorum | 0 | 4,072 ms |
+| scripted, `quarry`, in three regions | `76b3c25` | 45 | 2 partitions; power lost by 8, by 9, and 8 times by all 25 and the anchor log, twice within a second of restarting | 0 | 2,588 ms |
 | `bench --chaos --scale 0.5`, one 8-core machine | `69d9aee` | 155 | 36 episodes of kills, pauses, partitions and lost disks | 0 | 15,399 ms |
 | the same with `--scale 0.25 --seed 2` | `69d9aee` | 155 | 35 episodes | 0 | 6,313 ms |
 

@@ -55,29 +55,31 @@ Of seeds 0 to 2,999, which every test run includes, this many reached each. The 
 
 ## A million seeds
 
-We ran seeds 0 to 999,999 three times: 500,000 at n = 4, 250,000 at 6, 249,000 at 7 and 1,000 at 25.
+We ran seeds 0 to 999,999 five times: 500,000 at n = 4, 250,000 at 6, 249,000 at 7 and 1,000 at 25.
 
 | commit | failed | why |
 |---|---|---|
 | `e04b5e1` | 190243, 556858 | the simulator's own clients asked for nothing while receipts were due to resume |
 | `c70bd04`, with that mended | 721828 | a real stall: a digest's parcels were sought only from the liar that had relayed it |
 | `8c7af8b` | none | |
+| `c535e37` | none | though review then found two stalls under congestion, which the simulator's short lanes are unlikely to reach |
+| `76b3c25`, with those mended | none | |
 
 Both faults are in [bugs.md](bugs.md). The stall was there in the first million too, which missed it, so
-a clean million is evidence and not proof. The last one made 33,952,532 receipts and 8,025,058 batches,
+a clean million is evidence and not proof. The last one made 33,892,967 receipts and 8,025,077 batches,
 and this many of its runs reached each path:
 
 | path | runs | path | runs |
 |---|---|---|---|
-| the real coin | 12,520 | both sides of a fork agreed | 49,558 |
-| a bad coin share | 2,718 | a lane barred | 84,422 |
-| a late BVAL relay | 7,605 | repacking | 112,237 |
-| the favourite skipped | 415,853 | a gap | 107,624 |
-| a digest sealed alone | 376,374 | forgetting | 162,731 |
+| the real coin | 12,481 | both sides of a fork agreed | 49,472 |
+| a bad coin share | 2,819 | a lane barred | 84,405 |
+| a late BVAL relay | 7,643 | repacking | 123,286 |
+| the favourite skipped | 416,391 | a gap | 107,675 |
+| a digest sealed alone | 377,958 | forgetting | 162,765 |
 
 ## Planted bugs
 
-All 28 in `crates/sim/planted/bugs.toml` are caught. The table gives the first seed that failed and the
+All 28 in `crates/sim/planted/bugs.toml` were caught, in one pass at `1bac269`. The table gives the first seed that failed and the
 rule that it broke or, where the seeds of a test run did not, the scenario that failed. Seeds shift
 whenever the protocol or the simulator changes.
 
@@ -85,30 +87,30 @@ whenever the protocol or the simulator changes.
 |---|---|
 | a quorum is one short | seed 0 (n = 4): `NoPanic` |
 | a vote is sent before its sync | seed 0 (n = 4): `SyncFirst` |
-| votes are not read back after a restart | seed 13 (n = 4): `OneVoice` |
+| votes are not read back after a restart | seed 14 (n = 6): `OneVoice` |
 | a digest is sealed afresh after a restart | seed 2 (n = 6): `OneVoice` |
-| the reduction needs f+1 listings | seed 15 (n = 7): `AnyQuorum` |
-| an ack follows sealing | seed 0 (n = 4): `AcksListed` |
-| one who forgot does not sit out | seed 27 (n = 7): `OneVoice` |
-| one who forgot sits out one epoch too few | `one_who_loses_a_batch_that_nobody_else_has_sits_out_the_epoch_that_it_opened` † |
-| a position past the disk goes unnoticed | seed 33 (n = 4): `Recovery` |
-| peers' positions are not read back after a restart | seed 55 (n = 7): `Recovery` |
-| the journal is pruned one epoch too far | seed 2 (n = 6): `SyncFirst` |
+| the reduction needs f+1 listings | seed 3 (n = 7): `AnyQuorum` |
+| an ack follows sealing | seed 1 (n = 4): `AcksListed` |
+| one who forgot does not sit out | seed 7 (n = 7): `Recovery` |
+| one who forgot sits out one epoch too few | seed 1248 (n = 4): `Recovery` |
+| a position past the disk goes unnoticed | seed 7 (n = 7): `Recovery` |
+| peers' positions are not read back after a restart | seed 75 (n = 7): `Recovery` |
+| the journal is pruned one epoch too far | seed 1 (n = 4): `OneVoice` |
 | a digest counts without its parcels | seed 0 (n = 4): `SyncFirst` |
-| a pushed submission's signature is not checked | seed 3 (n = 7): `Audit(NeverSent)` |
-| a lane may run past its lead | seed 0 (n = 4): `ValidParcels` |
+| a pushed submission's signature is not checked | seed 10 (n = 6): `Audit(NeverSent)` |
+| a lane may run past its lead | seed 3 (n = 7): `ValidParcels` |
 | half is a majority | seed 0 (n = 4): `Audit(WrongResult)` |
-| a late submission is listed again | seed 0 (n = 4): `Audit(ListedTwice)` |
-| the highest clock opens the next epoch | seed 133 (n = 4): `Audit(SlowResume)` |
-| evidence is taken on trust | seed 18 (n = 6): `NoSlander` |
-| a stripped batch is taken from one peer | seed 19 (n = 7): `Recovery` † |
-| a pick may have only f+1 digests | seed 149 (n = 4): `AnyQuorum` † |
-| f+1 echoes make a READY | seed 1 (n = 4): `Agreement` † |
-| f+1 NEVERs decide against a pick | seed 192 (n = 4): `Agreement` † |
+| a late submission is listed again | seed 1 (n = 4): `Audit(ListedTwice)` |
+| the highest clock opens the next epoch | seed 10 (n = 6): `Audit(SlowResume)` |
+| evidence is taken on trust | seed 5 (n = 4): `NoSlander` |
+| a stripped batch is taken from one peer | seed 4 (n = 4): `Recovery` |
+| a pick may have only f+1 digests | seed 149 (n = 4): `AnyQuorum` |
+| f+1 echoes make a READY | seed 28 (n = 4): `Agreement` |
+| f+1 NEVERs decide against a pick | seed 225 (n = 4): `Agreement` |
 | f DONEs decide | seed 58 (n = 6): `Agreement` |
-| an agreement stops on its own decision | seed 163 (n = 7): `Recovery` |
-| BVALs are not relayed in rounds already left | seed 138 (n = 6): `Recovery` |
-| a first-round 0 counts only for those who may cast one | `a_liar_that_flatters_and_then_deserts_cannot_strand_an_agreement` † |
+| an agreement stops on its own decision | seed 149 (n = 4): `Recovery` |
+| BVALs are not relayed in rounds already left | seed 1381 (n = 4): `Recovery` |
+| a first-round 0 counts only for those who may cast one | `a_liar_that_flatters_and_then_deserts_cannot_strand_an_agreement` |
 | a value stays accepted whatever the coin | seed 71 (n = 7): `Agreement` |
 | a stuck epoch's votes are not repeated | seed 17 (n = 4): `Recovery` |
 

@@ -18,6 +18,7 @@ use crate::metrics::Metrics;
 pub struct Port {
     tls: Tls,
     link: Link,
+    oversize: Arc<Oversize>,
 }
 
 impl Port {
@@ -25,8 +26,9 @@ impl Port {
     pub fn new(genesis: &Genesis, key: &SecretKey) -> Self {
         let traffic = Metrics::default().traffic("control");
         let oversize = Arc::new(Oversize::new(genesis));
-        let link = Link::new(ValidatorId(0), Bounds::of(Channel::Control), oversize, traffic);
-        Self { tls: Tls::new(genesis, key), link }
+        let link =
+            Link::new(ValidatorId(0), Bounds::of(Channel::Control), oversize.clone(), traffic);
+        Self { tls: Tls::new(genesis, key), link, oversize }
     }
 
     /// Whether a caller that sends these bytes gets through the handshake.
@@ -45,6 +47,11 @@ impl Port {
         });
         let Err(_) = self.link.read(bytes, &deliver).await;
         std::mem::take(&mut packets.lock())
+    }
+
+    /// Whether a packet beyond the usual limit may begin with these bytes, and be so long.
+    pub async fn vouches_for(&self, start: &[u8], length: usize) -> bool {
+        self.oversize.admit(start, length).await.is_ok()
     }
 
     /// The first bytes that this validator sends when it calls.

@@ -1,0 +1,32 @@
+//! The start of a packet beyond the usual limit. It may vouch for no more than a real batch can fill.
+
+#![no_main]
+
+use std::sync::LazyLock;
+
+use libfuzzer_sys::fuzz_target;
+use tidemark_fuzz::mesh::batches;
+use tidemark_fuzz::network::{GENESIS, KEYS};
+use tidemark_fuzz::sow;
+use tidemark_node::fuzzing::Port;
+use tidemark_protocol::{Message, SignedPosition};
+use tidemark_types::encode;
+use tokio::runtime::{Builder, Runtime};
+
+static RUNTIME: LazyLock<Runtime> =
+    LazyLock::new(|| Builder::new_current_thread().build().unwrap());
+static PORT: LazyLock<Port> = LazyLock::new(|| Port::new(&GENESIS, &KEYS[0]));
+
+fuzz_target!(init: sow("oversize", seeds()), |bytes: &[u8]| {
+    let most = batches().iter().map(|batch| batch.signed.most_bytes()).max().unwrap();
+    assert!(!RUNTIME.block_on(PORT.vouches_for(bytes, bytes.len() + most)));
+});
+
+fn seeds() -> impl Iterator<Item = Vec<u8>> {
+    (1..=batches().len()).map(|count| {
+        let answer = batches()[..count].iter().map(|batch| batch.to_bytes()).collect();
+        let seed = encode(&(None::<SignedPosition>, Message::Batches(answer)));
+        assert!(RUNTIME.block_on(PORT.vouches_for(&seed, seed.len())));
+        seed
+    })
+}
