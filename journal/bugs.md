@@ -89,3 +89,5 @@ What was wrong, how it was found, and what changed.
 - **That backoff also grew through an outage** (review), to 76 s after an hour. It is now capped, and starts afresh.
 - **Liars could narrow the gates** (review), by understating their distance and acking nothing, if one honest
   validator was very far off. The narrowest window now [carries the rated load](overload.md).
+- **Under a flood, a full request could be blamed as `too_slow`** (second checker). Each 4 KB of its body stood in
+  line behind every flooding connection. Only a turn in which a request began is now followed by a wait.

@@ -95,8 +95,26 @@ A power loss here drops unsynced writes and closes no connection. All runs had 2
 | the same with `--scale 0.25 --seed 2` | `69d9aee` | 155 | 35 episodes | 0 | 6,313 ms |
 
 The scripted run broke no promise, but showed that clients blamed live validators for dead connections
-([bugs.md](bugs.md)). The random runs come to 86 minutes, but none lasted an hour, and only 24 minutes
-were at `quarry`'s full rate.
+([bugs.md](bugs.md)). The later scripted run also had a machine for each.
+
+## An hour of random faults
+
+`tidemark bench --workload quarry --epochs 300 --chaos`, each on one eight-core machine that also ran the clients: 50 to 60
+episodes of kills, pauses, partitions and lost disks, the anchor log's too. No run broke a promise.
+
+| commit | seed | round trips | receipted | on time | median lag, ms | slowest resume, ms | RSS, MB |
+|---|---|---|---|---|---|---|---|
+| `dc7803e` | 11 | none | 90.9% | 88.0% | 671 | 2,803 | 342 |
+| `dc7803e` | 12 | world | 89.6% | 79.4% | 1,177 | 36,726 | 378 |
+| `76b3c25` | 21 | none | 94.4% | 92.3% | 553 | 24,583 | 319 |
+| `76b3c25` | 12 | world | 91.3% | 86.0% | 1,083 | 35,149 | 411 |
+| `1bac269` | 21 | none | 93.6% | 90.9% | 1,001 | 26,024 | 346 |
+| `1bac269` | 12 | world | 89.1% | 78.5% | 1,202 | 35,862 | 340 |
+| `1bac269` | 12 | world | 86.9% | 73.8% | 1,219 | 35,898 | 379 |
+
+Most of the rest was refused while there was no quorum. The resumes over 24 s count time in which the anchor log was still
+down: 32 s with seed 12, and 21 s with seed 21. Four more runs were stopped early, two of them to study
+[retries after an outage](overload.md#4-retries-after-an-outage), and were not audited.
 
 ## 300 epochs
 

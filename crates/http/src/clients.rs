@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -22,6 +23,7 @@ pub(crate) struct Client {
     progress: Mutex<Option<Instant>>,
     /// Since when there has always been more to read.
     backlogged: Mutex<Option<Instant>>,
+    asked: AtomicBool,
     eviction: Notify,
 }
 
@@ -35,6 +37,15 @@ impl Client {
     /// When it last made progress, if it ever did.
     pub fn progress(&self) -> Option<Instant> {
         *self.progress.lock()
+    }
+
+    pub fn note_request(&self) {
+        self.asked.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether a request has begun since this was last called.
+    pub fn take_asked(&self) -> bool {
+        self.asked.swap(false, Ordering::Relaxed)
     }
 
     pub fn set_backlogged(&self, more_to_read: bool) {
@@ -115,6 +126,7 @@ impl Clients {
             connected: Instant::now(),
             progress: Mutex::default(),
             backlogged: Mutex::default(),
+            asked: AtomicBool::new(false),
             eviction: Notify::new(),
         });
         let mut table = self.table.lock();

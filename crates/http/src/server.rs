@@ -144,6 +144,7 @@ impl Server {
     async fn speak_http(&self, socket: TcpStream, seat: Arc<Seat>) {
         let account = Account::new(seat.client.address);
         let service = service_fn(|mut request: Request<_>| {
+            seat.client.note_request();
             request.extensions_mut().insert(account.clone());
             let answer = exchange(request, self.router.clone(), seat.clone(), self.limits);
             async { Ok::<_, Infallible>(answer.await) }

@@ -37,7 +37,7 @@ impl Turns {
     }
 
     pub fn pace(&self, socket: TcpStream, client: Arc<Client>) -> Paced {
-        Paced { socket, client, turns: self.clone(), left: self.bytes, call: None }
+        Paced { socket, client, turns: self.clone(), left: self.bytes, call: None, paused: false }
     }
 }
 
@@ -48,6 +48,8 @@ pub(crate) struct Paced {
     turns: Turns,
     /// What remains of this turn.
     left: usize,
+    /// Whether reading has paused since this turn was used up.
+    paused: bool,
     /// The call for the next, while it stands in line.
     call: Option<oneshot::Receiver<()>>,
 }
@@ -58,16 +60,23 @@ impl AsyncRead for Paced {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { socket, client, turns, left, call } = self.get_mut();
+        let Self { socket, client, turns, left, call, paused } = self.get_mut();
         if *left == 0 {
-            let called = call.get_or_insert_with(|| {
-                let (call, called) = oneshot::channel();
+            // Requests are what cost, so one long body need not stand in line again and again.
+            if call.is_none() && client.take_asked() {
+                let (send, called) = oneshot::channel();
                 // The line ends only with the runtime.
-                let _ = turns.line.send(call);
-                called
-            });
-            let _ = ready!(Pin::new(called).poll(context));
-            (*left, *call) = (turns.bytes, None);
+                let _ = turns.line.send(send);
+                *call = Some(called);
+            }
+            if let Some(called) = call {
+                let _ = ready!(Pin::new(called).poll(context));
+            } else if !std::mem::replace(paused, true) {
+                // HTTP/2 starts the requests that it has read only once reading pauses.
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            (*left, *call, *paused) = (turns.bytes, None, false);
         }
         let room = buffer.remaining().min(*left);
         let mut part = ReadBuf::new(buffer.initialize_unfilled_to(room));

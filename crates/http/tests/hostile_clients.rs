@@ -195,8 +195,9 @@ async fn ten_thousand_idle_connections_lock_nobody_out() {
     }
 }
 
-/// How many of 10,000 requests, sent first over 20 HTTP/2 connections, are served before one more.
-async fn served_before_a_latecomer(limits: Limits) -> usize {
+/// How many of 10,000 requests, sent first over 20 HTTP/2 connections, are served before one more,
+/// which has a body of this size.
+async fn served_before_a_latecomer(limits: Limits, bytes: usize) -> usize {
     let served = Arc::new(AtomicUsize::new(0));
     let count = get(move || async move { served.fetch_add(1, Ordering::Relaxed).to_string() });
     let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
@@ -213,7 +214,8 @@ async fn served_before_a_latecomer(limits: Limits) -> usize {
         floods.push(TcpStream::connect(address).await.unwrap());
         floods.last_mut().unwrap().write_all(&flood).await.unwrap();
     }
-    let latecomer = send(address, "GET / HTTP/1.1\r\nconnection: close\r\n\r\n").await;
+    let head = format!("GET / HTTP/1.1\r\nconnection: close\r\ncontent-length: {bytes}\r\n\r\n");
+    let latecomer = send(address, &(head + &"x".repeat(bytes))).await;
     tokio::spawn(serve(listener, Router::new().route("/", count), limits, std::future::pending()));
     until_closed(latecomer).await.lines().last().unwrap().parse().unwrap()
 }
@@ -221,7 +223,13 @@ async fn served_before_a_latecomer(limits: Limits) -> usize {
 #[tokio::test]
 async fn a_flood_waits_in_its_own_sockets_while_others_go_ahead() {
     let without_turns =
-        served_before_a_latecomer(Limits { turn_bytes: 1 << 20, ..patient() }).await;
-    let with_turns = served_before_a_latecomer(patient()).await;
+        served_before_a_latecomer(Limits { turn_bytes: 1 << 20, ..patient() }, 0).await;
+    let with_turns = served_before_a_latecomer(patient(), 0).await;
     assert!(with_turns < 1500 && without_turns > 5000, "{with_turns} against {without_turns}");
+}
+
+#[tokio::test]
+async fn one_long_request_does_not_wait_behind_a_flood_for_each_piece_of_its_body() {
+    let served = served_before_a_latecomer(patient(), 64 << 10).await;
+    assert!(served < 5000, "{served}");
 }
