@@ -1,6 +1,8 @@
 use borsh::BorshSerialize;
 use sha2::{Digest, Sha256};
 
+use crate::meter::Operation;
+
 crate::hex::hex_bytes! {
     /// A SHA-256 hash. As text it is written in hex, and read from hex or from a raw SHA-256 CID.
     Hash, 32, or from_cid, "bafkrei[a-h][a-z2-7]{50}[aeimquy4]", "a raw SHA-256 CID (bafkrei...)"
@@ -12,6 +14,7 @@ impl Hash {
 
     /// The plain SHA-256 of some bytes, as a snapshotter would hash its content.
     pub fn of(bytes: &[u8]) -> Self {
+        Operation::HashBlock.count(bytes.len() / 64 + 1);
         Self(Sha256::digest(bytes).into())
     }
 

@@ -12,6 +12,7 @@ mod hash;
 mod hex;
 mod ids;
 pub mod merkle;
+pub mod meter;
 mod parcel;
 mod quorum;
 mod receipt;

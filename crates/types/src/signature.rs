@@ -10,6 +10,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+use crate::meter::{self, Operation};
 use crate::{Genesis, Hash};
 
 crate::hex::hex_bytes! {
@@ -90,6 +91,7 @@ impl SecretKey {
         domain: Domain,
         payload: &impl BorshSerialize,
     ) -> Signature {
+        Operation::Sign.count(1);
         let signature =
             self.0.sign(domain.tag().as_bytes(), &crate::encode(&(genesis.hash(), payload)));
         Signature(commonware_codec::EncodeFixed::encode_fixed(&signature))
@@ -136,6 +138,8 @@ struct Check {
     signature: signing::Signature,
     domain: Domain,
     message: std::ops::Range<usize>,
+    /// Where this check begins in the transcript.
+    begins: usize,
 }
 
 impl Checks {
@@ -158,6 +162,7 @@ impl Checks {
         signature: &Signature,
     ) {
         let write = "writing to memory cannot fail";
+        let begins = self.transcript.len();
         (key, signature, domain as u8).serialize(&mut self.transcript).expect(write);
         let start = self.transcript.len();
         (self.genesis, payload).serialize(&mut self.transcript).expect(write);
@@ -170,6 +175,7 @@ impl Checks {
                 .expect("any 64 bytes decode"),
             domain,
             message: start..end,
+            begins,
         });
     }
 
@@ -205,6 +211,17 @@ impl Checks {
     }
 
     fn pass(&self, checks: &[Check], weights: &mut ChaCha20Rng) -> bool {
+        if checks.len() < Self::SMALLEST_BATCH {
+            Operation::CheckAlone.count(checks.len());
+        } else {
+            Operation::StartBatch.count(1);
+            Operation::CheckInBatch.count(checks.len());
+        }
+        let bytes = checks.iter().map(|check| &self.transcript[check.begins..check.message.end]);
+        meter::unless_remembered(bytes, || self.verify(checks, weights))
+    }
+
+    fn verify(&self, checks: &[Check], weights: &mut ChaCha20Rng) -> bool {
         let message = |check: &Check| &self.transcript[check.message.clone()];
         if checks.len() < Self::SMALLEST_BATCH {
             return checks

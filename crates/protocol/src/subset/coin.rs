@@ -17,6 +17,7 @@ use commonware_cryptography::bls12381::primitives::sharing::{ModeVersion, Sharin
 use commonware_cryptography::bls12381::primitives::variant::{MinSig, PartialSignature};
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
+use tidemark_types::meter::Operation;
 use tidemark_types::{Epoch, Genesis, Hash, ValidatorId, ValidatorSet, encode};
 
 use super::ballot::Round;
@@ -70,6 +71,18 @@ impl CoinKey {
         Ok(Self { genesis: genesis.hash(), holder: me, sharing, share })
     }
 
+    /// This validator's share of the coin of one round of the agreement about `subject`.
+    pub fn share(&self, epoch: Epoch, subject: ValidatorId, round: Round) -> CoinShare {
+        Operation::CoinShare.count(1);
+        let name = self.name(epoch, subject, round);
+        let signed = threshold::sign_message::<MinSig>(&self.share, DOMAIN, &name);
+        signed.value.encode()[..].try_into().expect("a compressed point has 48 bytes")
+    }
+
+    fn name(&self, epoch: Epoch, subject: ValidatorId, round: Round) -> Vec<u8> {
+        encode(&(self.genesis, epoch, subject, round))
+    }
+
     pub(super) fn holder(&self) -> ValidatorId {
         self.holder
     }
@@ -85,8 +98,7 @@ pub(super) struct Coin {
 impl Coin {
     /// Our share of the coin of `round`.
     pub fn share(&self, round: Round) -> CoinShare {
-        let signed = threshold::sign_message::<MinSig>(&self.key.share, DOMAIN, &self.name(round));
-        signed.value.encode()[..].try_into().expect("a compressed point has 48 bytes")
+        self.key.share(self.epoch, self.subject, round)
     }
 
     /// The coin of `round`, if `toss` has enough good shares.
@@ -95,10 +107,12 @@ impl Coin {
     /// singly only once a combination has failed, and then never twice.
     pub fn reveal(&self, round: Round, toss: &mut Toss, marks: &mut Vec<Mark>) -> Option<bool> {
         let sharing = &self.key.sharing;
-        let name = self.name(round);
+        let name = self.key.name(self.epoch, self.subject, round);
         while toss.good.len() + toss.unchecked.len() >= sharing.required() as usize {
             let fresh = toss.unchecked.iter().filter_map(|(from, share)| parse(*from, share));
             let fresh: Vec<_> = fresh.collect();
+            Operation::CoinShare.count(sharing.required() as usize);
+            Operation::CoinCheck.count(1);
             let combined = threshold::recover(sharing, toss.good.iter().chain(&fresh), &Sequential);
             if let Ok(signature) = combined
                 && ops::verify_message::<MinSig>(sharing.public(), DOMAIN, &name, &signature)
@@ -110,15 +124,12 @@ impl Coin {
             assert!(!toss.unchecked.is_empty(), "good shares combine to a good signature");
             marks.push(Mark::BadCoinShare);
             toss.unchecked.clear();
+            Operation::CoinCheck.count(fresh.len());
             let is_good =
                 |share: &_| threshold::verify_message(sharing, DOMAIN, &name, share).is_ok();
             toss.good.extend(fresh.into_iter().filter(is_good));
         }
         None
-    }
-
-    fn name(&self, round: Round) -> Vec<u8> {
-        encode(&(self.key.genesis, self.epoch, self.subject, round))
     }
 }
 

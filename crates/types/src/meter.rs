@@ -1,0 +1,104 @@
+//! Counts the costly operations that a thread performs, so that the simulator can charge for them.
+//!
+//! The counts are taken where the work is done. They therefore include work that the protocol's own
+//! list of prices has overlooked, which is the work that an attacker would ask for. Nothing in a
+//! validator reads them, and keeping them costs one addition for each operation.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashSet;
+
+use sha2::{Digest, Sha256};
+
+/// Something that takes a known amount of processor time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    /// Making one signature.
+    Sign,
+    /// Checking one signature by itself.
+    CheckAlone,
+    /// Setting up the check of a batch of signatures.
+    StartBatch,
+    /// Checking one signature as part of a batch.
+    CheckInBatch,
+    /// Hashing one block of 64 bytes.
+    HashBlock,
+    /// Making one share of a coin, or adding one into a combination.
+    CoinShare,
+    /// Checking one share of a coin, or one combination of shares.
+    CoinCheck,
+}
+
+impl Operation {
+    /// All of them.
+    pub const ALL: [Self; 7] = [
+        Self::Sign,
+        Self::CheckAlone,
+        Self::StartBatch,
+        Self::CheckInBatch,
+        Self::HashBlock,
+        Self::CoinShare,
+        Self::CoinCheck,
+    ];
+
+    /// Notes that this thread has performed the operation so many more times.
+    pub fn count(self, times: usize) {
+        COUNTS.with(|counts| counts[self as usize].update(|sum| sum.wrapping_add(times as u64)));
+    }
+
+    /// How many times this thread has performed the operation since this was last called.
+    pub fn take_count(self) -> u64 {
+        COUNTS.with(|counts| counts[self as usize].take())
+    }
+}
+
+thread_local! {
+    static COUNTS: [Cell<u64>; Operation::ALL.len()] =
+        const { [const { Cell::new(0) }; Operation::ALL.len()] };
+    /// The fingerprints of signatures that have passed, if this thread remembers them.
+    static PASSED: RefCell<Option<HashSet<[u8; 32]>>> = const { RefCell::new(None) };
+}
+
+/// Makes this thread remember the signatures that pass, and skip the arithmetic when it meets one
+/// again. No verdict and no count changes. This is for the simulator, in which one thread plays
+/// every validator and would otherwise check each signature once for each of them.
+pub fn remember_valid_signatures() {
+    PASSED.set(Some(HashSet::new()));
+}
+
+/// Whether all of `checks` pass. `verify` does the arithmetic, unless every one of them has passed
+/// before. Each check is given as bytes that hold its key, its signature and all that was signed.
+pub(crate) fn unless_remembered<'a>(
+    checks: impl Iterator<Item = &'a [u8]>,
+    verify: impl FnOnce() -> bool,
+) -> bool {
+    const MOST_REMEMBERED: usize = 1 << 18;
+    PASSED.with_borrow_mut(|passed| {
+        let Some(passed) = passed else { return verify() };
+        let fingerprints: Vec<[u8; 32]> = checks.map(|it| Sha256::digest(it).into()).collect();
+        if fingerprints.iter().all(|fingerprint| passed.contains(fingerprint)) {
+            return true;
+        }
+        let valid = verify();
+        if passed.len() > MOST_REMEMBERED {
+            passed.clear();
+        }
+        passed.extend(fingerprints.into_iter().filter(|_| valid));
+        valid
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_checks_that_have_all_passed_before_are_skipped() {
+        let passes = |checks: &[&str], verdict| {
+            unless_remembered(checks.iter().map(|check| check.as_bytes()), || verdict)
+        };
+        assert!(passes(&["a"], true) && !passes(&["a"], false));
+        remember_valid_signatures();
+        assert!(passes(&["a", "b"], true) && passes(&["b"], false));
+        assert!(!passes(&["a", "c"], false) && !passes(&["c"], false));
+    }
+}
