@@ -121,7 +121,7 @@ Ctrl-C stops everything. The first batch is due in {wait_s} s.
         println!("  epoch  submissions  results  no-consensus   late       lag  hash");
         for _ in 0..self.epochs.unwrap_or(ENDLESS) {
             let header = batches.next().await?.batch.header;
-            let lag_ms = unix_ms().saturating_sub(mesh.network.genesis.cutoff_ms(header.epoch));
+            let lag_ms = unix_ms() as i64 - mesh.network.genesis.cutoff_ms(header.epoch) as i64;
             println!("{}", line(&header, lag_ms));
             for death in mesh.deaths().iter().skip(deaths_shown) {
                 println!("{death}");
@@ -132,7 +132,7 @@ Ctrl-C stops everything. The first batch is due in {wait_s} s.
     }
 }
 
-fn line(header: &BatchHeader, lag_ms: u64) -> String {
+fn line(header: &BatchHeader, lag_ms: i64) -> String {
     format!(
         "{:>7} {:>12} {:>8} {:>13} {:>6} {lag_ms:>6} ms  {:.16}{}",
         header.epoch,

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::Serialize;
 use tidemark_types::Epoch;
 
+use super::by_epoch::{self, EpochClients};
 use super::history::{self, History};
 use super::{Timeline, outage};
 use crate::record::{Outcome, Record, Sent};
@@ -37,8 +38,12 @@ pub struct Figures {
     pub unsettled: u64,
     /// How far behind its schedule the load itself ran. The waits include this.
     pub lateness_ms: Option<Spread>,
+    /// Whether in any epoch the load ran so late that the waits and shares can't be trusted.
+    pub load_too_late: bool,
     /// Each measured epoch's lag.
     pub lag_by_epoch: Vec<EpochLag>,
+    /// How all clients fared in each measured epoch.
+    pub clients_by_epoch: Vec<EpochClients>,
 }
 
 /// How one group of clients fared. A figure is absent if there was nothing to measure.
@@ -46,6 +51,8 @@ pub struct Figures {
 pub struct Clients {
     /// From the scheduled send until the client held a receipt.
     pub receipt_ms: Option<Spread>,
+    /// The share of their submissions that got a receipt. The waits leave out the rest.
+    pub receipted_share: Option<f64>,
     /// Of those sent 500 ms or more before their cutoff, the share in their own epoch's batch.
     pub on_time_share: Option<f64>,
     /// The same for those sent in the last 500 ms.
@@ -68,21 +75,23 @@ pub struct Spread {
 pub struct EpochLag {
     /// The epoch, as the genesis counts.
     pub epoch: Epoch,
-    /// From its cutoff until a reader had its batch.
-    pub lag_ms: u64,
+    /// From its cutoff until a reader had its batch. It is negative if the batch came early.
+    pub lag_ms: i64,
 }
 
 impl Figures {
     pub(super) fn of(record: &Record, timeline: &Timeline) -> Self {
         let lag_by_epoch: Vec<_> = (record.anchored.iter())
             .filter(|seen| record.measured.contains(&seen.epoch))
-            .map(|seen| EpochLag {
-                epoch: seen.epoch,
-                lag_ms: seen.at_ms.saturating_sub(record.genesis.cutoff_ms(seen.epoch)),
-            })
+            .map(|seen| EpochLag { epoch: seen.epoch, lag_ms: seen.lag_ms(&record.genesis) })
             .collect();
         let mut counts = Counts::default();
-        history::for_each(record, |history| counts.add(record, history));
+        let mut clients_by_epoch = by_epoch::Table::of_sends(record);
+        history::for_each(record, |history| {
+            counts.add(record, history);
+            clients_by_epoch.add(history);
+        });
+        let clients_by_epoch = clients_by_epoch.into_rows();
         Self {
             epochs: lag_by_epoch.len(),
             lag_ms: Spread::of_micros(lag_by_epoch.iter().map(|epoch| epoch.lag_ms * 1000)),
@@ -94,7 +103,9 @@ impl Figures {
             unsettled: counts.unsettled,
             lateness_ms: Spread::of_micros(record.sends.iter().map(|s| s.lateness_us.into())),
             refusals: counts.refusals,
+            load_too_late: clients_by_epoch.iter().any(|epoch| epoch.load_too_late),
             lag_by_epoch,
+            clients_by_epoch,
         }
     }
 }
@@ -105,6 +116,7 @@ struct Counts {
     refusals: BTreeMap<&'static str, u64>,
     unsettled: u64,
     /// By whether the first validator was faulty.
+    with_receipt: [Share; 2],
     on_time: [Share; 2],
     last_moment: [Share; 2],
 }
@@ -124,6 +136,9 @@ impl Counts {
             *self.refusals.entry(reason).or_default() += 1;
         }
 
+        let group = usize::from(first_is_faulty(record, sent));
+        self.with_receipt[group].add(history.deadline.is_some());
+
         let epoch = history.claim.epoch;
         let shares = match record.genesis.cutoff_ms(epoch).saturating_sub(sent.at_ms) {
             _ if !record.measured.contains(&epoch) => return,
@@ -131,9 +146,7 @@ impl Counts {
             1..LAST_MOMENT_MS => &mut self.last_moment,
             _ => &mut self.on_time,
         };
-        let share = &mut shares[usize::from(first_is_faulty(record, sent))];
-        share.all += 1;
-        share.listed += u64::from(history.listed == Some(epoch));
+        shares[group].add(history.listed == Some(epoch));
     }
 
     fn clients(&self, record: &Record, faulty: bool) -> Clients {
@@ -145,6 +158,7 @@ impl Counts {
         });
         Clients {
             receipt_ms: Spread::of_micros(waits),
+            receipted_share: self.with_receipt[usize::from(faulty)].value(),
             on_time_share: self.on_time[usize::from(faulty)].value(),
             last_moment_share: self.last_moment[usize::from(faulty)].value(),
         }
@@ -157,18 +171,23 @@ fn first_is_faulty(record: &Record, sent: &Sent) -> bool {
 
 #[derive(Default)]
 struct Share {
-    listed: u64,
+    some: u64,
     all: u64,
 }
 
 impl Share {
+    fn add(&mut self, counts: bool) {
+        self.all += 1;
+        self.some += u64::from(counts);
+    }
+
     fn value(&self) -> Option<f64> {
-        (self.all > 0).then(|| self.listed as f64 / self.all as f64)
+        (self.all > 0).then(|| self.some as f64 / self.all as f64)
     }
 }
 
 impl Spread {
-    pub(crate) fn of_micros(durations: impl Iterator<Item = u64>) -> Option<Self> {
+    pub(crate) fn of_micros(durations: impl Iterator<Item = i64>) -> Option<Self> {
         let mut durations: Vec<_> = durations.collect();
         let mut percentile = |percent: usize| {
             let rank = (durations.len() * percent).div_ceil(100).checked_sub(1)?;
@@ -201,12 +220,15 @@ impl fmt::Display for Figures {
         }
         for (whose, clients) in [("", Some(&self.sound)), (", others", self.others.as_ref())] {
             let Some(clients) = clients else { continue };
-            line(&format!("receipt wait{whose}"), text(clients.receipt_ms))?;
+            let waits = text(clients.receipt_ms).zip(percent(clients.receipted_share));
+            let waits = waits.map(|(waits, share)| format!("{waits}, for the {share} receipted"));
+            line(&format!("receipt wait{whose}"), waits)?;
             line(&format!("on time{whose}"), percent(clients.on_time_share))?;
             line(&format!("last moment{whose}"), percent(clients.last_moment_share))?;
         }
         line("resumed within", self.resume_ms.map(|ms| format!("{ms} ms")))?;
         line("unsettled receipts", (self.unsettled > 0).then(|| self.unsettled.to_string()))?;
-        line("load's own lateness", text(self.lateness_ms))
+        line("load's own lateness", text(self.lateness_ms))?;
+        by_epoch::write_trouble(f, &self.clients_by_epoch)
     }
 }

@@ -17,6 +17,8 @@ pub(super) struct History<'a> {
     pub forged: bool,
     /// When a client first held a receipt for it.
     pub receipted_ms: Option<u64>,
+    /// How long that client had waited.
+    pub wait_us: Option<u32>,
     /// The earliest deadline of its receipts.
     pub deadline: Option<Epoch>,
     /// The first batch that lists it.
@@ -32,6 +34,7 @@ impl<'a> History<'a> {
             first_send: None,
             forged: false,
             receipted_ms: None,
+            wait_us: None,
             deadline: None,
             listed: None,
             listed_again: None,
@@ -45,7 +48,11 @@ impl<'a> History<'a> {
             self.first_send = Some(sent);
         }
         if let Some((held_ms, deadline)) = receipt(sent) {
-            self.receipted_ms = Some(self.receipted_ms.map_or(held_ms, |ms| ms.min(held_ms)));
+            if let Outcome::Receipt { wait_us, .. } = sent.outcome
+                && self.receipted_ms.is_none_or(|earliest_ms| held_ms < earliest_ms)
+            {
+                (self.receipted_ms, self.wait_us) = (Some(held_ms), Some(wait_us));
+            }
             self.deadline = Some(self.deadline.map_or(deadline, |other| other.min(deadline)));
         }
     }

@@ -12,6 +12,7 @@
 //! | 5, pauses without a quorum and resumes with one | `outage` |
 
 mod args;
+mod by_epoch;
 mod chain;
 mod figures;
 mod history;
@@ -24,6 +25,7 @@ mod timeline;
 mod violation;
 
 pub use args::Args;
+pub use by_epoch::EpochClients;
 pub use figures::{Clients, EpochLag, Figures, Spread};
 use timeline::Timeline;
 use violation::Findings;

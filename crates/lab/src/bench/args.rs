@@ -52,6 +52,10 @@ pub struct Args {
     /// Multiply the workload's submitters and projects, and so its rate, by this.
     #[arg(long, value_name = "FACTOR", conflicts_with = "trace", help_heading = MORE)]
     scale: Option<f64>,
+    /// The share of the submitters that send in each epoch, as in 0.2,1,1,0.2. The last one holds
+    /// to the end.
+    #[arg(long, value_name = "SHARE,...", value_delimiter = ',', help_heading = MORE)]
+    shares: Vec<f64>,
     /// The length of an epoch. Each carries as many submissions as before [default: 12000].
     #[arg(long, value_name = "MS", conflicts_with = "trace", help_heading = MORE)]
     epoch_ms: Option<u64>,
@@ -89,7 +93,7 @@ impl Args {
 
     /// What to send, checked against the other options.
     pub(super) fn trace(&self) -> Result<Trace> {
-        let trace = match (&self.trace, self.workload) {
+        let mut trace = match (&self.trace, self.workload) {
             (Some(folder), _) => {
                 let mut trace = Trace::open(folder)?;
                 let (validators, epochs) = (trace.spec.validators, trace.spec.epochs);
@@ -114,6 +118,7 @@ impl Args {
             }
             (None, None) => bail!("give --workload or --trace"),
         };
+        trace.shares = self.shares.clone();
         let size = trace.spec.validators;
         let mut named = trace.spec.faults.iter().flat_map(|fault| faults::nodes(&fault.action));
         if let Some(node) = named.find(|&node| node >= Node::Validator(size)) {

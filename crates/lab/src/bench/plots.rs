@@ -79,7 +79,7 @@ fn waits(record: &Record) -> Panel {
     }
     let (mut medians, mut tails) = (Vec::new(), Vec::new());
     for (step, waits) in steps {
-        let Some(spread) = Spread::of_micros(waits.into_iter().map(u64::from)) else { continue };
+        let Some(spread) = Spread::of_micros(waits.into_iter().map(i64::from)) else { continue };
         let middle = in_epochs(record, step * step_ms + step_ms / 2);
         medians.push((middle, spread.p50));
         tails.push((middle, spread.p99));

@@ -36,6 +36,10 @@ pub struct Args {
     /// The share of the workload's submitters and projects to use.
     #[arg(long, value_name = "SHARE", default_value_t = 1.0, conflicts_with = "trace")]
     scale: f64,
+    /// The share of the submitters that send in each epoch, as in 0.2,1,1,0.2. The last one holds
+    /// to the end.
+    #[arg(long, value_name = "SHARE,...", value_delimiter = ',')]
+    shares: Vec<f64>,
     /// Decides the workload's rows and the submitters' keys.
     #[arg(long, value_name = "S", default_value_t = workload::DEFAULT_SEED)]
     seed: u64,
@@ -85,6 +89,12 @@ impl Args {
     }
 
     fn trace(&self, genesis: Option<&Genesis>) -> Result<Trace> {
+        let mut trace = self.whole_trace(genesis)?;
+        trace.shares = self.shares.clone();
+        Ok(trace)
+    }
+
+    fn whole_trace(&self, genesis: Option<&Genesis>) -> Result<Trace> {
         let Some(workload) = self.workload else {
             let mut trace =
                 Trace::open(self.trace.as_ref().context("name a workload or a trace")?)?;
@@ -112,6 +122,7 @@ impl Args {
             shard: Shard { by_validator: self.by_validator, ..self.shard.unwrap_or(plan.shard) },
             connections: self.connections,
             patience: Duration::from_millis(self.patience_ms),
+            cores: super::all_cores(),
             ..plan
         })
     }

@@ -1,19 +1,22 @@
 //! Replays a trace against a mesh, through the real client library, and records what it sees.
 //!
 //! The load is open-loop: requests go out on schedule whatever the replies, and a wait counts from
-//! the scheduled time. So that the load's own work is not mistaken for the mesh's, all that can be
-//! done early or late is kept off the threads that send:
+//! the scheduled time.
 //!
 //! ```text
-//! trace → planner ─┬→ signer → sender ─┬→ recorder        reader ← anchor log, validators
-//!                  └→ signer → sender ─┘
+//!                  ┌→ senders for ordinary submitters ─┐
+//! trace → planner ─┤                                   ├→ recorder     reader ← anchor log, validators
+//!                  └→ senders for those that flood ────┘
 //! ```
 //!
-//! Each submitter belongs to one signer and sender. Every queue is bounded, which is what keeps the
-//! planner and the signers only a few seconds ahead.
+//! Real submitters have machines of their own, so one must not delay another here. A sender is a
+//! thread with its own connections, and opens more before any request has to wait for room. A
+//! submitter that exceeds its quota is moved to senders that the others don't use. Every queue is
+//! bounded, which is what keeps the planner only a few seconds ahead.
 
 mod args;
 mod planner;
+mod pool;
 mod reader;
 mod recorder;
 mod sender;
@@ -35,15 +38,23 @@ use tidemark_types::{Epoch, Genesis, SubmitterId, ValidatorId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
+use self::pool::Pool;
 use self::reader::{Reader, Seen};
 use self::recorder::Tally;
+use self::sender::Sender;
+use self::signer::Signer;
 use crate::record::{Manifest, SendLog};
 use crate::workload::{Trace, submitter_key};
 
 /// A sending thread is not worth having for fewer submitters than this.
 const SUBMITTERS_PER_SENDER: u32 = 5000;
-/// How many slices of the trace may wait at each stage.
-const SLICES_AHEAD: usize = 64;
+/// How far the planner runs ahead of the senders.
+const AHEAD_MS: u64 = 5_000;
+/// How far a flood may fall behind before the planner waits for it, and so delays the others.
+const FLOOD_BEHIND_MS: u64 = 60_000;
+/// The most connections that each kind of sender opens in all. Through a link, each takes three of
+/// the 20,000 sockets that a process may be limited to.
+const MOST_CONNECTIONS: usize = 2_500;
 
 /// What to send, where and when.
 #[derive(Clone, Debug)]
@@ -67,6 +78,8 @@ pub struct Plan {
     pub connections: usize,
     /// How long a client keeps trying for a receipt.
     pub patience: Duration,
+    /// How many cores the senders may keep busy.
+    pub cores: usize,
 }
 
 /// One of several processes that share a trace, each playing every `count`-th submitter, or else
@@ -84,7 +97,7 @@ pub struct Progress {
     /// The batch, as the anchor log served it.
     pub batch: BatchReply,
     /// From its cutoff until the reader had it.
-    pub lag_ms: u64,
+    pub lag_ms: i64,
     /// Genuine submissions that clients have finished with so far, retries included.
     pub sent: u64,
     /// Those that got a receipt.
@@ -92,7 +105,7 @@ pub struct Progress {
 }
 
 impl Plan {
-    /// A plan to play every submitter, and keep no record.
+    /// A plan to play every submitter, keep no record, and leave most of the machine to the mesh.
     pub fn new(
         genesis: Arc<Genesis>,
         directories: Vec<Directory>,
@@ -110,6 +123,7 @@ impl Plan {
             shard: Shard { index: 0, count: 1, by_validator: false },
             connections: 1,
             patience: Options::default().patience,
+            cores: all_cores() / 3,
         }
     }
 
@@ -143,17 +157,24 @@ impl Plan {
 
     /// Enough for a burst or a fan-out, which no average rate foretells.
     fn senders(&self) -> usize {
-        let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let most =
             (self.trace.spec.submitters / self.shard.stride() / SUBMITTERS_PER_SENDER) as usize;
-        most.min(cores / 3).max(1)
+        most.min(self.cores).max(1)
     }
+}
+
+fn all_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
 impl Shard {
     /// How far apart its submitters are. One validator's clients may be any of them, or all.
     fn stride(self) -> u32 {
         if self.by_validator { 1 } else { self.count }
+    }
+
+    fn may_play(self, submitter: SubmitterId) -> bool {
+        self.by_validator || submitter.0 % self.count == self.index
     }
 
     fn plays(self, submitter: SubmitterId, first: ValidatorId) -> bool {
@@ -217,22 +238,25 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<Tally>) -> Resu
     // The senders stop when this is dropped, and each other thread when its neighbours have.
     let (_running, stopped) = watch::channel(());
 
-    let mut to_signers = Vec::new();
-    for _ in 0..plan.senders() {
-        let (to_signer, unsigned) = mpsc::channel(SLICES_AHEAD);
-        let (to_sender, signed) = mpsc::channel(SLICES_AHEAD);
-        to_signers.push(to_signer);
-        let signing = plan.clone();
-        spawn_blocking(move || signer::run(&signing, unsigned, &to_sender));
-        let clients = plan.directories.iter().map(|directory| client.sibling(directory));
-        let clients = clients.collect::<Result<_, _>>()?;
-        sender::spawn(clients, signed, to_recorder.clone(), stopped.clone())?;
+    let signer = Arc::new(Signer::new(plan.genesis.clone(), plan.seed));
+    let pools = plan.senders() * plan.directories.len();
+    let most_clients = MOST_CONNECTIONS / (pools * plan.genesis.committee().size());
+    let mut queues = Vec::new();
+    for queue_ms in [AHEAD_MS, AHEAD_MS + FLOOD_BEHIND_MS] {
+        for _ in 0..plan.senders() {
+            let (queue, slices) = mpsc::channel((queue_ms / planner::SLICE_MS) as usize);
+            queues.push(queue);
+            let pool = |directory| Pool::new(client, directory, most_clients);
+            let pools = plan.directories.iter().map(pool).collect::<Result<_>>()?;
+            let sender = Sender { signer: signer.clone(), pools, recorder: to_recorder.clone() };
+            sender.spawn(slices, stopped.clone())?;
+        }
     }
     drop(to_recorder);
 
     let planning = plan.clone();
     let threads = [
-        spawn_blocking(move || planner::run(&planning, &to_signers)),
+        spawn_blocking(move || planner::run(&planning, &queues)),
         spawn_blocking(move || recorder::run(finished, log, &tally)),
     ];
     try_join_all(threads.map(|thread| async { thread.await? })).await?;

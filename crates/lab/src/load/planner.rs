@@ -1,15 +1,17 @@
-//! Turns rows into requests, and deals them out to the signers a slice of time at a time.
+//! Turns rows into requests, and deals them out to the senders a slice of time at a time.
 
 use std::mem;
 
 use anyhow::Result;
+use foldhash::HashMap;
 use tidemark_types::{Claim, Epoch, ProjectId, SubmitterId, ValidatorId, ValidatorSet};
 use tokio::sync::mpsc;
 
 use super::Plan;
 use crate::workload::{Row, content_hash};
 
-const SLICE_MS: u64 = 50;
+/// A sender signs a whole slice at once, which must be too brief to hold up the answers that it awaits.
+pub(super) const SLICE_MS: u64 = 20;
 
 /// What one submitter sends at one moment, to one validator or to several at once.
 #[derive(Debug, PartialEq, Eq)]
@@ -25,31 +27,72 @@ pub(super) struct Request {
     pub claims: Vec<(Claim, bool)>,
 }
 
-pub(super) fn run(plan: &Plan, signers: &[mpsc::Sender<Vec<Request>>]) -> Result<()> {
-    let shard = plan.shard;
-    let deal = |mut rows: Vec<Row>| -> Result<()> {
-        let mut hands: Vec<_> = signers.iter().map(|_| Vec::new()).collect();
+/// The way to one sender.
+pub(super) type Queue = mpsc::Sender<Vec<Request>>;
+
+/// Tells ordinary submitters from those that flood, and gives each its sender.
+struct Dealer<'a> {
+    plan: &'a Plan,
+    /// The first half is for ordinary submitters, and the second for those that flood.
+    senders: &'a [Queue],
+    /// The trace's epoch in progress, and how many submissions each submitter has sent in it.
+    epoch: u64,
+    sent: HashMap<SubmitterId, usize>,
+    /// Those that have ever sent more in an epoch than their quota, numbered as they were found.
+    flooders: HashMap<SubmitterId, usize>,
+}
+
+impl Dealer<'_> {
+    fn deal(&mut self, mut rows: Vec<Row>) -> Result<()> {
+        let shard = self.plan.shard;
+        let mut hands: Vec<_> = self.senders.iter().map(|_| Vec::new()).collect();
+        rows.retain(|row| shard.may_play(SubmitterId(row.submitter)));
         rows.sort_by_key(|row| (row.at_ms, row.submitter));
         for own in rows.chunk_by(|a, b| (a.at_ms, a.submitter) == (b.at_ms, b.submitter)) {
-            let signer = (own[0].submitter / shard.stride()) as usize % signers.len();
-            let requests = requests(plan, own).into_iter();
-            hands[signer].extend(requests.filter(|it| shard.plays(it.submitter, it.first)));
+            let mut requests = requests(self.plan, own);
+            requests.retain(|request| shard.plays(request.submitter, request.first));
+            let submissions = requests.iter().map(|request| request.claims.len()).sum();
+            hands[self.sender_for(&own[0], submissions)].extend(requests);
         }
-        for (signer, hand) in signers.iter().zip(hands).filter(|(_, hand)| !hand.is_empty()) {
-            signer.blocking_send(hand)?;
+        for (sender, hand) in self.senders.iter().zip(hands).filter(|(_, hand)| !hand.is_empty()) {
+            sender.blocking_send(hand)?;
         }
         Ok(())
-    };
+    }
 
+    /// Which sender takes the submissions that this row's submitter sends at this row's moment.
+    fn sender_for(&mut self, row: &Row, submissions: usize) -> usize {
+        let (submitter, half) = (SubmitterId(row.submitter), self.senders.len() / 2);
+        let epoch = row.at_ms / self.plan.trace.spec.epoch_ms;
+        if mem::replace(&mut self.epoch, epoch) != epoch {
+            self.sent.clear();
+        }
+        let sent = self.sent.entry(submitter).or_default();
+        *sent += submissions;
+        if *sent > self.plan.genesis.limits().submitter_quota as usize {
+            let found = self.flooders.len();
+            self.flooders.entry(submitter).or_insert(found);
+        }
+        match self.flooders.get(&submitter) {
+            Some(nth) => half + nth % half,
+            None => (submitter.0 / self.plan.shard.stride()) as usize % half,
+        }
+    }
+}
+
+/// Deals out the whole trace. The second half of the senders gets the submitters that flood.
+pub(super) fn run(plan: &Plan, senders: &[Queue]) -> Result<()> {
+    let (sent, flooders) = Default::default();
+    let mut dealer = Dealer { plan, senders, epoch: 0, sent, flooders };
     let mut slice: Vec<Row> = Vec::new();
     for row in plan.trace.rows()? {
         let row = row?;
         if slice.first().is_some_and(|first| row.at_ms - first.at_ms >= SLICE_MS) {
-            deal(mem::take(&mut slice))?;
+            dealer.deal(mem::take(&mut slice))?;
         }
         slice.push(row);
     }
-    deal(slice)
+    dealer.deal(slice)
 }
 
 /// The requests for one submitter's rows at one moment. Rows that differ only in their validator
@@ -57,13 +100,15 @@ pub(super) fn run(plan: &Plan, signers: &[mpsc::Sender<Vec<Request>>]) -> Result
 fn requests(plan: &Plan, rows: &[Row]) -> Vec<Request> {
     let size = plan.genesis.committee().size();
     let mut submissions: Vec<(Row, ValidatorId, ValidatorSet)> = Vec::new();
+    let mut places = HashMap::<Row, usize>::default();
     for row in rows {
         let validator = ValidatorId((row.validator % size) as u8);
         let row = Row { validator: 0, ..*row };
-        match submissions.iter_mut().find(|(other, ..)| *other == row) {
-            Some((.., validators)) => *validators = *validators | ValidatorSet::of(validator),
-            None => submissions.push((row, validator, ValidatorSet::of(validator))),
-        }
+        let place = *places.entry(row).or_insert_with(|| {
+            submissions.push((row, validator, ValidatorSet::EMPTY));
+            submissions.len() - 1
+        });
+        submissions[place].2.insert(validator);
     }
 
     let mut requests: Vec<Request> = Vec::new();
@@ -126,12 +171,28 @@ mod tests {
     }
 
     #[test]
+    fn a_submitter_that_floods_is_moved_away_from_the_others_for_good() {
+        let plan = plan(Workload::Quarry);
+        let (senders, mut hands): (Vec<_>, Vec<_>) = (0..4).map(|_| mpsc::channel(9)).unzip();
+        let (sent, flooders) = Default::default();
+        let mut dealer = Dealer { plan: &plan, senders: &senders, epoch: 0, sent, flooders };
+        let mut send = |at_ms, submitter, count| {
+            let row = |variant| Row { at_ms, submitter, variant, ..ROW };
+            dealer.deal((0..count).map(row).collect()).unwrap();
+            hands.iter_mut().position(|hand| hand.try_recv().is_ok()).unwrap()
+        };
+        assert_eq!([send(0, 0, 40), send(0, 2, 40), send(1, 0, 40)], [0, 0, 2]);
+        assert_eq!(send(2, 4, 100_000), 3);
+        assert_eq!([send(12_000, 0, 1), send(12_000, 2, 40)], [2, 0]);
+    }
+
+    #[test]
     fn shards_together_send_just_what_one_process_would() {
         let whole = plan(Workload::Fanout);
         let dealt = |index, count, by_validator| {
-            let (signer, mut hands) = mpsc::channel(1 << 16);
+            let (sender, mut hands) = mpsc::channel(1 << 16);
             let shard = Shard { index, count, by_validator };
-            run(&Plan { shard, ..whole.clone() }, &[signer]).unwrap();
+            run(&Plan { shard, ..whole.clone() }, &[sender.clone(), sender]).unwrap();
             std::iter::from_fn(move || hands.try_recv().ok()).flatten()
         };
         let sorted = |mut requests: Vec<Request>| {

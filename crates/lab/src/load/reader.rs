@@ -91,7 +91,7 @@ impl<'a> Reader<'a> {
             if self.keeps_notes() {
                 self.seen.lock().anchored.push(seen);
             }
-            let lag_ms = seen.at_ms.saturating_sub(genesis.cutoff_ms(seen.epoch));
+            let lag_ms = seen.lag_ms(genesis);
             let (sent, receipted) = (tally.sent.load(Relaxed), tally.receipted.load(Relaxed));
             progress.try_send(Progress { batch, lag_ms, sent, receipted }).ok();
             self.next.send_replace(seen.epoch.next());

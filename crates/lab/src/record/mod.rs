@@ -97,6 +97,11 @@ impl Sighting {
         let signed = reply.verify(genesis).is_ok();
         Self { at_ms, epoch: header.epoch, hash: header.hash(), signed }
     }
+
+    /// How long after its epoch's cutoff it arrived. It is negative if the batch came early.
+    pub fn lag_ms(&self, genesis: &Genesis) -> i64 {
+        self.at_ms.wrapping_sub(genesis.cutoff_ms(self.epoch)).cast_signed()
+    }
 }
 
 /// What one validator said of one epoch.

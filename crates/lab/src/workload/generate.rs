@@ -1,4 +1,4 @@
-//! Quarry's traffic and its three variations, an epoch at a time.
+//! Quarry's traffic and its variations, an epoch at a time.
 
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
@@ -17,6 +17,7 @@ const TIE_EVERY: u64 = 50;
 
 // Chances for each submitter and epoch.
 const LAST_MOMENT: f64 = 0.05;
+const LAST_MOMENT_IN_A_RUSH: f64 = 0.25;
 const IN_BURST: f64 = 0.5;
 const LATE: f64 = 0.01;
 const RETRY: f64 = 0.02;
@@ -123,9 +124,11 @@ impl Generator {
         let epoch_ms = self.spec.epoch_ms;
         let last_moment_ms = LAST_MOMENT_MS.min(epoch_ms / 2);
         let draw: f64 = self.rng.random();
-        if draw < LAST_MOMENT {
+        let rush = self.workload == Workload::Cutoff;
+        let last_moment = if rush { LAST_MOMENT_IN_A_RUSH } else { LAST_MOMENT };
+        if draw < last_moment {
             epoch_ms - self.delay_ms(last_moment_ms)
-        } else if draw < LAST_MOMENT + LATE {
+        } else if draw < last_moment + LATE {
             epoch_ms + self.delay_ms(epoch_ms / 2)
         } else if self.workload == Workload::Burst && draw >= 1.0 - IN_BURST {
             burst_ms + self.rng.random_range(0..self.burst_length_ms())

@@ -8,7 +8,12 @@ pub const DEFAULT_SEED: u64 = 1;
 
 /// The key of the submitter at `index` in the registry. Anyone who knows the seed can sign for it.
 pub fn submitter_key(seed: u64, index: u32) -> SecretKey {
-    SecretKey::from_seed(Hash::tagged("tidemark/lab/submitter", &(seed, index)).0)
+    SecretKey::from_seed(submitter_seed(seed, index))
+}
+
+/// The 32 bytes from which that key is made.
+pub(crate) fn submitter_seed(seed: u64, index: u32) -> [u8; 32] {
+    Hash::tagged("tidemark/lab/submitter", &(seed, index)).0
 }
 
 /// The public keys of the first `count` submitters, for a genesis.

@@ -14,6 +14,8 @@ pub enum Workload {
     Fanout,
     /// Quarry with ten times the submitters and projects.
     Tenfold,
+    /// Quarry, with a quarter of each epoch sent in its last 200 ms.
+    Cutoff,
 }
 
 impl Workload {
@@ -24,6 +26,7 @@ impl Workload {
             Self::Burst => ("burst", 1),
             Self::Fanout => ("fanout", 1),
             Self::Tenfold => ("tenfold", 10),
+            Self::Cutoff => ("cutoff", 1),
         };
         Spec {
             name: name.to_owned(),

@@ -54,6 +54,22 @@ fn burst_sends_half_of_each_epoch_in_one_second_at_a_different_point() {
 }
 
 #[test]
+fn cutoff_sends_a_quarter_of_each_epoch_in_its_last_200_ms() {
+    let rows = rows_of(&generated(Workload::Cutoff, 2, 0.2, 1));
+    assert!((0.23..0.27).contains(&share(&rows, |row| row.at_ms % 12_000 >= 11_800)));
+}
+
+#[test]
+fn shares_make_the_load_rise_and_fall_and_the_last_one_holds() {
+    let mut trace = generated(Workload::Quarry, 4, 0.1, 1);
+    trace.shares = vec![0.25, 1.0, 0.5];
+    let rows = rows_of(&trace);
+    let sending = |epoch| rows.iter().filter(move |row| row.at_ms / 12_000 == epoch);
+    let highest = [0, 1, 2, 3].map(|epoch| sending(epoch).map(|row| row.submitter).max().unwrap());
+    assert_eq!(highest, [999, 3_999, 1_999, 1_999]);
+}
+
+#[test]
 fn in_fanout_each_submitter_keeps_its_own_nine_validators() {
     let mut validators: HashMap<u32, BTreeSet<usize>> = HashMap::new();
     for row in rows_of(&generated(Workload::Fanout, 3, 0.01, 1)) {

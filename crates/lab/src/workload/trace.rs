@@ -13,7 +13,7 @@ const SPEC_FILE: &str = "workload.json";
 const ROWS_FILE: &str = "trace.csv";
 
 /// One submission sent to one validator: a line of `trace.csv`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Row {
     /// When it is sent, since the start of the trace's epoch 0.
     pub at_ms: u64,
@@ -36,6 +36,9 @@ pub struct Row {
 pub struct Trace {
     /// Its size and its faults. Lowering `epochs` cuts the trace short.
     pub spec: Spec,
+    /// The share of the submitters that send in each epoch, counting from submitter 0. The last
+    /// share holds for all later epochs. If there is none, everyone sends.
+    pub shares: Vec<f64>,
     source: Source,
 }
 
@@ -48,7 +51,7 @@ enum Source {
 impl Trace {
     /// A named workload at the size of `spec`. One seed always gives the same rows.
     pub fn generate(workload: Workload, spec: Spec, seed: u64) -> Self {
-        Self { spec, source: Source::Generated { workload, seed } }
+        Self { spec, shares: Vec::new(), source: Source::Generated { workload, seed } }
     }
 
     /// The trace kept in `folder`.
@@ -62,7 +65,7 @@ impl Trace {
         };
         let spec = read_spec().with_context(|| format!("can't read {}", spec_path.display()))?;
         let source = Source::File { path: folder.join(ROWS_FILE), epochs: spec.epochs };
-        let trace = Self { spec, source };
+        let trace = Self { spec, shares: Vec::new(), source };
         // A missing file or a wrong header should be reported before a mesh is started for it.
         trace.rows()?.next().transpose()?;
         Ok(trace)
@@ -80,7 +83,18 @@ impl Trace {
     }
 
     /// The rows in order of time.
-    pub fn rows(&self) -> Result<Box<dyn Iterator<Item = Result<Row>> + Send>> {
+    pub fn rows(&self) -> Result<impl Iterator<Item = Result<Row>> + Send + use<>> {
+        let sound = self.shares.iter().all(|share| (0.0..=1.0).contains(share));
+        ensure!(sound, "a share of the submitters must be from 0 to 1");
+        let (shares, spec) = (self.shares.clone(), self.spec.clone());
+        let is_sent = move |row: &Row| {
+            let share = shares.get((row.at_ms / spec.epoch_ms) as usize).or(shares.last());
+            share.is_none_or(|share| f64::from(row.submitter) < share * f64::from(spec.submitters))
+        };
+        Ok(self.all_rows()?.filter(move |row| row.as_ref().map_or(true, &is_sent)))
+    }
+
+    fn all_rows(&self) -> Result<Box<dyn Iterator<Item = Result<Row>> + Send>> {
         match &self.source {
             Source::Generated { workload, seed } => {
                 self.spec.check()?;

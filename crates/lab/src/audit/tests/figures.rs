@@ -44,6 +44,50 @@ fn the_two_shares_divide_at_500_ms_and_leave_out_what_was_sent_after_the_cutoff(
 }
 
 #[test]
+fn a_batch_that_comes_early_has_a_negative_lag() {
+    let mut record = honest();
+    record.anchored[4].at_ms -= 700;
+    assert_eq!(figures(&record).lag_by_epoch[4].lag_ms, -500);
+}
+
+#[test]
+fn each_submission_counts_in_the_epoch_in_which_it_was_first_sent() {
+    let mut record = honest();
+    let late = claim(3, 0, 5, RED);
+    record.sends.extend([
+        refused(claim(4, 0, 6, RED), at(4, 0), RefusalCode::Busy),
+        refused(late, at(4, 900), RefusalCode::Busy),
+        Sent {
+            outcome: Outcome::Receipt { wait_us: 70_000, deadline: Epoch(5) },
+            ..receipted(late, at(5, 0))
+        },
+    ]);
+    entries(&mut record, 5).push(Entry { claim: late, listing: Listing::Late });
+    let figures = figures(&record);
+    let rows = figures.clients_by_epoch.iter();
+    let rows: Vec<_> =
+        rows.map(|it| (it.sent, it.receipted, it.on_time, it.receipt_p99_ms)).collect();
+    assert_eq!(rows[3..6], [(8, 8, 8, Some(50.0)), (10, 9, 8, Some(70.0)), (8, 8, 8, Some(50.0))]);
+    assert!(figures.to_string().contains("max 70 ms, for the 98.780% receipted"), "{figures}");
+}
+
+#[test]
+fn the_report_says_when_the_load_ran_late_for_more_than_a_few_submitters() {
+    let mut record = honest();
+    let late = |submitter| Sent {
+        lateness_us: 101_000,
+        ..receipted(claim(2, 0, submitter, RED), at(2, 0))
+    };
+    record.sends.extend((3..200).map(|submitter| Sent { lateness_us: 0, ..late(submitter) }));
+    record.sends.extend([late(0); 1_000]);
+    assert!(!figures(&record).load_too_late, "one flooder has only itself to blame");
+    record.sends.extend([late(1), late(2)]);
+    let figures = figures(&record);
+    assert!(figures.load_too_late);
+    assert!(figures.to_string().contains("THE LOAD RAN TOO LATE TO TRUST in 1 of 10 epochs"));
+}
+
+#[test]
 fn clients_of_faulty_validators_are_reported_apart() {
     let mut record = honest();
     record.conditions.faulty = ValidatorSet::of(ValidatorId(2));

@@ -39,7 +39,7 @@ struct Cost {
     load: Waits,
     /// Newcomers at the attackers' address, and at another.
     newcomers: [Waits; 2],
-    lag_ms: u64,
+    lag_ms: i64,
     rss_mb: u64,
     answers: BTreeMap<String, u64>,
 }
@@ -78,7 +78,7 @@ async fn hostile_clients_get_clear_errors_and_cost_honest_ones_little() {
         assert!(count(expected) > 0, "{cost}");
         // A client turns to another validator after 700 ms, which would hide the harm.
         assert!(cost.load.receipted == 1.0 && cost.load.p50_ms < 500, "{cost}");
-        assert!(cost.lag_ms < EPOCH_MS && cost.rss_mb < 1024, "{cost}");
+        assert!(cost.lag_ms < EPOCH_MS as i64 && cost.rss_mb < 1024, "{cost}");
         match attack {
             DenseForgeries | FreshForgers | FloodingKey | Replays => {
                 // The limits in `docs/api.md`, with a second for the attack's end.

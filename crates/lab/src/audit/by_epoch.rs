@@ -1,0 +1,116 @@
+//! How clients fared epoch by epoch, since a total hides a collapse and its recovery.
+
+use std::fmt;
+
+use foldhash::HashMap;
+use serde::Serialize;
+use tidemark_types::{Epoch, SubmitterId};
+
+use super::Spread;
+use super::history::History;
+use crate::record::Record;
+
+/// A load that sends more than one submitter in a hundred later than this is measuring itself.
+const TOO_LATE_MS: f64 = 100.0;
+
+/// What became of the distinct genuine submissions that were first sent during one epoch.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct EpochClients {
+    /// The epoch, as the genesis counts.
+    pub epoch: Epoch,
+    /// How many there were.
+    pub sent: u64,
+    /// How many got a receipt.
+    pub receipted: u64,
+    /// How many are listed in the batch of the epoch that they name.
+    pub on_time: u64,
+    /// The p99 of the waits for their first receipts.
+    pub receipt_p99_ms: Option<f64>,
+    /// The p99, over submitters, of the furthest that each ran behind its schedule. Counting
+    /// submitters keeps a flood, which delays only itself, from discrediting the rest.
+    pub lateness_p99_ms: Option<f64>,
+    /// Whether that is too late for this epoch's figures to be trusted.
+    pub load_too_late: bool,
+}
+
+/// The rows of all measured epochs, while they are being counted.
+pub(super) struct Table<'a> {
+    record: &'a Record,
+    /// Each row, and the waits in it so far.
+    rows: Vec<(EpochClients, Vec<u32>)>,
+}
+
+impl<'a> Table<'a> {
+    /// A table that has the load's lateness, and no submissions yet.
+    pub(super) fn of_sends(record: &'a Record) -> Self {
+        let epochs = (record.measured.start.0..record.measured.end.0).map(Epoch);
+        let mut worst_us: Vec<HashMap<SubmitterId, u32>> =
+            epochs.clone().map(|_| HashMap::default()).collect();
+        for sent in &record.sends {
+            let Some(place) = place(record, sent.at_ms) else { continue };
+            let worst_us = worst_us[place].entry(sent.claim.submitter).or_default();
+            *worst_us = sent.lateness_us.max(*worst_us);
+        }
+        let row = |(epoch, worst_us): (Epoch, HashMap<_, _>)| {
+            let lateness_p99_ms = p99_ms(worst_us.into_values());
+            let load_too_late = lateness_p99_ms > Some(TOO_LATE_MS);
+            (
+                EpochClients { epoch, lateness_p99_ms, load_too_late, ..Default::default() },
+                Vec::new(),
+            )
+        };
+        Self { record, rows: epochs.zip(worst_us).map(row).collect() }
+    }
+
+    pub(super) fn add(&mut self, history: &History) {
+        let Some(place) = history.first_send.and_then(|sent| place(self.record, sent.at_ms)) else {
+            return;
+        };
+        let (row, waits_us) = &mut self.rows[place];
+        row.sent += 1;
+        row.receipted += u64::from(history.deadline.is_some());
+        row.on_time += u64::from(history.listed == Some(history.claim.epoch));
+        waits_us.extend(history.wait_us);
+    }
+
+    pub(super) fn into_rows(self) -> Vec<EpochClients> {
+        let finish = |(row, waits_us)| EpochClients { receipt_p99_ms: p99_ms(waits_us), ..row };
+        self.rows.into_iter().map(finish).collect()
+    }
+}
+
+/// Which of the measured epochs a moment falls in.
+fn place(record: &Record, at_ms: u64) -> Option<usize> {
+    let epoch = record.genesis.epoch_at(at_ms);
+    record.measured.contains(&epoch).then(|| (epoch.0 - record.measured.start.0) as usize)
+}
+
+fn p99_ms(micros: impl IntoIterator<Item = u32>) -> Option<f64> {
+    Spread::of_micros(micros.into_iter().map(i64::from)).map(|spread| spread.p99)
+}
+
+/// Writes the table if any epoch had trouble that the totals may hide, and warns of a late load.
+pub(super) fn write_trouble(f: &mut fmt::Formatter<'_>, rows: &[EpochClients]) -> fmt::Result {
+    let late = rows.iter().filter(|row| row.load_too_late).count();
+    if late > 0 || rows.iter().any(|row| 100 * row.receipted < 99 * row.sent) {
+        writeln!(f, "  epoch       sent  receipted    on time  receipt p99  load late by")?;
+        let text = |ms: Option<f64>| ms.map_or("-".to_owned(), |ms| format!("{ms:.0} ms"));
+        for row @ EpochClients { epoch, sent, receipted, on_time, .. } in rows {
+            let (wait, lateness) = (text(row.receipt_p99_ms), text(row.lateness_p99_ms));
+            writeln!(
+                f,
+                "{epoch:>7}{sent:>11}{receipted:>11}{on_time:>11}{wait:>13}{lateness:>14}"
+            )?;
+        }
+    }
+    if late > 0 {
+        writeln!(
+            f,
+            "THE LOAD RAN TOO LATE TO TRUST in {late} of {} epochs: over 1% of the submitters sent \
+             more than {TOO_LATE_MS} ms behind their schedule. The waits and shares of those epochs \
+             measure the load as well as the mesh. Give the load more cores, or machines of its own.",
+            rows.len()
+        )?;
+    }
+    Ok(())
+}
