@@ -21,8 +21,8 @@ mod signature;
 mod submission;
 
 pub use batch::{
-    Bar, Batch, BatchHeader, Commitment, Entry, FinalBatch, Listing, PAGE, Page, Paged,
-    ProjectResult, RangeProof, Schedule, SignedHeader, Terms, Totals,
+    Bar, Batch, BatchHeader, Commitment, Entries, EntriesBuilder, Entry, FinalBatch, Listing, PAGE,
+    Page, Paged, ProjectResult, RangeProof, Schedule, SignedHeader, Terms, Totals,
 };
 pub use fate::{Fate, FateProof};
 pub use genesis::{Charter, Genesis, GenesisError, Limits, Member};

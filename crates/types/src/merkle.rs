@@ -1,8 +1,16 @@
 //! Merkle trees with the shape and prefixes of RFC 6962. An empty tree's root is all zeros.
 
+use std::ops::Range;
+
 use borsh::BorshSerialize;
+use commonware_cryptography::{Hasher as _, Sha256};
+use commonware_parallel::Sequential;
 
 use crate::Hash;
+
+/// The first byte of what is hashed for a leaf, and for a node above two others.
+const LEAF: u8 = 0;
+const NODE: u8 = 1;
 
 /// A tree with all its levels, from which any path can be read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -14,14 +22,9 @@ pub struct Tree {
 impl Tree {
     /// The tree with a leaf for each item.
     pub fn new<T: BorshSerialize>(items: impl IntoIterator<Item = T>) -> Self {
-        let mut buffer = Vec::new();
-        let mut levels =
-            vec![items.into_iter().map(|item| leaf(&item, &mut buffer)).collect::<Vec<_>>()];
-        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let parent = |pair: &[Hash]| pair.get(1).map_or(pair[0], |right| node(&pair[0], right));
-            levels.push(level.chunks(2).map(parent).collect());
-        }
-        Self { levels }
+        let mut builder = TreeBuilder::default();
+        items.into_iter().for_each(|item| builder.push(&item));
+        builder.finish()
     }
 
     /// The hash that commits to every leaf.
@@ -40,6 +43,67 @@ impl Tree {
     }
 }
 
+/// Makes a [`Tree`] from items that come one at a time.
+#[derive(Default)]
+pub(crate) struct TreeBuilder {
+    leaves: Hasher,
+}
+
+impl TreeBuilder {
+    pub fn push(&mut self, item: &impl BorshSerialize) {
+        self.leaves.push(&(LEAF, item));
+    }
+
+    pub fn finish(mut self) -> Tree {
+        let mut levels = vec![self.leaves.take()];
+        let mut nodes = self.leaves;
+        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+            let (pairs, odd) = level.as_chunks();
+            pairs.iter().for_each(|[left, right]| nodes.push(&(NODE, left, right)));
+            let mut parents = nodes.take();
+            parents.extend(odd);
+            levels.push(parents);
+        }
+        Tree { levels }
+    }
+}
+
+/// Hashes the encodings of many values, several side by side where the processor can.
+#[derive(Default)]
+struct Hasher {
+    hashes: Vec<Hash>,
+    /// The encodings that have yet to be hashed, end to end, and where each one lies.
+    waiting: Vec<u8>,
+    places: Vec<Range<usize>>,
+}
+
+impl Hasher {
+    /// As many messages as AVX-512 hashes at once.
+    const WIDTH: usize = 16;
+
+    fn push(&mut self, value: &impl BorshSerialize) {
+        let start = self.waiting.len();
+        value.serialize(&mut self.waiting).expect("writing to memory cannot fail");
+        self.places.push(start..self.waiting.len());
+        if self.places.len() == Self::WIDTH {
+            self.hash_waiting();
+        }
+    }
+
+    /// The hash of each value pushed since the last call.
+    fn take(&mut self) -> Vec<Hash> {
+        self.hash_waiting();
+        std::mem::take(&mut self.hashes)
+    }
+
+    fn hash_waiting(&mut self) {
+        let messages: Vec<_> = self.places.drain(..).map(|place| &self.waiting[place]).collect();
+        let digests = Sha256::hash_many(&messages, &Sequential);
+        self.hashes.extend(digests.into_iter().map(|digest| Hash(digest.0)));
+        self.waiting.clear();
+    }
+}
+
 /// The root that `path` leads to from `item`, as leaf `index` of `leaves`; none if it cannot be such a path.
 pub fn root_from(
     item: &impl BorshSerialize,
@@ -50,7 +114,7 @@ pub fn root_from(
     if index >= leaves {
         return None;
     }
-    let mut hash = leaf(item, &mut Vec::new());
+    let mut hash = Hash::of(&crate::encode(&(LEAF, item)));
     let mut siblings = path.iter();
     while leaves > 1 {
         if index % 2 == 1 {
@@ -64,14 +128,8 @@ pub fn root_from(
     siblings.next().is_none().then_some(hash)
 }
 
-fn leaf(item: &impl BorshSerialize, buffer: &mut Vec<u8>) -> Hash {
-    buffer.clear();
-    (0u8, item).serialize(buffer).expect("writing to memory cannot fail");
-    Hash::of(buffer)
-}
-
 fn node(left: &Hash, right: &Hash) -> Hash {
-    let mut bytes = [1; 65];
+    let mut bytes = [NODE; 65];
     bytes[1..33].copy_from_slice(&left.0);
     bytes[33..].copy_from_slice(&right.0);
     Hash::of(&bytes)

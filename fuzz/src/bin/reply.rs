@@ -56,7 +56,7 @@ fn seeds() -> [Vec<u8>; 6] {
         to_json(&BatchReply::new(signed(), Some(batch.results.to_vec()))),
         to_json(&ResultReply { result: batch.results[0], batch: signed(), proof }),
         to_json(&FateReply { fate: Fate::Conflict, held: false, proofs }),
-        to_json(&EntriesReply { total: 2, offset: 0, entries: batch.entries[..2].to_vec() }),
+        to_json(&EntriesReply { total: 2, offset: 0, entries: batch.entries.range(0..2).collect() }),
         to_json(&problem),
     ]
 }

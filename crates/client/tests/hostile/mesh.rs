@@ -124,7 +124,7 @@ impl Network {
                 backers: 1,
                 submitters: 1,
             };
-            let entries = Paged::new(claims.iter().map(entry).collect());
+            let entries: tidemark_types::Entries = claims.iter().map(entry).collect();
             let results =
                 Paged::new(claims.iter().filter(|c| c.epoch.0 == epoch).map(result).collect());
             let header = BatchHeader {

@@ -140,9 +140,9 @@ pub(super) async fn entries(
     let offset = range.offset.unwrap_or(0);
     let limit = range.limit.unwrap_or(MAX_ENTRIES).min(MAX_ENTRIES);
     let write = move || {
-        let entries = batch.entries.iter().skip(offset as usize).take(limit as usize);
+        let entries = batch.entries.range(offset as usize..offset as usize + limit as usize);
         let total = batch.header().entries.count;
-        Ok(Json::of(&EntriesReply { total, offset, entries: entries.copied().collect() }))
+        Ok(Json::of(&EntriesReply { total, offset, entries: entries.collect() }))
     };
     api.reader.pool.run(write).await
 }

@@ -1,5 +1,7 @@
 //! The reduction: a batch is a pure function of the agreed digests, their parcels and the batches before it.
 
+mod count;
+mod sorted;
 #[cfg(test)]
 mod tests;
 
@@ -7,10 +9,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_types::{
-    Bar, Batch, BatchHeader, Claim, Entry, Epoch, Evidence, Genesis, Hash, Listing, Paged,
-    ProjectResult, Schedule, Terms, Totals, ValidatorId, ValidatorSet,
+    Bar, Batch, BatchHeader, Epoch, Evidence, Genesis, Hash, Paged, Schedule, Terms, ValidatorId,
+    ValidatorSet,
 };
 
+use self::count::{Contents, count};
+use self::sorted::SortedClaims;
 use crate::SignedDigest;
 use crate::evidence::bar_until;
 use crate::lane::inbox::Verified;
@@ -28,34 +32,21 @@ pub(crate) struct Reduction {
 impl Reduction {
     /// The batch, and whether the parcels include both sides of a fork.
     pub fn run(self, genesis: &Genesis) -> (Batch, bool) {
-        let submissions = self.parcels.iter().flat_map(|parcel| &parcel.submissions);
-        let entries = list(&self.ledger, submissions.map(|submission| submission.claim).collect());
-        let results =
-            entries.chunk_by(|a, b| a.claim.project == b.claim.project).filter_map(tally).collect();
+        let contents = count(&SortedClaims::default().exactly(&self.parcels), &self.ledger);
         let forks = self.forks();
         let owners = self.digests.iter().map(|signed| signed.digest.owner).collect();
         let schedule = self.schedule(genesis, &forks);
-        (
-            assemble(
-                self.ledger.next_epoch(),
-                self.ledger.previous(),
-                entries,
-                results,
-                owners,
-                schedule,
-            ),
-            !forks.is_empty(),
-        )
+        let (epoch, previous) = (self.ledger.next_epoch(), self.ledger.previous());
+        (assemble(epoch, previous, contents, owners, schedule), !forks.is_empty())
     }
 
     fn forks(&self) -> Vec<Evidence> {
         let mut places = BTreeMap::new();
-        let clash = |parcel: &Verified| {
-            let first =
-                places.insert((parcel.header().lane, parcel.header().height), parcel.signed)?;
-            Some(Evidence { first, second: parcel.signed })
-        };
-        self.parcels.iter().filter_map(clash).collect()
+        let clashes = self.parcels.iter().filter_map(|parcel| {
+            let first = places.insert((parcel.header().lane, parcel.header().height), parcel)?;
+            Some(Evidence { first: first.signed, second: parcel.signed })
+        });
+        clashes.collect()
     }
 
     /// Closes this epoch and opens one more.
@@ -92,64 +83,20 @@ impl Reduction {
     }
 }
 
-/// Lists each claim that no earlier batch has, once.
-fn list(ledger: &Ledger, mut claims: Vec<Claim>) -> Vec<Entry> {
-    let epoch = ledger.next_epoch();
-    claims.sort_unstable();
-    claims.dedup();
-    let mut entries = Vec::with_capacity(claims.len());
-    for hashes in claims
-        .chunk_by(|a, b| (a.project, a.epoch, a.submitter) == (b.project, b.epoch, b.submitter))
-    {
-        let listing = match hashes {
-            [first, ..] if first.epoch < epoch => Listing::Late,
-            [_] => Listing::Counted,
-            _ => Listing::Conflict,
-        };
-        let fresh =
-            hashes.iter().filter(|claim| listing != Listing::Late || !ledger.has_listed(claim));
-        entries.extend(fresh.map(|&claim| Entry { claim, listing }));
-    }
-    entries
-}
-
-/// One project's result, if anyone was on time.
-fn tally(entries: &[Entry]) -> Option<ProjectResult> {
-    // Late entries name earlier epochs, so they sort first.
-    let on_time = &entries[entries.partition_point(|entry| entry.listing == Listing::Late)..];
-    let project = on_time.first()?.claim.project;
-    let submitters = on_time.chunk_by(|a, b| a.claim.submitter == b.claim.submitter).count() as u32;
-    let mut backing = BTreeMap::<Hash, u32>::new();
-    for entry in on_time.iter().filter(|entry| entry.listing == Listing::Counted) {
-        *backing.entry(entry.claim.hash).or_default() += 1;
-    }
-    let best = backing.into_iter().max_by_key(|(_, backers)| *backers);
-    let backers = best.map_or(0, |(_, backers)| backers);
-    let hash = best.filter(|_| backers > submitters / 2).map(|(hash, _)| hash);
-    Some(ProjectResult { project, hash, backers, submitters })
-}
-
 /// The empty batch for an epoch that was jumped over. No honest validator acked anything in it,
 /// so no receipt names it, and there is nothing to agree on.
 pub(crate) fn gap(epoch: Epoch, previous: Hash, schedule: Schedule) -> Batch {
-    assemble(epoch, previous, Vec::new(), Vec::new(), ValidatorSet::EMPTY, schedule)
+    assemble(epoch, previous, Contents::default(), ValidatorSet::EMPTY, schedule)
 }
 
 fn assemble(
     epoch: Epoch,
     previous: Hash,
-    entries: Vec<Entry>,
-    results: Vec<ProjectResult>,
+    Contents { entries, results, totals }: Contents,
     digests: ValidatorSet,
     schedule: Schedule,
 ) -> Batch {
-    let listed = |listing| entries.iter().filter(|entry| entry.listing == listing).count() as u32;
-    let totals = Totals {
-        late: listed(Listing::Late),
-        conflict: listed(Listing::Conflict),
-        no_consensus: results.iter().filter(|result| result.hash.is_none()).count() as u32,
-    };
-    let (results, entries) = (Paged::new(results), Paged::new(entries));
+    let results = Paged::new(results);
     let header = BatchHeader {
         epoch,
         previous,

@@ -1,4 +1,9 @@
-use tidemark_types::FinalBatch;
+use std::collections::BTreeSet;
+
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidemark_types::{Claim, Entry, FinalBatch, Listing, ProjectId, ProjectResult, Totals};
 
 use super::*;
 use crate::Digest;
@@ -76,7 +81,7 @@ fn a_late_submission_is_listed_once_and_changes_no_result() {
     let (on_time, late) = (claim(0, 0, 1), claim(1, 0, 1));
     reduce(&net, ledger, &[&[on_time]], [1; 3], &[]);
     let second = reduce(&net, ledger, &[&[on_time, late]], [2; 3], &[]);
-    assert_eq!(*second.entries, [Entry { claim: late, listing: Listing::Late }]);
+    assert_eq!(second.entries.to_vec(), [Entry { claim: late, listing: Listing::Late }]);
     assert!(second.results.is_empty());
     assert!(reduce(&net, ledger, &[&[on_time, late]], [3; 3], &[]).entries.is_empty());
 }
@@ -130,4 +135,86 @@ fn a_fork_bars_its_lane_from_the_epoch_opened_next_and_false_evidence_does_not()
         barred(first_batch(&[&[claim(0, 0, 1)], &[], &[], &[], &[claim(1, 0, 1)]])),
         [0, 0, 1]
     );
+}
+
+/// The rules of the count as plainly as they can be written, with no thought for speed.
+fn plain_count(ledger: &Ledger, parcels: &[Verified]) -> (Vec<Entry>, Vec<ProjectResult>, Totals) {
+    let claims: BTreeSet<_> =
+        parcels.iter().flat_map(|p| &p.submissions).map(|s| s.claim).collect();
+    let is_late = |claim: &Claim| claim.epoch < ledger.next_epoch();
+    let entry = |&claim: &Claim| {
+        let rivals =
+            |other: &Claim| *other != claim && Claim { hash: claim.hash, ..*other } == claim;
+        let listing = match (is_late(&claim), claims.iter().any(rivals)) {
+            (true, _) => Listing::Late,
+            (false, true) => Listing::Conflict,
+            (false, false) => Listing::Counted,
+        };
+        Entry { claim, listing }
+    };
+    let entries: Vec<_> = claims.iter().filter(|c| !ledger.has_listed(c)).map(entry).collect();
+
+    let result = |project| {
+        let on_time =
+            || entries.iter().filter(|e| e.claim.project == project && !is_late(&e.claim));
+        let submitters = on_time().map(|e| e.claim.submitter).collect::<BTreeSet<_>>().len() as u32;
+        let backers = |hash| {
+            on_time().filter(|e| e.listing == Listing::Counted && e.claim.hash == hash).count()
+                as u32
+        };
+        let (backers, hash) = on_time().map(|e| (backers(e.claim.hash), e.claim.hash)).max()?;
+        let hash = (2 * backers > submitters).then_some(hash);
+        Some(ProjectResult { project, hash, backers, submitters })
+    };
+    let results: Vec<_> = (0..PROJECTS).map(ProjectId).filter_map(result).collect();
+
+    let listed = |listing| entries.iter().filter(|entry| entry.listing == listing).count() as u32;
+    let totals = Totals {
+        late: listed(Listing::Late),
+        conflict: listed(Listing::Conflict),
+        no_consensus: results.iter().filter(|result| result.hash.is_none()).count() as u32,
+    };
+    (entries, results, totals)
+}
+
+const PROJECTS: u32 = 5;
+
+/// Claims from so few choices that repeats, conflicts, ties and late copies are all common.
+fn random_claims(rng: &mut ChaCha8Rng, epoch: u64) -> Vec<Claim> {
+    let count = rng.random_range(0..12);
+    let draw = |_| {
+        let epoch = if rng.random_bool(0.3) { rng.random_range(0..=epoch) } else { epoch };
+        let hash = if rng.random_bool(0.5) { rng.random_range(0..30) } else { 6 };
+        let project = ProjectId(rng.random_range(0..PROJECTS));
+        Claim { project, ..claim(rng.random_range(0..10), epoch, hash) }
+    };
+    (0..count).map(draw).collect()
+}
+
+#[test]
+fn whatever_was_sorted_beforehand_the_count_is_the_plain_one() {
+    let net = Network::new();
+    for seed in 0..100 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let ledger = &mut Ledger::new(&net.genesis);
+        for epoch in 0..3 {
+            let claims: Vec<_> = (0..12).map(|_| random_claims(rng, epoch)).collect();
+            let mut parcels: Vec<_> =
+                claims.iter().map(|claims| net.parcel(None, claims)).collect();
+
+            // Parcels come in any order, some of them twice, and some are then left out of the batch.
+            let mut sorted = SortedClaims::default();
+            for _ in 0..rng.random_range(0..6) {
+                parcels.shuffle(rng);
+                sorted = sorted.with(&parcels[..rng.random_range(0..5)]);
+            }
+            for agreed in [&parcels[..], &parcels[1..], &parcels[6..]] {
+                let Contents { entries, results, totals } = count(&sorted.exactly(agreed), ledger);
+                let found = (entries.to_vec(), results, totals);
+                assert_eq!(found, plain_count(ledger, agreed), "seed {seed}");
+            }
+            let lanes: Vec<_> = claims.iter().map(Vec::as_slice).collect();
+            reduce(&net, ledger, &lanes, [epoch; 3], &[]);
+        }
+    }
 }

@@ -5,8 +5,8 @@ use std::process::Command;
 use tidemark_store::Archive;
 use tidemark_types::files::read_key;
 use tidemark_types::{
-    Batch, BatchHeader, Claim, Domain, Entry, Epoch, FinalBatch, Hash, Listing, Paged, ProjectId,
-    Quorum, Schedule, SubmitterId, Totals, ValidatorId,
+    Batch, BatchHeader, Claim, Domain, Entries, Entry, Epoch, FinalBatch, Hash, Listing, Paged,
+    ProjectId, Quorum, Schedule, SubmitterId, Totals, ValidatorId,
 };
 
 use crate::rig::{PROGRAM, Rig, VALIDATORS, assert_succeeds};
@@ -24,8 +24,7 @@ fn large_batch(rig: &Rig) -> FinalBatch {
             Claim { project: ProjectId(0), epoch: Epoch(0), submitter: SubmitterId(0), hash };
         Entry { claim, listing: Listing::Conflict }
     };
-    let (results, entries) =
-        (Paged::new(Vec::new()), Paged::new((0..ENTRIES).map(entry).collect()));
+    let (results, entries) = (Paged::new(Vec::new()), Entries::from_iter((0..ENTRIES).map(entry)));
     let mut schedule = Schedule { agreements: 1, ..Schedule::at_genesis(genesis) };
     schedule.open.iter_mut().for_each(|terms| terms.epoch = terms.epoch.next());
     let header = BatchHeader {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Entry, Listing};
+use super::{Entries, EntriesBuilder, Entry, Listing};
 use crate::{Claim, Epoch, Hash, ProjectId, SubmitterId};
 
 const LISTINGS: [Listing; 3] = [Listing::Counted, Listing::Late, Listing::Conflict];
@@ -14,22 +14,34 @@ const LISTINGS: [Listing; 3] = [Listing::Counted, Listing::Late, Listing::Confli
 /// The most that an entry takes: a group to itself, the largest numbers, and its hash.
 pub(super) const MOST_ENTRY_BYTES: usize = (5 + 10 + 1) + 5 + 1 + 32;
 
-pub(super) fn write(entries: &[Entry], out: &mut Vec<u8>) {
-    for group in entries
-        .chunk_by(|a, b| (a.claim.project, a.claim.epoch) == (b.claim.project, b.claim.epoch))
-    {
-        write_number(group[0].claim.project.0.into(), out);
-        write_number(group[0].claim.epoch.0, out);
-        write_number(group.len() as u64, out);
-        let mut hashes = BTreeMap::new();
-        let mut last = 0;
-        for Entry { claim, listing } in group {
+pub(super) fn write(entries: &Entries, out: &mut Vec<u8>) {
+    let key = |entry: &Entry| (entry.claim.project, entry.claim.epoch);
+    let mut group = Vec::new();
+    let mut entries = entries.iter().peekable();
+    while let Some(entry) = entries.next() {
+        group.push(entry);
+        if entries.peek().map(key) != Some(key(&entry)) {
+            write_group(&group, out);
+            group.clear();
+        }
+    }
+}
+
+fn write_group(group: &[Entry], out: &mut Vec<u8>) {
+    write_number(group[0].claim.project.0.into(), out);
+    write_number(group[0].claim.epoch.0, out);
+    write_number(group.len() as u64, out);
+    let mut hashes = BTreeMap::new();
+    let mut last = 0;
+    // Neighbours mostly agree, so the hash is looked up once for each run of them.
+    for run in group.chunk_by(|a, b| a.claim.hash == b.claim.hash) {
+        let fresh = hashes.len() as u64;
+        let index = *hashes.entry(&run[0].claim.hash).or_insert(fresh);
+        for (place, Entry { claim, listing }) in run.iter().enumerate() {
             write_number((claim.submitter.0 - last).into(), out);
             last = claim.submitter.0;
-            let fresh = hashes.len() as u64;
-            let index = *hashes.entry(claim.hash).or_insert(fresh);
             write_number(index * LISTINGS.len() as u64 + *listing as u64, out);
-            if index == fresh {
+            if index == fresh && place == 0 {
                 out.extend(claim.hash.0);
             }
         }
@@ -37,13 +49,14 @@ pub(super) fn write(entries: &[Entry], out: &mut Vec<u8>) {
 }
 
 /// Reads at most `limit` entries.
-pub(super) fn read(mut bytes: &[u8], limit: usize) -> Option<Vec<Entry>> {
+pub(super) fn read(mut bytes: &[u8], mut limit: usize) -> Option<Entries> {
     let bytes = &mut bytes;
-    let mut entries = Vec::with_capacity(limit.min(bytes.len() / 2));
+    let mut entries = EntriesBuilder::with_capacity(limit.min(bytes.len() / 2));
     while !bytes.is_empty() {
         let project = ProjectId(read_number(bytes)?.try_into().ok()?);
         let epoch = Epoch(read_number(bytes)?);
-        let size = read_number(bytes).filter(|&size| size <= (limit - entries.len()) as u64)?;
+        let size = read_number(bytes)?.try_into().ok()?;
+        limit = limit.checked_sub(size)?;
         let mut hashes = Vec::new();
         let mut submitter = 0u32;
         for _ in 0..size {
@@ -62,7 +75,7 @@ pub(super) fn read(mut bytes: &[u8], limit: usize) -> Option<Vec<Entry>> {
             entries.push(Entry { claim, listing });
         }
     }
-    Some(entries)
+    Some(entries.finish())
 }
 
 fn write_number(mut number: u64, out: &mut Vec<u8>) {
@@ -100,7 +113,7 @@ mod tests {
             },
             listing: LISTINGS[i as usize % 3],
         };
-        let entries: Vec<_> = (0..1000).map(entry).collect();
+        let entries: Entries = (0..1000).map(entry).collect();
         let mut bytes = Vec::new();
         write(&entries, &mut bytes);
         assert!(bytes.len() < 5 * entries.len());
@@ -113,7 +126,7 @@ mod tests {
         let (project, submitter) = (ProjectId(u32::MAX), SubmitterId(u32::MAX));
         let claim = Claim { project, epoch: Epoch(u64::MAX), submitter, hash: Hash::ZERO };
         let mut bytes = Vec::new();
-        write(&[Entry { claim, listing: Listing::Conflict }], &mut bytes);
+        write(&Entries::from_iter([Entry { claim, listing: Listing::Conflict }]), &mut bytes);
         assert_eq!(bytes.len(), MOST_ENTRY_BYTES);
     }
 }

@@ -1,12 +1,14 @@
 //! Batches: what the mesh decided about one epoch.
 
 mod compact;
+mod entries;
 mod header;
 mod paged;
 
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+pub use entries::{Entries, EntriesBuilder};
 pub use header::{Bar, BatchHeader, Schedule, SignedHeader, Terms, Totals};
 pub use paged::{Commitment, PAGE, Page, Paged, RangeProof};
 
@@ -63,7 +65,7 @@ pub struct Batch {
     /// A result for each project that had a submitter on time.
     pub results: Paged<ProjectResult>,
     /// Every submission that no earlier batch lists.
-    pub entries: Paged<Entry>,
+    pub entries: Entries,
 }
 
 /// A batch that a quorum has signed.
@@ -74,7 +76,7 @@ pub struct FinalBatch {
     /// A result for each project that had a submitter on time.
     pub results: Paged<ProjectResult>,
     /// Every submission that no earlier batch lists; empty if the batch [is hollow](Self::is_hollow).
-    pub entries: Paged<Entry>,
+    pub entries: Entries,
 }
 
 impl Batch {
@@ -88,11 +90,7 @@ impl Batch {
 impl FinalBatch {
     /// The batch as the anchor log knows it: without its entries. Only a rescue keeps one.
     pub fn hollow(signed: SignedHeader, results: Vec<ProjectResult>) -> Self {
-        Self {
-            signed: Arc::new(signed),
-            results: Paged::new(results),
-            entries: Paged::new(Vec::new()),
-        }
+        Self { signed: Arc::new(signed), results: Paged::new(results), entries: Entries::default() }
     }
 
     /// Whether the batch had entries that were lost with more than f disks.
@@ -112,12 +110,12 @@ impl FinalBatch {
 
     /// Whether the batch lists this claim.
     pub fn lists(&self, claim: &Claim) -> bool {
-        self.entries.binary_search_by(|entry| entry.claim.cmp(claim)).is_ok()
+        self.entries.position(claim).is_ok()
     }
 
     /// Proves that the batch lists a claim, or that it does not. A hollow batch can do neither.
     pub fn prove_entry(&self, claim: &Claim) -> Option<RangeProof<Entry>> {
-        (!self.is_hollow()).then(|| self.entries.prove(|entry| entry.claim.cmp(claim)))
+        (!self.is_hollow()).then(|| self.entries.prove(claim))
     }
 
     /// Proves a project's result, or that it has none.
@@ -157,11 +155,7 @@ impl FinalBatch {
         check(&signed)?;
         let entries =
             compact::read(bytes, signed.header.entries.count as usize).ok_or(Invalid::Encoding)?;
-        let batch = Self {
-            signed: Arc::new(signed),
-            results: Paged::new(results),
-            entries: Paged::new(entries),
-        };
+        let batch = Self { signed: Arc::new(signed), results: Paged::new(results), entries };
         let whole = batch.is_hollow() || batch.entries.commitment() == batch.header().entries;
         (whole && batch.results.commitment() == batch.header().results)
             .then_some(batch)

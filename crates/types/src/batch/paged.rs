@@ -4,6 +4,7 @@
 //! matters because it is built between the agreement and the signatures, while everyone waits.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -63,14 +64,11 @@ pub struct RangeProof<T>(pub Vec<Page<T>>);
 impl Commitment {
     /// The commitment to a list.
     pub fn of<T: BorshSerialize>(items: &[T]) -> Self {
-        Self::with(items, &Tree::new(items.chunks(PAGE)))
+        Self::with(items.len(), &Tree::new(items.chunks(PAGE)))
     }
 
-    fn with<T>(items: &[T], tree: &Tree) -> Self {
-        Self {
-            count: items.len().try_into().expect("lane limits keep a batch small"),
-            root: tree.root(),
-        }
+    pub(super) fn with(count: usize, tree: &Tree) -> Self {
+        Self { count: count.try_into().expect("lane limits keep a batch small"), root: tree.root() }
     }
 }
 
@@ -89,23 +87,34 @@ impl<T: BorshSerialize + Clone> Paged<T> {
 
     /// What a header holds of this list.
     pub fn commitment(&self) -> Commitment {
-        Commitment::with(&self.items, &self.tree)
+        Commitment::with(self.items.len(), &self.tree)
     }
 
     /// Proves the presence or absence of the item that `compare` calls equal.
     pub fn prove(&self, compare: impl FnMut(&T) -> Ordering) -> RangeProof<T> {
-        let Some(last) = self.items.len().checked_sub(1) else { return RangeProof(Vec::new()) };
-        let (from, to) = match self.items.binary_search_by(compare) {
-            Ok(at) => (at, at),
-            Err(at) => (at.saturating_sub(1), at.min(last)),
-        };
-        let page = |index: usize| Page {
-            index: index as u32,
-            items: self.items[index * PAGE..].iter().take(PAGE).cloned().collect(),
-            path: self.tree.path(index),
-        };
-        RangeProof((from / PAGE..=to / PAGE).map(page).collect())
+        let items = |places: Range<usize>| self.items[places].to_vec();
+        prove(&self.tree, self.items.len(), self.items.binary_search_by(compare), items)
     }
+}
+
+/// The pages that show what a binary search `found` in a list of `count` items.
+pub(super) fn prove<T>(
+    tree: &Tree,
+    count: usize,
+    found: Result<usize, usize>,
+    items: impl Fn(Range<usize>) -> Vec<T>,
+) -> RangeProof<T> {
+    let Some(last) = count.checked_sub(1) else { return RangeProof(Vec::new()) };
+    let (from, to) = match found {
+        Ok(at) => (at, at),
+        Err(at) => (at.saturating_sub(1), at.min(last)),
+    };
+    let page = |index: usize| Page {
+        index: index as u32,
+        items: items(index * PAGE..count.min((index + 1) * PAGE)),
+        path: tree.path(index),
+    };
+    RangeProof((from / PAGE..=to / PAGE).map(page).collect())
 }
 
 impl<T> std::ops::Deref for Paged<T> {

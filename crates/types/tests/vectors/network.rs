@@ -130,7 +130,7 @@ fn batch(
         let epoch = epoch.plus(ahead);
         Terms { epoch, barred: (epoch >= Epoch(3)).then_some(forker).into_iter().collect() }
     };
-    let (results, entries) = (Paged::new(results), Paged::new(entries));
+    let (results, entries) = (Paged::new(results), tidemark_types::Entries::from_iter(entries));
     let header = BatchHeader {
         epoch,
         previous,

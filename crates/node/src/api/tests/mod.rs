@@ -100,7 +100,8 @@ impl Fixture {
     /// The next batch, not yet archived.
     fn batch(&self, entries: &[(Claim, Listing)], results: &[ProjectResult]) -> FinalBatch {
         let entries = entries.iter().map(|&(claim, listing)| Entry { claim, listing });
-        let (entries, results) = (Paged::new(entries.collect()), Paged::new(results.to_vec()));
+        let (entries, results) =
+            (tidemark_types::Entries::from_iter(entries), Paged::new(results.to_vec()));
         let header = BatchHeader {
             epoch: self.handle.history.next(),
             previous: Hash::ZERO,

@@ -102,7 +102,7 @@ async fn entries_can_be_read_in_pages_or_all_at_once() {
         assert_eq!((reply.total, reply.entries.len()), (25_000, expected));
         read.extend(reply.entries);
     }
-    assert_eq!(read, *batch.entries);
+    assert_eq!(read, batch.entries.to_vec());
 
     let bytes = api.request("/v1/batches/0/binary").await.bytes().await.unwrap();
     assert_eq!(FinalBatch::from_untrusted(api.genesis(), &bytes), Ok(batch));

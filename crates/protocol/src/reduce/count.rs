@@ -1,0 +1,57 @@
+//! The rules of the count: which claims a batch lists, how it marks them, and which hash wins.
+
+use tidemark_types::{Entries, EntriesBuilder, Entry, Listing, ProjectResult, Totals};
+
+use super::sorted::{Group, SortedClaims};
+use crate::ledger::Ledger;
+
+/// What a batch holds besides its header.
+#[derive(Default)]
+pub(super) struct Contents {
+    pub entries: Entries,
+    pub results: Vec<ProjectResult>,
+    pub totals: Totals,
+}
+
+/// The contents of the batch that follows the ledger. No parcel carries a claim from a later epoch
+/// than its own, so each claim is either on time or late.
+pub(super) fn count(claims: &SortedClaims, ledger: &Ledger) -> Contents {
+    let mut entries = EntriesBuilder::with_capacity(claims.len());
+    let (mut results, mut totals) = (Vec::new(), Totals::default());
+    let mut list = |entry: Entry| {
+        totals.late += u32::from(entry.listing == Listing::Late);
+        totals.conflict += u32::from(entry.listing == Listing::Conflict);
+        entries.push(entry);
+    };
+    for group in claims.groups() {
+        if group.subject.epoch < ledger.next_epoch() {
+            let late = group.votes.iter().map(|&vote| group.claim(vote));
+            late.filter(|claim| !ledger.has_listed(claim))
+                .for_each(|claim| list(Entry { claim, listing: Listing::Late }));
+        } else {
+            results.push(tally(group, &mut list));
+        }
+    }
+    totals.no_consensus = results.iter().filter(|result| result.hash.is_none()).count() as u32;
+    Contents { entries: entries.finish(), results, totals }
+}
+
+/// Lists a project's claims that are on time, and gives its result. A submitter that claims several
+/// hashes counts as one submitter, and backs none of them.
+fn tally(group: Group, list: &mut impl FnMut(Entry)) -> ProjectResult {
+    let (mut backing, mut submitters) = (vec![0; group.hashes.len()], 0);
+    for votes in group.votes.chunk_by(|a, b| a.submitter == b.submitter) {
+        submitters += 1;
+        let listing = if let [vote] = votes {
+            backing[vote.hash as usize] += 1;
+            Listing::Counted
+        } else {
+            Listing::Conflict
+        };
+        votes.iter().for_each(|&vote| list(Entry { claim: group.claim(vote), listing }));
+    }
+    let best = backing.into_iter().zip(group.hashes).max_by_key(|(backers, _)| *backers);
+    let (backers, hash) = best.expect("a group has a claim");
+    let hash = (backers > submitters / 2).then_some(*hash);
+    ProjectResult { project: group.subject.project, hash, backers, submitters }
+}

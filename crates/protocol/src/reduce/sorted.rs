@@ -1,0 +1,184 @@
+//! Claims in the order in which a batch lists them, kept so that more can be merged in cheaply.
+//!
+//! The claims about one project in one epoch form a *group*. A group holds each of its hashes once,
+//! and a claim is then a *vote* of eight bytes. All groups share three arrays, so a merge reads and
+//! writes memory from front to back, and mostly just copies it.
+
+use std::ops::Range;
+
+use foldhash::HashSet;
+use tidemark_types::{Claim, Epoch, Hash, ProjectId, SubmitterId};
+
+use crate::lane::inbox::Verified;
+
+/// The distinct claims of some parcels, in order.
+///
+/// It never changes: adding parcels makes a new one. So one job can read it while another extends it.
+#[derive(Default)]
+pub(crate) struct SortedClaims {
+    parcels: HashSet<Hash>,
+    groups: Vec<Extent>,
+    hashes: Vec<Hash>,
+    votes: Vec<Vote>,
+}
+
+/// Where a group lies in the arrays.
+struct Extent {
+    subject: Subject,
+    hashes: Range<usize>,
+    votes: Range<usize>,
+}
+
+/// What a group is about. Groups are in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Subject {
+    pub project: ProjectId,
+    pub epoch: Epoch,
+}
+
+/// The claims about one project in one epoch.
+#[derive(Clone, Copy)]
+pub(super) struct Group<'a> {
+    pub subject: Subject,
+    /// Each hash that somebody claims, in ascending order. Usually there are two or three.
+    pub hashes: &'a [Hash],
+    /// In ascending order, with no repeats.
+    pub votes: &'a [Vote],
+}
+
+/// A claim within its group. Votes sort as their claims do, because the group's hashes are sorted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Vote {
+    pub submitter: SubmitterId,
+    /// A place among the group's hashes.
+    pub hash: u32,
+}
+
+impl SortedClaims {
+    /// How many distinct claims there are.
+    pub fn len(&self) -> usize {
+        self.votes.len()
+    }
+
+    pub(super) fn groups(&self) -> impl Iterator<Item = Group<'_>> {
+        self.groups.iter().map(|Extent { subject, hashes, votes }| Group {
+            subject: *subject,
+            hashes: &self.hashes[hashes.clone()],
+            votes: &self.votes[votes.clone()],
+        })
+    }
+
+    /// The claims of exactly these parcels. What is sorted here already is used, unless some of it
+    /// came from a parcel that is not among them.
+    pub fn exactly(&self, parcels: &[Verified]) -> Self {
+        let wanted: HashSet<_> = parcels.iter().map(Verified::hash).collect();
+        if self.parcels.is_subset(&wanted) {
+            self.with(parcels)
+        } else {
+            Self::default().with(parcels)
+        }
+    }
+
+    /// These claims, and those of some more parcels.
+    pub fn with(&self, more: &[Verified]) -> Self {
+        let mut parcels = self.parcels.clone();
+        let fresh = more.iter().filter(|parcel| parcels.insert(parcel.hash()));
+        let claims = sort(fresh.flat_map(|parcel| &parcel.submissions).map(|s| &s.claim));
+
+        let votes = Vec::with_capacity(self.votes.len() + claims.len());
+        let mut merged = Self { parcels, votes, ..Self::default() };
+        let mut old = self.groups().peekable();
+        for claims in claims.chunk_by(|a, b| Subject::of(a) == Subject::of(b)) {
+            let subject = Subject::of(&claims[0]);
+            while let Some(untouched) = old.next_if(|group| group.subject < subject) {
+                merged.push_group(untouched, &[]);
+            }
+            let empty = Group { subject, hashes: &[], votes: &[] };
+            merged
+                .push_group(old.next_if(|group| group.subject == subject).unwrap_or(empty), claims);
+        }
+        old.for_each(|untouched| merged.push_group(untouched, &[]));
+        merged
+    }
+
+    /// Appends a group, with some more claims on its subject merged in. Those are in order.
+    fn push_group(&mut self, old: Group, claims: &[Claim]) {
+        let (first_hash, first_vote) = (self.hashes.len(), self.votes.len());
+        let mut unknown: Vec<_> =
+            claims.iter().map(|claim| claim.hash).filter(|hash| !old.has(hash)).collect();
+        unknown.sort_unstable();
+        unknown.dedup();
+        self.hashes.extend(old.hashes.iter().chain(&unknown));
+        let hashes = &mut self.hashes[first_hash..];
+
+        // New hashes move the old ones along, but never past each other, so old votes stay in order.
+        let renumbered: Vec<_>;
+        let mut old_votes = old.votes;
+        if !unknown.is_empty() {
+            hashes.sort_unstable();
+            let places: Vec<_> = old.hashes.iter().map(|hash| place(hashes, hash)).collect();
+            let renumber = |vote: &Vote| Vote { hash: places[vote.hash as usize], ..*vote };
+            renumbered = old.votes.iter().map(renumber).collect();
+            old_votes = &renumbered;
+        }
+
+        for claim in claims {
+            let vote = Vote { submitter: claim.submitter, hash: place(hashes, &claim.hash) };
+            while let [earlier, rest @ ..] = old_votes
+                && *earlier <= vote
+            {
+                self.votes.push(*earlier);
+                old_votes = rest;
+            }
+            if self.votes[first_vote..].last() != Some(&vote) {
+                self.votes.push(vote);
+            }
+        }
+        self.votes.extend_from_slice(old_votes);
+        self.groups.push(Extent {
+            subject: old.subject,
+            hashes: first_hash..self.hashes.len(),
+            votes: first_vote..self.votes.len(),
+        });
+    }
+}
+
+impl Subject {
+    fn of(claim: &Claim) -> Self {
+        Self { project: claim.project, epoch: claim.epoch }
+    }
+}
+
+impl Group<'_> {
+    pub fn claim(&self, vote: Vote) -> Claim {
+        let Subject { project, epoch } = self.subject;
+        Claim { project, epoch, submitter: vote.submitter, hash: self.hashes[vote.hash as usize] }
+    }
+
+    fn has(&self, hash: &Hash) -> bool {
+        find(self.hashes, hash).is_some()
+    }
+}
+
+/// Sorts claims by first sorting integers, which is several times quicker than comparing claims.
+fn sort<'a>(claims: impl Iterator<Item = &'a Claim>) -> Vec<Claim> {
+    let claims: Vec<_> = claims.collect();
+    let key = |(claim, place): (&&Claim, u64)| u64::from(claim.project.0) << 32 | place;
+    let mut keys: Vec<_> = claims.iter().zip(0..).map(key).collect();
+    keys.sort_unstable();
+    let mut claims: Vec<_> = keys.into_iter().map(|key| *claims[key as u32 as usize]).collect();
+    claims.chunk_by_mut(|a, b| a.project == b.project).for_each(<[_]>::sort_unstable);
+    claims
+}
+
+fn place(hashes: &[Hash], hash: &Hash) -> u32 {
+    find(hashes, hash).expect("the group has every hash that its claims name") as u32
+}
+
+/// Among a handful of hashes, testing each for equality is several times quicker than a binary search.
+fn find(hashes: &[Hash], hash: &Hash) -> Option<usize> {
+    match hashes.len() {
+        ..=8 => hashes.iter().position(|known| known == hash),
+        _ => hashes.binary_search(hash).ok(),
+    }
+}
