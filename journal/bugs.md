@@ -91,3 +91,8 @@ What was wrong, how it was found, and what changed.
   validator was very far off. The narrowest window now [carries the rated load](overload.md).
 - **Under a flood, a full request could be blamed as `too_slow`** (second checker). Each 4 KB of its body stood in
   line behind every flooding connection. Only a turn in which a request began is now followed by a wait.
+- **Liars could stop the mesh for good while one honest validator was down** (review). They voted in every round of a
+  decided agreement and never said DONE, until the repeated ballot outgrew a packet. A validator now
+  [rests](../docs/subset.md) after the second round that it wins, and a ballot has a greatest size.
+- **A bad coin share was checked, and nobody was blamed** (review), so a liar could spoil every combination. And a forged
+  quorum of endorsements was checked each time that it was sent. Each is now a fault, and is checked once an epoch.

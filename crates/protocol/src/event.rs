@@ -68,6 +68,8 @@ pub enum Fault {
     ContradictoryBallot,
     #[error("sent a signed echo that does not verify")]
     BadEndorsement,
+    #[error("sent a coin share that does not verify")]
+    BadCoinShare,
     #[error("sent a batch signature that does not verify")]
     BadBatchSignature,
     #[error("sent a batch or a position that does not verify")]

@@ -123,6 +123,7 @@ impl OpenEpoch {
         let step = self.subset.step();
         step.notes.into_iter().for_each(|note| cx.write(Record::Note(self.epoch, note)));
         step.marks.into_iter().for_each(|mark| cx.mark(mark));
+        step.faults.into_iter().for_each(|(peer, fault)| cx.blame(peer, fault));
         if let Some(ballot) = step.ballot {
             cx.broadcast(Message::Ballot(self.epoch, Box::new(ballot)));
         }

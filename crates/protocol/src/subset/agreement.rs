@@ -13,8 +13,10 @@
 //!    then share the coin. That settles which {v} can still be seen before anyone knows the coin.
 //! 4. With view {v}, keep v, and decide it if the coin is v. Otherwise take the coin. So whoever
 //!    decides v knows that all leave the round with v, and a real coin unites them half the time.
-//! 5. On deciding send DONE and go on, since others may need our votes. f+1 DONEs decide; only a
+//! 5. On deciding send DONE and go on, since others may need our votes. f+1 DONEs decide, and a
 //!    quorum of them stops the instance.
+//! 6. Enter no more rounds after the second in which the view was the coin. The first such round
+//!    united everyone, so all who finish the second decide, and need nothing more from us.
 //!
 //! Step 1 is left out wherever its work is already done. In round 0 we cast AUX for a value that the
 //! caller *admits*. It promises that if one honest validator admits 1, all will; 0 needs no reason,
@@ -24,16 +26,15 @@
 //!
 //! Our own votes are counted with the others'. They are all that a restart has to bring back.
 
+use std::mem;
+
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 
-use super::Voice;
-use super::ballot::{Round, View, Vote};
+use super::ballot::{FIXED_COINS, ROUNDS, Round, View, Vote, fixed_coin};
 use super::coin::{Coin, Toss};
 use super::tally::Tally;
+use super::voice::Voice;
 use crate::{Fault, Mark};
-
-/// The coins of the first rounds. A network that knows them can stall these rounds, and no more.
-pub(super) const FIXED_COINS: [bool; 3] = [true, false, true];
 
 /// Votes further ahead of our round than this are dropped; their senders will repeat them.
 pub(super) const ROUNDS_AHEAD: usize = 4;
@@ -44,6 +45,10 @@ pub(super) struct Agreement {
     admitted: [bool; 2],
     /// The last round in which we have voted.
     round: Round,
+    /// Whether our view has been the coin in some round, since we last started.
+    has_won_a_round: bool,
+    /// Whether we have finished the last round that we will play.
+    is_resting: bool,
     rounds: Vec<Votes>,
     done: Tally<bool>,
     decision: Option<bool>,
@@ -60,8 +65,16 @@ struct Votes {
 
 impl Agreement {
     pub fn new(coin: Coin) -> Self {
-        let (admitted, done) = Default::default();
-        Self { coin, admitted, round: 0, rounds: vec![Votes::default()], done, decision: None }
+        Self {
+            coin,
+            admitted: [false; 2],
+            round: 0,
+            has_won_a_round: false,
+            is_resting: false,
+            rounds: vec![Votes::default()],
+            done: Tally::default(),
+            decision: None,
+        }
     }
 
     pub fn decision(&self) -> Option<bool> {
@@ -136,6 +149,9 @@ impl Agreement {
         }
         while self.stopped_at(voice.committee).is_none() {
             self.relay(voice);
+            if self.is_resting {
+                return;
+            }
             let Some((view, coin)) = self.play_round(voice) else { return };
             // Step 4.
             let estimate = match view {
@@ -144,8 +160,14 @@ impl Agreement {
             };
             if view == View::Only(coin) {
                 self.decide(coin, voice);
+                // Step 6.
+                self.is_resting = mem::replace(&mut self.has_won_a_round, true);
             }
             let next = self.round + 1;
+            self.is_resting |= next == ROUNDS;
+            if self.is_resting {
+                return;
+            }
             if fixed_coin(self.round) == Some(estimate) {
                 self.say(Vote::Aux(next, estimate), voice);
             } else {
@@ -186,7 +208,7 @@ impl Agreement {
             self.say(Vote::Coin(round, self.coin.share(round)), voice);
         }
         let toss = &mut self.rounds[usize::from(round)].toss;
-        Some((view, self.coin.reveal(round, toss, &mut voice.marks)?))
+        Some((view, self.coin.reveal(round, toss, voice)?))
     }
 
     /// The value for our AUX, if it was not settled on entering the round.
@@ -228,10 +250,6 @@ impl Agreement {
     fn votes(&mut self, round: Round) -> &mut Votes {
         &mut self.rounds[usize::from(round)]
     }
-}
-
-pub(super) fn fixed_coin(round: Round) -> Option<bool> {
-    FIXED_COINS.get(usize::from(round)).copied()
 }
 
 /// What a quorum of `votes` come to, counting only those within the `accepted` values.

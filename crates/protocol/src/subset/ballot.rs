@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidemark_types::{Committee, Hash, ValidatorId, ValidatorSet};
+use tidemark_types::{
+    Committee, Domain, Epoch, Genesis, Hash, Quorum, SecretKey, Signature, ValidatorId,
+    ValidatorSet,
+};
 
-use super::coin::CoinShare;
-use super::endorsement::{Endorsed, Endorsement};
+/// A validator sends its own pick, and passes on the favourite's and the winner's.
+pub(super) const MOST_PICKS: usize = 3;
 
 /// A proposal for the subset: a quorum or more of digests, by owner.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,7 +30,7 @@ impl Pick {
 /// Hearing one twice changes nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ballot {
-    /// The sender's own pick, and the winner's.
+    /// The sender's own pick, and those that it passes on: the favourite's and the winner's.
     pub picks: BTreeMap<ValidatorId, Pick>,
     /// ECHO: "I hold this pick in full, and will echo no other of theirs."
     pub echoes: BTreeMap<ValidatorId, Hash>,
@@ -49,17 +52,58 @@ impl Ballot {
         self.votes.entry(vote).or_default().insert(subject);
     }
 
+    /// No honest validator's ballot encodes to more bytes than this, even if it repeats all that
+    /// the validator ever said in the epoch. The same holds for a [`Note`].
+    pub fn most_bytes(committee: Committee) -> usize {
+        // The tags and lengths of a ballot's fields, and the fixed parts of its endorsements.
+        const FRAMING: usize = 256;
+        let size = committee.size();
+        let by_owner = size_of::<u32>() + size * (size_of::<ValidatorId>() + size_of::<Hash>());
+        let hashes = MOST_PICKS * (size_of::<ValidatorId>() + by_owner) + 2 * by_owner;
+        let vote = 2 + size_of::<Round>() + size_of::<ValidatorSet>();
+        // A round has two BVALs, two AUXs and three CONFs, each listing its agreements, and a coin
+        // share for each agreement. The two DONEs fit in the room that round 0 does not use.
+        let round = 7 * vote + size * (vote + size_of::<CoinShare>());
+        FRAMING + hashes + size * size_of::<Signature>() + usize::from(ROUNDS) * round
+    }
+
+    /// An upper estimate of the microseconds that receiving this ballot can cost the voting
+    /// thread. It includes coin shares, though they are checked later or not at all.
+    pub fn cost_us(&self) -> u64 {
+        const STEP_US: usize = 30;
+        const SIGNATURE_US: usize = 50;
+        const BATCHED_SIGNATURE_US: usize = 20;
+        /// A check of the share alone, and one of a combination that it spoiled.
+        const COIN_SHARE_US: usize = 3000;
+        /// Hashes and votes are only filed, at least this many in a microsecond.
+        const FILED_PER_US: usize = 4;
+
+        let is_share = |vote: &&Vote| matches!(vote, Vote::Coin(..));
+        let shares = self.votes.keys().filter(is_share).count();
+        let votes: usize = self.votes.values().map(|subjects| 1 + subjects.len()).sum();
+        let picked: usize = self.picks.values().map(|pick| 1 + pick.0.len()).sum();
+        let filed = votes + picked + self.echoes.len() + self.readies.len() + self.nevers.len();
+        let batched = self.endorsed.as_ref().map_or(0, |it| it.quorum.signatures.len());
+        let checks = usize::from(self.endorsement.is_some()) + usize::from(self.endorsed.is_some());
+        let signatures_us = checks * SIGNATURE_US + batched * BATCHED_SIGNATURE_US;
+        (STEP_US + filed / FILED_PER_US + signatures_us + shares * COIN_SHARE_US) as u64
+    }
+
     pub(super) fn unless_empty(self) -> Option<Self> {
         (self != Self::default()).then_some(self)
     }
 
-    /// Whether every pick is large enough, and nobody is named who does not exist. Endorsements are
-    /// left to their signatures.
+    /// Whether it has the shape of an honest ballot: a few picks that are large enough, votes that
+    /// their rounds allow, and no name of anyone who does not exist.
     pub(super) fn is_well_formed(&self, committee: Committee) -> bool {
         let picked = self.picks.values().flat_map(|pick| pick.0.keys());
         let owners = self.picks.keys().chain(self.echoes.keys()).chain(self.readies.keys());
+        let endorsed = self.endorsed.iter().map(|it| &it.owner);
+        let owners = owners.chain(endorsed).chain(self.endorsement.iter().map(|it| &it.owner));
         let mut sets = self.votes.values().chain([&self.nevers]);
-        self.picks.values().all(|pick| pick.0.len() >= committee.quorum())
+        self.picks.len() <= MOST_PICKS
+            && self.votes.iter().all(|(vote, subjects)| vote.can_be_cast_in(*subjects))
+            && self.picks.values().all(|pick| pick.0.len() >= committee.quorum())
             && owners.chain(picked).all(|named| committee.contains(*named))
             && sets.all(|set| set.is_subset(committee.everyone()))
     }
@@ -79,8 +123,66 @@ impl Ballot {
     }
 }
 
+/// A signed ECHO.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Endorsement {
+    /// The favourite.
+    pub owner: ValidatorId,
+    /// The hash of its pick.
+    pub pick: Hash,
+    /// The sender's signature on the epoch and those two.
+    pub signature: Signature,
+}
+
+impl Endorsement {
+    /// Signs an echo.
+    pub fn sign(
+        genesis: &Genesis,
+        key: &SecretKey,
+        epoch: Epoch,
+        owner: ValidatorId,
+        pick: Hash,
+    ) -> Self {
+        Self {
+            owner,
+            pick,
+            signature: key.sign(genesis, Domain::Echo, &endorsed_hash(epoch, owner, pick)),
+        }
+    }
+}
+
+/// Proof that a quorum has echoed a pick.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Endorsed {
+    /// The favourite.
+    pub owner: ValidatorId,
+    /// The hash of its pick.
+    pub pick: Hash,
+    /// The endorsements.
+    pub quorum: Quorum,
+}
+
+/// What an endorsement signs.
+pub(super) fn endorsed_hash(epoch: Epoch, owner: ValidatorId, pick: Hash) -> Hash {
+    Hash::tagged("tidemark/v1/endorsement", &(epoch, owner, pick))
+}
+
 /// A round of one binary agreement, from 0.
 pub type Round = u16;
+
+/// The most rounds that an agreement plays, which is what bounds a ballot. Even against liars who
+/// control the network, the chance that it needs more is below one in 2^55.
+pub(super) const ROUNDS: Round = 64;
+
+/// The coins of the first rounds. A network that knows them can stall these rounds, and no more.
+pub(super) const FIXED_COINS: [bool; 3] = [true, false, true];
+
+pub(super) fn fixed_coin(round: Round) -> Option<bool> {
+    FIXED_COINS.get(usize::from(round)).copied()
+}
+
+/// One validator's signature share on a coin's name: a compressed point, not yet checked.
+pub type CoinShare = [u8; 48];
 
 /// A message of one binary agreement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -105,6 +207,17 @@ impl Vote {
             Self::Conf(round, _) | Self::Coin(round, _) => Some(round),
             Self::Done(_) => None,
         }
+    }
+
+    /// Whether an honest validator could cast it in the agreements about all of `subjects`.
+    fn can_be_cast_in(self, subjects: ValidatorSet) -> bool {
+        let fits_its_round = match self {
+            Self::Bval(round, _) => round > 0,
+            Self::Conf(round, _) => fixed_coin(round).is_none(),
+            Self::Coin(round, _) => fixed_coin(round).is_none() && subjects.len() <= 1,
+            Self::Aux(..) | Self::Done(_) => true,
+        };
+        fits_its_round && self.round().is_none_or(|round| round < ROUNDS)
     }
 }
 

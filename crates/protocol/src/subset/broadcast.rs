@@ -14,8 +14,8 @@
 
 use tidemark_types::{Committee, Hash, ValidatorId};
 
-use super::Voice;
 use super::tally::Tally;
+use super::voice::Voice;
 use crate::Mark;
 
 /// One owner's broadcast, as one validator sees it.

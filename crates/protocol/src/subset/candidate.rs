@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use tidemark_types::{Committee, Hash, ValidatorId, ValidatorSet};
 
-use super::Voice;
 use super::agreement::Agreement;
 use super::ballot::{Note, Pick};
 use super::broadcast::Broadcast;
 use super::coin::Coin;
+use super::voice::Voice;
 use crate::Mark;
 
 /// The digests that we hold in full, with their owners.
@@ -56,9 +56,9 @@ impl Candidate {
         self.shown = Some(Shown { hash: pick.hash(), missing: pick.digests(), pick });
     }
 
-    /// Whether every digest of the pick has been offered.
-    pub fn is_held(&self) -> bool {
-        self.shown.as_ref().is_some_and(|shown| shown.missing.is_empty())
+    /// The pick, if every digest in it has been offered.
+    pub fn held(&self) -> Option<&Pick> {
+        self.shown.as_ref().filter(|shown| shown.missing.is_empty()).map(|shown| &shown.pick)
     }
 
     /// The delivered pick, if we have seen more of it than its hash.

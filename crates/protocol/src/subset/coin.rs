@@ -7,6 +7,7 @@
 //! is ever used twice.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
@@ -20,13 +21,11 @@ use commonware_utils::Participant;
 use tidemark_types::meter::Operation;
 use tidemark_types::{Epoch, Genesis, Hash, ValidatorId, ValidatorSet, encode};
 
-use super::ballot::Round;
+use super::ballot::{CoinShare, Round};
+use super::voice::Voice;
 use crate::Mark;
 
 const DOMAIN: &[u8] = b"tidemark/v1/coin";
-
-/// One validator's signature share on a coin's name: a compressed point, not yet checked.
-pub type CoinShare = [u8; 48];
 
 /// This validator's share of the coin's secret, with the public key of every share.
 #[derive(Clone)]
@@ -104,30 +103,39 @@ impl Coin {
     /// The coin of `round`, if `toss` has enough good shares.
     ///
     /// Checking one share costs as much as checking their combination, so shares are checked
-    /// singly only once a combination has failed, and then never twice.
-    pub fn reveal(&self, round: Round, toss: &mut Toss, marks: &mut Vec<Mark>) -> Option<bool> {
-        let sharing = &self.key.sharing;
-        let name = self.key.name(self.epoch, self.subject, round);
+    /// singly only once a combination has failed, and then never twice. Whoever sent a bad one
+    /// joins the voice's forgers, whose shares spoil no later combination.
+    pub fn reveal(&self, round: Round, toss: &mut Toss, voice: &mut Voice) -> Option<bool> {
+        let (sharing, name) = (&self.key.sharing, self.key.name(self.epoch, self.subject, round));
+        toss.unchecked.retain(|from, _| !voice.forgers.contains(*from));
         while toss.good.len() + toss.unchecked.len() >= sharing.required() as usize {
-            let fresh = toss.unchecked.iter().filter_map(|(from, share)| parse(*from, share));
-            let fresh: Vec<_> = fresh.collect();
+            let unchecked = mem::take(&mut toss.unchecked);
+            let parsed = unchecked.iter().map(|(from, share)| (*from, parse(*from, share)));
+            let parsed: Vec<_> = parsed.collect();
+            let fresh = parsed.iter().filter_map(|(_, share)| share.as_ref());
             Operation::CoinShare.count(sharing.required() as usize);
             Operation::CoinCheck.count(1);
-            let combined = threshold::recover(sharing, toss.good.iter().chain(&fresh), &Sequential);
-            if let Ok(signature) = combined
+            if let Ok(signature) =
+                threshold::recover(sharing, toss.good.iter().chain(fresh), &Sequential)
                 && ops::verify_message::<MinSig>(sharing.public(), DOMAIN, &name, &signature)
                     .is_ok()
             {
-                marks.push(Mark::RealCoin);
+                voice.marks.push(Mark::RealCoin);
+                let garbled = parsed.iter().filter(|(_, share)| share.is_none());
+                voice.forgers = voice.forgers | garbled.map(|(from, _)| *from).collect();
                 return Some(Hash::of(&signature.encode()).0[0] & 1 == 1);
             }
-            assert!(!toss.unchecked.is_empty(), "good shares combine to a good signature");
-            marks.push(Mark::BadCoinShare);
-            toss.unchecked.clear();
-            Operation::CoinCheck.count(fresh.len());
+            assert!(!parsed.is_empty(), "good shares combine to a good signature");
+            voice.marks.push(Mark::BadCoinShare);
+            Operation::CoinCheck.count(parsed.len());
             let is_good =
                 |share: &_| threshold::verify_message(sharing, DOMAIN, &name, share).is_ok();
-            toss.good.extend(fresh.into_iter().filter(is_good));
+            for (from, share) in parsed {
+                match share.filter(is_good) {
+                    Some(share) => toss.good.push(share),
+                    None => _ = voice.forgers.insert(from),
+                }
+            }
         }
         None
     }

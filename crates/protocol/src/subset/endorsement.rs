@@ -7,53 +7,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{
     Domain, Epoch, Genesis, Hash, Quorum, SecretKey, Signature, ValidatorId, ValidatorSet,
 };
 
-use super::Voice;
-use super::ballot::Ballot;
+use super::ballot::{Ballot, Endorsed, Endorsement, endorsed_hash};
+use super::voice::Voice;
 use crate::Fault;
-
-/// A signed ECHO.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Endorsement {
-    /// The favourite.
-    pub owner: ValidatorId,
-    /// The hash of its pick.
-    pub pick: Hash,
-    /// The sender's signature on the epoch and those two.
-    pub signature: Signature,
-}
-
-impl Endorsement {
-    /// Signs an echo.
-    pub fn sign(
-        genesis: &Genesis,
-        key: &SecretKey,
-        epoch: Epoch,
-        owner: ValidatorId,
-        pick: Hash,
-    ) -> Self {
-        Self {
-            owner,
-            pick,
-            signature: key.sign(genesis, Domain::Echo, &signed(epoch, owner, pick)),
-        }
-    }
-}
-
-/// Proof that a quorum has echoed a pick.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Endorsed {
-    /// The favourite.
-    pub owner: ValidatorId,
-    /// The hash of its pick.
-    pub pick: Hash,
-    /// The endorsements.
-    pub quorum: Quorum,
-}
 
 /// One epoch's endorsements: each sender's first, until a quorum of them match.
 pub(super) struct Endorsements {
@@ -61,14 +21,16 @@ pub(super) struct Endorsements {
     epoch: Epoch,
     key: SecretKey,
     senders: ValidatorSet,
+    /// Those who have sent a bad signature. We check no more of theirs.
+    forgers: ValidatorSet,
     signatures: BTreeMap<(ValidatorId, Hash), BTreeMap<ValidatorId, Signature>>,
     endorsed: Option<Endorsed>,
 }
 
 impl Endorsements {
     pub fn new(genesis: Arc<Genesis>, epoch: Epoch, key: SecretKey) -> Self {
-        let (senders, signatures) = Default::default();
-        Self { genesis, epoch, key, senders, signatures, endorsed: None }
+        let (senders, forgers, signatures) = Default::default();
+        Self { genesis, epoch, key, senders, forgers, signatures, endorsed: None }
     }
 
     pub fn endorsed(&self) -> Option<&Endorsed> {
@@ -86,15 +48,22 @@ impl Endorsements {
 
     /// Checks and counts what a ballot has of either kind, if we still need it.
     pub fn hear(&mut self, from: ValidatorId, ballot: &Ballot) -> Result<(), Fault> {
+        if self.forgers.contains(from) {
+            return Err(Fault::BadEndorsement);
+        }
+        self.check(from, ballot).inspect_err(|_| _ = self.forgers.insert(from))
+    }
+
+    fn check(&mut self, from: ValidatorId, ballot: &Ballot) -> Result<(), Fault> {
         if let Some(endorsed) = ballot.endorsed.as_ref().filter(|_| self.endorsed.is_none()) {
-            let signed = signed(self.epoch, endorsed.owner, endorsed.pick);
+            let signed = endorsed_hash(self.epoch, endorsed.owner, endorsed.pick);
             let verdict = endorsed.quorum.verify(&self.genesis, Domain::Echo, signed);
             verdict.map_err(|_| Fault::BadEndorsement)?;
             self.endorsed = Some(endorsed.clone());
         }
         if let Some(endorsement) = ballot.endorsement.as_ref().filter(|_| self.is_waiting_for(from))
         {
-            let signed = signed(self.epoch, endorsement.owner, endorsement.pick);
+            let signed = endorsed_hash(self.epoch, endorsement.owner, endorsement.pick);
             let key = self.genesis.validator_key(from).ok_or(Fault::BadEndorsement)?;
             if !key.verify(&self.genesis, Domain::Echo, &signed, &endorsement.signature) {
                 return Err(Fault::BadEndorsement);
@@ -115,8 +84,4 @@ impl Endorsements {
         let quorum = Quorum::gather(&self.genesis, signatures);
         self.endorsed = quorum.map(|quorum| Endorsed { owner, pick, quorum });
     }
-}
-
-fn signed(epoch: Epoch, owner: ValidatorId, pick: Hash) -> Hash {
-    Hash::tagged("tidemark/v1/endorsement", &(epoch, owner, pick))
 }

@@ -27,20 +27,21 @@ mod order;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod voice;
 
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
-use tidemark_types::{Committee, Epoch, Genesis, Hash, SecretKey, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, Genesis, Hash, SecretKey, ValidatorId, ValidatorSet};
 
-pub use self::ballot::{Ballot, Note, Pick, Round, View, Vote};
+pub use self::ballot::{Ballot, CoinShare, Endorsed, Endorsement, Note, Pick, Round, View, Vote};
 use self::candidate::{Candidate, Offered};
 use self::coin::Coin;
-pub use self::coin::{CoinKey, CoinKeyError, CoinShare};
+pub use self::coin::{CoinKey, CoinKeyError};
 use self::endorsement::Endorsements;
-pub use self::endorsement::{Endorsed, Endorsement};
 pub use self::order::Outcome;
+use self::voice::Voice;
 use crate::{Fault, Mark};
 
 /// One validator's part in choosing one epoch's subset.
@@ -59,21 +60,6 @@ pub struct Subset {
     stirred: bool,
 }
 
-/// Who we are, and what we will say at the next step.
-struct Voice {
-    me: ValidatorId,
-    committee: Committee,
-    ballot: Ballot,
-    notes: Vec<Note>,
-    marks: Vec<Mark>,
-}
-
-impl Voice {
-    fn new(me: ValidatorId, committee: Committee) -> Self {
-        Self { me, committee, ballot: Ballot::default(), notes: Vec::new(), marks: Vec::new() }
-    }
-}
-
 /// What a subset asks its validator to do.
 #[derive(Debug, Default)]
 #[must_use]
@@ -84,6 +70,8 @@ pub struct SubsetStep {
     pub ballot: Option<Ballot>,
     /// The rare paths taken.
     pub marks: Vec<Mark>,
+    /// Faults in earlier ballots that came to light only now: coin shares are checked when needed.
+    pub faults: Vec<(ValidatorId, Fault)>,
 }
 
 impl Subset {
@@ -142,17 +130,20 @@ impl Subset {
         if !mem::take(&mut self.stirred) {
             return SubsetStep::default();
         }
+        let known_forgers = self.voice.forgers;
         self.pick();
         self.broadcast();
         self.time_picks();
         self.vote();
         self.relay_winner();
-        let fresh = Voice::new(self.voice.me, self.voice.committee);
-        let Voice { ballot, mut notes, marks, .. } = mem::replace(&mut self.voice, fresh);
+        let Voice { ballot, notes, marks, forgers, .. } = &mut self.voice;
+        let (ballot, mut notes, marks) = (mem::take(ballot), mem::take(notes), mem::take(marks));
+        let faults =
+            (*forgers - known_forgers).iter().map(|it| (it, Fault::BadCoinShare)).collect();
         self.said.merge(&ballot);
         let ballot = ballot.unless_empty();
         notes.extend(ballot.clone().map(Box::new).map(Note::Said));
-        SubsetStep { notes, ballot, marks }
+        SubsetStep { notes, ballot, marks, faults }
     }
 
     /// All that we ever said. Sending it now and then makes up for any loss, and any restart.
@@ -177,9 +168,17 @@ impl Subset {
     /// signed. Only the agreed one can gather a quorum.
     pub fn outcome(&self) -> Option<Outcome> {
         let (seat, winner) = self.winner()?;
-        let pick = winner.delivered().filter(|_| winner.is_held())?;
+        let pick = winner.delivered().and(winner.held())?;
         let skipped = self.order[..seat].iter().copied().collect();
         Some(Outcome { digests: pick.digests(), skipped })
+    }
+
+    /// The favourite's pick, as soon as we hold it in full. It nearly always becomes the outcome
+    /// a step later, so work on its batch may begin. That batch must not be signed until
+    /// [`outcome`](Self::outcome) returns the same.
+    pub fn likely_outcome(&self) -> Option<Outcome> {
+        let pick = self.candidates[self.order.first()?.index()].held()?;
+        Some(Outcome { digests: pick.digests(), skipped: ValidatorSet::EMPTY })
     }
 
     /// Whose picks were a whole step behind the rest, for our next digest to say.

@@ -5,7 +5,8 @@ use tidemark_types::{Epoch, ValidatorId};
 
 use super::Founders;
 use crate::Mark;
-use crate::subset::agreement::{Agreement, FIXED_COINS, ROUNDS_AHEAD, fixed_coin};
+use crate::subset::agreement::{Agreement, ROUNDS_AHEAD};
+use crate::subset::ballot::{FIXED_COINS, fixed_coin};
 use crate::subset::coin::{Coin, Toss};
 use crate::subset::{Round, View, Voice, Vote};
 
@@ -72,7 +73,8 @@ impl Table {
                 }
             }
         }
-        fixed_coin(round).or_else(|| self.liars_coin.reveal(round, &mut toss, &mut Vec::new()))
+        let voice = &mut Voice::new(LIAR, self.seats[0].1.committee);
+        fixed_coin(round).or_else(|| self.liars_coin.reveal(round, &mut toss, voice))
     }
 
     /// One round of the attack in HoneyBadgerBFT's issue 59. Seats 0 and 1 hold `held` and seat 2

@@ -75,6 +75,8 @@ pub struct Mesh<'a, N> {
     /// By time and then node, so that a node takes in all that is due before it steps.
     events: BTreeMap<(Time, usize), Vec<Event>>,
     pub marks: Vec<Mark>,
+    /// Those whose coin shares an honest validator found to be bad.
+    blamed: ValidatorSet,
     /// When honest validators sent ballots, repeats aside.
     pub ballots: Vec<Time>,
 }
@@ -91,6 +93,7 @@ impl<'a, N: Network> Mesh<'a, N> {
             now: 0,
             events: BTreeMap::new(),
             marks: Vec::new(),
+            blamed: ValidatorSet::EMPTY,
             ballots: Vec::new(),
         }
     }
@@ -137,7 +140,9 @@ impl<'a, N: Network> Mesh<'a, N> {
         let liars = self.committee.size() - self.honest().count();
         assert!(outcome.digests.len() >= self.committee.quorum());
         assert!(outcome.digests.is_sorted_by(|a, b| a.0 < b.0));
+        assert_eq!(self.marks.contains(&Mark::BadCoinShare), !self.blamed.is_empty());
         for node in self.honest() {
+            assert!(!self.blamed.contains(node.id));
             assert!(outcome.digests.iter().all(|digest| node.held.contains(digest)));
             assert_eq!(node.subset.outcome().as_ref(), Some(&outcome), "epoch {}", self.epoch);
             assert!(node.signed.len() <= 2);
@@ -228,6 +233,7 @@ impl<'a, N: Network> Mesh<'a, N> {
         }
         if node.conduct == Conduct::Honest {
             self.marks.extend(step.marks);
+            self.blamed = self.blamed | step.faults.iter().map(|(peer, _)| *peer).collect();
             self.ballots.extend(step.ballot.as_ref().map(|_| self.now));
         }
         for (hash, holders) in node.subset.wanted() {

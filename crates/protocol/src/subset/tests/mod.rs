@@ -1,6 +1,7 @@
 //! The subset alone, with no lanes or batches around it.
 
 mod attacks;
+mod bounds;
 mod hostile;
 mod latency;
 mod mesh;
