@@ -3,6 +3,7 @@
 import asyncio
 import json
 import random
+import secrets
 import time
 from itertools import count, cycle
 
@@ -113,6 +114,16 @@ class Clients:
             if time.time() > give_up or any(a.done() and self.served(a.result()) for a in attempts):
                 return
             await asyncio.sleep(BACK_OFF if attempts[-1].done() else 0)
+
+    async def get_new_receipt(self, validator: int) -> None:
+        """Has this validator receipt a claim that is new to all, and too late to sway any vote."""
+        submitter, project = min(self.mesh.keys), self.mesh.projects[0]
+        while True:
+            epoch = self.genesis.epoch_at(time.time()) - 1
+            claim = Claim(project, epoch, submitter, secrets.token_hex(32))
+            if self.served(await self.send(validator, [self.sign(claim)], "once", self.draw)):
+                return
+            await asyncio.sleep(BACK_OFF)
 
     def served(self, reply: Exchange) -> bool:
         if reply.status != 200 or reply.server in self.mesh.liars:

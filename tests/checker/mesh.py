@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import time
@@ -17,6 +18,7 @@ from itertools import permutations
 from pathlib import Path
 
 from nacl.signing import SigningKey
+from xxhash import xxh3_64_intdigest
 
 from encoding import Json
 from proofs import Genesis
@@ -25,6 +27,7 @@ from record import ANCHOR, Phase, Record, name
 CORES = len(os.sched_getaffinity(0))
 QUARRY_SUBMITTERS = 40_000
 OWN_SUBMITTERS = 64
+FRAME_HEADER = struct.Struct("<IQ")  # the length and the checksum of a frame of the journal
 TETHER = ("setpriv", "--pdeathsig", "KILL")  # so that nothing outlives us, however we end
 
 Process = subprocess.Popen[str]
@@ -247,29 +250,42 @@ class Mesh:
         backup.rename(self.disk(server)) if backup else self.disk(server).mkdir()
         self.lose_disk(server)
 
-    def read_journal(self, server: int) -> dict[int, bytes]:
-        """By inode, since files may be renamed."""
-        contents = {}
-        for path in self.disk(server).glob("journal/*"):
-            with suppress(FileNotFoundError), path.open("rb") as file:
-                contents[os.fstat(file.fileno()).st_ino] = file.read()
-        return contents
+    def journal(self, server: int) -> dict[int, tuple[Path, range]]:
+        """Each live frame of the journal, by its place: the file that holds it, and its bytes there.
 
-    def damage_disk(self, server: int, draw: random.Random, earlier: dict[int, bytes]) -> None:
-        """Flips a bit somewhere in the middle of each file that is big enough to hold data.
-
-        The journal reuses its files, so that may hit only dead bytes, and then there is nothing to
-        notice. So it also flips one anywhere in what the journal has gained since it was `earlier`.
+        The journal writes over its old files, so only a frame's checksum tells it from dead bytes.
         """
-        for path in self.disk(server).glob("journal/*"):
-            old, new = earlier.get(path.stat().st_ino, b""), path.read_bytes()
-            places = range(0, len(new), 512)
-            if fresh := [at for at in places if new[at : at + 8] != old[at : at + 8]]:
-                flip_bit(path, random.Random(len(fresh)).choice(fresh))
+        frames = {}
+        for path in sorted(self.disk(server).glob("journal/*.segment")):
+            with suppress(FileNotFoundError):  # a running validator may have just pruned it
+                content, start, at = path.read_bytes(), int(path.stem), 0
+                while at + FRAME_HEADER.size <= len(content):
+                    length, checksum = FRAME_HEADER.unpack_from(content, at)
+                    payload = at + FRAME_HEADER.size
+                    if (
+                        xxh3_64_intdigest(content[payload : payload + length], start + at)
+                        != checksum
+                    ):
+                        break
+                    frames[start + at], at = (path, range(at, payload + length)), payload + length
+        return frames
+
+    def journal_end(self, server: int) -> int:
+        return max(place + len(span) for place, (_, span) in self.journal(server).items())
+
+    def damage_journal(self, server: int, draw: random.Random, places: range) -> None:
+        """Flips a bit anywhere in the live frames at these places."""
+        frames = [frame for place, frame in self.journal(server).items() if place in places]
+        assert frames, f"the journal of {name(server)} has no live frame in {places}"
+        [(path, span)] = draw.choices(frames, weights=[len(span) for _, span in frames])
+        flip_bit(path, draw.choice(span))
+        self.lose_disk(server)
+
+    def damage_every_file(self, server: int, draw: random.Random) -> None:
+        """Flips a bit somewhere in the middle of each file that is big enough to hold data."""
         for path in sorted(self.disk(server).rglob("*")):
             if path.is_file() and (size := path.stat().st_size) > 4096:
                 flip_bit(path, int(size * draw.uniform(0.25, 0.75)))
-        self.lose_disk(server)
 
     def rot(self, server: int, depth: float) -> None:
         """Flips a bit that far through the archive of a running validator."""

@@ -5,6 +5,7 @@ import random
 import time
 from itertools import product
 
+from clients import Clients
 from readers import Readers
 from record import ANCHOR
 
@@ -133,17 +134,36 @@ class Scenes:
         await self.await_whole(victims)
 
     async def damage(self) -> None:
+        """Damages fresh bytes of the journal, and then older ones alone, so neither hides the other."""
         victims = self.some(self.f)
-        journals, _ = await asyncio.gather(
-            asyncio.to_thread(lambda: {v: self.mesh.read_journal(v) for v in victims}),
-            asyncio.sleep(self.genesis.length),  # a whole epoch, to keep our place in it
-        )
-        async with self.mesh.change(f"damage {victims}"):
-            self.mesh.kill(victims)
-            for victim in victims:
-                await asyncio.to_thread(self.mesh.damage_disk, victim, self.draw, journals[victim])
-            await self.mesh.start(victims)
-        await self.await_whole(victims)
+        draw = random.Random(f"damage {self.mesh.seed} {victims}")
+        for age in ("fresh", "older"):
+            starts = await self.journal_ends(victims)
+            await asyncio.sleep(self.genesis.length)
+            ends = await self.journal_ends(victims)
+            await self.await_witnesses(victims)
+            async with self.mesh.change(f"damage {age} bytes at {victims}"):
+                self.mesh.kill(victims)
+                for victim, start, end in zip(victims, starts, ends, strict=True):
+                    places = range(start, end) if age == "fresh" else range(start)
+                    await asyncio.to_thread(self.mesh.damage_journal, victim, draw, places)
+                    if age == "fresh":
+                        await asyncio.to_thread(self.mesh.damage_every_file, victim, self.draw)
+                await self.mesh.start(victims)
+            await self.await_whole(victims)
+
+    async def journal_ends(self, servers: list[int]) -> list[int]:
+        return await asyncio.to_thread(lambda: [self.mesh.journal_end(s) for s in servers])
+
+    async def await_witnesses(self, victims: list[int]) -> None:
+        """Waits until a quorum has written down how far each victim's journal has come by now.
+
+        Damage to a write that no peer has heard of looks just like a write torn by the kill, so
+        nobody is bound to notice it. A receipt for a new submission shows that a quorum has heard
+        from the validator that took it, and synced since.
+        """
+        witnessed = asyncio.gather(*map(Clients(self.readers).get_new_receipt, victims))
+        await asyncio.wait_for(witnessed, RECOVERY * self.genesis.length)
 
     async def wipe_anchor(self) -> None:
         async with self.mesh.change("kill the anchor log"):
