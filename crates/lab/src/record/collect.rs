@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
-use tidemark_client::{Client, Server, unix_ms};
-use tidemark_types::{Epoch, FinalBatch, SignedHeader, ValidatorId};
+use tidemark_client::{Client, Error, Server, unix_ms};
+use tidemark_types::api::RequestCode;
+use tidemark_types::{Epoch, FinalBatch, RefusalCode, SignedHeader, ValidatorId};
 use tokio::time::{Instant, sleep};
 
 use super::{Manifest, Report, Sighting, files};
@@ -24,17 +25,31 @@ pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
     let manifest = Manifest::open(&[folder.to_owned()], 0)?;
     ensure!(manifest.genesis == client.genesis().hash(), "the record is of another mesh");
     let seen = manifest.anchored.last().map(|seen| seen.epoch.next());
-    let end = anchored_until(client.anchor(), seen.unwrap_or_default()).await?;
     // A validator whose clock is behind may pack the first submissions into the epoch before.
-    let epochs: Vec<_> = (manifest.measured.start.minus(1).0..end.0).map(Epoch).collect();
+    let until = |end: Epoch| (manifest.measured.start.minus(1).0..end.0).map(Epoch).collect();
+    let ask_everyone = async |epochs: Vec<Epoch>, earlier: &[Report]| {
+        let ask = |validator| {
+            let header = async move |epoch| header_at(client, validator, epoch).await;
+            read_back(validator, header, &epochs, earlier)
+        };
+        join_all(client.genesis().committee().members().map(ask)).await.concat()
+    };
+    let anchor = client.anchor();
+    let known = anchor.anchor_status().await.ok().map(|status| status.next);
+    let known = known.max(seen).unwrap_or_default();
+    let mut reports = ask_everyone(until(known), &manifest.reports).await;
 
-    let members = client.genesis().committee().members();
-    let asked = members.map(|validator| ask(client, validator, &epochs, &manifest.reports));
-    let reports = join_all(asked).await.concat();
+    // Only now is it safe to wait, since a validator may use any wait to mend a hole.
+    let end = anchored_until(anchor, seen.unwrap_or_default()).await?;
+    if end > known {
+        reports.extend(ask_everyone((known.0..end.0).map(Epoch).collect(), &[]).await);
+    }
+    let epochs: Vec<_> = until(end);
     // Those that answered are the ones to ask for entries.
     let mut sources: Vec<_> = (reports.iter())
         .map(|(Report::Final(validator, _) | Report::NotFinal(validator, _))| *validator)
         .collect();
+    sources.sort_unstable();
     sources.dedup();
     let mut sources = sources.into_iter().map(|validator| client.validator(validator)).collect();
 
@@ -59,40 +74,62 @@ async fn anchored_until(anchor: &Server, expected: Epoch) -> Result<Epoch> {
     }
 }
 
-/// What a validator says of each epoch. The latest is asked first, so that any hole in its history
-/// shows as a denial after a report.
-async fn ask(
+/// A validator's header for an epoch, or none if it answers that it can't give that batch.
+async fn header_at(
     client: &Client,
     validator: ValidatorId,
+    epoch: Epoch,
+) -> Result<Option<Sighting>, Error> {
+    match client.validator(validator).header(epoch).await {
+        Ok(reply) => Ok(reply.map(|reply| Sighting::of(client.genesis(), &reply, unix_ms()))),
+        Err(Error::Problem(problem))
+            if problem.is(RequestCode::Unreadable) || problem.is(RefusalCode::Recovering) =>
+        {
+            Ok(None)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// What a validator says of each epoch, until it stops answering. The latest is asked first, so
+/// that any hole in its history shows as a denial after a report.
+///
+/// Everything is asked at once, and the first answer stands. Only epochs beyond all that the
+/// validator has ever reported are waited for, since it may still be finishing those.
+async fn read_back(
+    validator: ValidatorId,
+    header: impl AsyncFn(Epoch) -> Result<Option<Sighting>, Error>,
     epochs: &[Epoch],
     earlier: &[Report],
 ) -> Vec<Report> {
-    let lacks = async |epoch| matches!(client.validator(validator).header(epoch).await, Ok(None));
-    let mut reports = Vec::new();
-    // What it has already reported is owed at once, or the wait would let it cover up a loss.
     let reported = earlier.iter().filter_map(|report| match report {
         Report::Final(who, seen) if *who == validator => Some(seen.epoch),
         _ => None,
     });
-    if let Some(highest) = reported.max()
-        && lacks(highest).await
-    {
-        reports.push(Report::NotFinal(validator, highest));
-    }
-    if let Some(&last) = epochs.last() {
-        let give_up_at = Instant::now() + STRAGGLE;
-        while lacks(last).await && Instant::now() < give_up_at {
-            sleep(POLL).await;
+    let mut highest = reported.max();
+    let report = |epoch, seen: Option<Sighting>| {
+        seen.map_or(Report::NotFinal(validator, epoch), |seen| Report::Final(validator, seen))
+    };
+    let (mut reports, mut unfinished) = (Vec::new(), Vec::new());
+    let ahead_of_the_anchor_log = highest.filter(|_| highest.as_ref() > epochs.last());
+    for epoch in epochs.iter().copied().chain(ahead_of_the_anchor_log).rev() {
+        let Ok(seen) = header(epoch).await else { return reports };
+        highest = highest.max(seen.map(|_| epoch));
+        if Some(epoch) > highest {
+            unfinished.push(epoch);
+        } else {
+            reports.push(report(epoch, seen));
         }
     }
-    for &epoch in epochs.iter().rev() {
-        reports.push(match client.validator(validator).header(epoch).await {
-            Ok(Some(reply)) => {
-                Report::Final(validator, Sighting::of(client.genesis(), &reply, unix_ms()))
-            }
-            Ok(None) => Report::NotFinal(validator, epoch),
-            Err(_) => break,
-        });
+
+    let Some(&last) = unfinished.first() else { return reports };
+    let give_up_at = Instant::now() + STRAGGLE;
+    while matches!(header(last).await, Ok(None)) && Instant::now() < give_up_at {
+        sleep(POLL).await;
+    }
+    for epoch in unfinished {
+        let Ok(seen) = header(epoch).await else { break };
+        reports.push(report(epoch, seen));
     }
     reports
 }
@@ -117,4 +154,40 @@ async fn fetch_whole(
     let results = client.batch(epoch).await?.and_then(|reply| reply.results);
     let results = results.with_context(|| format!("nobody has the results of epoch {epoch}"))?;
     Ok(FinalBatch::hollow(anchored, results).to_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_types::Hash;
+
+    use super::*;
+
+    /// The epochs denied by a validator that lacks these of epochs 0 to 5 for its first second.
+    async fn denied(lacks: &[u64], reported: u64) -> Vec<u64> {
+        let (validator, mended_at) = (ValidatorId(0), Instant::now() + Duration::from_secs(1));
+        let seen = |epoch| Sighting { at_ms: 0, epoch, hash: Hash::ZERO, signed: true };
+        let header = async |epoch: Epoch| {
+            Ok((Instant::now() >= mended_at || !lacks.contains(&epoch.0)).then(|| seen(epoch)))
+        };
+        let earlier = [Report::Final(validator, seen(Epoch(reported)))];
+        let reports = read_back(validator, header, &[0, 1, 2, 3, 4, 5].map(Epoch), &earlier).await;
+        assert_eq!(reports.len(), 6);
+        let denial = |report| match report {
+            Report::NotFinal(_, Epoch(epoch)) => Some(epoch),
+            Report::Final(..) => None,
+        };
+        reports.into_iter().filter_map(denial).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hole_is_seen_although_it_is_mended_while_the_last_batch_is_waited_for() {
+        assert_eq!(denied(&[1, 5], 4).await, [1]);
+        assert_eq!(denied(&[3, 5], 2).await, [3]);
+        assert_eq!(denied(&[4, 5], 4).await, [4]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_validator_that_is_still_finishing_the_last_batches_is_given_time() {
+        assert_eq!(denied(&[4, 5], 3).await, [0; 0]);
+    }
 }

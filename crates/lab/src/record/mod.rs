@@ -110,7 +110,7 @@ impl Sighting {
 pub enum Report {
     /// That this is its final batch.
     Final(ValidatorId, Sighting),
-    /// That it is not final. Asked only after the run.
+    /// That it is not final, or that the validator can't give its batch. Asked only after the run.
     NotFinal(ValidatorId, Epoch),
 }
 
