@@ -22,4 +22,5 @@ won, and our wrong guesses.
 | [overload.md](overload.md) | shedding what the mesh cannot take |
 | [simulation.md](simulation.md) | the simulator, planted bugs and a million seeds |
 | [separate-machines.md](separate-machines.md) | real networks and real power loss |
+| [load-generator.md](load-generator.md) | a load that does not get in its own way |
 | [bugs.md](bugs.md) | every bug found, and by what |

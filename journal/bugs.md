@@ -96,3 +96,14 @@ What was wrong, how it was found, and what changed.
   [rests](../docs/subset.md) after the second round that it wins, and a ballot has a greatest size.
 - **A bad coin share was checked, and nobody was blamed** (review), so a liar could spoil every combination. And a forged
   quorum of endorsements was checked each time that it was sent. Each is now a fault, and is checked once an epoch.
+- **In the audit: a batch that came before its cutoff looked perfect** (stepped clocks, on separate machines).
+  Lag was clamped to zero, and no rule judged it. Lag is now signed, and `early_batch` is a violation.
+- **In the audit: a hole in a validator's history could go unseen** (review). The read-back first waited up to 3 s for
+  the last batch, which was time enough to mend an older one, and it took the answers `unreadable` and `recovering`
+  for silence. It now asks for everything at once, and the first answer stands.
+- **In the second checker: damage that missed older bytes, and could fail by chance** (review). It flipped a bit in
+  the journal's last epoch only, and now and then in the last write, which looks like one torn by the kill and which
+  nobody is bound to notice. It now finds the live frames by their checksums, waits until a quorum has heard of
+  them, and damages fresh ones and older ones in two separate rounds.
+- **In the load: one submitter that flooded delayed all the others** (a hostile trace). They shared its thread and
+  its connections ([load-generator.md](load-generator.md)).

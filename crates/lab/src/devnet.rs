@@ -69,8 +69,7 @@ impl Args {
             let key = workload::submitter_key(seed, spec.submitters + spare);
             write_key(&self.dir.join(format!("submitter-{spare}.key")), &key)?;
         }
-        let (program, logs) = (std::env::current_exe()?, self.dir.join("logs"));
-        let setup = Setup { program, logs, conditions: None, liars: None };
+        let setup = Setup::plain(std::env::current_exe()?, self.dir.join("logs"));
         let mesh = Mesh::start(network, setup).await?;
         let first = mesh.next_whole_epoch();
         self.suggest(&mesh, first);

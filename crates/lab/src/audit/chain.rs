@@ -28,6 +28,7 @@ impl fmt::Display for Source {
 pub(super) fn check(record: &Record, timeline: &Timeline, findings: &mut Findings) {
     check_agreement(record, findings);
     check_order(record, findings);
+    check_not_early(record, timeline, findings);
     check_anchored_survive(record, findings);
     check_validators_remember(record, timeline, findings);
 }
@@ -93,6 +94,21 @@ fn check_order(record: &Record, findings: &mut Findings) {
     }
 }
 
+/// An epoch that is closed early turns away those who submit on time, or lists them as late.
+fn check_not_early(record: &Record, timeline: &Timeline, findings: &mut Findings) {
+    for seen in &record.anchored {
+        let skew_ms = record.conditions.clock_skew_ms;
+        let shown_ms = timeline.latest_shown_ms(seen.at_ms).saturating_add(skew_ms);
+        if shown_ms < record.genesis.cutoff_ms(seen.epoch) {
+            let early_ms = seen.lag_ms(&record.genesis).unsigned_abs();
+            findings.add(
+                Kind::EarlyBatch,
+                format_args!("batch {} was anchored {early_ms} ms before its cutoff", seen.epoch),
+            );
+        }
+    }
+}
+
 fn check_anchored_survive(record: &Record, findings: &mut Findings) {
     let kept = record.batches.last().map(|batch| batch.header.epoch);
     for seen in record.anchored.iter().filter(|seen| Some(seen.epoch) > kept) {
@@ -127,8 +143,8 @@ fn check_validators_remember(record: &Record, timeline: &Timeline, findings: &mu
                     findings.add(
                         Kind::BatchLost,
                         format_args!(
-                            "validator {validator} reported batch {reported}, and then that epoch \
-                             {epoch} is not final"
+                            "validator {validator} reported batch {reported}, and then could not \
+                             give batch {epoch}"
                         ),
                     );
                 }

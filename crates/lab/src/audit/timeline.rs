@@ -1,5 +1,6 @@
-//! When the mesh had a quorum, worked out from what was done to it.
+//! When the mesh had a quorum, and what its clocks showed, worked out from what was done to it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
@@ -16,6 +17,9 @@ pub(super) struct Phase {
     /// Whether a quorum of honest validators with their memory was. If so, progress is owed.
     pub sound_quorum: bool,
     pub anchor_up: bool,
+    /// How far ahead f + 1 clocks were, a liar's being as far as it likes. Any f may be wrong
+    /// without harm, but f + 1 that agree can't be told from the truth.
+    pub clocks_ahead_ms: u64,
 }
 
 pub(super) struct Timeline {
@@ -47,6 +51,7 @@ impl Timeline {
                 any_quorum: mesh.has_quorum(committee, ValidatorSet::EMPTY),
                 sound_quorum: mesh.has_quorum(committee, mesh.forgot | record.conditions.liars),
                 anchor_up: !mesh.anchor_down,
+                clocks_ahead_ms: mesh.clocks_ahead_ms(committee, record.conditions.liars),
             }
         };
         for (at_ms, change) in changes {
@@ -72,6 +77,14 @@ impl Timeline {
         self.phases.get(self.phases.partition_point(|phase| phase.span.end <= at_ms))
     }
 
+    /// The latest time that f + 1 clocks had shown by this moment. They may have been put right
+    /// since, but an epoch that they closed stays closed.
+    pub(super) fn latest_shown_ms(&self, at_ms: u64) -> u64 {
+        let begun = self.phases.iter().take_while(|phase| phase.span.start <= at_ms);
+        let shown = |phase: &Phase| phase.span.end.min(at_ms).saturating_add(phase.clocks_ahead_ms);
+        begun.map(shown).fold(at_ms, u64::max)
+    }
+
     /// The longest unbroken stretches in which something held.
     pub(super) fn spans(&self, holds: impl Fn(&Phase) -> bool) -> Vec<Range<u64>> {
         (self.phases.chunk_by(|a, b| holds(a) == holds(b)))
@@ -88,6 +101,7 @@ struct Mesh {
     forgot: ValidatorSet,
     sides: Vec<ValidatorSet>,
     anchor_down: bool,
+    clock_offsets_ms: BTreeMap<usize, i64>,
 }
 
 impl Mesh {
@@ -110,8 +124,24 @@ impl Mesh {
             Action::Heal => self.sides.clear(),
             Action::KillAnchor => self.anchor_down = true,
             Action::RestartAnchor | Action::WipeAnchor => self.anchor_down = false,
-            Action::AwaitWhole { .. } => {}
+            Action::StepClock { validators, by_ms } => {
+                for &validator in validators {
+                    let offset_ms = self.clock_offsets_ms.entry(validator).or_default();
+                    *offset_ms = offset_ms.saturating_add(*by_ms);
+                }
+            }
+            Action::AwaitWhole { .. } | Action::Stretch { .. } => {}
         }
+    }
+
+    fn clocks_ahead_ms(&self, committee: Committee, liars: ValidatorSet) -> u64 {
+        let ahead_ms = |validator: ValidatorId| match self.clock_offsets_ms.get(&validator.index())
+        {
+            _ if liars.contains(validator) => u64::MAX,
+            offset_ms => offset_ms.map_or(0, |&ms| ms.try_into().unwrap_or(0)),
+        };
+        let mut ahead_ms: Vec<_> = committee.members().map(ahead_ms).collect();
+        *ahead_ms.select_nth_unstable_by(committee.faults(), |a, b| b.cmp(a)).1
     }
 
     fn has_quorum(&self, committee: Committee, without: ValidatorSet) -> bool {

@@ -43,6 +43,8 @@ pub enum Kind {
     WrongResult,
     /// The anchor log skipped or repeated an epoch, or a batch does not link to the one before.
     OutOfOrder,
+    /// A batch was anchored before its epoch's cutoff, by more than the clocks can explain.
+    EarlyBatch,
     /// A batch that marks a gap is not empty.
     GapNotEmpty,
     /// A batch that had been reported could not be had afterwards.
@@ -67,7 +69,7 @@ impl Kind {
             | Self::NeverSent
             | Self::WrongConflictMark
             | Self::WrongResult => 3,
-            Self::OutOfOrder | Self::GapNotEmpty | Self::BatchLost => 4,
+            Self::OutOfOrder | Self::EarlyBatch | Self::GapNotEmpty | Self::BatchLost => 4,
             Self::ReceiptWithoutQuorum
             | Self::BatchWithoutQuorum
             | Self::SlowResume

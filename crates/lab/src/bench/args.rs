@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 
-use crate::faults::{self, Faulty, How};
+use crate::faults::{self, Culprits, Faulty, How};
 use crate::interrupt;
 use crate::links::{Conditions, RoundTrips};
 use crate::mesh::Node;
@@ -39,7 +39,7 @@ pub struct Args {
     /// Delay every link by this table of round trips, such as data/world-rtt.csv.
     #[arg(long, value_name = "FILE")]
     rtt: Option<PathBuf>,
-    /// Make K validators crashed, slow or lying, from the second epoch on.
+    /// Make K validators crashed, frozen, slow or lying, from the first epoch's cutoff on.
     #[arg(long, value_name = "K:HOW")]
     pub(super) faulty: Option<Faulty>,
     /// Keep the report, the record, the logs and the plots in this folder.
@@ -65,7 +65,10 @@ pub struct Args {
     /// Play random faults throughout, drawn by the seed.
     #[arg(long, help_heading = MORE)]
     pub(super) chaos: bool,
-    /// The liars' plan of attack; see `tidemark-liar --help`.
+    /// Which validators are faulty, as in 0,1,2. The lowest are the busiest [default: drawn by the seed].
+    #[arg(long, value_name = "I,...", value_delimiter = ',', requires = "faulty", help_heading = MORE)]
+    faulty_validators: Vec<usize>,
+    /// The liars' plan of attack, such as `worst`; see `tidemark-liar --help`.
     #[arg(long, value_name = "PLAN", requires = "faulty", help_heading = MORE)]
     pub(super) liar_plan: Option<String>,
     /// Add this delay to every link between validators, each way.
@@ -124,9 +127,12 @@ impl Args {
         if let Some(node) = named.find(|&node| node >= Node::Validator(size)) {
             bail!("a fault names {node}, and the mesh has {size} validators");
         }
-        let faulty = self.faulty.map_or(0, |faulty| faulty.count);
-        ensure!(faulty <= size, "{faulty} of {size} validators can't be faulty");
         Ok(trace)
+    }
+
+    /// Which of `size` validators are faulty throughout, if any.
+    pub(super) fn culprits(&self, size: usize) -> Result<Option<Culprits>> {
+        self.faulty.map(|it| it.choose(size, &self.faulty_validators, self.seed)).transpose()
     }
 
     /// The state of the links at the start, or `None` if this run can do without them.

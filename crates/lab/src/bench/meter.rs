@@ -3,6 +3,7 @@
 //! A killed process takes its last fraction of a second with it. Without Linux's `/proc`, CPU and
 //! memory read as zero.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use futures_util::future::join_all;
@@ -45,6 +46,8 @@ pub struct Usage {
     pub bench_cores: f64,
     /// The largest peak of any validator, as the operating system counts it.
     pub validator_rss_mb: f64,
+    /// Every refusal that validators counted, by code, those that clients got over included.
+    pub refused_by_validators: BTreeMap<String, u64>,
     /// The course of the run.
     pub usage_by_epoch: Vec<EpochUsage>,
 }
@@ -63,6 +66,7 @@ struct Gauge {
     cpu_s: Counter,
     sent_bytes: Counter,
     deliveries: Counter,
+    refusals: BTreeMap<String, Counter>,
     rss_bytes: f64,
     peak_rss_bytes: f64,
 }
@@ -131,6 +135,15 @@ impl Meter {
             let metrics = mesh.get(node, "/metrics").await.unwrap_or_default();
             gauge.sent_bytes.read(process, field(&metrics, "tidemark_peer_sent_bytes_total"));
             gauge.deliveries.read(process, field(&metrics, "tidemark_submission_deliveries_total"));
+            for (code, count) in by_first_label(&metrics, "tidemark_refusals_total") {
+                // A code is not listed until it has been used.
+                let from_zero = Counter { last: Some((process, 0.0)), total: 0.0 };
+                gauge
+                    .refusals
+                    .entry(code.to_owned())
+                    .or_insert(from_zero)
+                    .read(process, Some(count));
+            }
         };
         join_all(self.gauges.iter_mut().enumerate().map(read)).await;
         self.own_cpu_s.read(std::process::id(), cpu_seconds(std::process::id()));
@@ -141,7 +154,13 @@ impl Meter {
         let seconds = spec.duration_ms() as f64 / 1000.0;
         let sum = |of: fn(&Gauge) -> f64| self.gauges.iter().map(of).sum::<f64>();
         self.epochs.truncate(spec.epochs as usize);
+        let mut refused_by_validators = BTreeMap::new();
+        let refusals = self.gauges.iter().flat_map(|gauge| &gauge.refusals);
+        for (code, count) in refusals.filter(|(_, count)| count.total > 0.0) {
+            *refused_by_validators.entry(code.clone()).or_default() += count.total as u64;
+        }
         Usage {
+            refused_by_validators,
             deliveries_per_submission: sum(|gauge| gauge.deliveries.total) / sent.max(1) as f64,
             validator_cores: sum(|gauge| gauge.cpu_s.total) / seconds,
             bench_cores: self.own_cpu_s.total / seconds,
@@ -173,6 +192,17 @@ fn field(text: &str, name: &str) -> Option<f64> {
     text.lines().filter_map(value).reduce(|sum, value| sum + value)
 }
 
+/// A Prometheus metric, summed for each value of its first label.
+fn by_first_label<'a>(text: &'a str, name: &str) -> BTreeMap<&'a str, f64> {
+    let mut sums = BTreeMap::new();
+    for line in text.lines() {
+        if let Some((label, value)) = line.split('"').nth(1).zip(field(line, name)) {
+            *sums.entry(label).or_default() += value;
+        }
+    }
+    sums
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -190,6 +220,7 @@ mod tests {
     fn a_metric_is_summed_over_its_labels_and_no_other() {
         let text = "# HELP sent 9\nsent{to=\"a b\"} 1\nsent{to=\"c\"} 2\nsent_again 4\n";
         assert_eq!(field(text, "sent"), Some(3.0));
+        assert_eq!(by_first_label(text, "sent"), [("a b", 1.0), ("c", 2.0)].into());
         assert_eq!(field(text, "received"), None);
     }
 }

@@ -16,7 +16,7 @@ pub use self::args::Args;
 use self::meter::Meter;
 use self::report::Report;
 use crate::audit;
-use crate::faults::{Chaos, How, Player};
+use crate::faults::{self, Chaos, Culprits, How, Player};
 use crate::load::{self, Plan, Progress};
 use crate::mesh::{Liars, Mesh, Network, Node, SPARE_SUBMITTERS, Setup};
 use crate::record::{self, Conditions, Record};
@@ -34,7 +34,8 @@ async fn run(args: &Args) -> Result<Report> {
     let record_dir = out.join("record");
     ensure!(!record_dir.exists(), "{} holds an earlier run; choose another", out.display());
 
-    let faulty = args.faulty.map_or(Vec::new(), |f| f.validators(spec.validators, args.seed));
+    let culprits = args.culprits(spec.validators)?;
+    let faulty = culprits.as_ref().map_or(Vec::new(), Culprits::validators);
     let mesh = start(args, &trace, &faulty, &scratch.path().join("mesh"), out.join("logs")).await?;
     let first = mesh.next_whole_epoch();
     let (player, mut meter) = (Player::new(&mesh, args.seed), Meter::default());
@@ -50,7 +51,7 @@ async fn run(args: &Args) -> Result<Report> {
         meter.read(&mesh).await;
         anyhow::Ok(())
     };
-    let faults = async { Ok(play(args, spec, &faulty, &mesh, &player, first).await) };
+    let faults = async { Ok(play(args, spec, culprits.as_ref(), &mesh, &player, first).await) };
     let ((), played) = tokio::try_join!(load, faults)?;
 
     eprintln!("reading the batches back, and auditing");
@@ -118,7 +119,8 @@ async fn start(
         seed: args.seed,
         plan: args.liar_plan.clone(),
     });
-    let setup = Setup { program: std::env::current_exe()?, logs, conditions, liars };
+    let own_clocks = faults::needs_clocks(&spec.faults);
+    let setup = Setup { program: std::env::current_exe()?, logs, conditions, liars, own_clocks };
     Mesh::start(network, setup).await
 }
 
@@ -126,7 +128,7 @@ async fn start(
 async fn play(
     args: &Args,
     spec: &Spec,
-    faulty: &[usize],
+    culprits: Option<&Culprits>,
     mesh: &Mesh,
     player: &Player<'_>,
     first: Epoch,
@@ -134,15 +136,16 @@ async fn play(
     let genesis = &mesh.network.genesis;
     let start_ms = genesis.start_ms(first);
     let afflict = async {
-        let Some(faulty) = args.faulty else { return Ok(()) };
-        player.afflict(faulty, genesis.cutoff_ms(first)).await
+        let Some(culprits) = culprits else { return Ok(()) };
+        player.afflict(culprits, genesis.cutoff_ms(first)).await
     };
     let chaos = async {
         if !args.chaos {
             return Ok(());
         }
         let end_ms = start_ms + spec.epochs.saturating_sub(CALM_EPOCHS) * spec.epoch_ms;
-        let chaos = Chaos::new(genesis.committee(), faulty, spec.epoch_ms, args.seed);
+        let faulty = culprits.map_or(Vec::new(), Culprits::validators);
+        let chaos = Chaos::new(genesis.committee(), &faulty, spec.epoch_ms, args.seed);
         chaos.play(player, start_ms, end_ms).await
     };
     tokio::try_join!(player.play(&spec.faults, start_ms), afflict, chaos).map(drop)

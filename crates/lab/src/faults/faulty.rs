@@ -1,9 +1,10 @@
 //! `--faulty K:HOW`: validators that are faulty for the whole run.
 
+use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -30,25 +31,45 @@ pub struct Faulty {
 pub enum How {
     /// Killed, and never restarted.
     Crashed,
+    /// Frozen with its connections open, so that only silence shows it.
+    Frozen,
     /// Everything it sends is late, by its own draw.
     Slow,
     /// It runs `tidemark-liar`.
     Lying,
 }
 
-impl Faulty {
-    /// Which of `size` validators they are. One seed picks the same ones for every way.
-    pub fn validators(self, size: usize, seed: u64) -> Vec<usize> {
-        let mut drawn: Vec<_> = self.draw(size, seed).map(|(validator, _)| validator).collect();
-        drawn.sort_unstable();
-        drawn
-    }
+/// The validators that are faulty in one run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Culprits {
+    /// How.
+    pub how: How,
+    /// Each one's index, and how late it sends if they are slow.
+    delays: BTreeMap<usize, Duration>,
+}
 
-    fn draw(self, size: usize, seed: u64) -> impl Iterator<Item = (usize, Duration)> {
+impl Faulty {
+    /// Which of `size` validators they are: those `named`, or if none is, a draw. One seed draws
+    /// the same ones for every way.
+    pub fn choose(self, size: usize, named: &[usize], seed: u64) -> Result<Culprits> {
+        let Self { count, how } = self;
+        ensure!(count <= size, "{count} of {size} validators can't be faulty");
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(STREAM);
-        let validators = rand::seq::index::sample(&mut rng, size, self.count).into_iter();
-        validators.map(move |v| (v, Duration::from_millis(rng.random_range(1..=SLOWEST_MS))))
+        let drawn = rand::seq::index::sample(&mut rng, size, count).into_vec();
+        let chosen = if named.is_empty() { &drawn } else { named };
+        let delay = |&index| (index, Duration::from_millis(rng.random_range(1..=SLOWEST_MS)));
+        let delays: BTreeMap<_, _> = chosen.iter().map(delay).collect();
+        let fit = delays.len() == count && delays.keys().all(|&index| index < size);
+        ensure!(fit, "name {count} different validators, from 0 to {}", size - 1);
+        Ok(Culprits { how, delays })
+    }
+}
+
+impl Culprits {
+    /// Their indexes, in order.
+    pub fn validators(&self) -> Vec<usize> {
+        self.delays.keys().copied().collect()
     }
 }
 
@@ -56,7 +77,7 @@ impl FromStr for Faulty {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let usage = "expected a count and one of crashed, slow or lying, as in 8:crashed";
+        let usage = "expected a count and one of crashed, frozen, slow or lying, as in 8:crashed";
         let (count, how) = text.split_once(':').context(usage)?;
         let how = How::from_str(how, false).map_err(|_| anyhow!(usage))?;
         Ok(Self { count: count.parse().context(usage)?, how })
@@ -65,21 +86,32 @@ impl FromStr for Faulty {
 
 impl Player<'_> {
     /// Makes these validators faulty at `at_ms`, for good.
-    pub async fn afflict(&self, faulty: Faulty, at_ms: u64) -> Result<()> {
-        let size = self.mesh.network.size();
-        match faulty.how {
-            How::Crashed => {
-                let action = Action::Kill { validators: faulty.validators(size, self.seed) };
-                self.play(&[Fault { at_ms: 0, action }], at_ms).await
-            }
+    pub async fn afflict(&self, culprits: &Culprits, at_ms: u64) -> Result<()> {
+        let validators = culprits.validators();
+        let action = match culprits.how {
+            How::Crashed => Action::Kill { validators },
+            How::Frozen => Action::Pause { validators },
             How::Slow => {
                 sleep_until_ms(at_ms).await;
-                let slow = faulty.draw(size, self.seed).collect();
-                eprintln!("fault: slow {slow:?}");
-                self.change_links(|conditions| conditions.slow = slow)
+                eprintln!("fault: slow {:?}", culprits.delays);
+                return self.change_links(|conditions| conditions.slow = culprits.delays.clone());
             }
             // They were told at their start when to begin.
-            How::Lying => Ok(()),
-        }
+            How::Lying => return Ok(()),
+        };
+        self.play(&[Fault { at_ms: 0, action }], at_ms).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn named_validators_replace_the_draw_if_they_are_as_many_and_in_the_mesh() {
+        let choose = |named| "2:frozen".parse::<Faulty>().unwrap().choose(7, named, 1);
+        assert_eq!(choose(&[6, 0]).unwrap().validators(), [0, 6]);
+        assert_eq!(choose(&[]).unwrap().validators().len(), 2);
+        assert!(choose(&[1]).is_err() && choose(&[1, 1]).is_err() && choose(&[1, 7]).is_err());
     }
 }

@@ -15,7 +15,7 @@ use tidemark_client::unix_ms;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 pub use self::chaos::Chaos;
-pub use self::faulty::{Faulty, How};
+pub use self::faulty::{Culprits, Faulty, How};
 use crate::clock::sleep_until_ms;
 use crate::links::Conditions;
 use crate::mesh::{Disk, Mesh, Node};
@@ -84,11 +84,14 @@ impl<'a> Player<'a> {
     }
 
     fn note(&self, action: &Action, begun_ms: u64) -> Result<()> {
-        use Action::{AwaitWhole, Kill, KillAnchor, Partition, Pause};
+        use Action::{AwaitWhole, Kill, KillAnchor, Partition, Pause, StepClock};
         let at_ms = match action {
             Kill { .. } | Pause { .. } | Partition { .. } | KillAnchor | AwaitWhole { .. } => {
                 unix_ms()
             }
+            // A step forward is timed at its start and a step back at its end, so that no clock
+            // was ever further ahead than the record says.
+            StepClock { by_ms: ..0, .. } => unix_ms(),
             _ => begun_ms,
         };
         eprintln!("fault: {}", serde_json::to_string(action)?);
@@ -129,6 +132,12 @@ impl<'a> Player<'a> {
                 nodes.into_iter().try_for_each(|node| self.mesh.set_paused(node, paused))?;
             }
             Action::Partition { sides } => self.change_links(|now| now.sides = sides.clone())?,
+            Action::StepClock { by_ms, .. } => {
+                nodes.into_iter().try_for_each(|node| self.mesh.step_clock(node, *by_ms))?;
+            }
+            Action::Stretch { by_ms } => {
+                self.change_links(|now| now.stretch = Duration::from_millis(*by_ms))?;
+            }
             Action::Heal => self.change_links(|now| now.sides.clear())?,
         }
         Ok(())
@@ -167,7 +176,13 @@ pub fn read_script(path: &Path) -> Result<Vec<Fault>> {
 
 /// Whether playing this script takes links between the validators.
 pub fn needs_links(script: &[Fault]) -> bool {
-    script.iter().any(|fault| matches!(fault.action, Action::Partition { .. } | Action::Heal))
+    use Action::{Heal, Partition, Stretch};
+    script.iter().any(|fault| matches!(fault.action, Partition { .. } | Heal | Stretch { .. }))
+}
+
+/// Whether playing this script takes a wall clock for each process.
+pub fn needs_clocks(script: &[Fault]) -> bool {
+    script.iter().any(|fault| matches!(fault.action, Action::StepClock { .. }))
 }
 
 /// The processes that an action names.
@@ -180,10 +195,11 @@ pub fn nodes(action: &Action) -> Vec<Node> {
         | Rollback { validators }
         | Damage { validators }
         | AwaitWhole { validators }
+        | StepClock { validators, .. }
         | Pause { validators }
         | Resume { validators } => validators.iter().copied().map(Node::Validator).collect(),
         Partition { sides } => sides.concat().into_iter().map(Node::Validator).collect(),
-        Heal => Vec::new(),
+        Heal | Stretch { .. } => Vec::new(),
         KillAnchor | RestartAnchor | WipeAnchor => vec![Node::Anchor],
     }
 }

@@ -1,5 +1,6 @@
 //! A mesh of real processes on this machine, started as an operator would start them.
 
+mod clock;
 mod disk;
 mod liar;
 mod network;
@@ -20,6 +21,7 @@ use tidemark_client::{Client, Directory, Options, unix_ms};
 use tidemark_types::Epoch;
 use tokio::time::{Instant, sleep};
 
+use self::clock::Clocks;
 pub use self::disk::Disk;
 pub use self::liar::Liars;
 pub use self::network::{Addresses, Network, Node, SPARE_SUBMITTERS};
@@ -48,6 +50,15 @@ pub struct Setup {
     pub conditions: Option<Conditions>,
     /// The validators that run another program.
     pub liars: Option<Liars>,
+    /// Whether each process gets a wall clock of its own, which can be stepped.
+    pub own_clocks: bool,
+}
+
+impl Setup {
+    /// Honest validators that connect directly and share the machine's clock.
+    pub fn plain(program: PathBuf, logs: PathBuf) -> Self {
+        Self { program, logs, conditions: None, liars: None, own_clocks: false }
+    }
 }
 
 /// The processes of one [`Network`]. Dropping it kills them.
@@ -61,6 +72,7 @@ pub struct Mesh {
     /// The way in for each region's clients.
     regions: Vec<Directory>,
     setup: Setup,
+    clocks: Option<Clocks>,
     http: reqwest::Client,
     running: Mutex<BTreeMap<Node, Process>>,
     deaths: Mutex<Vec<String>>,
@@ -77,12 +89,15 @@ impl Mesh {
         let ports = Ports::claim()?;
         let wiring::Wiring { directory, regions, links } =
             wiring::wire(&network, &ports, setup.conditions.clone())?;
+        let build_clocks = || Clocks::build(&network.folder.join("clocks"), network.nodes());
+        let clocks = setup.own_clocks.then(build_clocks).transpose()?;
         let mesh = Self {
             network,
             directory,
             regions,
             links,
             setup,
+            clocks,
             http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?,
             running: Mutex::default(),
             deaths: Mutex::default(),
@@ -144,6 +159,9 @@ impl Mesh {
     pub fn launch_with(&self, node: Node, variables: &[(&str, &OsStr)]) -> Result<()> {
         let lying = self.setup.liars.as_ref().and_then(|liars| liars.command(node));
         let mut command = lying.unwrap_or_else(|| self.tidemark(node.role()));
+        if let Some(clocks) = &self.clocks {
+            clocks.attach(node, &mut command);
+        }
         command.envs(variables.iter().copied());
         let process = self.spawn(node, command)?;
         self.running.lock().insert(node, process);
@@ -183,6 +201,12 @@ impl Mesh {
             .lock()
             .get_mut(&node)
             .map_or(Ok(()), |process| process.set_paused(paused))?)
+    }
+
+    /// Moves a process's wall clock: forward, or back if `by_ms` is negative.
+    pub fn step_clock(&self, node: Node, by_ms: i64) -> Result<()> {
+        let clocks = self.clocks.as_ref().context("this mesh's processes share one clock")?;
+        clocks.step(node, by_ms)
     }
 
     /// The operating system's number for a process, if it is running.

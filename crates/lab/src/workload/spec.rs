@@ -95,7 +95,7 @@ pub struct Fault {
 /// What can be done to a mesh. Validators are named by their index in the genesis.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case")]
-#[expect(missing_docs, reason = "each variant's sentence covers its one field")]
+#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
 pub enum Action {
     /// End these validators without warning.
     Kill { validators: Vec<usize> },
@@ -118,6 +118,10 @@ pub enum Action {
     Partition { sides: Vec<Vec<usize>> },
     /// End the partition.
     Heal,
+    /// Move their wall clocks by this much, forward or back. Steps add up, and outlast a restart.
+    StepClock { validators: Vec<usize>, by_ms: i64 },
+    /// Add this delay to every link between validators, each way, in place of the last one added.
+    Stretch { by_ms: u64 },
     /// End the anchor log without warning.
     KillAnchor,
     /// Start the anchor log again on its own disk.

@@ -46,7 +46,7 @@ impl Rig {
         write_genesis(&genesis_file, &charter).unwrap();
         network.genesis = Arc::new(Genesis::new(charter).unwrap());
         let logs = folder.path().join("logs");
-        let setup = Setup { program: PROGRAM.into(), logs, conditions: None, liars: None };
+        let setup = Setup::plain(PROGRAM.into(), logs);
         let mesh = Mesh::start(network, setup).await.unwrap();
         Self { client: mesh.client().unwrap(), mesh, folder }
     }

@@ -67,8 +67,8 @@ impl Scenario {
     pub async fn start(self, first: Epoch) -> Mesh {
         let (folder, spec) = (fresh_folder(&self.spec.name), &self.spec);
         let network = Network::found(&folder, spec, DEFAULT_SEED, || Mesh::genesis_ms(spec, first));
-        let (logs, conditions) = (folder.join("logs"), Some(Conditions::default()));
-        let setup = Setup { program: PROGRAM.into(), logs, conditions, liars: None };
+        let conditions = Some(Conditions::default());
+        let setup = Setup { conditions, ..Setup::plain(PROGRAM.into(), folder.join("logs")) };
         Mesh::start(network.unwrap(), setup).await.unwrap()
     }
 }

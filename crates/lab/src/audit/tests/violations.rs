@@ -205,3 +205,36 @@ fn a_flood_of_violations_is_cut_to_examples_and_a_count() {
     assert_eq!(violations.len(), 11);
     assert_eq!(violations[10].evidence, "and 70 more of the same kind");
 }
+
+/// What the audit finds if batch 5 is anchored 300 ms early, after these steps of these clocks.
+fn found_of_early_batch(steps: &[(u64, &[usize], i64)], doctor: fn(&mut Record)) -> Vec<Kind> {
+    found(|record| {
+        record.anchored[5].at_ms = at(5, 700);
+        for &(at_ms, validators, by_ms) in steps {
+            play(record, at_ms, Action::StepClock { validators: validators.into(), by_ms });
+        }
+        doctor(record);
+    })
+}
+
+#[test]
+fn a_batch_before_its_cutoff_is_caught_however_wrong_f_clocks_are_at_a_time() {
+    let in_turn: [(_, &[_], _); 3] =
+        [(at(1, 0), &[0], 60_000), (at(2, 0), &[0], -60_000), (at(3, 0), &[1], 60_000)];
+    assert_eq!(found_of_early_batch(&[], |_| {}), [Kind::EarlyBatch]);
+    assert_eq!(found_of_early_batch(&in_turn, |_| {}), [Kind::EarlyBatch]);
+}
+
+#[test]
+fn a_batch_may_be_as_early_as_f_plus_one_clocks_have_been_and_no_earlier() {
+    let is_excused =
+        |steps: &[(u64, &[usize], i64)], doctor| found_of_early_batch(steps, doctor).is_empty();
+    assert!(is_excused(&[], |record| record.conditions.clock_skew_ms = 300));
+    assert!(!is_excused(&[], |record| record.conditions.clock_skew_ms = 299));
+    assert!(is_excused(&[(at(1, 0), &[0, 1], 300)], |_| {}));
+    assert!(!is_excused(&[(at(1, 0), &[0], 60_000), (at(1, 0), &[1], 299)], |_| {}));
+    assert!(is_excused(&[(at(1, 0), &[0, 1], 60_000), (at(2, 0), &[0, 1], -60_000)], |_| {}));
+    assert!(!is_excused(&[(at(5, 701), &[0, 1], 60_000)], |_| {}));
+    let liar = |record: &mut Record| _ = record.conditions.liars.insert(ValidatorId(3));
+    assert!(is_excused(&[(at(1, 0), &[0], 300)], liar));
+}

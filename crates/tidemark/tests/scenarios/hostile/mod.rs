@@ -118,7 +118,7 @@ async fn besiege(program: &str, spec: Spec, rounds: &[Round]) -> Vec<Cost> {
     let start_ms = || Mesh::genesis_ms(&spec, Epoch(1));
     let network = Network::found(&folder, &spec, DEFAULT_SEED, start_ms).unwrap();
     let logs = folder.join("logs");
-    let setup = Setup { program: program.into(), logs, conditions: None, liars: None };
+    let setup = Setup::plain(program.into(), logs);
     let mesh = Mesh::start(network, setup).await.unwrap();
 
     let (first, kept) = (mesh.next_whole_epoch(), folder.join("record"));
