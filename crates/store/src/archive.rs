@@ -4,6 +4,9 @@
 //! every sixteenth, so that a read hops over a few headers, opening reads only the last few
 //! records, and memory grows by half a byte a record. Marks are written after the records that
 //! they point to are synced, and are not synced themselves: lost ones are found again by reading.
+//!
+//! A mark therefore proves that everything before it was once synced. Only what follows the last
+//! sound mark can be a torn append, and only that is ever cut off when the archive is opened.
 
 use parking_lot::{Mutex, RwLock};
 
@@ -52,12 +55,7 @@ impl Archive {
             writing: Mutex::default(),
         };
         let size = archive.records.size()?;
-        let marks = archive.marks.read(0, archive.marks.size()? as usize)?;
-        let marks = marks.chunks(MARK_BYTES).zip(0..).map_while(|(bytes, place)| {
-            let offset = u64::from_le_bytes(frame::parse(bytes, place)?.try_into().ok()?);
-            (offset < size).then_some(offset)
-        });
-        *archive.index.write() = archive.rescan(marks.collect(), size, u64::MAX)?;
+        *archive.index.write() = archive.rescan(archive.load_marks(size)?, size, u64::MAX)?;
         Ok(archive)
     }
 
@@ -83,7 +81,7 @@ impl Archive {
         let mut index = self.index.write();
         let written = index.marks.len();
         records.iter().for_each(|record| index.push(frame::HEADER + record.as_ref().len()));
-        self.write_marks(&index, written)
+        self.write_marks(&index.marks[written..], written)
     }
 
     /// The record with this number, or `None` if there is none yet. Gives [`Error::Damaged`] rather
@@ -94,10 +92,7 @@ impl Archive {
             return Ok(None);
         }
         let (first, mark) = (number - number % STRIDE, index.marks[(number / STRIDE) as usize]);
-        let mut offset = mark;
-        for _ in first..number {
-            offset += self.claimed_size(offset, index.end)?.unwrap_or(0) as u64;
-        }
+        let offset = self.hop(mark, number - first, index.end)?;
         if let Some(record) = self.record(number, offset, index.end)? {
             return Ok(Some(record));
         }
@@ -121,6 +116,41 @@ impl Archive {
         Ok(())
     }
 
+    /// The marks up to the last sound one. A damaged mark before that is worked out from the mark
+    /// before it, so it says nothing about where the archive ends.
+    fn load_marks(&self, size: u64) -> Result<Vec<u64>> {
+        let parse = |(bytes, place)| {
+            let offset = u64::from_le_bytes(frame::parse(bytes, place)?.try_into().ok()?);
+            (offset < size).then_some(offset)
+        };
+        let bytes = self.marks.read(0, self.marks.size()? as usize)?;
+        let mut stored: Vec<_> = bytes.chunks(MARK_BYTES).zip(0..).map(parse).collect();
+        while stored.pop_if(|mark| mark.is_none()).is_some() {}
+
+        let mut marks = Vec::with_capacity(stored.len());
+        for (place, mark) in stored.into_iter().enumerate() {
+            if let Some(offset) = mark {
+                marks.push(offset);
+                continue;
+            }
+            let offset = marks.last().map_or(Ok(0), |&before| self.hop(before, STRIDE, size))?;
+            // A rotten header leads astray. Reads then fail their checksums, and nothing is stored.
+            if self.record(place as u64 * STRIDE, offset, size)?.is_some() {
+                self.write_marks(&[offset], place)?;
+            }
+            marks.push(offset);
+        }
+        Ok(marks)
+    }
+
+    /// Where the record `count` places after the one at `offset` starts, if the headers are right.
+    fn hop(&self, mut offset: u64, count: u64, end: u64) -> Result<u64> {
+        for _ in 0..count {
+            offset += self.claimed_size(offset, end)?.unwrap_or(0) as u64;
+        }
+        Ok(offset)
+    }
+
     /// Counts the sound records from the last mark on, up to `limit`, and cuts both files there.
     fn rescan(&self, mut marks: Vec<u64>, size: u64, limit: u64) -> Result<Index> {
         let end = marks.pop().unwrap_or(0);
@@ -136,13 +166,13 @@ impl Archive {
         // In this order, no mark ever points at a record that may still be replaced.
         self.marks.cut((written * MARK_BYTES) as u64)?;
         self.records.cut(index.end)?;
-        self.write_marks(&index, written)?;
+        self.write_marks(&index.marks[written..], written)?;
         Ok(index)
     }
 
-    fn write_marks(&self, index: &Index, from: usize) -> Result<()> {
+    fn write_marks(&self, marks: &[u64], from: usize) -> Result<()> {
         let mut bytes = Vec::new();
-        for (offset, place) in index.marks[from..].iter().zip(from as u64..) {
+        for (offset, place) in marks.iter().zip(from as u64..) {
             frame::write(&mut bytes, place, &[&offset.to_le_bytes()]);
         }
         self.marks.write((from * MARK_BYTES) as u64, &bytes)

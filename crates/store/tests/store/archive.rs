@@ -99,3 +99,29 @@ fn readers_see_whole_records_while_a_writer_appends() {
         }
     });
 }
+
+#[test]
+fn damaged_marks_and_a_rotten_record_cost_only_the_records_near_the_rot() {
+    const MARK: usize = 20;
+    let whole = records(0..10_000);
+    let start_of = |number| whole[..number].iter().map(|record| 12 + record.len()).sum::<usize>();
+    // The rot is in a checksum or a length, and before, at or after the record of a damaged mark.
+    for (rotten, byte) in [(100, 5), (100, 0), (20, 5), (20, 0), (32, 5), (32, 3)] {
+        let (dir, folder) = scratch();
+        open(&folder).append(&whole).unwrap();
+        edit(&dir.path().join("a.records"), |bytes| bytes[start_of(rotten) + byte] ^= 1);
+        edit(&dir.path().join("a.marks"), |bytes| {
+            [0, 2, 300, 301].into_iter().for_each(|mark| bytes[mark * MARK + 15] ^= 1);
+        });
+        for _ in 0..2 {
+            let archive = open(&folder);
+            assert_eq!(archive.count(), 10_000);
+            for (number, record) in whole.iter().enumerate() {
+                match archive.read(number as u64) {
+                    Err(Error::Damaged { .. }) => assert!((rotten..rotten + 32).contains(&number)),
+                    read => assert_eq!(read.unwrap().as_ref(), Some(record)),
+                }
+            }
+        }
+    }
+}
