@@ -107,3 +107,8 @@ What was wrong, how it was found, and what changed.
   them, and damages fresh ones and older ones in two separate rounds.
 - **In the load: one submitter that flooded delayed all the others** (a hostile trace). They shared its thread and
   its connections ([load-generator.md](load-generator.md)).
+- **One damaged index mark and one rotten record cut an archive of 10,000 records to 100** (review). Opening stopped reading
+  marks at the first bad one, and took the next bad record for a torn end. It now trusts the last sound mark, and works out
+  the damaged ones. If every later mark is lost too, rot still looks like a torn end, and peers refill what is cut.
+- **A genesis could set limits that the documents called unsafe** (review), and the defaults did so above 420,000 submitters.
+  Such a genesis is now refused, and the default lane shrinks to keep a batch under 4 GiB.

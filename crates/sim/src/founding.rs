@@ -74,9 +74,10 @@ fn limits(variant: u64) -> Limits {
     let mut dice = Dice::new("limits", variant);
     let parcel_submissions = dice.pick(&[1, 2, 4, 16]);
     let lead_submissions = parcel_submissions * dice.pick(&[1, 2, 8]);
+    let window = dice.pick(&[2, 3, 3, 4]);
     Limits {
-        window: dice.pick(&[2, 3, 3, 4]),
-        late_window: dice.pick(&[1, 2, 4]),
+        window,
+        late_window: dice.pick(&[1, 2, 4]).min(window + 1),
         parcel_submissions,
         lane_parcels: dice.pick(&[4, 8, 64]),
         lane_submissions: lead_submissions.max(4) * dice.pick(&[1, 4]),

@@ -177,7 +177,7 @@ impl Finish {
         let genesis = Genesis::new(Charter {
             start_ms: self.start.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?,
             epoch_ms: self.epoch_ms,
-            limits: Limits::for_submitters(submitters.len()),
+            limits: Limits::for_network(roster.cards().len(), submitters.len()),
             validators: roster.members(),
             coin: outcome.coin,
             projects: self.projects,

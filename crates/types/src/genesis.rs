@@ -1,5 +1,6 @@
 //! What every member of one network agrees on before it starts.
 
+use crate::batch::MOST_ENTRY_BYTES;
 use crate::{Committee, Epoch, Hash, ProjectId, PublicKey, SubmitterId, ValidatorId, data};
 
 data! {
@@ -62,9 +63,21 @@ impl Limits {
     /// The largest `parcel_submissions`, which keeps a parcel under 2 MB.
     pub const LARGEST_PARCEL: u32 = 16_384;
 
-    /// Limits under which one lane can take a whole network's traffic, at three projects a submitter.
+    /// The most entries that the default limits let one batch have, which keeps it under 4 GiB.
+    const DEFAULT_MOST_ENTRIES: usize = 75_000_000;
+
+    /// The default limits for a mesh of 25 validators or fewer.
     pub fn for_submitters(submitters: usize) -> Self {
-        let lane_submissions = u32::try_from(submitters * 5).unwrap_or(u32::MAX).max(200_000);
+        Self::for_network(25, submitters)
+    }
+
+    /// Limits under which one lane can take a whole network's traffic, at three projects a submitter;
+    /// or as much of it as keeps a batch under 4 GiB when every lane is full.
+    pub fn for_network(validators: usize, submitters: usize) -> Self {
+        // Each lane may bring its own submissions, and a sixteenth more for each liar's fork.
+        let sixteenths = validators.max(1) * (16 + validators.saturating_sub(1) / 3);
+        let most = Self::DEFAULT_MOST_ENTRIES * 16 / sixteenths;
+        let lane_submissions = submitters.saturating_mul(5).max(200_000).min(most) as u32;
         Self {
             window: 3,
             late_window: 4,
@@ -78,10 +91,28 @@ impl Limits {
         }
     }
 
-    fn check(&self) -> Result<(), &'static str> {
+    /// The most that a batch's compact form can take. Every lane is full, and each of f liars has
+    /// also shown every validator a fork of its own, as long as the lead allows.
+    fn most_batch_bytes(&self, committee: Committee, projects: u32) -> u64 {
+        /// Far more than a signed header takes, with whatever frames the batch.
+        const HEADER_BYTES: u64 = 1 << 20;
+        /// A project, a hash that may be absent, and two counts.
+        const RESULT_BYTES: u64 = 4 + 33 + 8;
+        let forks = committee.faults() as u64 * u64::from(self.lead_submissions);
+        let entries = committee.size() as u64 * (u64::from(self.lane_submissions) + forks);
+        let results = entries.min(projects.into());
+        HEADER_BYTES + results * RESULT_BYTES + entries * MOST_ENTRY_BYTES as u64
+    }
+
+    fn check(&self, committee: Committee, projects: u32) -> Result<(), &'static str> {
         let rules = [
             ((2..=8).contains(&self.window), "window must be from 2 to 8"),
-            ((1..=64).contains(&self.late_window), "late_window must be from 1 to 64"),
+            // A validator that loses its disk sits out `window` + 1 agreements, and no longer knows
+            // of a rescue. By then the batches from before the rescue must have ceased to matter.
+            (
+                (1..=self.window.saturating_add(1)).contains(&self.late_window),
+                "late_window must be from 1 to window + 1",
+            ),
             (
                 (1..=Self::LARGEST_PARCEL).contains(&self.parcel_submissions),
                 "parcel_submissions must be from 1 to 16384",
@@ -99,6 +130,10 @@ impl Limits {
                 "lead_parcels must be from 1 to lane_parcels",
             ),
             (self.submitter_quota >= 1, "submitter_quota must be at least 1"),
+            (
+                self.most_batch_bytes(committee, projects) <= u32::MAX.into(),
+                "a batch could pass 4 GiB: lower lane_submissions or lead_submissions",
+            ),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
     }
@@ -139,7 +174,7 @@ impl Genesis {
         if charter.epoch_ms < 100 {
             return Err(GenesisError::Limit("epoch_ms must be at least 100"));
         }
-        charter.limits.check().map_err(GenesisError::Limit)?;
+        charter.limits.check(committee, charter.projects).map_err(GenesisError::Limit)?;
 
         let mut registry = charter.submitters.clone();
         registry.sort_unstable();
@@ -227,5 +262,40 @@ mod hex_vec {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
         const_hex::decode(String::deserialize(deserializer)?).map_err(Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check(validators: usize, limits: Limits) -> Result<(), &'static str> {
+        limits.check(Committee::new(validators).unwrap(), 1_000_000)
+    }
+
+    #[test]
+    fn the_default_limits_are_safe_for_any_mesh_and_registry() {
+        for validators in 4..=100 {
+            for submitters in [0, 40_000, 400_000, 1_000_000, usize::MAX] {
+                assert_eq!(check(validators, Limits::for_network(validators, submitters)), Ok(()));
+            }
+        }
+        assert_eq!(check(25, Limits::for_submitters(1_000_000)), Ok(()));
+        assert_eq!(check(100, Limits::for_submitters(40_000)), Ok(()));
+    }
+
+    #[test]
+    fn limits_that_let_a_batch_pass_4_gib_are_refused() {
+        let largest = Limits::for_submitters(400_000);
+        assert!(check(25, Limits { lane_submissions: 2_200_000, ..largest }).is_err());
+        assert!(check(25, Limits { lead_submissions: 150_000, ..largest }).is_err());
+        assert!(check(28, largest).is_err());
+        assert!(largest.check(Committee::new(25).unwrap(), u32::MAX).is_err());
+    }
+
+    #[test]
+    fn a_late_window_that_outlasts_sitting_out_is_refused() {
+        let limits = |late_window| Limits { window: 3, late_window, ..Limits::for_submitters(0) };
+        assert!(check(25, limits(4)).is_ok() && check(25, limits(5)).is_err());
     }
 }

@@ -2,8 +2,10 @@
 
 use tidemark_client::Suspects;
 use tidemark_lab::workload::submitter_key;
+use tidemark_protocol::{Record, Standing};
+use tidemark_store::Journal;
 use tidemark_types::api::State;
-use tidemark_types::{Receipt, ValidatorId, ValidatorSet};
+use tidemark_types::{Receipt, ValidatorId, ValidatorSet, decode, encode};
 use tokio::time::sleep;
 
 use crate::rig::{EPOCH, Rig, SEED, VALIDATORS, assert_fails_saying, assert_succeeds, until};
@@ -62,7 +64,10 @@ async fn with_every_disk_lost_a_rescue_gives_up_old_entries_only_when_told_to() 
 #[tokio::test]
 async fn a_rescue_that_leaves_only_some_with_the_last_entries_does_not_split_the_mesh() {
     // Long enough for a submission from before the rescue to be sent again after it.
-    let rig = Rig::start_with(|charter| charter.limits.late_window = 64).await;
+    let rig = Rig::start_with(|charter| {
+        (charter.limits.window, charter.limits.late_window, charter.epoch_ms) = (8, 9, 1500);
+    })
+    .await;
     let claim = *rig.save().await.claim();
     rig.mesh.kill(&VALIDATORS);
     for &node in &VALIDATORS[..2] {
@@ -73,7 +78,11 @@ async fn a_rescue_that_leaves_only_some_with_the_last_entries_does_not_split_the
         assert_succeeds(rig.rescue(node, &["--accept-the-risk", "--without-entries"]));
     }
     rig.resume(&VALIDATORS).await;
-    rig.save().await;
+
+    // A rescued validator packs nothing until the late window has passed, but a liar may.
+    rig.mesh.kill(&VALIDATORS[..1]);
+    end_silence(&rig, 0);
+    rig.resume(&VALIDATORS[..1]).await;
 
     // Validator 0 cannot know that this is listed already, and packs it. Two of its peers do know.
     let again = [claim.sign(rig.client.genesis(), &submitter_key(SEED, 0))];
@@ -85,4 +94,15 @@ async fn a_rescue_that_leaves_only_some_with_the_last_entries_does_not_split_the
     let epoch = until("it to be packed again", packed).await;
     until("its epoch to be anchored", async || rig.client.anchor().header(epoch).await.ok()?).await;
     rig.save().await;
+}
+
+/// Makes a stopped validator forget that its lane must stay empty after a rescue.
+fn end_silence(rig: &Rig, index: u8) {
+    let folder = rig.data(index);
+    let (mut journal, groups) = Journal::open(&folder, u64::MAX).unwrap();
+    let mut records = groups.iter().flat_map(|group| decode::<Vec<Record>>(group).unwrap());
+    let last = records.rfind(|record| matches!(record, Record::Standing(_)));
+    let Some(Record::Standing(standing)) = last else { panic!("it has never run") };
+    let talkative = Record::Standing(Standing { silent: 0, ..standing });
+    journal.append(&encode(&vec![talkative]), 0, 0).unwrap();
 }

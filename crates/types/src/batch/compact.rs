@@ -12,7 +12,7 @@ use crate::{Claim, Epoch, Hash, ProjectId, SubmitterId};
 const LISTINGS: [Listing; 3] = [Listing::Counted, Listing::Late, Listing::Conflict];
 
 /// The most that an entry takes: a group to itself, the largest numbers, and its hash.
-pub(super) const MOST_ENTRY_BYTES: usize = (5 + 10 + 1) + 5 + 1 + 32;
+pub(crate) const MOST_ENTRY_BYTES: usize = (5 + 10 + 1) + 5 + 1 + 32;
 
 pub(super) fn write(entries: &Entries, out: &mut Vec<u8>) {
     let key = |entry: &Entry| (entry.claim.project, entry.claim.epoch);

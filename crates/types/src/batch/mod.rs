@@ -8,6 +8,7 @@ mod paged;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+pub(crate) use compact::MOST_ENTRY_BYTES;
 pub use entries::{Entries, EntriesBuilder};
 pub use header::{Bar, BatchHeader, Schedule, SignedHeader, Terms, Totals};
 pub use paged::{Commitment, PAGE, Page, Paged, RangeProof};
