@@ -6,7 +6,8 @@ use std::time::Instant;
 use tidemark_protocol::Machine;
 use tidemark_types::api::{Offer, State, Status};
 use tidemark_types::{
-    Claim, Epoch, Evidence, FinalBatch, Genesis, Receipt, Refusal, RefusalCode, Submission,
+    BusyReason, Claim, Epoch, Evidence, FinalBatch, Genesis, Receipt, Refusal, RefusalCode,
+    Submission,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -16,7 +17,9 @@ use crate::metrics::labelled;
 use crate::report::Report;
 
 /// What a client is told when the driver has no room for it, or has stopped.
-const BUSY: Refusal = Refusal { code: RefusalCode::Busy, retry_after_ms: Some(250) };
+fn queue_full() -> Refusal {
+    BusyReason::QueueFull.retry_after(250)
+}
 
 /// A running validator. Whatever it shows is on disk.
 #[derive(Clone)]
@@ -41,7 +44,7 @@ impl Handle {
         let (count, start) = (submissions.len(), Instant::now());
         let (answer, answers) = oneshot::channel();
         self.inbox.call(Call { submissions, sole, answer });
-        let answers = answers.await.unwrap_or_else(|_| vec![Err(BUSY); count]);
+        let answers = answers.await.unwrap_or_else(|_| vec![Err(queue_full()); count]);
 
         let receipts = answers.iter().flatten().count();
         if receipts > 0 {
@@ -49,13 +52,21 @@ impl Handle {
             self.report.metrics.receipt_seconds.observe(start.elapsed().as_secs_f64());
         }
         let refusals = answers.iter().filter_map(|answer| answer.as_ref().err());
-        refusals.for_each(|refusal| self.count_refusal(refusal.code));
+        for refusal in refusals {
+            self.count_refusal(refusal.code);
+            refusal.busy.into_iter().for_each(|reason| self.count_busy(reason));
+        }
         answers
     }
 
     /// Counts a refusal that did not come from [`submit`](Self::submit).
     pub fn count_refusal(&self, code: RefusalCode) {
         labelled(&self.report.metrics.refusals, "code", code.name()).inc();
+    }
+
+    /// Counts why something was refused as `busy`, other than by [`submit`](Self::submit).
+    pub fn count_busy(&self, reason: BusyReason) {
+        labelled(&self.report.metrics.busy, "reason", reason.name()).inc();
     }
 
     /// Whether a parcel of an open epoch carries this claim.
@@ -114,6 +125,6 @@ impl Handle {
     ) -> Result<T, Refusal> {
         let (answer, answered) = oneshot::channel();
         self.inbox.ask(Box::new(move |machine| drop(answer.send(question(machine)))));
-        answered.await.map_err(|_| BUSY)
+        answered.await.map_err(|_| queue_full())
     }
 }

@@ -55,6 +55,8 @@ metrics! {
     receipts: Counter,
     /// Submissions refused, by code.
     refusals: By<Counter>,
+    /// Submissions, and whole requests, refused as busy, by reason.
+    busy: By<Counter>,
     /// From a request's arrival until its answer, if that holds a receipt.
     receipt_seconds: Histogram = Histogram::new(exponential_buckets(0.005, 2.0, 12)),
     /// Clients' submissions that await an answer.

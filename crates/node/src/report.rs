@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_protocol::{self as protocol, Event, Phase};
 use tidemark_types::api::{EpochSummary, PeerStatus, State, Status};
-use tidemark_types::{BatchHeader, Epoch, Genesis, RefusalCode, ValidatorId};
+use tidemark_types::{BatchHeader, BusyReason, Epoch, Genesis, RefusalCode, ValidatorId};
 use tracing::{debug, info, warn};
 
 use crate::metrics::{Metrics, labelled};
@@ -51,6 +51,9 @@ impl Report {
         metrics.quorum_size.set(genesis.committee().quorum() as i64);
         // An alert on a counter's increase misses the first event, unless it has seen the zero.
         labelled(&metrics.refusals, "code", RefusalCode::Busy.name());
+        for reason in BusyReason::ALL {
+            labelled(&metrics.busy, "reason", reason.name());
+        }
         for member in &genesis.charter().validators {
             labelled(&metrics.forks, "lane", &member.name);
             labelled(&metrics.peer_faults, "peer", &member.name);

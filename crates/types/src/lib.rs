@@ -32,7 +32,7 @@ pub use ids::{Committee, Epoch, Height, ProjectId, SubmitterId, ValidatorId, Val
 pub use parcel::{Certificate, Evidence, Parcel, ParcelHeader, SignedParcelHeader};
 pub use quorum::Quorum;
 pub use receipt::{AckedParcel, Receipt};
-pub use refusal::{Refusal, RefusalCode};
+pub use refusal::{BusyReason, Refusal, RefusalCode};
 pub use signature::{Checks, Domain, PublicKey, SecretKey, Signature};
 pub use submission::{Claim, Submission};
 

@@ -8,6 +8,56 @@ pub struct Refusal {
     pub code: RefusalCode,
     /// How long to wait before sending it here again, where that can help.
     pub retry_after_ms: Option<u64>,
+    /// Why the server is busy, if it is. This is for its own metrics, and is never sent.
+    #[serde(skip)]
+    pub busy: Option<BusyReason>,
+}
+
+/// Declares each reason once, with its label in the metrics.
+macro_rules! busy_reasons {
+    ($($(#[$doc:meta])* $reason:ident = $label:literal,)*) => {
+        /// Which limit made a server answer `busy`.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum BusyReason {
+            $($(#[$doc])* $reason,)*
+        }
+
+        impl BusyReason {
+            /// Every reason.
+            pub const ALL: &[Self] = &[$(Self::$reason),*];
+
+            /// The value of the `reason` label in the metrics.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$reason => $label,)*
+                }
+            }
+        }
+    };
+}
+
+busy_reasons! {
+    /// The request had waited too long in its socket before it could be read.
+    StaleRequest = "stale_request",
+    /// The connection has no credit, and clients together are wasting all the work that they may.
+    WastedWork = "wasted_work",
+    /// The request waited too long behind other readers.
+    Readers = "readers",
+    /// The queue to the thread that runs the protocol is full, or the server is stopping.
+    QueueFull = "queue_full",
+    /// As many submissions await receipts as the mesh is acknowledging promptly.
+    TooManyWaiting = "too_many_waiting",
+    /// The submission waited too long for a place in a parcel, or for its acks.
+    WaitedTooLong = "waited_too_long",
+    /// This validator's lane can carry no more in this epoch.
+    LaneFull = "lane_full",
+}
+
+impl BusyReason {
+    /// The `busy` refusal for this reason.
+    pub fn retry_after(self, ms: u64) -> Refusal {
+        Refusal { busy: Some(self), ..RefusalCode::Busy.retry_after(ms) }
+    }
 }
 
 /// The reasons for a refusal, each with a sentence that says what to do.
@@ -74,14 +124,14 @@ impl RefusalCode {
         }
     }
 
-    /// A refusal that may not stand after a wait.
+    /// A refusal that may not stand after a wait. A server says `busy` through [`BusyReason`].
     pub fn retry_after(self, ms: u64) -> Refusal {
-        Refusal { code: self, retry_after_ms: Some(ms) }
+        Refusal { code: self, retry_after_ms: Some(ms), busy: None }
     }
 }
 
 impl From<RefusalCode> for Refusal {
     fn from(code: RefusalCode) -> Self {
-        Self { code, retry_after_ms: None }
+        Self { code, retry_after_ms: None, busy: None }
     }
 }

@@ -11,7 +11,9 @@ mod route;
 
 use std::collections::BTreeMap;
 
-use tidemark_types::{Checks, Epoch, Genesis, Refusal, RefusalCode, Submission, ValidatorSet};
+use tidemark_types::{
+    BusyReason, Checks, Epoch, Genesis, Refusal, RefusalCode, Submission, ValidatorSet,
+};
 
 use self::crowds::Crowds;
 use self::gate::Gate;
@@ -83,7 +85,8 @@ impl Desk {
     /// Takes a request, or answers all of it with `refusal`.
     pub fn admit(&mut self, cx: &mut Context, request: Request, refusal: Option<Refusal>) {
         let full = !self.gate.admits(cx, self.waiting());
-        let refusal = refusal.or(full.then(|| RefusalCode::Busy.retry_after(cx.patience_ms())));
+        let refusal =
+            refusal.or(full.then(|| BusyReason::TooManyWaiting.retry_after(cx.patience_ms())));
         let slots = self.requests.open(cx, request.ticket, request.submissions.len());
         for (slot, submission) in slots.zip(request.submissions) {
             match screen(cx, &submission).or(refusal) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_types::{Receipt, Refusal, RefusalCode};
+use tidemark_types::{BusyReason, Receipt, Refusal};
 
 use crate::context::Context;
 use crate::{Reply, Ticket};
@@ -77,7 +77,7 @@ impl Requests {
 
     pub fn expire(&mut self, cx: &mut Context) {
         while self.open.first_key_value().is_some_and(|(_, oldest)| cx.due(oldest.deadline)) {
-            self.refuse_oldest(cx, RefusalCode::Busy.retry_after(cx.patience_ms()));
+            self.refuse_oldest(cx, BusyReason::WaitedTooLong.retry_after(cx.patience_ms()));
         }
     }
 

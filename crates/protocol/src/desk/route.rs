@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use tidemark_types::{
-    Claim, Epoch, Receipt, Refusal, RefusalCode, Submission, SubmitterId, ValidatorSet,
+    BusyReason, Claim, Epoch, Receipt, Refusal, RefusalCode, Submission, SubmitterId, ValidatorSet,
 };
 
 use super::gate::Gate;
@@ -110,7 +110,7 @@ impl Desk {
             let refusal = if expired {
                 RefusalCode::TooLate.into()
             } else {
-                RefusalCode::Busy.retry_after(cx.patience_ms())
+                BusyReason::LaneFull.retry_after(cx.patience_ms())
             };
             return Route::Answer(Err(refusal));
         };
@@ -155,7 +155,7 @@ impl Desk {
                 self.requests.answer(
                     cx,
                     waiter.slot,
-                    Err(RefusalCode::Busy.retry_after(next_epoch_ms)),
+                    Err(BusyReason::LaneFull.retry_after(next_epoch_ms)),
                 );
             } else {
                 self.queue.push(waiter);

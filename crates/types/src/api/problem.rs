@@ -1,5 +1,5 @@
 use super::json;
-use crate::{Refusal, RefusalCode};
+use crate::{BusyReason, Refusal, RefusalCode};
 
 json! {
     /// Why a request, or one submission in it, was refused. The body of every reply but a success.
@@ -15,6 +15,9 @@ json! {
         /// How long to wait before asking here again, where that can help.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub retry_after_ms: Option<u64>,
+        /// Why the server is busy, if it is. This is for its own metrics, and is never sent.
+        #[serde(skip)]
+        pub busy: Option<BusyReason>,
     }
 
     /// The reason for a problem.
@@ -91,7 +94,13 @@ impl Problem {
     /// A problem that waiting will not solve.
     pub fn new(code: impl Into<Code>, message: impl Into<String>) -> Self {
         let code = code.into();
-        Self { code, message: message.into(), status: code.status(), retry_after_ms: None }
+        Self {
+            code,
+            message: message.into(),
+            status: code.status(),
+            retry_after_ms: None,
+            busy: None,
+        }
     }
 
     /// The same problem, which may be gone after a wait.
@@ -108,13 +117,13 @@ impl Problem {
     /// The refusal of a submission, if that is what this is.
     pub fn refusal(&self) -> Option<Refusal> {
         let Code::Refusal(code) = self.code else { return None };
-        Some(Refusal { code, retry_after_ms: self.retry_after_ms })
+        Some(Refusal { code, retry_after_ms: self.retry_after_ms, busy: self.busy })
     }
 }
 
 impl From<Refusal> for Problem {
-    fn from(Refusal { code, retry_after_ms }: Refusal) -> Self {
-        Self { retry_after_ms, ..Self::new(code, code.to_string()) }
+    fn from(Refusal { code, retry_after_ms, busy }: Refusal) -> Self {
+        Self { retry_after_ms, busy, ..Self::new(code, code.to_string()) }
     }
 }
 
