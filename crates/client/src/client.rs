@@ -5,7 +5,6 @@ use std::time::{Duration, SystemTime};
 use quick_cache::sync::Cache;
 use tidemark_types::{Epoch, Genesis, Hash, Invalid, Receipt, ValidatorId};
 
-use crate::experience::Congestion;
 use crate::{Directory, Error, Server};
 
 /// Several seconds' worth of the parcels of a busy mesh.
@@ -33,7 +32,6 @@ pub struct Client {
     pub(crate) options: Options,
     validators: Arc<[Server]>,
     anchor: Server,
-    pub(crate) congestion: Arc<Congestion>,
     /// Hashes of signed headers, signatures included, that have been verified.
     verified: Arc<Cache<Hash, ()>>,
 }
@@ -60,7 +58,6 @@ impl Client {
             options,
             validators: directory.validators.iter().map(server).collect::<Result<_, _>>()?,
             anchor: server(&directory.anchor)?,
-            congestion: Arc::new(Congestion::new()),
             verified: Arc::new(Cache::new(REMEMBERED_QUORUMS)),
         })
     }

@@ -1,81 +1,221 @@
-//! What earlier requests have taught, which decides how long the next one waits and for whom.
+//! What a submitter remembers between requests: where to start, how long to wait, and how many
+//! retries it can afford.
+//!
+//! Up to f validators may lie, so one rule holds throughout. **It takes f + 1 validators to make a
+//! submitter more patient, and one receipt to make it less so.** Any f + 1 include an honest one,
+//! and a receipt cannot be faked.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_types::{ValidatorId, ValidatorSet};
-use tokio::time::Instant;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 
-/// What one submitter has learned: the validators that let it down the last time it asked them.
+/// How long a receipt may take in a healthy mesh: about two round trips to a quorum across the
+/// world. A validator that takes longer is *overdue*.
+pub(crate) const PROMPT: Duration = Duration::from_millis(700);
+/// What one retry costs, where each receipt earns 1. So these retries are at most a tenth of the
+/// requests that succeed.
+const RETRY_PRICE: u8 = 10;
+/// Five retries, whose pauses outlast the default patience.
+const FULL_BUDGET: u8 = 5 * RETRY_PRICE;
+/// For how many good requests a submitter stays slow to hedge, after the whole mesh was in trouble.
+const CONVALESCENCE: u8 = 4;
+/// After this many failures in a row, a validator is left alone for 8 to 16 requests at a time.
+const MOST_STRIKES: u8 = 4;
+
+/// What one submitter has learned of the validators. Keep it from one request to the next.
 #[derive(Debug, Default)]
-pub struct Suspects(pub(crate) Mutex<Letdowns>);
+pub struct Suspects(pub(crate) Arc<Mutex<Experience>>);
 
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Letdowns {
-    /// Those that were down, or lied. Finding that out again costs little, so they are only chosen last.
-    pub failed: ValidatorSet,
-    /// Those that kept it waiting while another was prompt. They are not waited for either.
-    pub silent: ValidatorSet,
-    /// Until then a validator that says it is busy is believed, because f + 1 lately said so.
-    pub swamped_until: Option<Instant>,
+/// How one validator dealt with one request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Service {
+    /// It gave a receipt within [`PROMPT`].
+    Prompt,
+    /// It gave a receipt, but later.
+    Overdue,
+    Busy,
+    /// It was down or silent, lied, or refused for another reason.
+    Failed,
 }
 
-impl Letdowns {
-    pub fn answered(&mut self, validator: ValidatorId, soundly: bool) {
-        let one = ValidatorSet::of(validator);
-        self.silent = self.silent - one;
-        self.failed = if soundly { self.failed - one } else { self.failed | one };
-    }
+#[derive(Debug)]
+pub(crate) struct Experience {
+    /// The validators that were overdue lately, and how long each took at the least.
+    slow: BTreeMap<ValidatorId, Duration>,
+    /// Up to f + 1 validators that lately said `busy` or were overdue. Each request that is
+    /// served promptly at the first try takes one off the list.
+    strained: ValidatorSet,
+    /// The whole mesh was in trouble, and this many more such requests will show that it is not.
+    convalescence: u8,
+    /// What is left to spend on retries, at [`RETRY_PRICE`] each.
+    budget: u8,
+    /// How many times in a row the caller's preferred validator has let this submitter down.
+    strikes: u8,
+    /// How many more requests are to start somewhere else because of that.
+    requests_away: u8,
+    /// The validator that last gave a prompt receipt in its place.
+    substitute: Option<ValidatorId>,
+    rng: SmallRng,
 }
 
-/// How many times longer than usual to wait before asking another validator as well.
-///
-/// Hedging helps only if someone else would be quicker. When the whole mesh is slow it multiplies
-/// the load, and so keeps the mesh slow. The measure is therefore how slow the *quickest* tenth of
-/// receipts are, which neither hung validators nor dawdling liars can move.
-pub(crate) struct Congestion(Mutex<f32>);
-
-impl Congestion {
-    /// The quickest receipts of a healthy mesh across the world take less than this.
-    const USUAL: Duration = Duration::from_millis(280);
-    const WORST: f32 = 10.0;
-
-    pub fn new() -> Self {
-        Self(Mutex::new(1.0))
-    }
-
-    pub fn factor(&self) -> f32 {
-        *self.0.lock()
-    }
-
-    /// Notes how long one validator took over a receipt. One step down undoes about ten up.
-    pub fn observe(&self, took: Duration) {
-        let mut factor = self.0.lock();
-        let step = if took > Self::USUAL.mul_f32(*factor) { 1.02 } else { 0.8 };
-        *factor = (*factor * step).clamp(1.0, Self::WORST);
+impl Default for Experience {
+    fn default() -> Self {
+        Self::with_seed(rand::random())
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn after(congestion: &Congestion, waits_ms: &[u64], rounds: usize) -> f32 {
-        for &ms in waits_ms.repeat(rounds).iter() {
-            congestion.observe(Duration::from_millis(ms));
+impl Experience {
+    pub fn with_seed(seed: u64) -> Self {
+        Self {
+            slow: BTreeMap::new(),
+            strained: ValidatorSet::EMPTY,
+            convalescence: 0,
+            budget: FULL_BUDGET,
+            strikes: 0,
+            requests_away: 0,
+            substitute: None,
+            rng: SmallRng::seed_from_u64(seed),
         }
-        congestion.factor()
     }
 
-    #[test]
-    fn a_mesh_that_is_slow_all_over_stretches_the_waits_until_it_is_quick_again() {
-        let congestion = Congestion::new();
-        assert!(after(&congestion, &[2_000, 3_000], 100) > 5.0);
-        assert_eq!(after(&congestion, &[100], 12), 1.0);
+    /// The validator to ask first, for a caller that prefers `home`.
+    pub fn start(&mut self, committee: Committee, home: ValidatorId) -> ValidatorId {
+        let others = committee.everyone() - ValidatorSet::of(home);
+        let away = self.requests_away > 0;
+        self.requests_away = self.requests_away.saturating_sub(1);
+        let elsewhere = if self.mesh_is_strained(committee) {
+            // Nearness hardly matters now. Starting at random spreads the load, and keeps a liar
+            // from pretending that the trouble goes on after it has ended.
+            self.draw(committee.everyone())
+        } else if away {
+            self.choose(others)
+        } else {
+            None
+        };
+        elsewhere.unwrap_or(home)
     }
 
-    #[test]
-    fn slow_answers_stretch_nothing_while_a_fifth_are_quick() {
-        assert!(after(&Congestion::new(), &[250, 9_000, 9_000, 9_000, 9_000], 100) < 1.1);
+    /// One of these validators: the substitute if possible, or else any that has been no trouble.
+    /// The draw spreads a failed validator's clients over all the others.
+    pub fn choose(&mut self, candidates: ValidatorSet) -> Option<ValidatorId> {
+        let untroubled = candidates - self.strained;
+        let substitute = self.substitute.filter(|&substitute| untroubled.contains(substitute));
+        substitute.or_else(|| self.draw(untroubled)).or_else(|| self.draw(candidates))
+    }
+
+    /// How long to wait for a validator before asking another as well.
+    pub fn hedge(&self, committee: Committee) -> Duration {
+        // In an overload the validators queue what they admit, and a copy would only add to that.
+        let usual = self.pace(committee).or((self.convalescence > 0).then_some(PROMPT));
+        usual.map_or(PROMPT, |usual| 2 * usual)
+    }
+
+    /// Whether f + 1 validators have lately been busy or overdue, so that `busy` is believed.
+    pub fn mesh_is_strained(&self, committee: Committee) -> bool {
+        self.strained.len() > committee.faults()
+    }
+
+    pub fn can_afford_retry(&self) -> bool {
+        self.budget >= RETRY_PRICE
+    }
+
+    pub fn pay_for_retry(&mut self) {
+        self.budget = self.budget.saturating_sub(RETRY_PRICE);
+    }
+
+    /// Varies a pause, so that clients that failed together do not all come back together.
+    pub fn jitter(&mut self, pause: Duration) -> Duration {
+        pause.mul_f32(self.rng.random_range(0.5..1.5))
+    }
+
+    /// Notes that a validator kept this submitter waiting for at least so long.
+    pub fn note_wait(&mut self, committee: Committee, validator: ValidatorId, wait: Duration) {
+        if wait > PROMPT {
+            self.slow.insert(validator, wait);
+            self.note_strain(committee, validator);
+        }
+    }
+
+    /// Notes that a validator was busy or overdue.
+    pub fn note_strain(&mut self, committee: Committee, validator: ValidatorId) {
+        self.substitute.take_if(|substitute| *substitute == validator);
+        if !self.mesh_is_strained(committee) {
+            self.strained.insert(validator);
+        }
+        if self.mesh_is_strained(committee) {
+            self.note_trouble_everywhere();
+        }
+    }
+
+    /// Notes that f + 1 validators have let this submitter down. Its preferred validator did no
+    /// worse than the others, and is the best place to be once the trouble is over.
+    pub fn note_trouble_everywhere(&mut self) {
+        (self.convalescence, self.strikes, self.requests_away) = (CONVALESCENCE, 0, 0);
+    }
+
+    /// Notes that a validator gave a verified receipt, and how long it took.
+    pub fn note_receipt(&mut self, committee: Committee, validator: ValidatorId, wait: Duration) {
+        self.budget = FULL_BUDGET.min(self.budget + 1);
+
+        // The mesh has just shown that it is no slower than this.
+        self.slow.retain(|_, slow| {
+            *slow = wait.min(*slow);
+            *slow > PROMPT
+        });
+        self.note_wait(committee, validator, wait);
+    }
+
+    /// Notes that the first validator to be asked gave a prompt receipt, as in a healthy mesh.
+    pub fn note_health(&mut self, validator: ValidatorId) {
+        self.convalescence = self.convalescence.saturating_sub(1);
+        let pardoned = Some(validator).filter(|&validator| self.strained.contains(validator));
+        if let Some(pardoned) = pardoned.or_else(|| self.draw(self.strained)) {
+            self.strained.remove(pardoned);
+        }
+    }
+
+    /// Notes how the caller's preferred validator did, in a request that began there.
+    /// If it did badly, a few requests start elsewhere, twice as many each time.
+    pub fn note_home(&mut self, service: Service) {
+        let others_are_no_better = match service {
+            Service::Prompt => return self.strikes = 0,
+            Service::Busy => self.convalescence > 0 || self.strained.len() > 1,
+            Service::Overdue | Service::Failed => self.convalescence > 0,
+        };
+        self.strikes = MOST_STRIKES.min(self.strikes + 1);
+        let again = self.strikes > 1;
+        self.requests_away = if others_are_no_better {
+            // One request elsewhere is enough to find out whether that is still so.
+            again.into()
+        } else if service == Service::Overdue && !again {
+            // One late receipt is no reason to leave: a missed cutoff is enough to cause it.
+            0
+        } else {
+            let fewest = 1 << (self.strikes - 1);
+            self.rng.random_range(fewest..=2 * fewest)
+        };
+    }
+
+    /// Notes that a validator other than the caller's preferred one gave a prompt receipt.
+    pub fn note_substitute(&mut self, validator: ValidatorId) {
+        self.substitute = Some(validator);
+    }
+
+    /// If the mesh is slow, how long a receipt takes. That is the longest wait that f + 1
+    /// validators have each caused, so at least one honest validator was as slow.
+    fn pace(&self, committee: Committee) -> Option<Duration> {
+        let rank = self.slow.len().checked_sub(committee.faults() + 1)?;
+        let mut waits: Vec<_> = self.slow.values().copied().collect();
+        Some(*waits.select_nth_unstable(rank).1)
+    }
+
+    fn draw(&mut self, validators: ValidatorSet) -> Option<ValidatorId> {
+        let place = (!validators.is_empty()).then(|| self.rng.random_range(0..validators.len()))?;
+        validators.iter().nth(place)
     }
 }

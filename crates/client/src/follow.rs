@@ -1,32 +1,56 @@
 //! Following batches in order, skipping none, whichever servers come and go.
+//!
+//! A follower reads one server's stream. When a batch is overdue it opens more streams beside that
+//! one, and stays with the first to deliver. So a server that withholds batches, or drips them out,
+//! costs one short wait and loses its reader.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
 use tidemark_types::api::BatchReply;
 use tidemark_types::{Epoch, Hash};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
+use crate::read::HEDGE;
 use crate::{BatchStream, Client, Error, Server, unix_ms};
 
-/// A server that has no batch this long after the cutoff may be withholding it, or cut off.
-const OVERDUE: Duration = Duration::from_secs(5);
+/// A healthy mesh has anchored a batch well within this time of its cutoff.
+const OVERDUE: Duration = Duration::from_secs(2);
 
 /// The verified batches from some epoch on: from the anchor log, or from validators if it fails.
 pub struct Follower {
     client: Client,
-    /// The one in use comes first.
-    servers: VecDeque<Server>,
-    stream: Option<BatchStream>,
+    servers: Vec<Server>,
+    /// The server that gave the last batch, as its place in `servers`, and its stream.
+    current: Option<(usize, BatchStream)>,
+    /// The wait for the next batch. It is kept here, so that a cancelled call loses nothing.
+    race: Option<Race>,
     next: Epoch,
     previous: Option<Hash>,
+}
+
+/// The servers that are being asked for one batch.
+struct Race {
+    reading: FuturesUnordered<BoxFuture<'static, (usize, Result<Delivery, Error>)>>,
+    /// The others, in the order in which they will be asked.
+    idle: VecDeque<usize>,
+    failures: usize,
+    widen_at: Instant,
+}
+
+struct Delivery {
+    reply: BatchReply,
+    stream: BatchStream,
 }
 
 impl Client {
     /// Follows batches, starting with the one for `from`.
     pub fn follow(&self, from: Epoch) -> Follower {
-        let servers = self.all_servers().into_iter().cloned().collect();
-        Follower { client: self.clone(), servers, stream: None, next: from, previous: None }
+        let (client, servers) = (self.clone(), self.all_servers().into_iter().cloned().collect());
+        Follower { client, servers, current: None, race: None, next: from, previous: None }
     }
 }
 
@@ -34,35 +58,75 @@ impl Follower {
     /// Waits for the next epoch's batch, for as long as any server answers. After an error or a
     /// cancelled wait it can be called again, and carries on from the same epoch.
     pub async fn next(&mut self) -> Result<BatchReply, Error> {
-        let mut failures = 0;
-        let reply = loop {
-            let until_cutoff = self.client.genesis().cutoff_ms(self.next).saturating_sub(unix_ms());
-            let answer = timeout(Duration::from_millis(until_cutoff) + OVERDUE, self.read()).await;
-            let error = match answer {
-                Ok(Ok(reply)) => break reply,
-                Ok(Err(error)) => Some(error),
-                Err(_) => None,
-            };
-            self.stream = None;
-            self.servers.rotate_left(1);
-            failures = if error.is_some() { failures + 1 } else { 0 };
-            if let Some(error) = error.filter(|_| failures == self.servers.len()) {
-                return Err(error);
-            }
-        };
+        let outcome = self.first_delivery().await;
+        self.race = None;
+        let (server, Delivery { reply, stream }) = outcome?;
         if self.previous.is_some_and(|previous| previous != reply.batch.header.previous) {
-            self.stream = None;
             return Err(Error::Rival(self.next.minus(1)));
         }
+        self.current = Some((server, stream));
         (self.next, self.previous) = (self.next.next(), Some(reply.hash));
         Ok(reply)
     }
 
-    async fn read(&mut self) -> Result<BatchReply, Error> {
-        let stream = match &mut self.stream {
-            Some(stream) => stream,
-            none => none.insert(self.servers[0].stream(self.next).await?),
+    async fn first_delivery(&mut self) -> Result<(usize, Delivery), Error> {
+        let Self { client, servers, current, race, next, .. } = self;
+        let read = |server: usize, stream| -> BoxFuture<'static, _> {
+            let delivery = deliver(client.clone(), servers[server].clone(), stream, *next);
+            Box::pin(async move { (server, delivery.await) })
         };
-        self.client.checked_batch(stream.next().await?, Some(self.next))
+        let race = race.get_or_insert_with(|| {
+            let (first, stream) = current.take().unzip();
+            let first = first.unwrap_or(0);
+            let cutoff_ms = client.genesis().cutoff_ms(*next);
+            let overdue_ms = cutoff_ms.saturating_add(OVERDUE.as_millis() as u64);
+            let until_overdue = Duration::from_millis(overdue_ms.saturating_sub(unix_ms()));
+            Race {
+                reading: [read(first, stream)].into_iter().collect(),
+                idle: (0..servers.len()).filter(|&server| server != first).collect(),
+                failures: 0,
+                widen_at: Instant::now() + until_overdue.max(HEDGE),
+            }
+        });
+        // The anchor log and f + 1 validators, of which one is honest.
+        let enough = client.genesis().committee().faults() + 2;
+        loop {
+            let more = match timeout_at(race.widen_at, race.reading.next()).await {
+                Ok(Some((server, Ok(delivery)))) => return Ok((server, delivery)),
+                Ok(Some((server, Err(error)))) => {
+                    race.idle.push_back(server);
+                    race.failures += 1;
+                    // Once every server has had its chance, the timer alone gives them another.
+                    let replace = race.failures < servers.len();
+                    if !replace && race.reading.is_empty() {
+                        return Err(error);
+                    }
+                    usize::from(replace)
+                }
+                Ok(None) => unreachable!("the race ends when its last reader fails"),
+                Err(_) => {
+                    let lacking = enough.saturating_sub(race.reading.len());
+                    race.widen_at = Instant::now() + if lacking > 0 { HEDGE } else { OVERDUE };
+                    race.reading.len().min(lacking).max(1)
+                }
+            };
+            let joining = race.idle.drain(..more.min(race.idle.len()));
+            race.reading.extend(joining.map(|server| read(server, None)));
+        }
     }
+}
+
+/// Reads and verifies an epoch's batch from a server, on the stream that is open if there is one.
+async fn deliver(
+    client: Client,
+    server: Server,
+    stream: Option<BatchStream>,
+    epoch: Epoch,
+) -> Result<Delivery, Error> {
+    let mut stream = match stream {
+        Some(stream) => stream,
+        None => server.stream(epoch).await?,
+    };
+    let reply = client.checked_batch(stream.next().await?, Some(epoch))?;
+    Ok(Delivery { reply, stream })
 }

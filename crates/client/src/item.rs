@@ -75,11 +75,19 @@ impl<'a> Item<'a> {
         self.settled |= self.receipt.is_some() && self.time_to_do_better(genesis).is_none();
     }
 
-    pub fn into_answer(self) -> Result<Receipt, Failure> {
-        let votes =
-            |refusal: &&Refusal| self.refusals.iter().filter(|r| r.code == refusal.code).count();
-        let commonest = self.refusals.iter().max_by_key(votes);
-        self.receipt
-            .ok_or(commonest.map_or(Failure::Unanswered, |&reason| Failure::Refused(reason)))
+    pub fn into_answer(self, genesis: &Genesis) -> Result<Receipt, Failure> {
+        self.receipt.ok_or_else(|| {
+            commonest(genesis, &self.refusals).map_or(Failure::Unanswered, Failure::Refused)
+        })
     }
+}
+
+/// The reason that was given most often, with the soonest of its retry times. The caller may sleep
+/// for that long, so it is cut to one epoch, in case only liars gave it.
+fn commonest(genesis: &Genesis, refusals: &[Refusal]) -> Option<Refusal> {
+    let given = |code| refusals.iter().filter(move |refusal| refusal.code == code);
+    let reason = *refusals.iter().max_by_key(|refusal| given(refusal.code).count())?;
+    let soonest = given(reason.code).filter_map(|refusal| refusal.retry_after_ms).min();
+    let retry_after_ms = soonest.map(|ms| ms.min(genesis.charter().epoch_ms.into()));
+    Some(Refusal { retry_after_ms, ..reason })
 }

@@ -7,12 +7,12 @@ use futures_util::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use tidemark_types::api::{BatchReply, FateReply, ResultReply};
 use tidemark_types::{Claim, Epoch, Fate, Invalid, ProjectId};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Client, Error, Server};
 
-/// How long a server may keep a reader waiting before the next is asked as well.
-const HEDGE: Duration = Duration::from_millis(500);
+/// How long servers may keep a reader waiting before as many more are asked as well.
+pub(crate) const HEDGE: Duration = Duration::from_millis(500);
 
 impl Client {
     /// An epoch's batch with its results, or none if it is not final yet.
@@ -92,8 +92,9 @@ impl Client {
         Ok(reply)
     }
 
-    /// Asks servers in turn until one has the answer. "Not yet" can't be proved, so it is believed
-    /// only from f + 1, or when nobody is left to ask.
+    /// Asks servers until one has the answer. One that fails is replaced at once, and silence
+    /// doubles the number being asked, at times that no answer can put off. "Not yet" can't be
+    /// proved, so it is believed only from f + 1, or when nobody is left to ask.
     pub(crate) async fn first_answer<'a, T, F: Future<Output = Result<Option<T>, Error>>>(
         &self,
         servers: Vec<&'a Server>,
@@ -102,14 +103,16 @@ impl Client {
         let mut servers = servers.into_iter();
         let mut asking = FuturesUnordered::new();
         let (mut not_yet, mut last_error) = (0, None);
+        let (mut width, mut widen_at) = (1usize, Instant::now() + HEDGE);
         while not_yet <= self.genesis().committee().faults() {
-            asking.extend(servers.next().map(&ask));
-            match timeout(HEDGE, asking.next()).await {
+            let wanted = width - asking.len();
+            asking.extend(servers.by_ref().take(wanted).map(&ask));
+            match timeout_at(widen_at, asking.next()).await {
                 Ok(Some(Ok(Some(answer)))) => return Ok(Some(answer)),
                 Ok(Some(Ok(None))) => not_yet += 1,
                 Ok(Some(Err(error))) => last_error = Some(error),
                 Ok(None) => break,
-                Err(_) => {}
+                Err(_) => (width, widen_at) = (width.saturating_mul(2), widen_at + HEDGE),
             }
         }
         last_error.filter(|_| not_yet == 0).map_or(Ok(None), Err)

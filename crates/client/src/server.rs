@@ -23,7 +23,11 @@ use crate::connection::{Connection, TIMEOUT};
 
 /// Bounds what a hostile server can make us hold. Only a whole batch can honestly be larger.
 const MAX_REPLY_BYTES: usize = 64 << 20;
-/// How slowly such a batch may come.
+/// Bounds a reply to a submit, for each submission in it. A receipt with 100 signatures fits twice.
+const MAX_RECEIPT_BYTES: usize = 64 << 10;
+/// Bounds a failed request's reply, which is a code and a sentence.
+const MAX_PROBLEM_BYTES: usize = 16 << 10;
+/// How slowly a whole batch may come.
 const LEAST_BYTES_A_SECOND: usize = 2 << 20;
 
 /// One validator or anchor log. What it says is passed on **unverified**.
@@ -112,13 +116,13 @@ impl Server {
         Ok(BatchStream { server: self.clone(), body, unread: Bytes::new(), line: Vec::new() })
     }
 
-    /// Posts a `SubmitRequest`. The caller decides how long to wait.
-    pub(crate) async fn submit(&self, json: Bytes) -> Result<Bytes, Error> {
+    /// Posts a `SubmitRequest` of so many submissions. The caller decides how long to wait.
+    pub(crate) async fn submit(&self, json: Bytes, count: usize) -> Result<Bytes, Error> {
         let mut request = Request::new(Full::new(json));
         *request.method_mut() = Method::POST;
         *request.uri_mut() = self.0.submissions.clone();
         request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-        self.read_all(self.exchange(request).await?).await
+        self.read_all(self.exchange(request).await?, count * MAX_RECEIPT_BYTES).await
     }
 
     /// Reads something that exists only once its epoch is final.
@@ -141,7 +145,8 @@ impl Server {
     }
 
     async fn fetch(&self, request: Request<Full<Bytes>>) -> Result<Bytes, Error> {
-        self.in_time(async { self.read_all(self.exchange(request).await?).await }).await?
+        let reply = async { self.read_all(self.exchange(request).await?, MAX_REPLY_BYTES).await };
+        self.in_time(reply).await?
     }
 
     fn get_request(&self, route: &str) -> Result<Request<Full<Bytes>>, Error> {
@@ -158,12 +163,13 @@ impl Server {
         if status.is_success() {
             return Ok(response.into_body());
         }
-        let problem = parse::<Problem>(&self.read_all(response.into_body()).await?);
+        let problem =
+            parse::<Problem>(&self.read_all(response.into_body(), MAX_PROBLEM_BYTES).await?);
         Err(problem.map_or_else(|_| self.unreachable(status), Error::Problem))
     }
 
-    async fn read_all(&self, body: Incoming) -> Result<Bytes, Error> {
-        let body = Limited::new(body, MAX_REPLY_BYTES).collect().await;
+    async fn read_all(&self, body: Incoming, limit: usize) -> Result<Bytes, Error> {
+        let body = Limited::new(body, limit).collect().await;
         Ok(body.map_err(|error| self.failed(&*error))?.to_bytes())
     }
 

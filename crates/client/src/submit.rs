@@ -1,179 +1,132 @@
-//! Getting receipts: sends what [`Failover`] says to, and judges the answers.
+//! Getting receipts: encodes the requests that [`failover`] sends, and judges the answers.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
-use futures_util::future::join_all;
-use futures_util::stream::FuturesUnordered;
+use futures_util::future::{BoxFuture, join_all};
 use tidemark_types::api::{MAX_SUBMISSIONS, SubmitReply, SubmitRequest};
 use tidemark_types::{Receipt, RefusalCode, Submission, ValidatorId, ValidatorSet};
-use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::failover::Failover;
+use crate::failover::{self, Errand, Heard};
 use crate::item::Item;
 use crate::{Client, Error, Failure, Suspects, server};
-
-/// How long requests that lost a race may run on. Servers take many cancellations for an attack.
-const LINGER: Duration = Duration::from_secs(3);
 
 impl Client {
     /// Gets a verified receipt for each submission, or the reason why not.
     ///
-    /// The validators in `first` are all asked at once, and others if need be. One is enough, and
-    /// costs the mesh least. Most callers want [`Submitter::submit`](crate::Submitter::submit).
+    /// `first` names the validator to prefer, which is asked first unless it has lately let this
+    /// submitter down. If it names several they are all asked at once, which costs the mesh more.
+    /// Most callers want [`Submitter::submit`](crate::Submitter::submit).
     pub async fn submit(
         &self,
         submissions: &[Submission],
         first: ValidatorSet,
         suspects: &Suspects,
     ) -> Vec<Result<Receipt, Failure>> {
-        let first = first & self.genesis().committee().everyone();
-        let requests = submissions.chunks(MAX_SUBMISSIONS);
-        let answers = join_all(requests.map(|some| self.submit_request(some, first, suspects)));
-        answers.await.into_iter().flatten().collect()
+        let (genesis, patience) = (self.genesis(), self.options.patience);
+        let first = first & genesis.committee().everyone();
+        let requests = submissions.chunks(MAX_SUBMISSIONS).map(|submissions| async move {
+            let items = submissions.iter().map(Item::new).collect();
+            let mut errand = Submitting { client: self, items, request: None };
+            failover::run(&mut errand, genesis.committee(), first, &suspects.0, patience).await;
+            errand.items.into_iter().map(|item| item.into_answer(genesis))
+        });
+        join_all(requests).await.into_iter().flatten().collect()
+    }
+}
+
+/// As many submissions as fit in one request, on their way to receipts.
+struct Submitting<'a> {
+    client: &'a Client,
+    items: Vec<Item<'a>>,
+    /// The last request that was sent. It is encoded once, however many validators it goes to.
+    request: Option<Request>,
+}
+
+struct Request {
+    /// Which of the items it holds.
+    places: Arc<[usize]>,
+    sole: bool,
+    body: Bytes,
+}
+
+struct Reply {
+    /// Which of the items it is about.
+    places: Arc<[usize]>,
+    body: Result<Bytes, Error>,
+}
+
+impl Errand for Submitting<'_> {
+    type Reply = Reply;
+
+    fn ask(&mut self, validator: ValidatorId, sole: bool) -> BoxFuture<'static, Reply> {
+        let unsettled = self.unsettled().count();
+        let last = self.request.take();
+        let last = last.filter(|last| last.sole == sole && last.places.len() == unsettled);
+        let request = last.unwrap_or_else(|| self.encode(sole));
+        let (places, body) = (request.places.clone(), request.body.clone());
+        self.request = Some(request);
+        let server = self.client.validator(validator).clone();
+        Box::pin(async move { Reply { body: server.submit(body, places.len()).await, places } })
     }
 
-    async fn submit_request(
-        &self,
-        submissions: &[Submission],
-        first: ValidatorSet,
-        suspects: &Suspects,
-    ) -> Vec<Result<Receipt, Failure>> {
-        let genesis = &**self.genesis();
-        let mut now = Instant::now();
-        let give_up_at = now + self.options.patience;
-        let mut items: Vec<_> = submissions.iter().map(Item::new).collect();
-        let (letdowns, congestion) = (*suspects.0.lock(), self.congestion.factor());
-        let mut failover = Failover::new(genesis.committee(), first, letdowns, congestion, now);
-        let mut request = Request::for_unsettled(&items, first.len() == 1);
-        let mut attempts: FuturesUnordered<_> =
-            first.iter().map(|validator| request.send(self, validator)).collect();
-
-        while now < give_up_at && unsettled(&items).next().is_some() {
-            while let Some(validator) = failover.next(now) {
-                // Whoever is asked now is asked because the others are too slow, so must not wait.
-                if !request.sole || unsettled(&items).count() < request.places.len() {
-                    request = Request::for_unsettled(&items, true);
-                }
-                attempts.push(request.send(self, validator));
-            }
-            if attempts.is_empty() && failover.wake_at() >= give_up_at {
-                break;
-            }
-            let cutoffs = items.iter().filter_map(|item| item.time_to_do_better(genesis));
-            let wake_at = cutoffs.fold(failover.wake_at(), |at, left| at.min(now + left));
-            tokio::select! {
-                biased;
-                Some(answer) = attempts.next() => {
-                    let validator = answer.validator;
-                    let taken = self.take_answer(answer, &mut items).await;
-                    let mut letdowns = suspects.0.lock();
-                    letdowns.answered(validator, taken.is_ok());
-                    if taken.is_ok() {
-                        letdowns.silent = letdowns.silent | failover.outrun_by(validator);
-                    }
-                    let Advice { retry_after, busy } = taken.unwrap_or_default();
-                    let now = Instant::now();
-                    failover.answered(validator, retry_after.min(self.options.patience), now);
-                    if busy && let Some(until) = failover.found_busy(validator, now) {
-                        letdowns.swamped_until = Some(until);
-                    }
-                }
-                () = sleep_until(wake_at.min(give_up_at)) => {}
-            }
-            items.iter_mut().for_each(|item| item.settle_for_receipt(genesis));
-            now = Instant::now();
-        }
-
-        if !attempts.is_empty() {
-            tokio::spawn(timeout(LINGER, attempts.count()));
-        }
-        items.into_iter().map(Item::into_answer).collect()
+    async fn take(&mut self, validator: ValidatorId, reply: Reply) -> Heard {
+        self.judge(validator, reply).await.unwrap_or_default()
     }
 
-    /// Applies a validator's answer to the items that it is about. Gives an error if the
-    /// validator is down or dishonest.
-    async fn take_answer(&self, answer: Answer, items: &mut [Item<'_>]) -> Result<Advice, Error> {
-        let Answer { validator, places, reply, took } = answer;
-        let sent: Vec<_> = places.iter().map(|&place| *items[place].submission).collect();
-        let answers = match reply {
+    fn time_wanted(&mut self) -> Duration {
+        let genesis = self.client.genesis();
+        self.items.iter_mut().for_each(|item| item.settle_for_receipt(genesis));
+        let wanted = |place: usize| self.items[place].time_to_do_better(genesis);
+        let wanted = self.unsettled().map(|place| wanted(place).unwrap_or(Duration::MAX));
+        wanted.min().unwrap_or(Duration::ZERO)
+    }
+}
+
+impl Submitting<'_> {
+    fn unsettled(&self) -> impl Iterator<Item = usize> {
+        (0..self.items.len()).filter(|&place| !self.items[place].settled)
+    }
+
+    fn encode(&self, sole: bool) -> Request {
+        let places: Arc<[_]> = self.unsettled().collect();
+        let submissions = places.iter().map(|&place| *self.items[place].submission).collect();
+        let json = serde_json::to_vec(&SubmitRequest { submissions, sole });
+        Request { places, sole, body: json.expect("a request is plain data").into() }
+    }
+
+    /// Applies a validator's reply to the items that it is about. Gives an error if the validator
+    /// is down or dishonest.
+    async fn judge(&mut self, validator: ValidatorId, reply: Reply) -> Result<Heard, Error> {
+        let (Reply { places, body }, genesis) = (reply, self.client.genesis());
+        let sent: Vec<_> = places.iter().map(|&place| *self.items[place].submission).collect();
+        let answers = match body {
             Err(Error::Problem(problem)) => vec![Err(problem); sent.len()],
-            reply => server::parse::<SubmitReply>(&reply?)?.into_answers(&sent)?,
+            body => server::parse::<SubmitReply>(&body?)?.into_answers(&sent)?,
         };
-        let any_receipt = answers.iter().any(Result::is_ok);
+        let receipt = answers.iter().any(Result::is_ok);
         let mut refusals = Vec::new();
         for (&place, answer) in places.iter().zip(answers) {
             match answer {
                 Ok(receipt) => {
-                    self.verify(&receipt).await?;
-                    items[place].add_receipt(self.genesis(), validator, receipt);
+                    self.client.verify(&receipt).await?;
+                    self.items[place].add_receipt(genesis, validator, receipt);
                 }
                 Err(problem) => {
                     let refusal = problem.refusal().ok_or(problem)?;
                     refusals.push(refusal);
-                    items[place].add_refusal(self.genesis(), validator, refusal);
+                    self.items[place].add_refusal(genesis, validator, refusal);
                 }
             }
         }
-        if any_receipt {
-            self.congestion.observe(took);
-        }
+        let refused_as = |code| refusals.iter().any(|refusal| refusal.code == code);
         let retry_ms = refusals.iter().filter_map(|refusal| refusal.retry_after_ms).min();
-        Ok(Advice {
+        Ok(Heard {
+            receipt,
+            busy: refused_as(RefusalCode::Busy),
+            too_early: refused_as(RefusalCode::TooEarly),
             retry_after: Duration::from_millis(retry_ms.unwrap_or(0)),
-            busy: refusals.iter().any(|refusal| refusal.code == RefusalCode::Busy),
         })
     }
-}
-
-/// What a validator's refusals say about asking again.
-#[derive(Default)]
-struct Advice {
-    /// The soonest of their retry times.
-    retry_after: Duration,
-    busy: bool,
-}
-
-struct Answer {
-    validator: ValidatorId,
-    /// Which items it was asked about.
-    places: Arc<[usize]>,
-    reply: Result<Bytes, Error>,
-    took: Duration,
-}
-
-/// A request for some of the items, encoded once however many validators it goes to.
-struct Request {
-    places: Arc<[usize]>,
-    sole: bool,
-    json: Bytes,
-}
-
-impl Request {
-    fn for_unsettled(items: &[Item], sole: bool) -> Self {
-        let places: Arc<[_]> = unsettled(items).collect();
-        let submissions = places.iter().map(|&place| *items[place].submission).collect();
-        let json = serde_json::to_vec(&SubmitRequest { submissions, sole });
-        Self { places, sole, json: json.expect("a request is plain data").into() }
-    }
-
-    /// The future borrows nothing, so that it can be left to linger.
-    fn send(
-        &self,
-        client: &Client,
-        validator: ValidatorId,
-    ) -> impl Future<Output = Answer> + use<> {
-        let (places, json) = (self.places.clone(), self.json.clone());
-        let (server, start) = (client.validator(validator).clone(), Instant::now());
-        async move {
-            let reply = server.submit(json).await;
-            Answer { validator, places, reply, took: start.elapsed() }
-        }
-    }
-}
-
-fn unsettled(items: &[Item]) -> impl Iterator<Item = usize> {
-    (0..items.len()).filter(|&place| !items[place].settled)
 }

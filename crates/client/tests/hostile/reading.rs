@@ -1,6 +1,9 @@
+use std::time::Duration;
+
 use tidemark_client::{Error, Verdict};
 use tidemark_types::api::{BatchReply, FateReply, Problem, RequestCode, ResultReply};
 use tidemark_types::*;
+use tokio::time::timeout;
 
 use crate::mesh::{ANCHOR, Asked, Mesh, Network, Reply, submitter_key};
 
@@ -121,6 +124,38 @@ async fn following_skips_and_repeats_nothing_when_streams_break_or_lie() {
         assert_eq!((reply.epoch, reply.verify(mesh.client.genesis())), (Epoch(epoch), Ok(())));
     }
     assert!(matches!(follower.next().await, Err(Error::Unreachable { .. })), "all streams end");
+}
+
+/// A mesh of 25, in which the anchor log and the first eight validators to be asked all hang.
+fn mesh_that_hangs_nine_times() -> Mesh {
+    Mesh::start(Network::new(25, 300_000), &[], |network, asked| match asked.turn {
+        0..9 => Reply::Hang,
+        _ => honest(network, ON_TIME, asked),
+    })
+}
+
+#[tokio::test]
+async fn servers_that_hang_are_waited_for_together_and_not_in_turn() {
+    let meshes = [mesh_that_hangs_nine_times(), mesh_that_hangs_nine_times()];
+    let mut follower = meshes[0].client.follow(Epoch(0));
+    let both = async { tokio::try_join!(follower.next(), meshes[1].client.batch(Epoch(0))) };
+    timeout(Duration::from_secs(3), both).await.expect("four doublings take 2 s").unwrap();
+
+    let asked = meshes[0].log().len();
+    assert_eq!(follower.next().await.unwrap().epoch, Epoch(1));
+    assert_eq!(meshes[0].log().len(), asked, "it stays with the one that delivered");
+}
+
+#[tokio::test]
+async fn a_follower_that_is_cancelled_again_and_again_still_leaves_servers_that_hang() {
+    let mesh = mesh_that_hangs_nine_times();
+    let mut follower = mesh.client.follow(Epoch(0));
+    for _ in 0..50 {
+        if let Ok(reply) = timeout(Duration::from_millis(100), follower.next()).await {
+            return assert_eq!(reply.unwrap().epoch, Epoch(0));
+        }
+    }
+    panic!("no batch came in 5 s");
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tidemark_client::{Failure, Submitter, Suspects};
+use tidemark_types::api::{Problem, SubmitReply};
 use tidemark_types::*;
 use tokio::time::timeout;
 
@@ -116,6 +117,29 @@ async fn garbage_an_error_page_or_a_short_reply_sends_the_client_on() {
     });
     let (answer, took) = submit_one(&mesh.submitter()).await;
     assert!(answer.is_ok() && took < AT_ONCE, "{answer:?} after {took:?}");
+}
+
+#[tokio::test]
+async fn a_reply_far_longer_than_any_honest_one_is_not_read() {
+    for whole_request in [true, false] {
+        let mesh = Mesh::start(network(4), &[], move |_, _| {
+            let too_late = Problem::from(Refusal::from(RefusalCode::TooLate));
+            let problem = Problem { message: "a".repeat(1 << 20), ..too_late };
+            let mut reply = SubmitReply::default();
+            reply.push(Err(problem.clone()));
+            if whole_request { Reply::problem(&problem) } else { Reply::json(&reply) }
+        });
+        assert_eq!(submit_one(&mesh.submitter()).await.0, Err(Failure::Unanswered));
+    }
+}
+
+#[tokio::test]
+async fn a_liars_retry_time_is_not_passed_on_to_the_caller() {
+    let mesh = Mesh::start(network(4), &[1, 2, 3], |_, asked| {
+        refuse(asked, RefusalCode::Busy.retry_after(u64::MAX))
+    });
+    let one_epoch = RefusalCode::Busy.retry_after(mesh.client.genesis().charter().epoch_ms.into());
+    assert_eq!(submit_one(&mesh.submitter()).await.0, Err(Failure::Refused(one_epoch)));
 }
 
 #[tokio::test]

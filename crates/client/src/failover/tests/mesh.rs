@@ -1,0 +1,213 @@
+//! A model of 25 validators across the world, for the real failover to run against in paused time.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tidemark_types::{Committee, ValidatorId, ValidatorSet};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::Options;
+use crate::experience::Experience;
+use crate::failover::{self, Errand, Heard};
+
+pub const VALIDATORS: u8 = 25;
+pub const EPOCH: Duration = Duration::from_secs(12);
+/// The time between a validator's parcels, for which a submission may have to wait.
+const BEAT_MS: u64 = 40;
+
+/// Round trips in milliseconds between regions. Validator `i` is in region `i` modulo their number.
+static ROUND_TRIPS: LazyLock<Vec<Vec<u64>>> = LazyLock::new(|| {
+    let row = |line: &str| line.split(',').skip(1).map(|ms| ms.parse().unwrap()).collect();
+    include_str!("../../../../../data/world-rtt.csv").lines().skip(1).map(row).collect()
+});
+
+pub fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+pub fn committee() -> Committee {
+    Committee::new(VALIDATORS.into()).unwrap()
+}
+
+fn round_trip(from: ValidatorId, to: ValidatorId) -> Duration {
+    let regions = ROUND_TRIPS.len();
+    ms(ROUND_TRIPS[from.index() % regions][to.index() % regions])
+}
+
+/// One request, as a validator gets it.
+pub struct Visit<'a> {
+    pub validator: ValidatorId,
+    /// The time since the run began.
+    pub at: Duration,
+    pub rng: &'a mut SmallRng,
+}
+
+impl Visit<'_> {
+    pub fn epoch(&self) -> usize {
+        (self.at.as_millis() / EPOCH.as_millis()) as usize
+    }
+
+    /// An honest receipt, when the validators below `down` give no acks.
+    pub fn receipt(&mut self, down: u8, extra: Duration) -> Response {
+        let up = (down..VALIDATORS).map(|peer| round_trip(self.validator, ValidatorId(peer)));
+        let mut acks: Vec<_> = up.collect();
+        acks.sort_unstable();
+        let beat = ms(self.rng.random_range(0..BEAT_MS));
+        Response::Receipt(beat + acks[committee().quorum() - 1] + extra)
+    }
+}
+
+/// What a validator does with a request.
+#[derive(Clone, Copy)]
+pub enum Response {
+    /// It packs the request, and answers after this long.
+    Receipt(Duration),
+    Busy,
+    /// It refuses for another reason, and names this retry time.
+    Refusal(Duration),
+    Hang,
+}
+
+/// What became of one request.
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    pub home: ValidatorId,
+    pub asked: Vec<ValidatorId>,
+    /// How many validators packed it.
+    pub packed: usize,
+    /// The wait for its receipt, if it got one.
+    pub wait: Option<Duration>,
+}
+
+type Script = dyn FnMut(&mut Visit) -> Response + Send;
+
+/// Validators that answer as a script tells them to.
+#[derive(Clone)]
+pub struct Mesh {
+    script: Arc<Mutex<(SmallRng, Box<Script>)>>,
+    started_at: Instant,
+}
+
+impl Mesh {
+    pub fn new(script: impl FnMut(&mut Visit) -> Response + Send + 'static) -> Self {
+        let script: Box<Script> = Box::new(script);
+        let script = Arc::new(Mutex::new((SmallRng::seed_from_u64(0), script)));
+        Self { script, started_at: Instant::now() }
+    }
+
+    /// Makes one request, as a client that is next to `home`.
+    pub async fn request(&self, home: ValidatorId, experience: &Arc<Mutex<Experience>>) -> Record {
+        let record = Record { home, ..Record::default() };
+        let mut request = Request { mesh: self, started_at: Instant::now(), record };
+        let (first, patience) = (ValidatorSet::of(home), Options::default().patience);
+        failover::run(&mut request, committee(), first, experience, patience).await;
+        request.record
+    }
+
+    /// Has independent submitters each make a request at some moment of each epoch, and gives the
+    /// records by epoch. Their homes are as uneven as the benchmark's: validator 0 is the busiest.
+    pub async fn load(&self, submitters: u64, epochs: u32) -> Vec<Vec<Record>> {
+        let homes = WeightedIndex::new((1..=VALIDATORS).map(|rank| 1.0 / f64::from(rank))).unwrap();
+        let mut rng = SmallRng::seed_from_u64(1);
+        let mut by_epoch: Vec<_> = (0..epochs).map(|_| Vec::new()).collect();
+        for seed in 0..submitters {
+            let home = ValidatorId(homes.sample(&mut rng) as u8);
+            let experience = Arc::new(Mutex::new(Experience::with_seed(seed)));
+            for (epoch, requests) in (0..).zip(&mut by_epoch) {
+                let due = self.started_at + epoch * EPOCH + EPOCH.mul_f32(rng.random());
+                let (mesh, experience) = (self.clone(), experience.clone());
+                requests.push(tokio::spawn(async move {
+                    sleep_until(due).await;
+                    mesh.request(home, &experience).await
+                }));
+            }
+        }
+        let mut records = Vec::new();
+        for requests in by_epoch {
+            records.push(join_all(requests).await.into_iter().map(Result::unwrap).collect());
+        }
+        records
+    }
+}
+
+struct Request<'a> {
+    mesh: &'a Mesh,
+    started_at: Instant,
+    record: Record,
+}
+
+impl Errand for Request<'_> {
+    type Reply = Heard;
+
+    fn ask(&mut self, validator: ValidatorId, _: bool) -> BoxFuture<'static, Heard> {
+        let (rng, script) = &mut *self.mesh.script.lock();
+        let response = script(&mut Visit { validator, at: self.mesh.started_at.elapsed(), rng });
+        self.record.asked.push(validator);
+        let failure = Heard::default();
+        let (work, heard) = match response {
+            Response::Receipt(work) => (work, Heard { receipt: true, ..failure }),
+            Response::Busy => (ms(0), Heard { busy: true, retry_after: ms(500), ..failure }),
+            Response::Refusal(retry_after) => (ms(0), Heard { retry_after, ..failure }),
+            Response::Hang => return Box::pin(std::future::pending()),
+        };
+        self.record.packed += usize::from(heard.receipt);
+        let wait = round_trip(self.record.home, validator) + work;
+        Box::pin(async move {
+            sleep(wait).await;
+            heard
+        })
+    }
+
+    async fn take(&mut self, _: ValidatorId, heard: Heard) -> Heard {
+        self.record.wait = heard.receipt.then(|| self.started_at.elapsed());
+        heard
+    }
+
+    fn time_wanted(&mut self) -> Duration {
+        if self.record.wait.is_some() { Duration::ZERO } else { Duration::MAX }
+    }
+}
+
+/// What a set of requests got, and what they cost the mesh.
+#[derive(Debug)]
+pub struct Figures {
+    /// The share that got a receipt.
+    pub receipted: f64,
+    /// Validators asked, for each request.
+    pub asked: f64,
+    /// Validators that packed it, for each request that got a receipt.
+    pub packed: f64,
+    /// Waits for a receipt. A request that got none counts as having waited for ever.
+    pub p99: Duration,
+    pub worst: Duration,
+}
+
+impl Figures {
+    pub fn of<'a>(records: impl IntoIterator<Item = &'a Record>) -> Self {
+        let records: Vec<_> = records.into_iter().collect();
+        let total = |of: fn(&Record) -> usize| records.iter().map(|&r| of(r) as f64).sum::<f64>();
+        let (count, receipts) = (total(|_| 1), total(|record| record.wait.is_some().into()));
+        let mut waits: Vec<_> = records.iter().map(|r| r.wait.unwrap_or(Duration::MAX)).collect();
+        waits.sort_unstable();
+        Self {
+            receipted: receipts / count,
+            asked: total(|record| record.asked.len()) / count,
+            packed: total(|record| record.packed) / receipts,
+            p99: waits[waits.len() * 99 / 100],
+            worst: waits[waits.len() - 1],
+        }
+    }
+
+    /// The figures of each epoch, which are also printed.
+    pub fn by_epoch(records: &[Vec<Record>]) -> Vec<Self> {
+        let figures: Vec<_> = records.iter().map(Self::of).collect();
+        (0..).zip(&figures).for_each(|(epoch, figures)| println!("{epoch:2} {figures:.2?}"));
+        figures
+    }
+}
