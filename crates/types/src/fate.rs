@@ -53,21 +53,30 @@ impl FateProof {
 
     /// The claim's fate, if this batch lists it.
     pub fn read(&self, claim: &Claim) -> Result<Option<Fate>, Invalid> {
-        let header: &BatchHeader = &self.batch.header;
-        let Some(entry) = header.entry(claim, &self.entries)? else { return Ok(None) };
+        Fate::in_batch(&self.batch.header, claim, &self.entries, &self.results)
+    }
+}
+
+impl Fate {
+    /// The claim's fate, if the batch with this header lists it.
+    pub(crate) fn in_batch(
+        header: &BatchHeader,
+        claim: &Claim,
+        entries: &RangeProof<Entry>,
+        results: &RangeProof<ProjectResult>,
+    ) -> Result<Option<Self>, Invalid> {
+        let Some(entry) = header.entry(claim, entries)? else { return Ok(None) };
         Ok(Some(match entry.listing {
             Listing::Late => Fate::Late,
             Listing::Conflict => Fate::Conflict,
-            Listing::Counted => match header.result(claim.project, &self.results)?.hash {
+            Listing::Counted => match header.result(claim.project, results)?.hash {
                 Some(hash) if hash == claim.hash => Fate::Backed,
                 Some(_) => Fate::Outvoted,
                 None => Fate::NoConsensus,
             },
         }))
     }
-}
 
-impl Fate {
     /// The fate that proofs from consecutive batches establish, starting with the claim's own epoch.
     /// Proofs that stop short of both a listing and the end of the late window establish `Pending`.
     pub fn verify(genesis: &Genesis, claim: &Claim, proofs: &[FateProof]) -> Result<Self, Invalid> {

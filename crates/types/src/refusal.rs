@@ -43,6 +43,8 @@ busy_reasons! {
     WastedWork = "wasted_work",
     /// The request waited too long behind other readers.
     Readers = "readers",
+    /// The protocol has just said that too many submissions wait, and as many still do.
+    AtTheDoor = "at_the_door",
     /// The queue to the thread that runs the protocol is full, or the server is stopping.
     QueueFull = "queue_full",
     /// As many submissions await receipts as the mesh is acknowledging promptly.

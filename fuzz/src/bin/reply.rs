@@ -7,9 +7,10 @@ use tidemark_fuzz::mesh::{SAMPLE, batches};
 use tidemark_fuzz::network::{GENESIS, submission};
 use tidemark_fuzz::{json, sow, to_json};
 use tidemark_types::api::{
-    AnchorStatus, BatchReply, EntriesReply, FateReply, Problem, ResultReply, Status, SubmitReply,
+    AnchorStatus, BatchReply, ClaimProof, CompactReply, EntriesReply, FateReply, OutcomesReply,
+    Problem, Proved, ResultReply, Status, SubmitReply,
 };
-use tidemark_types::{Epoch, Fate, FateProof, RefusalCode, SignedHeader};
+use tidemark_types::{Epoch, Fate, FateProof, RefusalCode, SignedHeader, decode, encode};
 
 fuzz_target!(init: sow("reply", seeds()), |bytes: &[u8]| {
     let sent = submission(Epoch(0), 0);
@@ -19,6 +20,17 @@ fuzz_target!(init: sow("reply", seeds()), |bytes: &[u8]| {
         for receipt in receipts.filter(|receipt| receipt.verify(&GENESIS).is_ok()) {
             assert_eq!(receipt.deadline(), Epoch(0));
         }
+    }
+    if let Ok(reply) = decode::<CompactReply>(bytes) {
+        let receipts = reply.into_answers(&[sent; 2]).into_iter().flatten().flatten();
+        for receipt in receipts.filter(|receipt| receipt.verify(&GENESIS).is_ok()) {
+            assert_eq!(receipt.deadline(), Epoch(0));
+        }
+    }
+    if let Ok(reply) = decode::<OutcomesReply>(bytes)
+        && reply.batches.iter().all(|batch| batch.verify(&GENESIS).is_ok())
+    {
+        assert_ne!(reply.read(&GENESIS, &[sent.claim]), Ok(vec![Proved::Settled(Fate::Absent)]));
     }
     if let Some(reply) = json::<BatchReply>(bytes).filter(|reply| reply.verify(&GENESIS).is_ok()) {
         let real = &batches()[reply.epoch.0 as usize];
@@ -41,7 +53,7 @@ fuzz_target!(init: sow("reply", seeds()), |bytes: &[u8]| {
     let _ = serde_json::from_slice::<AnchorStatus>(bytes);
 });
 
-fn seeds() -> [Vec<u8>; 6] {
+fn seeds() -> [Vec<u8>; 8] {
     let (batch, claim) = (&batches()[0], submission(Epoch(0), 0).claim);
     let signed = || SignedHeader::clone(&batch.signed);
     let problem = Problem::from(RefusalCode::Busy.retry_after(400));
@@ -51,12 +63,21 @@ fn seeds() -> [Vec<u8>; 6] {
     submitted.push(Err(problem.clone()));
     let proof = batch.prove_result(claim.project);
     let proofs = FateProof::new(batch, &claim).into_iter().collect();
+    let receipt = SAMPLE.receipts.iter().find(|receipt| *receipt.claim() == claim).cloned();
+    let answer = receipt.ok_or(RefusalCode::Busy.into());
+    let listing = ClaimProof::new(batch, &claim).into_iter().map(|(proof, _)| proof).collect();
     [
+        encode(&CompactReply::new(&[submission(Epoch(0), 0); 2], vec![answer; 2])),
+        encode(&OutcomesReply { batches: vec![batch.signed.clone()], proofs: vec![listing] }),
         to_json(&submitted),
         to_json(&BatchReply::new(signed(), Some(batch.results.to_vec()))),
         to_json(&ResultReply { result: batch.results[0], batch: signed(), proof }),
         to_json(&FateReply { fate: Fate::Conflict, held: false, proofs }),
-        to_json(&EntriesReply { total: 2, offset: 0, entries: batch.entries.range(0..2).collect() }),
+        to_json(&EntriesReply {
+            total: 2,
+            offset: 0,
+            entries: batch.entries.range(0..2).collect(),
+        }),
         to_json(&problem),
     ]
 }

@@ -3,17 +3,24 @@
 //! Nothing here is signed as such. A reply carries the signed things that prove it, and what it says
 //! beside them is a convenience that a careful client checks or ignores.
 
+mod compact;
+mod outcomes;
 mod problem;
 mod read;
 mod status;
 mod submit;
 
+pub use compact::CompactReply;
+pub use outcomes::{ClaimProof, MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
 pub use problem::{Code, Problem, RequestCode};
 pub use read::{
     AnchorReply, BatchReply, EntriesReply, FateReply, MAX_OFFER_BYTES, Offer, ResultReply, Rival,
 };
 pub use status::{AnchorStatus, EpochSummary, PeerStatus, State, Status};
 pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
+
+/// The content type with which a request is sent, and so answered, in the binary encoding.
+pub const BINARY: &str = "application/x-borsh";
 
 /// Gives a plain data type its JSON form and its schema.
 macro_rules! json {

@@ -17,6 +17,7 @@ pub const MAX_SUBMISSIONS: usize = 256;
 
 json! {
     /// Submissions for one validator. Sending any of them again, anywhere, is always safe.
+    #[derive(BorshSerialize, BorshDeserialize)]
     pub struct SubmitRequest {
         /// The submissions.
         #[schema(max_items = 256)]

@@ -1,0 +1,107 @@
+//! The binary reply to a submission, which is about half the size of the JSON one.
+//!
+//! A busy validator sends a thousand of these a second, on the same uplink as its lane. So a reply
+//! leaves out what the client sent, and says nothing twice.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    AckedParcel, Entry, Hash, Invalid, RangeProof, Receipt, Refusal, RefusalCode, Signature,
+    SignedHeader, Submission,
+};
+
+/// What became of each submission in a request.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CompactReply {
+    parcels: Vec<Arc<AckedParcel>>,
+    outcomes: Vec<CompactOutcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum CompactOutcome {
+    Acked {
+        /// The parcel's place in `parcels`.
+        parcel: u16,
+        index: u32,
+        /// The Merkle path is these hashes, and then the last `shared` of the path before it in the
+        /// reply. Submissions that are sent together are packed together, so most of it is shared.
+        path: Vec<Hash>,
+        shared: u8,
+        /// The signature that was packed, if the claim was signed twice and it is the other one.
+        signature: Option<Signature>,
+    },
+    Listed {
+        proof: RangeProof<Entry>,
+        batch: Arc<SignedHeader>,
+    },
+    Refused {
+        code: RefusalCode,
+        retry_after_ms: Option<u64>,
+    },
+}
+
+impl CompactReply {
+    /// The reply that gives these answers to the submissions that were `sent`.
+    pub fn new(sent: &[Submission], answers: Vec<Result<Receipt, Refusal>>) -> Self {
+        let (mut parcels, mut last_path) = (Vec::<Arc<AckedParcel>>::new(), Vec::new());
+        let shorten = |(sent, answer): (&Submission, Result<Receipt, Refusal>)| match answer {
+            Ok(Receipt::Acked { submission, index, path, parcel }) => {
+                let known = parcels.iter().position(|other| other.header == parcel.header);
+                let place = known.unwrap_or_else(|| {
+                    parcels.push(parcel);
+                    parcels.len() - 1
+                });
+                let from_the_root = path.iter().rev().zip(last_path.iter().rev());
+                let shared = from_the_root.take_while(|(ours, last)| ours == last).count();
+                last_path = path;
+                CompactOutcome::Acked {
+                    parcel: place as u16,
+                    index,
+                    path: last_path[..last_path.len() - shared].to_vec(),
+                    shared: shared as u8,
+                    signature: Some(submission.signature).filter(|&it| it != sent.signature),
+                }
+            }
+            Ok(Receipt::Listed { proof, batch, .. }) => CompactOutcome::Listed { proof, batch },
+            Err(Refusal { code, retry_after_ms, .. }) => {
+                CompactOutcome::Refused { code, retry_after_ms }
+            }
+        };
+        let outcomes = sent.iter().zip(answers).map(shorten).collect();
+        Self { parcels, outcomes }
+    }
+
+    /// A self-contained receipt or a refusal for each submission that was `sent`. Each receipt
+    /// names the claim that was sent, and has yet to be verified.
+    pub fn into_answers(
+        self,
+        sent: &[Submission],
+    ) -> Result<Vec<Result<Receipt, Refusal>>, Invalid> {
+        if self.outcomes.len() != sent.len() {
+            return Err(Invalid::Coverage);
+        }
+        let mut last_path = Vec::new();
+        let restore = |(outcome, sent): (_, &Submission)| {
+            Ok(match outcome {
+                CompactOutcome::Acked { parcel, index, mut path, shared, signature } => {
+                    let from = last_path.len().checked_sub(shared.into());
+                    path.extend_from_slice(&last_path[from.ok_or(Invalid::Encoding)?..]);
+                    last_path.clone_from(&path);
+                    let parcel = self.parcels.get(usize::from(parcel)).ok_or(Invalid::Encoding)?;
+                    let signature = signature.unwrap_or(sent.signature);
+                    let submission = Submission { signature, ..*sent };
+                    Ok(Receipt::Acked { submission, index, path, parcel: parcel.clone() })
+                }
+                CompactOutcome::Listed { proof, batch } => {
+                    Ok(Receipt::Listed { claim: sent.claim, proof, batch })
+                }
+                CompactOutcome::Refused { code, retry_after_ms } => {
+                    Err(Refusal { retry_after_ms, ..code.into() })
+                }
+            })
+        };
+        self.outcomes.into_iter().zip(sent).map(restore).collect()
+    }
+}
