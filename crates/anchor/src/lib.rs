@@ -9,9 +9,12 @@ mod config;
 mod log;
 mod routes;
 
+use std::sync::Arc;
+
 use anyhow::anyhow;
 pub use config::Config;
 use tidemark_http::Limits;
+use tidemark_types::BusyReason;
 use tidemark_types::api::MAX_OFFER_BYTES;
 use tidemark_types::files::read_genesis;
 use tokio::sync::mpsc;
@@ -30,14 +33,12 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
     tracing::info!(%address, next = log.next().0, "the anchor log is listening");
 
     let (failure, mut failed) = mpsc::channel(1);
-    let limits = Limits {
-        body_bytes: MAX_OFFER_BYTES,
-        held_bytes: 1 << 30,
-        turn_bytes: 1 << 20,
-        ..Limits::default()
-    };
+    let limits = Limits { body_bytes: MAX_OFFER_BYTES, turn_bytes: 1 << 20, ..Limits::default() };
+    let busy = Arc::<routes::BusyCounts>::default();
+    let router = routes::router(log, busy.clone(), failure);
+    let count_busy = move |reason: BusyReason| *busy.lock().entry(reason.name()).or_default() += 1;
     tokio::select! {
-        () = tidemark_http::serve(listener, routes::router(log, failure), limits, stop) => Ok(()),
+        () = tidemark_http::serve(listener, router, limits, count_busy, stop) => Ok(()),
         Some(error) = failed.recv() => Err(error.into()),
     }
 }

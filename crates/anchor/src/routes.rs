@@ -1,33 +1,43 @@
 //! The anchor log's HTTP API.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::Bytes;
 use axum::extract::State;
-use tidemark_http::{Json, Pool, Reader, Result, Source, malformed};
+use axum::{Extension, Router};
+use parking_lot::Mutex;
+use tidemark_http::{Account, Json, Pool, Reader, Result, Source, malformed};
 use tidemark_types::api::{AnchorReply, AnchorStatus, Offer, Problem, RequestCode, Rival};
-use tidemark_types::{Epoch, Genesis, RefusalCode};
+use tidemark_types::{BusyReason, Epoch, Genesis};
 use tokio::sync::{mpsc, watch};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::log::{Log, Rejection};
 
+/// How many requests were refused as `busy`, by the reason's name.
+pub type BusyCounts = Mutex<BTreeMap<&'static str, u64>>;
+
 struct Service {
     log: Arc<Log>,
     reader: Arc<Reader>,
     /// Apart from the readers' pool, so that no amount of reading delays anchoring.
     offers: Pool,
+    busy: Arc<BusyCounts>,
     failure: mpsc::Sender<tidemark_store::Error>,
 }
 
 /// Every route. A failure of the disk, after which the process must stop, is sent to `failure`.
-pub fn router(log: Log, failure: mpsc::Sender<tidemark_store::Error>) -> Router {
+pub fn router(
+    log: Log,
+    busy: Arc<BusyCounts>,
+    failure: mpsc::Sender<tidemark_store::Error>,
+) -> Router {
     let log = Arc::new(log);
     let reader = Reader::new(Batches(log.clone()));
-    let service = Service { log, reader: reader.clone(), offers: Pool::new(4), failure };
+    let service = Service { log, reader: reader.clone(), offers: Pool::new(2), busy, failure };
     let routes = OpenApiRouter::new()
         .routes(routes!(offer))
         .routes(routes!(rivals))
@@ -91,8 +101,8 @@ impl Service {
                 self.explain(Rejection::Stopped)
             }
             Rejection::Stopped => {
-                Problem::new(RefusalCode::Busy, "The anchor log is stopping; offer again later.")
-                    .retry_after(1000)
+                let message = "The anchor log is stopping; offer again later.".into();
+                Problem { message, ..BusyReason::QueueFull.retry_after(1000).into() }
             }
         }
     }
@@ -111,14 +121,18 @@ impl Service {
         (status = "default", description = "`invalid_batch`, `out_of_order` or `rival`.", body = Problem),
     ),
 )]
-async fn offer(State(service): State<Arc<Service>>, body: Bytes) -> Result<Json> {
+async fn offer(
+    State(service): State<Arc<Service>>,
+    Extension(account): Extension<Account>,
+    body: Bytes,
+) -> Result<Json> {
     let this = service.clone();
     let take = move || {
         let offers: Vec<Offer> = tidemark_types::decode(&body).map_err(malformed)?;
         this.log.offer(&offers).map_err(|rejection| this.explain(rejection))?;
         Ok(Json::of(&AnchorReply { next: this.log.next() }))
     };
-    service.offers.run(take).await
+    service.offers.run(&account, take).await
 }
 
 /// The batches that a quorum signed and the log rejected. There should never be one.
@@ -126,9 +140,16 @@ async fn offer(State(service): State<Arc<Service>>, body: Bytes) -> Result<Json>
     (status = 200, description = "The rivals, oldest first.", body = Vec<Rival>),
     (status = "default", description = "`busy` or `unreadable`.", body = Problem),
 ))]
-async fn rivals(State(service): State<Arc<Service>>) -> Result<Json> {
+async fn rivals(
+    State(service): State<Arc<Service>>,
+    Extension(account): Extension<Account>,
+) -> Result<Json> {
     let log = service.log.clone();
-    service.reader.pool.run(move || Ok(Json::of(&log.rivals().map_err(unreadable)?))).await
+    service
+        .reader
+        .pool
+        .run(&account, move || Ok(Json::of(&log.rivals().map_err(unreadable)?)))
+        .await
 }
 
 /// Where the log stands.
@@ -159,8 +180,14 @@ async fn metrics(State(service): State<Arc<Service>>) -> String {
         ("tidemark_anchor_log_rivals", "Rival batches on record.", log.rival_count()),
         ("tidemark_anchor_log_bytes", "The size of the anchored batches on disk.", log.bytes()),
     ];
-    gauges.iter().fold(String::new(), |mut text, (name, help, value)| {
+    let mut text = String::new();
+    for (name, help, value) in gauges {
         let _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} gauge\n{name} {value}");
-        text
-    })
+    }
+    let name = "tidemark_anchor_log_busy_total";
+    let _ = writeln!(text, "# HELP {name} Requests refused as busy.\n# TYPE {name} counter");
+    for (reason, count) in service.busy.lock().iter() {
+        let _ = writeln!(text, "{name}{{reason=\"{reason}\"}} {count}");
+    }
+    text
 }

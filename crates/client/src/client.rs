@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use quick_cache::sync::Cache;
-use tidemark_types::{Epoch, Genesis, Hash, Invalid, Receipt, ValidatorId};
+use tidemark_types::{Epoch, Genesis, Hash, Invalid, Receipt, SignedHeader, ValidatorId};
 
 use crate::{Directory, Error, Server};
 
@@ -99,6 +99,12 @@ impl Client {
             Receipt::Listed { batch, .. } => Hash::tagged("listed", batch),
         };
         self.verified.get_or_insert_async(&key, async { receipt.verify(&self.genesis) }).await
+    }
+
+    /// Verifies the signatures on a batch's header, unless these very ones have been verified.
+    pub(crate) async fn verify_header(&self, batch: &SignedHeader) -> Result<(), Invalid> {
+        let key = Hash::tagged("listed", batch);
+        self.verified.get_or_insert_async(&key, async { batch.verify(&self.genesis) }).await
     }
 }
 

@@ -26,6 +26,7 @@ mod experience;
 mod failover;
 mod follow;
 mod item;
+mod outcomes;
 mod promise;
 mod read;
 mod server;

@@ -13,7 +13,7 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Uri};
 use serde::de::DeserializeOwned;
 use tidemark_types::api::{
-    AnchorReply, AnchorStatus, BatchReply, Offer, Problem, RequestCode, Status,
+    AnchorReply, AnchorStatus, BINARY, BatchReply, Offer, Problem, RequestCode, Status,
 };
 use tidemark_types::{Epoch, Invalid, SignedHeader, encode};
 use tokio::time::timeout;
@@ -117,12 +117,23 @@ impl Server {
     }
 
     /// Posts a `SubmitRequest` of so many submissions. The caller decides how long to wait.
-    pub(crate) async fn submit(&self, json: Bytes, count: usize) -> Result<Bytes, Error> {
-        let mut request = Request::new(Full::new(json));
+    pub(crate) async fn submit(&self, body: Bytes, count: usize) -> Result<Bytes, Error> {
+        let mut request = Request::new(Full::new(body));
         *request.method_mut() = Method::POST;
         *request.uri_mut() = self.0.submissions.clone();
-        request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
         self.read_all(self.exchange(request).await?, count * MAX_RECEIPT_BYTES).await
+    }
+
+    /// Posts an `OutcomesRequest` in the binary encoding, and waits this long for the reply.
+    pub(crate) async fn outcomes(&self, body: Bytes, patience: Duration) -> Result<Bytes, Error> {
+        /// More than 64 claims take, with proofs from every batch of the longest late window.
+        const MAX_PROOF_BYTES: usize = 4 << 20;
+        let mut request = self.get_request("outcomes")?;
+        (*request.method_mut(), *request.body_mut()) = (Method::POST, Full::new(body));
+        request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        let reply = async { self.read_all(self.exchange(request).await?, MAX_PROOF_BYTES).await };
+        timeout(patience, reply).await.map_err(|_| self.unreachable("it timed out"))?
     }
 
     /// Reads something that exists only once its epoch is final.

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all};
-use tidemark_types::api::{MAX_SUBMISSIONS, SubmitReply, SubmitRequest};
-use tidemark_types::{Receipt, RefusalCode, Submission, ValidatorId, ValidatorSet};
+use tidemark_types::api::{CompactReply, MAX_SUBMISSIONS, SubmitRequest};
+use tidemark_types::{Receipt, RefusalCode, Submission, ValidatorId, ValidatorSet, decode, encode};
 
 use crate::failover::{self, Errand, Heard};
 use crate::item::Item;
-use crate::{Client, Error, Failure, Suspects, server};
+use crate::{Client, Error, Failure, Suspects};
 
 impl Client {
     /// Gets a verified receipt for each submission, or the reason why not.
@@ -92,8 +92,7 @@ impl Submitting<'_> {
     fn encode(&self, sole: bool) -> Request {
         let places: Arc<[_]> = self.unsettled().collect();
         let submissions = places.iter().map(|&place| *self.items[place].submission).collect();
-        let json = serde_json::to_vec(&SubmitRequest { submissions, sole });
-        Request { places, sole, body: json.expect("a request is plain data").into() }
+        Request { places, sole, body: encode(&SubmitRequest { submissions, sole }).into() }
     }
 
     /// Applies a validator's reply to the items that it is about. Gives an error if the validator
@@ -102,8 +101,10 @@ impl Submitting<'_> {
         let (Reply { places, body }, genesis) = (reply, self.client.genesis());
         let sent: Vec<_> = places.iter().map(|&place| *self.items[place].submission).collect();
         let answers = match body {
-            Err(Error::Problem(problem)) => vec![Err(problem); sent.len()],
-            body => server::parse::<SubmitReply>(&body?)?.into_answers(&sent)?,
+            Err(Error::Problem(problem)) => {
+                vec![Err(problem.refusal().ok_or(problem)?); sent.len()]
+            }
+            body => decode::<CompactReply>(&body?)?.into_answers(&sent)?,
         };
         let receipt = answers.iter().any(Result::is_ok);
         let mut refusals = Vec::new();
@@ -113,8 +114,7 @@ impl Submitting<'_> {
                     self.client.verify(&receipt).await?;
                     self.items[place].add_receipt(genesis, validator, receipt);
                 }
-                Err(problem) => {
-                    let refusal = problem.refusal().ok_or(problem)?;
+                Err(refusal) => {
                     refusals.push(refusal);
                     self.items[place].add_refusal(genesis, validator, refusal);
                 }

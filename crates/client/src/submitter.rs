@@ -1,5 +1,5 @@
 use tidemark_types::{
-    Claim, Epoch, Hash, ProjectId, Receipt, SecretKey, Submission, SubmitterId, ValidatorId,
+    Claim, Epoch, Fate, Hash, ProjectId, Receipt, SecretKey, Submission, SubmitterId, ValidatorId,
     ValidatorSet,
 };
 
@@ -44,5 +44,10 @@ impl Submitter {
     /// Gets a verified receipt for each submission, or the reason why not. Sending again is safe.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Result<Receipt, Failure>> {
         self.client.submit(submissions, ValidatorSet::of(self.first), &self.suspects).await
+    }
+
+    /// Waits for the proved fate of each submission. See [`Client::outcomes`].
+    pub async fn outcomes(&self, claims: &[Claim]) -> Result<Vec<Fate>, Error> {
+        self.client.outcomes(claims, self.first).await
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use axum::Extension;
 use axum::extract::State;
 use serde::Deserialize;
 use tidemark_types::api::{BatchReply, Offer, Problem, RequestCode, ResultReply};
@@ -12,7 +13,8 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::{Cache, Json, Path, Pool, Query, Result, stream};
+use crate::cache::Cache;
+use crate::{Account, Json, Path, Pool, Query, Result, stream};
 
 /// The least that a client is told to wait for a batch.
 const POLL_MS: u64 = 250;
@@ -79,14 +81,19 @@ impl Reader {
         Ok(Json::of(&BatchReply::new(batch, with_results.then_some(results))))
     }
 
-    pub(crate) async fn batch(self: &Arc<Self>, epoch: Epoch, results: bool) -> Result<Json> {
+    pub(crate) async fn batch(
+        self: &Arc<Self>,
+        account: &Account,
+        epoch: Epoch,
+        results: bool,
+    ) -> Result<Json> {
         self.require(epoch)?;
         let this = self.clone();
         let write = move || this.write(epoch, results);
         if epoch.next() == *self.next().borrow() {
-            self.newest.get((epoch, results), self.newest_pool.run(write)).await
+            self.newest.get((epoch, results), self.newest_pool.run(account, write)).await
         } else {
-            self.pool.run(write).await
+            self.pool.run(account, write).await
         }
     }
 }
@@ -120,11 +127,14 @@ impl Detail {
     (status = 200, description = "The genesis file.", body = Charter),
     (status = "default", description = "`busy`.", body = Problem),
 ))]
-async fn genesis(State(reader): State<Arc<Reader>>) -> Result<Json> {
+async fn genesis(
+    State(reader): State<Arc<Reader>>,
+    Extension(account): Extension<Account>,
+) -> Result<Json> {
     let this = reader.clone();
     let write =
         move || Ok(this.genesis.get_or_init(|| Json::of(this.source.genesis().charter())).clone());
-    reader.pool.run(write).await
+    reader.pool.run(&account, write).await
 }
 
 /// The latest batch that this server has.
@@ -134,11 +144,12 @@ async fn genesis(State(reader): State<Arc<Reader>>) -> Result<Json> {
 ))]
 async fn latest_batch(
     State(reader): State<Arc<Reader>>,
+    Extension(account): Extension<Account>,
     Query(detail): Query<Detail>,
 ) -> Result<Json> {
     reader.source.vouch()?;
     let epoch = reader.next().borrow().minus(1);
-    reader.batch(epoch, detail.results()).await
+    reader.batch(&account, epoch, detail.results()).await
 }
 
 /// One epoch's batch.
@@ -148,10 +159,11 @@ async fn latest_batch(
 ))]
 async fn batch(
     State(reader): State<Arc<Reader>>,
+    Extension(account): Extension<Account>,
     Path(epoch): Path<Epoch>,
     Query(detail): Query<Detail>,
 ) -> Result<Json> {
-    reader.batch(epoch, detail.results()).await
+    reader.batch(&account, epoch, detail.results()).await
 }
 
 /// One project's result, with its proof.
@@ -168,6 +180,7 @@ async fn batch(
 )]
 async fn result(
     State(reader): State<Arc<Reader>>,
+    Extension(account): Extension<Account>,
     Path((epoch, project)): Path<(Epoch, ProjectId)>,
 ) -> Result<Json> {
     if !reader.source.genesis().has_project(project) {
@@ -181,5 +194,5 @@ async fn result(
         let result = batch.header.result(project, &proof).expect("stored results were checked");
         Ok(Json::of(&ResultReply { result, batch, proof }))
     };
-    reader.pool.run(prove).await
+    reader.pool.run(&account, prove).await
 }

@@ -7,7 +7,7 @@ use tokio::sync::OnceCell;
 use crate::Result;
 
 /// The last few values asked for. Those who ask for one at the same time share the work of making it.
-pub struct Cache<K, V> {
+pub(crate) struct Cache<K, V> {
     capacity: usize,
     slots: Mutex<VecDeque<(K, Arc<OnceCell<V>>)>>,
 }

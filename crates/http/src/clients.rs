@@ -1,189 +1,255 @@
 //! Who is connected and what they make us hold, and whom to drop when there is too much of either.
 //!
+//! Everything that a client can make the server hold is charged to its connection: the connection
+//! itself, each request, each body and each reply. All charges come out of one budget.
+//!
 //! A cap that turns newcomers away lets whoever came first lock everyone out. So a newcomer is
-//! always let in, and room is made by dropping those who have kept it longest without using it.
+//! always let in, and room is made by dropping those who have held the most for the longest.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
-use std::net::IpAddr;
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-/// More than a request for a few receipts, or its answer, takes.
-const SMALL_BYTES: usize = 16 * 1024;
+use crate::footprint::Footprint;
+
+/// When a limit is passed, this fraction of it is freed at once, so that the cost of ranking every
+/// connection is spread over many newcomers.
+const SWEEP: usize = 16;
+
+/// Every open connection, and the memory held for them.
+pub(crate) struct Clients {
+    max_connections: usize,
+    max_held_bytes: usize,
+    started: Instant,
+    open: Mutex<HashMap<u64, Arc<Client>>>,
+    /// What is held for open connections.
+    held_bytes: AtomicUsize,
+    /// What is held for connections that were dropped, until their tasks have noticed.
+    lingering_bytes: AtomicUsize,
+}
+
+impl Clients {
+    pub fn new(max_connections: usize, max_held_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            max_connections,
+            max_held_bytes,
+            started: Instant::now(),
+            open: Mutex::default(),
+            held_bytes: AtomicUsize::default(),
+            lingering_bytes: AtomicUsize::default(),
+        })
+    }
+
+    /// Lets a connection in, at the expense of others if need be.
+    pub fn admit(self: &Arc<Self>, address: IpAddr) -> Seat {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let now = Instant::now();
+        let client = Arc::new(Client {
+            id: NEXT_ID.fetch_add(1, Relaxed),
+            address: owner_of(address),
+            connected: now,
+            clients: self.clone(),
+            state: Mutex::new(State {
+                footprint: Footprint::new(now),
+                charged: 0,
+                charged_since: 0,
+                closed: false,
+            }),
+            eviction: Notify::new(),
+        });
+        let mut open = self.open.lock();
+        if open.len() >= self.max_connections {
+            let weigh = |state: &State| (1, state.footprint.idle_micros(now));
+            evict(&mut open, self.max_connections.div_ceil(SWEEP), weigh);
+        }
+        open.insert(client.id, client.clone());
+        Seat(client)
+    }
+
+    fn keep_to_budget(&self) {
+        let excess = || self.held_bytes.load(Relaxed).saturating_sub(self.max_held_bytes);
+        if excess() > 0 {
+            let mut open = self.open.lock();
+            // Another thread may have made room while this one waited for the lock.
+            if let excess @ 1.. = excess() {
+                let now = Instant::now();
+                let weigh = |state: &State| (state.bytes(), state.burden(now, self.micros(now)));
+                evict(&mut open, excess.max(self.max_held_bytes / SWEEP), weigh);
+            }
+        }
+    }
+
+    fn micros(&self, at: Instant) -> u128 {
+        (at - self.started).as_micros()
+    }
+}
+
+/// Drops connections until `wanted` is freed. `weigh` gives a connection's share of what is short,
+/// and its burden. The address with the largest share pays first, its greatest burdens first.
+fn evict(
+    open: &mut HashMap<u64, Arc<Client>>,
+    mut wanted: usize,
+    weigh: impl Fn(&State) -> (usize, u128),
+) {
+    let mut by_address = HashMap::<IpAddr, usize>::new();
+    let measure = |client: &Arc<Client>| {
+        let (share, burden) = weigh(&client.state.lock());
+        *by_address.entry(client.address).or_default() += share;
+        (client.address, burden, share, client.id)
+    };
+    let mut ranked: Vec<_> = open.values().map(measure).collect();
+    ranked.sort_by_cached_key(|&(address, burden, _, id)| {
+        (Reverse((by_address[&address], burden)), id)
+    });
+    for (_, _, freed, id) in ranked {
+        open.remove(&id).expect("it was ranked under this lock").close();
+        wanted = wanted.saturating_sub(freed);
+        if wanted == 0 {
+            break;
+        }
+    }
+}
+
+/// Whoever has one IPv6 address has its whole /64, so those count as one address.
+fn owner_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+/// A connection's place in the table, given up when dropped.
+pub(crate) struct Seat(pub Arc<Client>);
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.0.clients.open.lock().remove(&self.0.id);
+        self.0.close();
+        self.0.update_footprint(|footprint| *footprint = Footprint::new(self.0.connected));
+    }
+}
 
 /// One connection.
 pub(crate) struct Client {
+    pub id: u64,
     pub address: IpAddr,
     pub connected: Instant,
-    progress: Mutex<Option<Instant>>,
-    /// Since when there has always been more to read.
-    backlogged: Mutex<Option<Instant>>,
-    asked: AtomicBool,
+    clients: Arc<Clients>,
+    state: Mutex<State>,
     eviction: Notify,
 }
 
+struct State {
+    footprint: Footprint,
+    /// The sum of its charges.
+    charged: usize,
+    /// The sum of each charge times the moment that it began, from which their ages follow.
+    charged_since: u128,
+    closed: bool,
+}
+
+impl State {
+    fn bytes(&self) -> usize {
+        self.footprint.bytes() + self.charged
+    }
+
+    /// Each byte that it holds, times the microseconds for which it has held it. A prompt client's
+    /// charges last a moment, so it weighs little however much passes through it.
+    fn burden(&self, now: Instant, now_micros: u128) -> u128 {
+        let charges = (self.charged as u128 * now_micros).saturating_sub(self.charged_since);
+        charges + self.footprint.burden(now)
+    }
+}
+
 impl Client {
-    /// Notes that a request arrived or that part of an answer was taken. Stray bytes don't count,
-    /// or a client could hold a connection by dripping them.
-    pub fn made_progress(&self) {
-        *self.progress.lock() = Some(Instant::now());
+    /// Accounts for `bytes` held on this connection's behalf until the charge is dropped.
+    pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
+        let since = self.clients.micros(Instant::now());
+        let mut charge = Charge { client: self.clone(), bytes: 0, since };
+        // A batch can be larger than the whole budget, and must still be readable by one at a time.
+        charge.add(bytes.min(self.clients.max_held_bytes / 4 * 3));
+        charge
+    }
+
+    /// Notes something that the connection did, and charges for what that may have cost.
+    pub fn update_footprint<T>(&self, change: impl FnOnce(&mut Footprint) -> T) -> T {
+        self.update(|state| change(&mut state.footprint))
     }
 
     /// When it last made progress, if it ever did.
     pub fn progress(&self) -> Option<Instant> {
-        *self.progress.lock()
+        self.state.lock().footprint.progress()
     }
 
-    pub fn note_request(&self) {
-        self.asked.store(true, Ordering::Relaxed);
-    }
-
-    /// Whether a request has begun since this was last called.
-    pub fn take_asked(&self) -> bool {
-        self.asked.swap(false, Ordering::Relaxed)
-    }
-
-    pub fn set_backlogged(&self, more_to_read: bool) {
-        let mut since = self.backlogged.lock();
-        *since = more_to_read.then(|| since.unwrap_or_else(Instant::now));
-    }
-
-    /// Whether its next request has waited so long to be read that its sender has turned elsewhere.
-    /// Refusing may not clear the backlog either, so in every other second requests are served.
-    pub fn is_stale(&self) -> bool {
-        self.backlogged.lock().is_some_and(|since| since.elapsed().as_secs() % 2 == 1)
+    /// Whether the server may take in more. It may not while dropped connections still hold what
+    /// puts it over its budget, or a flood could be read faster than it is forgotten.
+    pub fn server_has_room(&self) -> bool {
+        let Clients { held_bytes, lingering_bytes, max_held_bytes, .. } = &*self.clients;
+        held_bytes.load(Relaxed) + lingering_bytes.load(Relaxed) <= *max_held_bytes
     }
 
     /// Resolves once this connection must be dropped to make room.
     pub async fn evicted(&self) {
         self.eviction.notified().await;
     }
-}
 
-/// Every open connection, and the memory held for each.
-pub(crate) struct Clients {
-    max_connections: usize,
-    max_held_bytes: usize,
-    table: Mutex<Table>,
-}
-
-/// Large charges go before small ones, so that bulk readers can't crowd out submitters.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
-    small: bool,
-    id: u64,
-}
-
-#[derive(Default)]
-struct Table {
-    next_id: u64,
-    open: HashMap<u64, Arc<Client>>,
-    /// In the order of eviction.
-    charges: BTreeMap<Rank, (Arc<Client>, usize)>,
-    held_bytes: usize,
-}
-
-impl Table {
-    fn fresh_id(&mut self) -> u64 {
-        self.next_id += 1;
-        self.next_id
-    }
-
-    /// Drops the stalest connections of the addresses that have the most.
-    fn evict(&mut self, count: usize) {
-        let mut crowd = HashMap::<IpAddr, usize>::new();
-        for client in self.open.values() {
-            *crowd.entry(client.address).or_default() += 1;
+    /// Every change to what a connection holds goes through here, which keeps the totals true.
+    fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let before = state.bytes();
+        let outcome = change(&mut state);
+        let (after, clients) = (state.bytes(), &self.clients);
+        if after != before {
+            let total = if state.closed { &clients.lingering_bytes } else { &clients.held_bytes };
+            total.fetch_add(after.wrapping_sub(before), Relaxed);
         }
-        let mut ranked: Vec<_> = self
-            .open
-            .iter()
-            .map(|(&id, c)| (Reverse(crowd[&c.address]), c.progress().unwrap_or(c.connected), id))
-            .collect();
-        ranked.sort_unstable();
-        for (_, _, id) in ranked.into_iter().take(count) {
-            if let Some(client) = self.open.remove(&id) {
-                client.eviction.notify_one();
-            }
+        drop(state);
+        if after > before {
+            clients.keep_to_budget();
         }
-    }
-}
-
-impl Clients {
-    pub fn new(max_connections: usize, max_held_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { max_connections, max_held_bytes, table: Mutex::default() })
+        outcome
     }
 
-    /// Lets a connection in, at the expense of others if need be.
-    pub fn admit(self: &Arc<Self>, address: IpAddr) -> Seat {
-        let client = Arc::new(Client {
-            address,
-            connected: Instant::now(),
-            progress: Mutex::default(),
-            backlogged: Mutex::default(),
-            asked: AtomicBool::new(false),
-            eviction: Notify::new(),
-        });
-        let mut table = self.table.lock();
-        if table.open.len() >= self.max_connections {
-            // Many at once, so that ranking them costs little for each newcomer.
-            table.evict(self.max_connections.div_ceil(16));
+    fn close(&self) {
+        let mut state = self.state.lock();
+        if !std::mem::replace(&mut state.closed, true) {
+            self.clients.lingering_bytes.fetch_add(state.bytes(), Relaxed);
+            self.clients.held_bytes.fetch_sub(state.bytes(), Relaxed);
+            self.eviction.notify_one();
         }
-        let id = table.fresh_id();
-        table.open.insert(id, client.clone());
-        Seat { clients: self.clone(), id, client }
-    }
-}
-
-/// A connection's place in the table, given up when dropped.
-pub(crate) struct Seat {
-    clients: Arc<Clients>,
-    id: u64,
-    pub client: Arc<Client>,
-}
-
-impl Seat {
-    /// Accounts for `bytes` held on this connection's behalf until the charge is dropped.
-    ///
-    /// Past the budget, the connections with the oldest charges go. A prompt client's charges last
-    /// a moment, so those belong to slow senders and slow readers.
-    pub fn charge(&self, bytes: usize) -> Charge {
-        let mut table = self.clients.table.lock();
-        table.held_bytes += bytes;
-        while table.held_bytes > self.clients.max_held_bytes
-            && let Some((_, (client, freed))) = table.charges.pop_first()
-        {
-            table.held_bytes -= freed;
-            client.eviction.notify_one();
-        }
-        let rank = Rank { small: bytes <= SMALL_BYTES, id: table.fresh_id() };
-        table.charges.insert(rank, (self.client.clone(), bytes));
-        Charge { clients: self.clients.clone(), rank }
-    }
-}
-
-impl Drop for Seat {
-    fn drop(&mut self) {
-        self.clients.table.lock().open.remove(&self.id);
     }
 }
 
 /// Memory held for a client.
 pub(crate) struct Charge {
-    clients: Arc<Clients>,
-    rank: Rank,
+    client: Arc<Client>,
+    bytes: usize,
+    since: u128,
+}
+
+impl Charge {
+    /// Charges for more, as if it had been held from the start.
+    pub fn add(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        self.client.update(|state| {
+            state.charged += bytes;
+            state.charged_since += bytes as u128 * self.since;
+        });
+    }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let mut table = self.clients.table.lock();
-        if let Some((_, bytes)) = table.charges.remove(&self.rank) {
-            table.held_bytes -= bytes;
-        }
+        self.client.update(|state| {
+            state.charged -= self.bytes;
+            state.charged_since -= self.bytes as u128 * self.since;
+        });
     }
 }

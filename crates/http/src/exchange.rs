@@ -10,79 +10,122 @@ use axum::response::IntoResponse;
 use http_body_util::BodyExt;
 use hyper::body::{Body as HttpBody, Frame, Incoming, SizeHint};
 use hyper::{Request, Response};
-use tidemark_types::RefusalCode;
 use tidemark_types::api::{Problem, RequestCode};
+use tidemark_types::{BusyReason, RefusalCode};
 use tokio::time::timeout;
 use tower_service::Service;
 
-use crate::clients::{Charge, Seat};
-use crate::{Error, Limits};
+use crate::clients::{Charge, Client};
+use crate::footprint::Footprint;
+use crate::{Error, Limits, RETRY_MS};
 
-/// Roughly what a request costs besides its body: its task, its headers, its stream's state.
-const OVERHEAD_BYTES: usize = 4096;
+/// Roughly what a request costs besides its head and its body: its task, and its stream's state.
+const OVERHEAD_BYTES: usize = 2048;
+/// What a map of headers takes for each that it has room for.
+const HEADER_BYTES: usize = 112;
 /// Answers go out in pieces of this size, each of which counts as progress.
 const PIECE_BYTES: usize = 64 * 1024;
 
-/// Reads the whole body before any handler runs, so that no handler waits on a client.
-pub(crate) async fn exchange(
-    request: Request<Incoming>,
-    mut router: Router,
-    seat: Arc<Seat>,
-    limits: Limits,
-) -> Response<Answer> {
-    seat.client.made_progress();
-    let stale = seat.client.is_stale();
-    let (head, body) = request.into_parts();
-    let mut charges = Vec::new();
-    let overhead = seat.charge(OVERHEAD_BYTES);
-    let reading = read(body, limits.body_bytes, |bytes| charges.push(seat.charge(bytes)));
-    let body = timeout(limits.request_timeout, reading).await.unwrap_or_else(|_| {
-        Err(Problem::new(RequestCode::TooSlow, "The body took too long to arrive; send it again."))
-    });
-    let response = match body {
-        Ok(_) if stale => Error::from(RefusalCode::Busy.retry_after(1000)).into_response(),
-        Ok(body) => {
-            let Ok(response) = router.call(Request::from_parts(head, Body::from(body))).await;
-            response
-        }
-        Err(problem) => Error(problem).into_response(),
-    };
-    response.map(|body| Answer { body, unsent: Bytes::new(), seat, overhead })
+/// A request that is open, from its first header until the last of its answer is handed over.
+pub(crate) struct Exchange {
+    client: Arc<Client>,
+    /// For the request, and then for what is left of it while the answer goes out.
+    charge: Charge,
 }
 
-/// Collects a body, calling `grew` with each amount of memory that it takes.
-async fn read(
-    mut body: Incoming,
-    limit: usize,
-    mut grew: impl FnMut(usize),
-) -> Result<Vec<u8>, Problem> {
-    let mut bytes = Vec::new();
-    loop {
-        if body.size_hint().lower().saturating_add(bytes.len() as u64) > limit as u64 {
-            let advice = format!("A request may be {limit} bytes at most; split it into several.");
-            return Err(Problem::new(RefusalCode::TooLarge, advice));
+impl Exchange {
+    /// Charges for a request at once, since many may be read before the first one's task runs.
+    pub fn open(client: Arc<Client>, request: &Request<Incoming>) -> Self {
+        client.update_footprint(Footprint::request_began);
+        let (headers, uri) = (request.headers(), request.uri());
+        let fields = headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+        let head = headers.capacity().max(headers.len()) * HEADER_BYTES
+            + fields.sum::<usize>()
+            + uri.path_and_query().map_or(0, |target| target.as_str().len());
+        Self { charge: client.charge(OVERHEAD_BYTES + head), client }
+    }
+
+    /// Reads the whole body before any handler runs, so that no handler waits on a client. A `stale`
+    /// request is refused unparsed.
+    pub async fn answer(
+        mut self,
+        request: Box<Request<Incoming>>,
+        router: &Router,
+        limits: &Limits,
+        stale: bool,
+    ) -> Response<Answer> {
+        // Boxed, so that a request that waits long in its handler keeps none of this.
+        let reading = Box::pin(self.read(*request, limits));
+        let response = match reading.await {
+            Ok(_) if stale => {
+                Error::from(BusyReason::StaleRequest.retry_after(RETRY_MS)).into_response()
+            }
+            Ok(request) => {
+                let handling = Box::pin(router.clone().call(*request));
+                let Ok(response) = handling.await;
+                response
+            }
+            Err(problem) => Error(problem).into_response(),
+        };
+        response.map(|body| Answer::new(body, self))
+    }
+
+    async fn read(
+        &mut self,
+        request: Request<Incoming>,
+        limits: &Limits,
+    ) -> Result<Box<Request<Body>>, Problem> {
+        let (head, body) = request.into_parts();
+        let body = timeout(limits.request_timeout, self.collect(body, limits.body_bytes)).await;
+        let body = body.map_err(|_| {
+            Problem::new(RequestCode::TooSlow, "The body took too long to arrive; send it again.")
+        })??;
+        Ok(Box::new(Request::from_parts(head, Body::from(body))))
+    }
+
+    async fn collect(&mut self, mut body: Incoming, limit: usize) -> Result<Vec<u8>, Problem> {
+        let mut bytes = Vec::new();
+        loop {
+            if body.size_hint().lower().saturating_add(bytes.len() as u64) > limit as u64 {
+                let advice =
+                    format!("A request may be {limit} bytes at most; split it into several.");
+                return Err(Problem::new(RefusalCode::TooLarge, advice));
+            }
+            let Some(frame) = body.frame().await else { return Ok(bytes) };
+            let frame = frame.map_err(|_| {
+                Problem::new(
+                    RefusalCode::Malformed,
+                    "The body broke off before its end; send it again.",
+                )
+            })?;
+            let before = bytes.capacity();
+            bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
+            self.charge.add(bytes.capacity() - before);
         }
-        let Some(frame) = body.frame().await else { return Ok(bytes) };
-        let frame = frame.map_err(|_| {
-            Problem::new(
-                RefusalCode::Malformed,
-                "The body broke off before its end; send it again.",
-            )
-        })?;
-        let before = bytes.capacity();
-        bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
-        if bytes.capacity() > before {
-            grew(bytes.capacity() - before);
-        }
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        self.client.update_footprint(Footprint::request_ended);
     }
 }
 
 /// A response's body on its way to the client.
 pub(crate) struct Answer {
     body: Body,
+    /// For a body that is already made. It may not be asked for until the client has room.
+    unread: Option<Charge>,
     unsent: Bytes,
-    seat: Arc<Seat>,
-    overhead: Charge,
+    exchange: Exchange,
+}
+
+impl Answer {
+    fn new(body: Body, mut exchange: Exchange) -> Self {
+        exchange.charge = exchange.client.charge(OVERHEAD_BYTES);
+        let unread = Some(exchange.client.charge(body.size_hint().lower() as usize));
+        Self { body, unread, unsent: Bytes::new(), exchange }
+    }
 }
 
 /// Bytes that stay charged until the last reference to them, in whatever buffer, is gone.
@@ -106,19 +149,22 @@ impl HttpBody for Answer {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
         let this = self.get_mut();
+        let Exchange { client, charge: overhead } = &mut this.exchange;
         if this.unsent.is_empty() {
             let Some(frame) = ready!(Pin::new(&mut this.body).poll_frame(context)?) else {
                 return Poll::Ready(None);
             };
             let bytes = frame.into_data().unwrap_or_default();
-            let charge = this.seat.charge(bytes.len());
+            this.unread = None;
+            // The stream's state lasts until these bytes are sent, which may be after this answer ends.
+            let charge = client.charge(bytes.len() + OVERHEAD_BYTES);
             this.unsent = Bytes::from_owner(Charged { bytes, _charge: charge });
             if !this.body.is_end_stream() {
                 // A follower that keeps up must not look like the oldest holder of memory.
-                this.overhead = this.seat.charge(OVERHEAD_BYTES);
+                *overhead = client.charge(OVERHEAD_BYTES);
             }
         }
-        this.seat.client.made_progress();
+        client.update_footprint(Footprint::made_progress);
         let piece = this.unsent.len().min(PIECE_BYTES);
         Poll::Ready(Some(Ok(Frame::data(this.unsent.split_to(piece)))))
     }

@@ -9,6 +9,8 @@ mod batches;
 mod cache;
 mod clients;
 mod exchange;
+mod footprint;
+mod line;
 mod pool;
 mod ration;
 mod reply;
@@ -20,15 +22,18 @@ use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 pub use batches::{Reader, Source, batch_routes};
-pub use cache::Cache;
+pub use line::{Line, Turn};
 pub use pool::Pool;
 pub use ration::{Account, Deposit, Ration};
-pub use reply::{Error, Json, Path, Query, Result, malformed};
+pub use reply::{Error, Format, Json, Path, Query, Result, malformed};
 pub use server::{Limits, listen, serve};
 use tidemark_types::api::{Problem, RequestCode};
 use utoipa::openapi::Info;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
+
+/// How long a client that is refused here as `busy` is told to wait.
+const RETRY_MS: u64 = 1000;
 
 /// Completes a service: `/livez`, `/openapi.json`, and a [`Problem`] for whatever matches no route.
 pub fn finish(title: &str, routes: OpenApiRouter) -> Router {

@@ -1,52 +1,48 @@
-use std::sync::Arc;
-use std::time::Duration;
-
-use tidemark_types::RefusalCode;
-use tokio::sync::Semaphore;
+use tidemark_types::BusyReason;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
-use crate::Result;
-
-/// How long work may wait for its turn.
-const PATIENCE: Duration = Duration::from_secs(5);
+use crate::{Account, Line, RETRY_MS, Result};
 
 /// A few threads for work that reads the disk or takes a while, so that it never holds up receipts.
-pub struct Pool(Arc<Semaphore>);
+pub struct Pool(Line);
 
 impl Pool {
     /// A pool that does this many things at once.
-    pub fn new(threads: usize) -> Self {
-        Self(Arc::new(Semaphore::new(threads)))
+    pub fn new(threads: u32) -> Self {
+        Self(Line::new(threads))
     }
 
-    /// Does the work in its turn, or refuses as busy if that is long in coming.
+    /// Does a client's work in its turn, or refuses as busy if that is long in coming.
     pub async fn run<T: Send + 'static>(
         &self,
+        account: &Account,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let busy = RefusalCode::Busy.retry_after(1000);
-        let turn = timeout(PATIENCE, self.0.clone().acquire_owned()).await.map_err(|_| busy)?;
+        let turn = self.0.wait(account, 1).await?;
         // The turn goes with the work, which carries on even if its client hangs up.
         let done = spawn_blocking(move || (work(), turn).0).await;
-        done.map_err(|_| busy)?
+        // Work is cancelled only when the process is stopping.
+        done.map_err(|_| BusyReason::QueueFull.retry_after(RETRY_MS))?
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
+    use std::time::Duration;
+
+    use tokio::time::timeout;
 
     use super::*;
 
     #[tokio::test]
     async fn hanging_up_does_not_free_a_turn_until_the_work_is_done() {
-        let pool = Pool::new(1);
+        let (pool, account) = (Pool::new(1), Account::stranger([10, 0, 0, 1].into()));
         let (finish, finished) = mpsc::channel::<()>();
         let moment = Duration::from_millis(50);
-        assert!(timeout(moment, pool.run(move || Ok(finished.recv()))).await.is_err());
-        assert!(timeout(moment, pool.run(|| Ok(()))).await.is_err());
+        assert!(timeout(moment, pool.run(&account, move || Ok(finished.recv()))).await.is_err());
+        assert!(timeout(moment, pool.run(&account, || Ok(()))).await.is_err());
         drop(finish);
-        assert!(pool.run(|| Ok(())).await.is_ok());
+        assert!(pool.run(&account, || Ok(())).await.is_ok());
     }
 }

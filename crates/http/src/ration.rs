@@ -15,9 +15,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_types::{Refusal, RefusalCode};
+use tidemark_types::{BusyReason, Refusal};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::RETRY_MS;
+use crate::clients::{Client, Clients};
 
 /// The most that the fund holds, and so the most that strangers can start at one blow.
 const FUND: i64 = 4096;
@@ -36,13 +39,18 @@ const GLANCE: Duration = Duration::from_millis(2);
 /// One connection's standing. Every request carries its connection's as an extension.
 #[derive(Clone)]
 pub struct Account {
-    address: IpAddr,
+    pub(crate) client: Arc<Client>,
     standing: Arc<Mutex<Standing>>,
 }
 
 impl Account {
-    pub(crate) fn new(address: IpAddr) -> Self {
-        Self { address, standing: Arc::default() }
+    pub(crate) fn new(client: Arc<Client>) -> Self {
+        Self { client, standing: Arc::default() }
+    }
+
+    /// The account of a connection that no server has seen, for tests.
+    pub fn stranger(address: IpAddr) -> Self {
+        Self::new(Clients::new(1, usize::MAX / 2).admit(address).0.clone())
     }
 }
 
@@ -113,8 +121,8 @@ impl Ration {
         let mut deposit =
             Deposit { ration: self, account, size, borrowed: false, useful: 0, wasted: 0 };
         if overdraft > 0 {
-            let busy = RefusalCode::Busy.retry_after(PATIENCE.as_millis() as u64);
-            timeout(PATIENCE, self.borrow(account.address, overdraft, size))
+            let busy = BusyReason::WastedWork.retry_after(RETRY_MS);
+            timeout(PATIENCE, self.borrow(account.client.address, overdraft, size))
                 .await
                 .map_err(|_| busy)?;
             deposit.borrowed = true;
@@ -188,6 +196,9 @@ impl Deposit<'_> {
         let items = items.max(1) as i64;
         self.wasted = wasted as i64 * self.size.max(items) / items;
         self.useful = useful as i64;
+        if useful > 0 {
+            self.account.client.update_footprint(|footprint| footprint.earned(useful));
+        }
     }
 }
 
@@ -212,7 +223,7 @@ mod tests {
     use super::*;
 
     fn newcomer(host: u8) -> Account {
-        Account::new([10, 0, 0, host].into())
+        Account::stranger([10, 0, 0, host].into())
     }
 
     /// Wastes all that it can for ever, and counts it.
@@ -277,7 +288,7 @@ mod tests {
             ration.admit(&honest, 256).now_or_never().unwrap().unwrap().settle(256, 200, 56);
         }
         let refusal = ration.admit(&newcomer(1), 1).await.err().unwrap();
-        assert_eq!(refusal.code, RefusalCode::Busy);
+        assert_eq!(refusal.busy, Some(BusyReason::WastedWork));
     }
 
     #[tokio::test(start_paused = true)]

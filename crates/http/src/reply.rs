@@ -1,5 +1,6 @@
 //! Replies and extractors, such that every failure reaches the client as a [`Problem`].
 
+use std::convert::Infallible;
 use std::fmt::Display;
 
 use axum::body::Bytes;
@@ -8,10 +9,11 @@ use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidemark_types::RefusalCode;
-use tidemark_types::api::Problem;
+use tidemark_types::api::{BINARY, Problem};
+use tidemark_types::{RefusalCode, decode, encode};
 
 /// A handler's result.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -32,6 +34,9 @@ impl IntoResponse for Error {
         let mut response = (status, Json::of(&self.0)).into_response();
         if let Some(ms) = self.0.retry_after_ms {
             response.headers_mut().insert(RETRY_AFTER, ms.div_ceil(1000).into());
+        }
+        if let Some(reason) = self.0.busy {
+            response.extensions_mut().insert(reason);
         }
         response
     }
@@ -54,6 +59,8 @@ impl Json {
     pub fn of(value: &impl Serialize) -> Self {
         let mut line = serde_json::to_vec(value).expect("our types have a JSON form");
         line.push(b'\n');
+        // A reply is charged by its length, so it must not hold more.
+        line.shrink_to_fit();
         Self(line.into())
     }
 }
@@ -61,6 +68,48 @@ impl Json {
 impl IntoResponse for Json {
     fn into_response(self) -> Response {
         ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], self.0).into_response()
+    }
+}
+
+/// How a request's body is written, and so how to write the reply. A problem is always JSON.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// JSON, unless the request says otherwise.
+    Json,
+    /// The binary encoding, if the request's content type is [`BINARY`].
+    Binary,
+}
+
+impl Format {
+    /// Reads a request's body.
+    pub fn parse<T: DeserializeOwned + BorshDeserialize>(self, body: &[u8]) -> Result<T> {
+        Ok(match self {
+            Self::Json => serde_json::from_slice(body).map_err(malformed)?,
+            Self::Binary => decode(body).map_err(malformed)?,
+        })
+    }
+
+    /// Writes a reply.
+    pub fn reply(self, value: &(impl Serialize + BorshSerialize)) -> Response {
+        match self {
+            Self::Json => Json::of(value).into_response(),
+            Self::Binary => Self::binary(value),
+        }
+    }
+
+    /// Writes a reply in the binary encoding.
+    pub fn binary(value: &impl BorshSerialize) -> Response {
+        let bytes = Bytes::from(encode(value).into_boxed_slice());
+        ([(CONTENT_TYPE, HeaderValue::from_static(BINARY))], bytes).into_response()
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Format {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> std::result::Result<Self, Infallible> {
+        let binary = parts.headers.get(CONTENT_TYPE).is_some_and(|kind| kind == BINARY);
+        Ok(if binary { Self::Binary } else { Self::Json })
     }
 }
 

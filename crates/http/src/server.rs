@@ -12,6 +12,7 @@ use hyper::Request;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
+use tidemark_types::BusyReason;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -19,8 +20,8 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::Account;
 use crate::clients::{Client, Clients, Seat};
-use crate::exchange::exchange;
-use crate::turns::Turns;
+use crate::exchange::Exchange;
+use crate::turns::{Backlog, Turns};
 
 /// The most that a request's line and headers may take.
 const MAX_HEAD_BYTES: u32 = 16 * 1024;
@@ -38,7 +39,7 @@ pub struct Limits {
     pub connections: usize,
     /// One request's body.
     pub body_bytes: usize,
-    /// All requests not yet answered and answers not yet sent, together.
+    /// The memory for all connections, requests not yet answered and answers not yet sent, together.
     pub held_bytes: usize,
     /// How much of one connection is read before the others have their turns.
     pub turn_bytes: usize,
@@ -53,7 +54,7 @@ impl Default for Limits {
         Self {
             connections: 20_000,
             body_bytes: 1 << 20,
-            held_bytes: 256 << 20,
+            held_bytes: 240 << 20,
             turn_bytes: 4096,
             request_timeout: Duration::from_secs(10),
             idle_timeout: Duration::from_secs(60),
@@ -69,11 +70,13 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(16_384)
 }
 
-/// Serves `router` until `stop` resolves.
+/// Serves `router` until `stop` resolves. Each request that is refused whole as `busy` is reported
+/// to `count_busy`.
 pub async fn serve(
     listener: TcpListener,
     router: Router,
     limits: Limits,
+    count_busy: impl Fn(BusyReason) + Send + Sync + 'static,
     stop: impl Future<Output = ()>,
 ) {
     let clients = Clients::new(limits.connections.min(room_for_sockets()), limits.held_bytes);
@@ -81,7 +84,14 @@ pub async fn serve(
     http.http1().max_buf_size(MAX_HEAD_BYTES as usize).header_read_timeout(None);
     http.http2().max_header_list_size(MAX_HEAD_BYTES).max_concurrent_streams(MAX_STREAMS);
     let (turns, stopping) = (Turns::start(limits.turn_bytes), watch::Sender::new(false));
-    let server = Arc::new(Server { http, router, limits, turns, stopping });
+    let server = Arc::new(Server {
+        http,
+        router,
+        limits,
+        turns,
+        count_busy: Box::new(count_busy),
+        stopping,
+    });
 
     let mut connections = JoinSet::new();
     let mut newcomers = 0_u64;
@@ -122,6 +132,7 @@ struct Server {
     router: Router,
     limits: Limits,
     turns: Turns,
+    count_busy: Box<dyn Fn(BusyReason) + Send + Sync>,
     stopping: watch::Sender<bool>,
 }
 
@@ -133,32 +144,44 @@ impl Server {
             first = timeout(self.limits.request_timeout, socket.peek(&mut byte)) => {
                 matches!(first, Ok(Ok(1)))
             }
-            () = seat.client.evicted() => false,
+            () = seat.0.evicted() => false,
             () = self.stopped() => false,
         };
         if spoke && socket.set_nodelay(true).is_ok() {
-            Box::pin(self.speak_http(socket, Arc::new(seat))).await;
+            Box::pin(self.speak_http(socket, &seat.0)).await;
         }
     }
 
-    async fn speak_http(&self, socket: TcpStream, seat: Arc<Seat>) {
-        let account = Account::new(seat.client.address);
+    async fn speak_http(self: &Arc<Self>, socket: TcpStream, client: &Arc<Client>) {
+        let (account, backlog) = (Account::new(client.clone()), Arc::<Backlog>::default());
         let service = service_fn(|mut request: Request<_>| {
-            seat.client.note_request();
             request.extensions_mut().insert(account.clone());
-            let answer = exchange(request, self.router.clone(), seat.clone(), self.limits);
-            async { Ok::<_, Infallible>(answer.await) }
+            let (exchange, stale) =
+                (Exchange::open(client.clone(), &request), backlog.is_stale_request());
+            let (server, request) = (self.clone(), Box::new(request));
+            async move {
+                let response =
+                    exchange.answer(request, &server.router, &server.limits, stale).await;
+                if let Some(&reason) = response.extensions().get() {
+                    (server.count_busy)(reason);
+                }
+                Ok::<_, Infallible>(response)
+            }
         });
-        let socket = TokioIo::new(self.turns.pace(socket, seat.client.clone()));
+        let socket = TokioIo::new(self.turns.pace(socket, client.clone(), backlog.clone()));
         let mut connection = pin!(self.http.serve_connection(socket, service));
         tokio::select! {
+            biased;
+            () = client.evicted() => return,
             _ = &mut connection => return,
-            () = seat.client.evicted() => return,
-            () = self.stalled(&seat.client) => {}
+            () = self.stalled(client) => {}
             () = self.stopped() => {}
         }
         connection.as_mut().graceful_shutdown();
-        let _ = timeout(PARTING, connection).await;
+        tokio::select! {
+            () = client.evicted() => {}
+            _ = timeout(PARTING, connection) => {}
+        }
     }
 
     async fn stopped(&self) {

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
@@ -16,7 +17,7 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use crate::batches::Detail;
-use crate::{Query, Reader, Result};
+use crate::{Account, Query, Reader, Result};
 
 /// The longest silence, so that both ends can tell a quiet stream from a dead one.
 const HEARTBEAT: Duration = Duration::from_secs(5);
@@ -40,11 +41,12 @@ pub(crate) struct Start {
 ))]
 pub(crate) async fn stream(
     State(reader): State<Arc<Reader>>,
+    Extension(account): Extension<Account>,
     Query(start): Query<Start>,
     Query(detail): Query<Detail>,
 ) -> impl IntoResponse {
     let epoch = start.from.unwrap_or_else(|| *reader.next().borrow());
-    let follower = Follower { reader, epoch, results: detail.results() };
+    let follower = Follower { reader, account, epoch, results: detail.results() };
     let chunks = futures_util::stream::unfold(follower, |mut follower| async {
         let chunk = match follower.advance().await {
             Ok(Some(lines)) => lines,
@@ -58,6 +60,7 @@ pub(crate) async fn stream(
 
 struct Follower {
     reader: Arc<Reader>,
+    account: Account,
     /// The first epoch not yet sent.
     epoch: Epoch,
     results: bool,
@@ -75,7 +78,7 @@ impl Follower {
 
         let lines;
         (lines, self.epoch) = if first.next() == end {
-            (self.reader.batch(first, results).await?.0, end)
+            (self.reader.batch(&self.account, first, results).await?.0, end)
         } else {
             let reader = self.reader.clone();
             let write = move || {
@@ -84,9 +87,9 @@ impl Follower {
                     lines.extend_from_slice(&reader.write(epoch, results)?.0);
                     epoch = epoch.next();
                 }
-                Ok((lines.into(), epoch))
+                Ok((lines.into_boxed_slice().into(), epoch))
             };
-            self.reader.pool.run(write).await?
+            self.reader.pool.run(&self.account, write).await?
         };
         Ok(Some(lines))
     }

@@ -7,13 +7,45 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::clients::Client;
+
+/// How long a connection must have had more to read before its requests count as stale.
+const STALE_AFTER: Duration = Duration::from_secs(1);
+
+/// What a connection's socket and its requests tell each other.
+#[derive(Default)]
+pub(crate) struct Backlog {
+    /// Since when there has always been more to read.
+    since: Mutex<Option<Instant>>,
+    /// Whether a request has begun in this turn.
+    asked: AtomicBool,
+}
+
+impl Backlog {
+    /// Notes a request, and says whether it has waited so long to be read that its sender has turned
+    /// elsewhere. Refusing may not clear the backlog either, so spells of refusing and of serving
+    /// alternate.
+    pub fn is_stale_request(&self) -> bool {
+        self.asked.store(true, Ordering::Relaxed);
+        let spell = |since: Instant| since.elapsed().as_millis() / STALE_AFTER.as_millis();
+        self.since.lock().is_some_and(|since| spell(since) % 2 == 1)
+    }
+
+    fn set(&self, more_to_read: bool) {
+        let mut since = self.since.lock();
+        *since = more_to_read.then(|| since.unwrap_or_else(Instant::now));
+    }
+}
 
 /// The line of connections that have used up a turn. Each stands in it at most once.
 #[derive(Clone)]
@@ -36,8 +68,17 @@ impl Turns {
         Self { line, bytes }
     }
 
-    pub fn pace(&self, socket: TcpStream, client: Arc<Client>) -> Paced {
-        Paced { socket, client, turns: self.clone(), left: self.bytes, call: None, paused: false }
+    pub fn pace(&self, socket: TcpStream, client: Arc<Client>, backlog: Arc<Backlog>) -> Paced {
+        Paced {
+            socket,
+            client,
+            backlog,
+            write_blocked: false,
+            turns: self.clone(),
+            left: self.bytes,
+            call: None,
+            paused: false,
+        }
     }
 }
 
@@ -45,6 +86,10 @@ impl Turns {
 pub(crate) struct Paced {
     socket: TcpStream,
     client: Arc<Client>,
+    backlog: Arc<Backlog>,
+    /// Whether the client is not taking what is written. It is then not read either, since each
+    /// request would add an answer to those that wait.
+    write_blocked: bool,
     turns: Turns,
     /// What remains of this turn.
     left: usize,
@@ -60,10 +105,19 @@ impl AsyncRead for Paced {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { socket, client, turns, left, call, paused } = self.get_mut();
+        let Self { socket, client, backlog, write_blocked, turns, left, call, paused } =
+            self.get_mut();
+        if *write_blocked {
+            return Poll::Pending;
+        }
+        if !client.server_has_room() {
+            // The tasks that will free the memory are ready to run, so this is only a matter of order.
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         if *left == 0 {
             // Requests are what cost, so one long body need not stand in line again and again.
-            if call.is_none() && client.take_asked() {
+            if call.is_none() && backlog.asked.swap(false, Ordering::Relaxed) {
                 let (send, called) = oneshot::channel();
                 // The line ends only with the runtime.
                 let _ = turns.line.send(send);
@@ -85,7 +139,20 @@ impl AsyncRead for Paced {
         buffer.advance(read);
         // A short read has emptied the socket, and a connection that keeps up needs no turn.
         *left = if read < room { turns.bytes } else { *left - read };
-        client.set_backlogged(read == room);
+        backlog.set(read == room);
+        if read > 0 {
+            client.update_footprint(|footprint| footprint.received(read));
+        }
+        outcome
+    }
+}
+
+impl Paced {
+    fn note_write<T>(&mut self, context: &Context<'_>, outcome: Poll<T>) -> Poll<T> {
+        if std::mem::replace(&mut self.write_blocked, outcome.is_pending()) && outcome.is_ready() {
+            // A read may have been put off, with nothing else to wake it.
+            context.waker().wake_by_ref();
+        }
         outcome
     }
 }
@@ -96,7 +163,8 @@ impl AsyncWrite for Paced {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+        let outcome = Pin::new(&mut self.socket).poll_write(context, bytes);
+        self.note_write(context, outcome)
     }
 
     fn poll_write_vectored(
@@ -104,7 +172,8 @@ impl AsyncWrite for Paced {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        let outcome = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        self.note_write(context, outcome)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -29,7 +29,7 @@ async fn start(limits: Limits) -> SocketAddr {
         .route("/large", get(|| async { vec![b'x'; LARGE] }));
     let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(serve(listener, router, limits, std::future::pending()));
+    tokio::spawn(serve(listener, router, limits, |_| {}, std::future::pending()));
     address
 }
 
@@ -216,7 +216,13 @@ async fn served_before_a_latecomer(limits: Limits, bytes: usize) -> usize {
     }
     let head = format!("GET / HTTP/1.1\r\nconnection: close\r\ncontent-length: {bytes}\r\n\r\n");
     let latecomer = send(address, &(head + &"x".repeat(bytes))).await;
-    tokio::spawn(serve(listener, Router::new().route("/", count), limits, std::future::pending()));
+    tokio::spawn(serve(
+        listener,
+        Router::new().route("/", count),
+        limits,
+        |_| {},
+        std::future::pending(),
+    ));
     until_closed(latecomer).await.lines().last().unwrap().parse().unwrap()
 }
 

@@ -15,7 +15,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidemark_client::{Client, Directory, Options, Submitter, unix_ms};
-use tidemark_types::api::{Problem, SubmitReply, SubmitRequest};
+use tidemark_types::api::{CompactReply, Problem, SubmitRequest};
 use tidemark_types::merkle::Tree;
 use tidemark_types::*;
 use tokio::net::{TcpListener, TcpSocket};
@@ -38,6 +38,8 @@ pub struct Asked {
 
 pub enum Reply {
     Body(u16, String),
+    Answers(Vec<Result<Receipt, Refusal>>),
+    Binary(Vec<u8>),
     Hang,
 }
 
@@ -51,9 +53,7 @@ impl Reply {
     }
 
     pub fn answers(answers: impl IntoIterator<Item = Result<Receipt, Refusal>>) -> Self {
-        let mut reply = SubmitReply::default();
-        answers.into_iter().for_each(|answer| reply.push(answer.map_err(Problem::from)));
-        Self::json(&reply)
+        Self::Answers(answers.into_iter().collect())
     }
 }
 
@@ -219,7 +219,7 @@ async fn answer(
     let route = request.uri().path_and_query().unwrap().as_str().replace("/v1/", "");
     let body = request.into_body().collect().await.unwrap().to_bytes();
     let nothing = SubmitRequest { submissions: Vec::new(), sole: false };
-    let submit = serde_json::from_slice(&body).unwrap_or(nothing);
+    let submit = decode(&body).unwrap_or(nothing);
     let asked = {
         let mut log = shared.log.lock();
         let asked = Asked { server, turn: log.len(), route, submit };
@@ -230,6 +230,11 @@ async fn answer(
         Reply::Body(status, body) => {
             Ok(Response::builder().status(status).body(body.into()).unwrap())
         }
+        Reply::Answers(answers) => {
+            let reply = CompactReply::new(&asked.submit.submissions, answers);
+            Ok(Response::new(encode(&reply).into()))
+        }
+        Reply::Binary(body) => Ok(Response::new(body.into())),
         Reply::Hang => std::future::pending().await,
     }
 }

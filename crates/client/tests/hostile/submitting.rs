@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tidemark_client::{Failure, Submitter, Suspects};
-use tidemark_types::api::{Problem, SubmitReply};
+use tidemark_types::api::{CompactReply, Problem};
 use tidemark_types::*;
 use tokio::time::timeout;
 
@@ -122,12 +122,18 @@ async fn garbage_an_error_page_or_a_short_reply_sends_the_client_on() {
 #[tokio::test]
 async fn a_reply_far_longer_than_any_honest_one_is_not_read() {
     for whole_request in [true, false] {
-        let mesh = Mesh::start(network(4), &[], move |_, _| {
+        let mesh = Mesh::start(network(4), &[], move |network, asked| {
             let too_late = Problem::from(Refusal::from(RefusalCode::TooLate));
             let problem = Problem { message: "a".repeat(1 << 20), ..too_late };
-            let mut reply = SubmitReply::default();
-            reply.push(Err(problem.clone()));
-            if whole_request { Reply::problem(&problem) } else { Reply::json(&reply) }
+            // The same refusal in a sound binary reply, after thousands of parcels that nothing uses.
+            let sent = &asked.submit.submissions;
+            let Receipt::Acked { parcel, .. } = network.receipts(sent, NOW).remove(0) else {
+                unreachable!()
+            };
+            let short = encode(&CompactReply::new(sent, vec![Err(RefusalCode::TooLate.into())]));
+            let long = [&encode(&vec![parcel; 4000]), &short[size_of::<u32>()..]].concat();
+            assert!(decode::<CompactReply>(&long).is_ok());
+            if whole_request { Reply::problem(&problem) } else { Reply::Binary(long) }
         });
         assert_eq!(submit_one(&mesh.submitter()).await.0, Err(Failure::Unanswered));
     }

@@ -1,11 +1,14 @@
 //! A validator's HTTP API. `docs/api.md` describes it, and `/openapi.json` is generated from here.
 //!
-//! Submitting runs on the runtime's threads and touches no disk. Everything that reads a batch runs
-//! on the reader's small pool, so no amount of reading delays a receipt.
+//! Submitting runs on the runtime's threads and touches no disk. Reading runs on the reader's
+//! small pool, or in short turns between receipts, so no amount of it holds a receipt up.
 
+mod door;
 mod operate;
+mod outcomes;
 mod page;
 mod read;
+mod shelf;
 mod submit;
 #[cfg(test)]
 mod tests;
@@ -14,12 +17,13 @@ mod worth;
 use std::sync::Arc;
 
 use axum::Router;
-use tidemark_http::{Cache, Limits, Ration, Reader};
-use tidemark_types::{Epoch, FinalBatch};
+use tidemark_http::{Limits, Ration, Reader};
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::door::Door;
+use self::shelf::Shelf;
 use self::worth::Receipted;
 use crate::Handle;
 
@@ -31,8 +35,8 @@ const WASTE_PER_THREAD: u32 = 1250;
 struct Api {
     validator: Handle,
     reader: Arc<Reader>,
-    /// Old batches, expanded from the archive. Few are kept: each is an epoch's whole traffic.
-    expanded: Cache<Epoch, Arc<FinalBatch>>,
+    shelf: Shelf,
+    door: Door,
     ration: Ration,
     receipted: Receipted,
 }
@@ -44,21 +48,24 @@ pub async fn serve(
     threads: usize,
     stop: impl Future<Output = ()>,
 ) {
-    let router = router(Reader::new(validator.clone()), validator, threads);
-    tidemark_http::serve(listener, router, Limits::default(), stop).await;
+    let router = router(Reader::new(validator.clone()), validator.clone(), threads);
+    let count_busy = move |reason| validator.count_busy(reason);
+    tidemark_http::serve(listener, router, Limits::default(), count_busy, stop).await;
 }
 
 fn router(reader: Arc<Reader>, validator: Handle, threads: usize) -> Router {
     let api = Api {
+        shelf: Shelf::new(validator.clone(), reader.clone()),
         validator,
         reader: reader.clone(),
-        expanded: Cache::new(2),
+        door: Door::new(),
         ration: Ration::new(WASTE_PER_THREAD.saturating_mul(threads as u32)),
         receipted: Receipted::new(),
     };
     let routes = OpenApiRouter::new()
         .routes(routes!(submit::submit_many))
         .routes(routes!(submit::submit_one))
+        .routes(routes!(outcomes::outcomes))
         .routes(routes!(read::fate))
         .routes(routes!(read::entries))
         .routes(routes!(read::binary))

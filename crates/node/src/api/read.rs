@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::State;
 use serde::Deserialize;
-use tidemark_http::{Error, Json, Path, Query, Result, Source};
+use tidemark_http::{Account, Error, Json, Path, Query, Result, Source};
 use tidemark_types::api::{self, EntriesReply, FateReply, Offer, Problem, RequestCode};
 use tidemark_types::{
-    Claim, Epoch, Fate, FateProof, FinalBatch, Genesis, Hash, ProjectId, RefusalCode, SubmitterId,
+    Claim, Epoch, Fate, FateProof, Genesis, Hash, ProjectId, RefusalCode, SubmitterId,
 };
 use tokio::sync::watch;
 use utoipa::IntoParams;
 
 use super::Api;
+use super::shelf::Batches;
 use crate::Handle;
 
 /// The most entries in one reply: about 1.5 MB.
@@ -46,17 +48,6 @@ fn unreadable() -> Error {
     Problem::new(RequestCode::Unreadable, advice).into()
 }
 
-impl Api {
-    async fn whole_batch(&self, epoch: Epoch) -> Result<Arc<FinalBatch>> {
-        if let Some(batch) = self.validator.recent(epoch) {
-            return Ok(batch);
-        }
-        let validator = self.validator.clone();
-        let expand = move || validator.batch(epoch).ok_or_else(unreadable);
-        self.expanded.get(epoch, self.reader.pool.run(expand)).await
-    }
-}
-
 /// What became of a submission, with proofs.
 ///
 /// `absent` comes only with a proof from every batch that could have listed it. A validator that
@@ -75,36 +66,40 @@ impl Api {
         (status = "default", description = "`malformed` or `busy`.", body = Problem),
     ),
 )]
-pub(super) async fn fate(State(api): State<Arc<Api>>, Path(claim): Path<Claim>) -> Result<Json> {
+pub(super) async fn fate(
+    State(api): State<Arc<Api>>,
+    Extension(account): Extension<Account>,
+    Path(claim): Path<Claim>,
+) -> Result<Json> {
     // In this order: a validator that was current had by then every batch that it knew of.
     let current = api.validator.vouch().is_ok();
     let next = *api.validator.next().borrow();
 
     let window = claim.window(api.validator.genesis());
-    let mut proofs = Vec::new();
-    let mut epoch = claim.epoch;
-    let fate = loop {
-        if !window.contains(&epoch) {
-            break Fate::Absent;
-        }
-        if epoch >= next {
-            break if current { Fate::Pending } else { Fate::Unknown };
-        }
-        let proof = match api.whole_batch(epoch).await {
-            Ok(batch) => FateProof::new(&batch, &claim),
-            Err(error) if error.0.is(RequestCode::Unreadable) => None,
-            Err(error) => return Err(error),
+    let write = move |batches: Batches| {
+        let mut proofs = Vec::new();
+        let mut epoch = claim.epoch;
+        let fate = loop {
+            if !window.contains(&epoch) {
+                break Fate::Absent;
+            }
+            if epoch >= next {
+                break if current { Fate::Pending } else { Fate::Unknown };
+            }
+            let proof = batches(epoch).and_then(|batch| FateProof::new(&batch, &claim));
+            let Some(proof) = proof else { break Fate::Unknown };
+            let listed = proof.read(&claim).expect("our own proofs hold");
+            proofs.push(proof);
+            match listed {
+                Some(fate) => break fate,
+                None => epoch = epoch.next(),
+            }
         };
-        let Some(proof) = proof else { break Fate::Unknown };
-        let listed = proof.read(&claim).expect("our own proofs hold");
-        proofs.push(proof);
-        match listed {
-            Some(fate) => break fate,
-            None => epoch = epoch.next(),
-        }
+        Ok(FateReply { fate, held: false, proofs })
     };
-    let held = fate == Fate::Pending && api.validator.holds(claim).await == Ok(true);
-    Ok(Json::of(&FateReply { fate, held, proofs }))
+    let mut reply = api.shelf.prove(&account, claim.epoch, 1, write).await?;
+    reply.held = reply.fate == Fate::Pending && api.validator.holds(claim).await == Ok(true);
+    Ok(Json::of(&reply))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -128,23 +123,24 @@ pub(super) struct Range {
 )]
 pub(super) async fn entries(
     State(api): State<Arc<Api>>,
+    Extension(account): Extension<Account>,
     Path(epoch): Path<Epoch>,
     Query(range): Query<Range>,
 ) -> Result<Json> {
     api.reader.require(epoch)?;
-    let batch = api.whole_batch(epoch).await?;
-    if batch.is_hollow() {
-        let advice = "That batch's entries were lost; only its header and results can be read.";
-        return Err(Problem::new(RequestCode::EntriesLost, advice).into());
-    }
     let offset = range.offset.unwrap_or(0);
     let limit = range.limit.unwrap_or(MAX_ENTRIES).min(MAX_ENTRIES);
-    let write = move || {
+    let write = move |batches: Batches| {
+        let batch = batches(epoch).ok_or_else(unreadable)?;
+        if batch.is_hollow() {
+            let advice = "That batch's entries were lost; only its header and results can be read.";
+            return Err(Problem::new(RequestCode::EntriesLost, advice).into());
+        }
         let entries = batch.entries.range(offset as usize..offset as usize + limit as usize);
         let total = batch.header().entries.count;
         Ok(Json::of(&EntriesReply { total, offset, entries: entries.collect() }))
     };
-    api.reader.pool.run(write).await
+    api.shelf.read(&account, write).await
 }
 
 /// A whole batch in its compact binary form, at about three bytes an entry.
@@ -154,9 +150,10 @@ pub(super) async fn entries(
 ))]
 pub(super) async fn binary(
     State(api): State<Arc<Api>>,
+    Extension(account): Extension<Account>,
     Path(epoch): Path<Epoch>,
 ) -> Result<Vec<u8>> {
     api.reader.require(epoch)?;
     let validator = api.validator.clone();
-    api.reader.pool.run(move || validator.bytes(epoch).ok_or_else(unreadable)).await
+    api.reader.pool.run(&account, move || validator.bytes(epoch).ok_or_else(unreadable)).await
 }

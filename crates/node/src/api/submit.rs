@@ -5,18 +5,21 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tidemark_http::{Account, Deposit, Json, Query, Result, malformed};
-use tidemark_types::api::{MAX_SUBMISSIONS, Problem, SubmitReply, SubmitRequest};
-use tidemark_types::{Receipt, Refusal, RefusalCode, Submission};
+use tidemark_http::{Account, Deposit, Format, Json, Query, Result, malformed};
+use tidemark_types::api::{CompactReply, MAX_SUBMISSIONS, Problem, SubmitReply, SubmitRequest};
+use tidemark_types::{Receipt, Refusal, RefusalCode, Submission, decode};
 use utoipa::IntoParams;
 
 use super::Api;
 use super::worth::Worth;
 
 /// About the length of a submission's JSON, so that a body can be priced before it is parsed.
-const SUBMISSION_BYTES: usize = 256;
+const JSON_SUBMISSION_BYTES: usize = 256;
+/// The length of a submission's binary encoding.
+const BINARY_SUBMISSION_BYTES: usize = 112;
 
 /// A [`SubmitRequest`] whose items are parsed one by one, so that a bad one fails alone.
 #[derive(Deserialize)]
@@ -29,11 +32,22 @@ struct Envelope<'a> {
 
 impl Api {
     /// Counts a refusal that the protocol never sees.
-    fn refuse(&self, problem: Problem) -> Problem {
+    fn refuse(&self, problem: impl Into<Problem>) -> Problem {
+        let problem = problem.into();
         if let Some(refusal) = problem.refusal() {
             self.validator.count_refusal(refusal.code);
         }
         problem
+    }
+
+    /// Lets a request of about this many submissions in, or says why it is `busy`.
+    async fn admit<'a>(
+        &'a self,
+        account: &'a Account,
+        size: usize,
+    ) -> std::result::Result<Deposit<'a>, Refusal> {
+        self.door.check()?;
+        self.ration.admit(account, size).await
     }
 
     /// Answers the `sound` ones among a request's `items`, and settles for all of them.
@@ -44,8 +58,10 @@ impl Api {
         sound: Vec<Submission>,
         sole: bool,
     ) -> Vec<std::result::Result<Receipt, Refusal>> {
+        let inside = self.door.enter(sound.len());
         let answers =
             if sound.is_empty() { Vec::new() } else { self.validator.submit(sound, sole).await };
+        inside.leave(&answers);
         let worths: Vec<_> = answers.iter().map(|answer| self.receipted.judge(answer)).collect();
         let count = |worth| worths.iter().filter(|&&it| it == worth).count();
         let (items, useful) = (items.max(1), count(Worth::Useful));
@@ -57,6 +73,7 @@ impl Api {
 /// Submits up to 256 submissions, and waits for a receipt or a refusal for each.
 ///
 /// A refusal means "not promised", never "not included". Sending again is always safe.
+/// With the content type `application/x-borsh`, the request and the reply are binary.
 #[utoipa::path(post, path = "/v1/submissions", request_body = SubmitRequest, responses(
     (status = 200, description = "An outcome for each, even if all are refusals.", body = SubmitReply),
     (status = "default", description = "The request as a whole is `malformed` or `too_large`, or the validator is `busy`.", body = Problem),
@@ -64,17 +81,43 @@ impl Api {
 pub(super) async fn submit_many(
     State(api): State<Arc<Api>>,
     Extension(account): Extension<Account>,
+    format: Format,
     body: Bytes,
-) -> Result<Json> {
+) -> Result<Response> {
+    match format {
+        Format::Binary => submit_binary(&api, &account, body).await,
+        Format::Json => Ok(submit_json(&api, &account, body).await?.into_response()),
+    }
+}
+
+fn too_many() -> Problem {
+    let advice = format!("Send at most {MAX_SUBMISSIONS} submissions in one request.");
+    Problem::new(RefusalCode::TooLarge, advice)
+}
+
+/// The body's length says how many submissions it has, so it can be refused without being parsed.
+async fn submit_binary(api: &Api, account: &Account, body: Bytes) -> Result<Response> {
+    let size = body.len() / BINARY_SUBMISSION_BYTES;
+    let deposit = api.admit(account, size).await;
+    if size > MAX_SUBMISSIONS {
+        return Err(api.refuse(too_many()).into());
+    }
+    let deposit = deposit.map_err(|busy| api.refuse(busy))?;
+    let SubmitRequest { submissions, sole } =
+        decode(&body).map_err(|why| api.refuse(malformed(why)))?;
+    let answers = api.submit(deposit, size, submissions.clone(), sole).await;
+    Ok(Format::binary(&CompactReply::new(&submissions, answers)))
+}
+
+async fn submit_json(api: &Api, account: &Account, body: Bytes) -> Result<Json> {
     // A bad request waits for its turn too, but is not told `busy`, which would bring it back.
-    let deposit = api.ration.admit(&account, body.len() / SUBMISSION_BYTES).await;
+    let deposit = api.admit(account, body.len() / JSON_SUBMISSION_BYTES).await;
     let Envelope { submissions, sole } =
         serde_json::from_slice(&body).map_err(|why| api.refuse(malformed(why)))?;
     if submissions.len() > MAX_SUBMISSIONS {
-        let advice = format!("Send at most {MAX_SUBMISSIONS} submissions in one request.");
-        return Err(api.refuse(Problem::new(RefusalCode::TooLarge, advice)).into());
+        return Err(api.refuse(too_many()).into());
     }
-    let deposit = deposit.map_err(|busy| api.refuse(busy.into()))?;
+    let deposit = deposit.map_err(|busy| api.refuse(busy))?;
     let parsed: Vec<serde_json::Result<Submission>> =
         submissions.into_iter().map(|item| serde_json::from_str(item.get())).collect();
 
@@ -108,9 +151,9 @@ pub(super) async fn submit_one(
     Extension(account): Extension<Account>,
     body: Bytes,
 ) -> Result<Json> {
-    let deposit = api.ration.admit(&account, body.len() / SUBMISSION_BYTES).await;
+    let deposit = api.admit(&account, body.len() / JSON_SUBMISSION_BYTES).await;
     let submission = serde_json::from_slice(&body).map_err(|why| api.refuse(malformed(why)))?;
-    let deposit = deposit.map_err(|busy| api.refuse(busy.into()))?;
+    let deposit = deposit.map_err(|busy| api.refuse(busy))?;
     let mut answers = api.submit(deposit, 1, vec![submission], options.sole == Some(true)).await;
     Ok(Json::of(&answers.pop().expect("an answer for each")?))
 }

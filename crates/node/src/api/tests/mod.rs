@@ -1,5 +1,6 @@
 //! The API over a real archive and inbox, with the tests in the protocol's place.
 
+mod outcomes;
 mod reading;
 mod submitting;
 
@@ -52,10 +53,12 @@ impl Fixture {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let reader = Reader::new(handle.clone());
         let router = super::router(reader.clone(), handle.clone(), 1);
+        let counter = handle.clone();
         tokio::spawn(tidemark_http::serve(
             listener,
             router,
             Default::default(),
+            move |reason| counter.count_busy(reason),
             std::future::pending(),
         ));
         let http = reqwest::Client::builder().no_proxy().build().unwrap();

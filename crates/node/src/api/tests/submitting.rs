@@ -1,17 +1,37 @@
 use serde_json::json;
-use tidemark_types::api::{MAX_SUBMISSIONS, SubmitReply};
+use tidemark_http::Account;
+use tidemark_types::api::{BINARY, CompactReply, MAX_SUBMISSIONS, SubmitReply, SubmitRequest};
 
 use super::*;
 use crate::api::worth::{Receipted, Worth};
+use crate::inbox::Call;
 
 impl Fixture {
     fn submission(&self, project: u32) -> Submission {
         claim(project, 0, 1).sign(self.genesis(), &self.keys[0])
     }
 
+    /// Sends these submissions in the binary encoding.
+    fn post_binary(
+        &self,
+        submissions: &[Submission],
+    ) -> impl Future<Output = reqwest::Response> + use<> {
+        let body = encode(&SubmitRequest { submissions: submissions.to_vec(), sole: true });
+        let request = self.http.post(format!("{}/v1/submissions", self.url));
+        let sending = request.header("content-type", BINARY).body(body).send();
+        async { sending.await.unwrap() }
+    }
+
+    fn counted_busy(&self, reason: &str, times: u32) -> bool {
+        self.handle.metrics().contains(&format!("busy_total{{reason=\"{reason}\"}} {times}\n"))
+    }
+
     /// Packs the next request into one parcel and gives its receipts. Says whether it was `sole`.
     async fn pack(&self) -> bool {
-        let call = self.turn().await.calls.remove(0);
+        self.pack_call(self.turn().await.calls.remove(0))
+    }
+
+    fn pack_call(&self, call: Call) -> bool {
         let tree = merkle::Tree::new(&call.submissions);
         let header = ParcelHeader {
             epoch: Epoch(0),
@@ -116,7 +136,8 @@ async fn with_every_reader_stuck_receipts_and_the_newest_batch_still_go_out() {
     let mut releases = Vec::new();
     for _ in 0..8 {
         let ((release, stuck), reader) = (std::sync::mpsc::channel::<()>(), api.reader.clone());
-        tokio::spawn(async move { reader.pool.run(move || Ok(stuck.recv())).await });
+        let account = Account::stranger([10, 0, 0, 1].into());
+        tokio::spawn(async move { reader.pool.run(&account, move || Ok(stuck.recv())).await });
         releases.push(release);
     }
 
@@ -126,4 +147,55 @@ async fn with_every_reader_stuck_receipts_and_the_newest_batch_still_go_out() {
     let line = api.request("/v1/stream?from=1").await.chunk().await.unwrap().unwrap();
     assert!(line.starts_with(br#"{"epoch":1,"#));
     assert!(api.get::<()>("/v1/batches/0").await.unwrap_err().is(RefusalCode::Busy));
+    assert!(api.counted_busy("readers", 1));
+}
+
+#[tokio::test]
+async fn a_binary_reply_gives_the_same_receipts_in_far_fewer_bytes() {
+    let api = Fixture::start();
+    let sent: Vec<_> = (0..100).map(|project| api.submission(project)).collect();
+    let request = api.post("/v1/submissions", json!({"submissions": sent}));
+    let text = tokio::join!(request, api.pack()).0.bytes().await.unwrap();
+    let binary = tokio::join!(api.post_binary(&sent), api.pack()).0.bytes().await.unwrap();
+    assert!(binary.len() * 5 < text.len(), "{} against {}", binary.len(), text.len());
+
+    let expected =
+        serde_json::from_slice::<SubmitReply>(&text).unwrap().into_answers(&sent).unwrap();
+    let mut answers: Vec<_> = expected.into_iter().map(|answer| Ok(answer.unwrap())).collect();
+    assert_eq!(decode::<CompactReply>(&binary).unwrap().into_answers(&sent).unwrap(), answers);
+
+    // A refusal among the receipts, and a claim that was packed with another signature.
+    answers[1] = Err(RefusalCode::TooEarly.retry_after(5));
+    let mut resent = sent.clone();
+    resent[2].signature = sent[3].signature;
+    let reply = encode(&CompactReply::new(&resent, answers.clone()));
+    assert_eq!(decode::<CompactReply>(&reply).unwrap().into_answers(&resent).unwrap(), answers);
+    assert_eq!(api.post_binary(&[sent[0]; MAX_SUBMISSIONS + 1]).await.status(), 413);
+}
+
+#[tokio::test]
+async fn once_the_protocol_is_full_requests_are_refused_without_it_until_one_is_answered() {
+    let api = Fixture::start();
+    let one = [api.submission(0)];
+    tokio::spawn(api.post_binary(&[one[0]; MAX_SUBMISSIONS]));
+    let waiting = api.turn().await.calls.remove(0);
+    let refuse = async |reason: BusyReason| {
+        let answer = async {
+            api.turn().await.calls.remove(0).answer.send(vec![Err(reason.retry_after(70))])
+        };
+        assert_eq!(tokio::join!(api.post_binary(&one), answer).0.status(), 200);
+    };
+    // This reason is about one submission, which a client could choose so as to shut the door.
+    refuse(BusyReason::LaneFull).await;
+    refuse(BusyReason::TooManyWaiting).await;
+
+    let problem = parse::<()>(api.post_binary(&one).await).await.unwrap_err();
+    assert_eq!(problem.refusal(), Some(RefusalCode::Busy.retry_after(70)));
+    assert!(
+        ["lane_full", "too_many_waiting", "at_the_door"].iter().all(|it| api.counted_busy(it, 1))
+    );
+
+    api.pack_call(waiting);
+    tokio::task::yield_now().await;
+    assert_eq!(tokio::join!(api.post_binary(&one), api.pack()).0.status(), 200);
 }

@@ -1,0 +1,120 @@
+//! Waiting for what became of submissions.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
+use tidemark_types::api::{MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
+use tidemark_types::{Claim, Epoch, Fate, Invalid, ValidatorId, decode, encode};
+use tokio::time::timeout;
+
+use crate::{Client, Error, unix_ms};
+
+/// How long after the cutoff a validator may stay silent before the next is asked as well. Each
+/// client draws between this and twice this, because when a batch is late, it is late for all.
+const HEDGE: Duration = Duration::from_secs(2);
+/// A validator answers within 30 s, with or without the batch. This leaves time for the journey.
+const LONGEST_WAIT: Duration = Duration::from_secs(40);
+/// How long before the cutoff a validator may be asked, so that most of its wait is left after it.
+const EARLIEST: Duration = Duration::from_secs(15);
+
+impl Client {
+    /// Waits until the fate of each submission is settled, and gives those fates, all proved. None is
+    /// `Pending` or `Unknown`.
+    ///
+    /// Call it as soon as the submissions are sent. It asks `first`, which answers the moment that
+    /// the batch is final, and it asks others if that one fails, lies or stays silent. A late
+    /// submission is settled an epoch after the rest, and an absent one after the late window. It
+    /// fails once every validator has failed to give a batch, and may then be called again.
+    pub async fn outcomes(&self, claims: &[Claim], first: ValidatorId) -> Result<Vec<Fate>, Error> {
+        let mut sorted = claims.to_vec();
+        sorted.sort_unstable_by_key(|claim| claim.epoch);
+        let requests = sorted.chunk_by(|a, b| a.epoch == b.epoch);
+        let requests = requests.flat_map(|claims| claims.chunks(MAX_CLAIMS));
+        let settled = try_join_all(requests.map(|claims| self.settle(claims, first))).await?;
+        let fates: BTreeMap<_, _> = settled.into_iter().flatten().collect();
+        Ok(claims.iter().map(|claim| fates[claim]).collect())
+    }
+
+    /// Waits for one batch after another, until none of these claims of one epoch is left.
+    async fn settle(
+        &self,
+        claims: &[Claim],
+        mut first: ValidatorId,
+    ) -> Result<Vec<(Claim, Fate)>, Error> {
+        let (mut pending, mut wait_for) = (claims.to_vec(), claims[0].epoch);
+        let mut settled = Vec::new();
+        while !pending.is_empty() {
+            let claims = std::mem::take(&mut pending);
+            let proved;
+            (first, proved) = self.proved_by_any(&claims, wait_for, first).await?;
+            for (claim, proved) in claims.into_iter().zip(proved) {
+                match proved {
+                    Proved::Settled(fate) => settled.push((claim, fate)),
+                    Proved::NotBefore(epoch) => {
+                        pending.push(claim);
+                        wait_for = epoch;
+                    }
+                }
+            }
+        }
+        Ok(settled)
+    }
+
+    /// The first answer that reaches the batch of `wait_for`, and who gave it.
+    async fn proved_by_any(
+        &self,
+        claims: &[Claim],
+        wait_for: Epoch,
+        first: ValidatorId,
+    ) -> Result<(ValidatorId, Vec<Proved>), Error> {
+        let cutoff_ms = self.genesis().cutoff_ms(wait_for);
+        let until_cutoff = || Duration::from_millis(cutoff_ms.saturating_sub(unix_ms()));
+        if until_cutoff() > EARLIEST {
+            tokio::time::sleep(until_cutoff().saturating_sub(EARLIEST)).await;
+        }
+        let members = self.genesis().committee().members();
+        let mut others: Vec<_> = members.filter(|&member| member != first).collect();
+        others.shuffle(&mut rand::rng());
+
+        let ask = |validator| async move {
+            self.proved_by(validator, claims, wait_for).await.map(|proved| (validator, proved))
+        };
+        let mut asking = FuturesUnordered::from_iter([ask(first)]);
+        let mut hedge = HEDGE.mul_f64(rand::random_range(1.0..2.0));
+        loop {
+            match timeout(until_cutoff() + hedge, asking.next()).await {
+                Ok(Some(Ok(answer))) => return Ok(answer),
+                Ok(Some(Err(error))) if others.is_empty() && asking.is_empty() => {
+                    return Err(error);
+                }
+                Ok(_) => {}
+                Err(_) => hedge = LONGEST_WAIT.min(2 * hedge),
+            }
+            asking.extend(others.pop().map(ask));
+        }
+    }
+
+    /// One validator's answer, if its proofs hold and reach the batch of `wait_for`.
+    async fn proved_by(
+        &self,
+        validator: ValidatorId,
+        claims: &[Claim],
+        wait_for: Epoch,
+    ) -> Result<Vec<Proved>, Error> {
+        let request = OutcomesRequest { claims: claims.to_vec(), wait_for: Some(wait_for) };
+        let reply = self.validator(validator).outcomes(encode(&request).into(), LONGEST_WAIT);
+        let reply: OutcomesReply = decode(&reply.await?)?;
+        let proved = reply.read(self.genesis(), claims)?;
+        if proved.iter().any(|it| matches!(it, &Proved::NotBefore(epoch) if epoch <= wait_for)) {
+            return Err(Invalid::Coverage.into());
+        }
+        for batch in &reply.batches {
+            self.verify_header(batch).await?;
+        }
+        Ok(proved)
+    }
+}

@@ -1,0 +1,102 @@
+//! What a connection itself costs in memory, apart from its requests and replies.
+//!
+//! That memory is inside the HTTP library, where we cannot count it. It starts small, and what a
+//! client sends can make it grow for as long as the connection lasts: buffers stretch to fit the
+//! largest frame, a few bytes of compressed headers unfold into many, remembered headers keep alive
+//! the buffers that they arrived in, and tables keep room for the most requests ever open at once.
+//!
+//! So a connection is charged the worst that its bytes could have done. Each receipt that it earns
+//! excuses the bytes that an honest submitter sends for one, which keeps submitters cheap.
+
+use tokio::time::Instant;
+
+/// The measured cost of an HTTP/2 connection that has made a few small requests. HTTP/1 costs less.
+const BASE_BYTES: usize = 20 << 10;
+/// How much one byte from the client can unfold into, and how far all its buffers can stretch.
+const UNFOLDING: usize = 32;
+const MOST_STRETCH_BYTES: usize = 64 << 10;
+/// The most buffers that remembered headers can keep alive: 128 of 16 KiB.
+const MOST_KEPT_BYTES: usize = 2 << 20;
+/// What the tables keep for each request that was ever open at the same time as the others.
+const SLOT_BYTES: usize = 1 << 10;
+/// What an honest submitter sends for one receipt, including its later question about the outcome.
+const EXCUSED_BYTES: i64 = 1 << 10;
+/// How much may be excused in advance.
+const MOST_EXCUSED_BYTES: i64 = 2 << 10;
+
+pub(crate) struct Footprint {
+    /// Whether the client has sent anything. Until then it has no HTTP state.
+    has_spoken: bool,
+    /// Bytes received, less those excused.
+    unexcused: i64,
+    open_requests: usize,
+    most_requests: usize,
+    progress: Option<Instant>,
+    /// When it last earned a receipt, or else when it connected.
+    useful: Instant,
+}
+
+impl Footprint {
+    pub fn new(connected: Instant) -> Self {
+        Self {
+            has_spoken: false,
+            unexcused: 0,
+            open_requests: 0,
+            most_requests: 0,
+            progress: None,
+            useful: connected,
+        }
+    }
+
+    pub fn received(&mut self, bytes: usize) {
+        self.has_spoken = true;
+        self.unexcused = (self.unexcused + bytes as i64).min(MOST_KEPT_BYTES as i64);
+    }
+
+    pub fn earned(&mut self, receipts: usize) {
+        let excused = receipts as i64 * EXCUSED_BYTES;
+        self.unexcused = (self.unexcused - excused).max(-MOST_EXCUSED_BYTES);
+        self.useful = Instant::now();
+    }
+
+    pub fn request_began(&mut self) {
+        self.open_requests += 1;
+        self.most_requests = self.most_requests.max(self.open_requests);
+        self.made_progress();
+    }
+
+    pub fn request_ended(&mut self) {
+        // Requests may outlive their connection, whose footprint is then reset.
+        self.open_requests = self.open_requests.saturating_sub(1);
+    }
+
+    /// Notes that a request arrived or that part of an answer was taken. Stray bytes don't count,
+    /// or a client could hold a connection by dripping them.
+    pub fn made_progress(&mut self) {
+        self.progress = Some(Instant::now());
+    }
+
+    pub fn progress(&self) -> Option<Instant> {
+        self.progress
+    }
+
+    pub fn bytes(&self) -> usize {
+        if self.has_spoken { BASE_BYTES + self.growth() } else { 0 }
+    }
+
+    /// Its bytes, times the microseconds for which nothing has justified them. Any progress
+    /// justifies the connection, but only receipts justify what it has grown by.
+    pub fn burden(&self, now: Instant) -> u128 {
+        BASE_BYTES as u128 * self.idle_micros(now)
+            + self.growth() as u128 * (now - self.useful).as_micros()
+    }
+
+    pub fn idle_micros(&self, now: Instant) -> u128 {
+        (now - self.progress.unwrap_or(self.useful)).as_micros()
+    }
+
+    fn growth(&self) -> usize {
+        let sent = self.unexcused.max(0) as usize;
+        (sent * UNFOLDING).min(MOST_STRETCH_BYTES) + sent + self.most_requests * SLOT_BYTES
+    }
+}

@@ -1,0 +1,147 @@
+//! A fair line for work that readers ask for.
+//!
+//! A request waits three times, each in order of arrival: behind its own connection's requests,
+//! behind its own address's connections, and then behind the other addresses. So however many
+//! requests a connection makes, and however many connections an address opens, the others wait for
+//! only one turn of theirs.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_types::BusyReason;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use crate::{Account, RETRY_MS, Result};
+
+/// How long a request may wait for its turn.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Lets only so much work go on at once. The unit of work is the caller's choice.
+pub struct Line {
+    width: u32,
+    connections: Arc<Queues<u64>>,
+    addresses: Arc<Queues<IpAddr>>,
+    everyone: Arc<Semaphore>,
+}
+
+/// Leave to do some work, which the next in line gets when this is dropped.
+pub struct Turn {
+    _everyone: OwnedSemaphorePermit,
+    _address: Place<IpAddr>,
+    _connection: Place<u64>,
+}
+
+impl Line {
+    /// A line that lets this much work go on at once.
+    pub fn new(width: u32) -> Self {
+        let everyone = Arc::new(Semaphore::new(width as usize));
+        Self { width, connections: Arc::default(), addresses: Arc::default(), everyone }
+    }
+
+    /// Waits for a turn to do this much work, or refuses as busy if that is long in coming.
+    pub async fn wait(&self, account: &Account, work: u32) -> Result<Turn> {
+        let (client, work) = (&account.client, work.clamp(1, self.width));
+        let turn = async {
+            let _connection = self.connections.wait(client.id, self.width, work).await;
+            let _address = self.addresses.wait(client.address, self.width, work).await;
+            Turn { _everyone: acquire(&self.everyone, work).await, _address, _connection }
+        };
+        Ok(timeout(PATIENCE, turn).await.map_err(|_| BusyReason::Readers.retry_after(RETRY_MS))?)
+    }
+}
+
+async fn acquire(queue: &Arc<Semaphore>, work: u32) -> OwnedSemaphorePermit {
+    queue.clone().acquire_many_owned(work).await.expect("a line is never closed")
+}
+
+/// A queue for each key that has requests, and how many it has.
+struct Queues<K>(Mutex<HashMap<K, (Arc<Semaphore>, usize)>>);
+
+impl<K> Default for Queues<K> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Copy + Eq + Hash> Queues<K> {
+    async fn wait(self: &Arc<Self>, key: K, width: u32, work: u32) -> Place<K> {
+        let queue = {
+            let mut queues = self.0.lock();
+            let empty = || (Arc::new(Semaphore::new(width as usize)), 0);
+            let (queue, requests) = queues.entry(key).or_insert_with(empty);
+            *requests += 1;
+            queue.clone()
+        };
+        let mut place = Place { queues: self.clone(), key, _permit: None };
+        place._permit = Some(acquire(&queue, work).await);
+        place
+    }
+}
+
+/// A place in one key's queue. The queue is forgotten with its last place.
+struct Place<K: Copy + Eq + Hash> {
+    queues: Arc<Queues<K>>,
+    key: K,
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl<K: Copy + Eq + Hash> Drop for Place<K> {
+    fn drop(&mut self) {
+        let mut queues = self.queues.0.lock();
+        if let Some((queue, requests @ 2..)) = queues.remove(&self.key) {
+            queues.insert(self.key, (queue, requests - 1));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::task::JoinSet;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    const WORK: Duration = Duration::from_millis(10);
+
+    /// How many turns pass before one more client from address 1 has its own, behind 300 requests.
+    async fn turns_behind(flooder: impl Fn() -> Account) -> u128 {
+        let (line, mut flood) = (Arc::new(Line::new(1)), JoinSet::new());
+        for _ in 0..300 {
+            let (line, account) = (line.clone(), flooder());
+            flood.spawn(async move {
+                let _turn = line.wait(&account, 1).await;
+                sleep(WORK).await;
+            });
+        }
+        sleep(WORK).await;
+        let start = Instant::now();
+        drop(line.wait(&Account::stranger([10, 0, 0, 1].into()), 1).await.unwrap());
+        let waited = start.elapsed();
+        flood.shutdown().await;
+        assert!(line.connections.0.lock().is_empty() && line.addresses.0.lock().is_empty());
+        waited.as_millis() / WORK.as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_with_many_requests_costs_its_neighbour_one_turn() {
+        let neighbour = Account::stranger([10, 0, 0, 1].into());
+        assert!(turns_behind(|| neighbour.clone()).await <= 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_with_many_connections_costs_another_address_one_turn() {
+        assert!(turns_behind(|| Account::stranger([10, 0, 0, 2].into())).await <= 1);
+        let one_network = || Account::stranger([0x2001, 0xdb8, 0, 0, 0, 0, 0, unique()].into());
+        assert!(turns_behind(one_network).await <= 1);
+    }
+
+    fn unique() -> u16 {
+        static NEXT: std::sync::atomic::AtomicU16 = std::sync::atomic::AtomicU16::new(0);
+        NEXT.fetch_add(1, std::sync::atomic::Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,80 @@
+//! Waiting for a batch, and then proving what became of a submitter's submissions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::response::Response;
+use tidemark_http::{Account, Format, Result, Source, malformed};
+use tidemark_types::api::{ClaimProof, MAX_CLAIMS, OutcomesReply, OutcomesRequest, Problem};
+use tidemark_types::{Claim, Epoch, RefusalCode};
+use tokio::time::timeout;
+
+use super::Api;
+use super::shelf::Batches;
+
+/// The longest wait for a batch. It is well under the time after which an idle connection is closed.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
+/// Waits for a batch, and proves what became of up to 64 submissions of one epoch.
+///
+/// The proofs go as far as this validator's final batches do, so check how far that is.
+#[utoipa::path(post, path = "/v1/outcomes", request_body = OutcomesRequest, responses(
+    (status = 200, description = "The proofs.", body = OutcomesReply),
+    (status = "default", description = "`malformed`, `too_large`, `recovering` or `busy`.", body = Problem),
+))]
+pub(super) async fn outcomes(
+    State(api): State<Arc<Api>>,
+    Extension(account): Extension<Account>,
+    format: Format,
+    body: Bytes,
+) -> Result<Response> {
+    let OutcomesRequest { claims, wait_for } = format.parse(&body)?;
+    drop(body);
+    if claims.len() > MAX_CLAIMS {
+        let advice = format!("Ask about at most {MAX_CLAIMS} submissions in one request.");
+        return Err(Problem::new(RefusalCode::TooLarge, advice).into());
+    }
+    let Some(first) = claims.first().copied() else {
+        return Ok(format.reply(&OutcomesReply::default()));
+    };
+    if claims.iter().any(|claim| claim.epoch != first.epoch) {
+        return Err(malformed("the claims name different epochs").into());
+    }
+
+    let mut next = api.validator.next();
+    if let Some(epoch) = wait_for.filter(|&epoch| epoch >= *next.borrow()) {
+        // A validator that is behind would keep the client waiting for what others already have.
+        api.validator.vouch()?;
+        let _ = timeout(LONGEST_WAIT, next.wait_for(|&next| next > epoch)).await;
+    }
+    let window = first.window(api.validator.genesis());
+    let end = window.end().next().min(*next.borrow());
+    let count = claims.len();
+    let write =
+        move |batches: Batches| Ok(format.reply(&prove(&claims, first.epoch, end, batches)));
+    Box::pin(api.shelf.prove(&account, first.epoch, count, write)).await
+}
+
+/// Goes through the batches from `first` up to `end`, until each claim is listed or one is unreadable.
+fn prove(claims: &[Claim], first: Epoch, end: Epoch, batches: Batches) -> OutcomesReply {
+    let mut reply = OutcomesReply { batches: Vec::new(), proofs: vec![Vec::new(); claims.len()] };
+    let mut unlisted: Vec<_> = (0..claims.len()).collect();
+    let mut epoch = first;
+    while epoch < end
+        && !unlisted.is_empty()
+        && let Some(batch) = batches(epoch).filter(|batch| !batch.is_hollow())
+    {
+        unlisted.retain(|&place| {
+            let proof = ClaimProof::new(&batch, &claims[place]);
+            let (proof, listed) = proof.expect("the batch is not hollow");
+            reply.proofs[place].push(proof);
+            !listed
+        });
+        reply.batches.push(batch.signed.clone());
+        epoch = epoch.next();
+    }
+    reply
+}
