@@ -1,22 +1,26 @@
-//! The one thread that owns the protocol and writes the disk: take what has come, step, sync, release.
+//! The one thread that owns the protocol: take what has come, step, and commit the step.
 //!
-//! Whatever arrives during a sync goes into the next step together, so syncs come in groups, and
-//! the groups grow with the load.
+//! Nothing that a step says, to peers, to clients, in the status or in the logs, leaves before
+//! that step and all before it are on disk.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
-use tidemark_protocol::{Disk, Input, Machine, Now, Output, Record, Request, Step, Ticket, Writes};
+use tidemark_protocol::{
+    Disk, Event, Input, Machine, Now, Output, Packet, Record, Request, Status, Step, Ticket, Writes,
+};
 use tidemark_store::Folder;
 use tidemark_types::{Epoch, FinalBatch, Receipt, Refusal};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::Handle;
+use crate::commit::{Committer, Sink, with_committer};
 use crate::disk::Writer;
-use crate::inbox::Turn;
+use crate::fair::PeerQueues;
+use crate::inbox::{Answer, Turn};
 use crate::outbox::Outbox;
 use crate::report::RECENT;
 
@@ -37,66 +41,81 @@ pub fn drive<M: Machine>(
     recent.flatten().for_each(|outline| report.finalized(&outline.batch.header, None));
 
     let (writer, records) = Writer::open(folder, history.clone())?;
-    let mut pool = Builder::new_current_thread();
-    let mut driver = Driver {
-        machine: make(history.latest(), records),
-        disk: Metered { writer, handle },
-        handle,
-        outbox,
-        workers: pool.max_blocking_threads(workers).thread_name("worker").build()?,
-        origin: Instant::now(),
-        tickets: 0,
-        waiting: HashMap::new(),
-        status_due: 0,
-    };
-    let mut deadline = driver.turn(Turn::default())?;
-    while let Some(turn) = inbox.take(deadline) {
-        deadline = driver.turn(turn)?;
-    }
-    Ok(())
+    let machine = make(history.latest(), records);
+    with_committer(Outlet { writer, handle, outbox, clients: HashMap::new() }, |committer| {
+        let mut pool = Builder::new_current_thread();
+        let mut driver = Driver {
+            machine,
+            committer,
+            handle,
+            workers: pool.max_blocking_threads(workers).thread_name("worker").build()?,
+            packets: PeerQueues::new(),
+            origin: Instant::now(),
+            tickets: 0,
+            status_due: 0,
+        };
+        let mut deadline = driver.turn(Turn::default())?;
+        while let Some(turn) = inbox.take(deadline) {
+            deadline = driver.turn(turn)?;
+        }
+        Ok(())
+    })
 }
 
-struct Driver<'a, M> {
+struct Driver<'a, 'b, M> {
     machine: M,
-    disk: Metered<'a>,
+    committer: Committer<'b, Outlet<'a>>,
     handle: &'a Handle,
-    outbox: &'a Outbox,
     /// Used only for its pool of threads, which are started as they are needed.
     workers: Runtime,
+    packets: PeerQueues<(Packet, OwnedSemaphorePermit)>,
     origin: Instant,
     tickets: u64,
-    waiting: HashMap<Ticket, oneshot::Sender<Vec<Result<Receipt, Refusal>>>>,
     status_due: u64,
 }
 
-impl<M: Machine> Driver<'_, M> {
+/// Where the answers to one request go.
+type Client = oneshot::Sender<Vec<Result<Receipt, Refusal>>>;
+
+/// What the driver itself has to pass on once a step is on disk.
+struct StepNotes {
+    /// The clients whose requests the step took in.
+    clients: Vec<(Ticket, Client)>,
+    status: Option<Status>,
+    events: Vec<Event>,
+    unix_ms: u64,
+    answers: Vec<Answer>,
+}
+
+impl<M: Machine> Driver<'_, '_, M> {
     /// Takes one step, and says by when to take the next.
     fn turn(&mut self, mut turn: Turn) -> Result<Instant> {
-        let report = &self.handle.report;
         let questions = std::mem::take(&mut turn.questions);
-        self.feed(turn);
+        let clients = self.feed(turn);
 
         let now = self.now();
         let Step { jobs, events, wake_at, unsynced } = self.machine.step(now);
+        self.handle.report.metrics.steps.inc();
         for job in jobs {
             let inbox = self.handle.inbox.clone();
             self.workers.spawn_blocking(move || inbox.done(job.run()));
         }
-        let output = unsynced.sync(&mut self.disk)?;
-        self.release(output);
 
-        report.metrics.steps.inc();
+        let mut status = None;
         if !events.is_empty() || now.steady_ms >= self.status_due {
-            report.stands(&self.machine.status(now));
+            status = Some(self.machine.status(now));
             self.status_due = now.steady_ms + STATUS_MS;
         }
-        events.into_iter().for_each(|event| report.event(event, now.unix_ms));
-        questions.into_iter().for_each(|question| question(&self.machine));
-        Ok(self.origin + Duration::from_millis(wake_at.min(now.steady_ms + STATUS_MS)))
+        let answers = questions.into_iter().map(|question| question(&self.machine)).collect();
+        let notes = StepNotes { clients, status, events, unix_ms: now.unix_ms, answers };
+        self.committer.commit(unsynced, notes)?;
+
+        let wait_ms = if self.packets.is_empty() { STATUS_MS } else { 0 };
+        Ok(self.origin + Duration::from_millis(wake_at.min(now.steady_ms + wait_ms)))
     }
 
     /// Peers go before clients: finishing what is promised matters more than promising more.
-    fn feed(&mut self, turn: Turn) {
+    fn feed(&mut self, turn: Turn) -> Vec<(Ticket, Client)> {
         let now = self.now();
         for peer in turn.connected.iter() {
             self.machine.handle(now, Input::Connected(peer));
@@ -104,27 +123,21 @@ impl<M: Machine> Driver<'_, M> {
         for done in turn.done {
             self.machine.handle(now, Input::Done(done));
         }
-        for (peer, packet, _credit) in turn.packets {
-            self.machine.handle(now, Input::Packet(peer, packet));
+        for (peer, packet, credit) in turn.packets {
+            self.packets.push(peer, (packet, credit));
         }
+        self.packets.round(|peer, (packet, _credit)| {
+            self.machine.handle(now, Input::Packet(peer, packet));
+        });
+        let mut clients = Vec::with_capacity(turn.calls.len());
         for call in turn.calls {
             self.tickets += 1;
             let ticket = Ticket(self.tickets);
-            self.waiting.insert(ticket, call.answer);
+            clients.push((ticket, call.answer));
             let request = Request { ticket, submissions: call.submissions, sole: call.sole };
             self.machine.handle(now, Input::Submit(request));
         }
-    }
-
-    fn release(&mut self, Output { packets, replies, serves }: Output) {
-        self.outbox.send(packets);
-        serves.into_iter().for_each(|serve| self.outbox.serve(serve));
-        for reply in replies {
-            if let Some(answer) = self.waiting.remove(&reply.ticket) {
-                // A client that has hung up can ask again.
-                let _ = answer.send(reply.answers);
-            }
-        }
+        clients
     }
 
     fn now(&self) -> Now {
@@ -132,13 +145,38 @@ impl<M: Machine> Driver<'_, M> {
     }
 }
 
-/// The disk, with a report of each sync.
-struct Metered<'a> {
+/// The disk, with a report of each sync, and everyone who may hear of what is on it.
+struct Outlet<'a> {
     writer: Writer,
     handle: &'a Handle,
+    outbox: &'a Outbox,
+    clients: HashMap<Ticket, Client>,
 }
 
-impl Disk for Metered<'_> {
+impl Sink for Outlet<'_> {
+    type Attachment = StepNotes;
+
+    fn release(&mut self, Output { packets, replies, serves }: Output, mut steps: Vec<StepNotes>) {
+        self.outbox.send(packets);
+        serves.into_iter().for_each(|serve| self.outbox.serve(serve));
+        self.clients.extend(steps.iter_mut().flat_map(|step| step.clients.drain(..)));
+        for reply in replies {
+            if let Some(client) = self.clients.remove(&reply.ticket) {
+                // A client that has hung up can ask again.
+                let _ = client.send(reply.answers);
+            }
+        }
+
+        let report = &self.handle.report;
+        for StepNotes { status, events, unix_ms, answers, .. } in steps {
+            status.iter().for_each(|status| report.stands(status));
+            events.into_iter().for_each(|event| report.event(event, unix_ms));
+            answers.into_iter().for_each(|answer| answer());
+        }
+    }
+}
+
+impl Disk for Outlet<'_> {
     type Error = tidemark_store::Error;
 
     fn sync(&mut self, writes: &Writes) -> Result<(), Self::Error> {

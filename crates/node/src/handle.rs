@@ -124,7 +124,10 @@ impl Handle {
         question: impl FnOnce(&dyn Machine) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
         let (answer, answered) = oneshot::channel();
-        self.inbox.ask(Box::new(move |machine| drop(answer.send(question(machine)))));
+        self.inbox.ask(Box::new(move |machine| {
+            let found = question(machine);
+            Box::new(move || drop(answer.send(found)))
+        }));
         answered.await.map_err(|_| queue_full())
     }
 }

@@ -26,8 +26,11 @@ pub struct Call {
     pub answer: oneshot::Sender<Vec<Result<Receipt, Refusal>>>,
 }
 
-/// Reads something of the machine's, between steps.
-pub type Question = Box<dyn FnOnce(&dyn Machine) + Send>;
+/// Reads something of the machine's, after a step.
+pub type Question = Box<dyn FnOnce(&dyn Machine) -> Answer + Send>;
+
+/// Tells the asker what was read. It is called once that step is on disk.
+pub type Answer = Box<dyn FnOnce() + Send>;
 
 /// What has come since the driver last looked.
 #[derive(Default)]

@@ -6,14 +6,16 @@
 //!  clients ──► API threads ───┘             └──► packets to the outbox, answers to clients
 //! ```
 //!
-//! Only the driver touches the protocol or adds to its disk. The API, peers that are behind and the
+//! Only the driver touches the protocol. It also syncs the disk, unless that is slow: see `commit`. The API, peers that are behind and the
 //! anchor log are all served from the archive, so they see a batch only once it is durable.
 
 mod anchoring;
 mod api;
+mod commit;
 mod config;
 mod disk;
 mod driver;
+mod fair;
 mod handle;
 mod history;
 mod identity;

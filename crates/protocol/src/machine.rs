@@ -18,10 +18,12 @@ pub trait Machine: Send {
     /// Takes in one input. Its effects appear in the next step.
     fn handle(&mut self, now: Now, input: Input);
 
-    /// Does everything that has become possible. The step must be synced before the next is taken.
+    /// Does everything that has become possible. The next step may be taken before this one is
+    /// synced, but steps must be synced, and their output released, in order.
     fn step(&mut self, now: Now) -> Step;
 
-    /// How the validator stands. Ask straight after syncing a step, or the answer runs ahead of the disk.
+    /// How the validator stands. Ask straight after a step, and show nobody the answer until that
+    /// step is synced, or it runs ahead of the disk.
     fn status(&self, now: Now) -> Status;
 
     /// Whether a parcel of an open epoch carries this claim.
@@ -105,9 +107,33 @@ impl Unsynced {
         Self { writes, output }
     }
 
+    /// Whether there is anything to sync.
+    pub fn has_writes(&self) -> bool {
+        !self.writes.batches.is_empty() || !self.writes.records.is_empty()
+    }
+
+    /// Takes in the next step, so that one sync serves both, or gives it back if they must stay apart.
+    ///
+    /// Batches reach the disk before records, so a step with batches, or one that prunes, never
+    /// joins earlier steps. A crash then leaves only what it could have left had each step been
+    /// synced alone. Nor do writes join a step that has none, whose output they would hold up.
+    #[must_use]
+    pub fn absorb(&mut self, later: Self) -> Option<Self> {
+        let only_records = later.writes.batches.is_empty() && later.writes.prune_below.is_none();
+        if !only_records || (later.has_writes() && !self.has_writes()) {
+            return Some(later);
+        }
+        let Output { packets, replies, serves } = later.output;
+        self.writes.records.extend(later.writes.records);
+        self.output.packets.extend(packets);
+        self.output.replies.extend(replies);
+        self.output.serves.extend(serves);
+        None
+    }
+
     /// Syncs the writes, and only then gives up the output. After an error the validator must stop.
     pub fn sync<D: Disk>(self, disk: &mut D) -> Result<Output, D::Error> {
-        if !self.writes.batches.is_empty() || !self.writes.records.is_empty() {
+        if self.has_writes() {
             disk.sync(&self.writes)?;
         }
         Ok(self.output)
@@ -138,7 +164,8 @@ pub struct Writes {
 /// What a synced step says to the world.
 #[derive(Clone, Debug, Default)]
 pub struct Output {
-    /// For peers: at most one for each peer and channel. Any may be dropped, at a cost in time.
+    /// For peers, in order: from each step, at most one for each peer and channel.
+    /// Any may be dropped, at a cost in time.
     pub packets: Vec<Envelope>,
     /// For clients.
     pub replies: Vec<Reply>,

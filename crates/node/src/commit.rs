@@ -1,0 +1,215 @@
+//! Group commit: syncing the steps' writes, and releasing their output in the order of the steps.
+//!
+//! While the disk is quick, the driver syncs each step itself, which wakes no other thread. Once a
+//! sync has been slow, steps are handed to a second thread, and the driver goes on stepping. All
+//! the steps that it takes during one sync then share the next. So however many steps a receipt
+//! needs in a row, each thing that is sent waits only for the sync under way and for its own.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tidemark_protocol::{Disk, Output, Unsynced};
+
+/// A sync that takes longer than this is worth another thread's wake-up.
+const SLOW_SYNC: Duration = Duration::from_millis(5);
+/// How many steps may wait for the disk. If it hangs, the driver soon stops too.
+const MAX_WAITING: usize = 1024;
+
+/// Where steps end up: a disk, and the world that may hear of them once they are on it.
+pub trait Sink: Disk<Error: std::error::Error + Send + Sync + 'static> + Send {
+    /// What goes with a step, and like its output must wait for its sync.
+    type Attachment: Send;
+
+    /// Lets out what some consecutive steps had to say.
+    fn release(&mut self, output: Output, attachments: Vec<Self::Attachment>);
+}
+
+/// Takes the driver's steps.
+pub struct Committer<'a, S: Sink> {
+    shared: &'a Shared<S>,
+    queue: SyncSender<Group<S>>,
+}
+
+struct Shared<S> {
+    sink: Mutex<S>,
+    /// The steps that were handed to the second thread, and that it has not yet released.
+    handed_over: AtomicUsize,
+    last_sync_was_slow: AtomicBool,
+}
+
+/// Consecutive steps that share a sync.
+struct Group<S: Sink> {
+    unsynced: Unsynced,
+    attachments: Vec<S::Attachment>,
+}
+
+/// Runs `drive` with a committer, and waits for the steps that it left. Any error of the disk's is returned.
+pub fn with_committer<S: Sink>(
+    sink: S,
+    drive: impl FnOnce(Committer<'_, S>) -> Result<()>,
+) -> Result<()> {
+    let shared = &Shared {
+        sink: Mutex::new(sink),
+        handed_over: AtomicUsize::new(0),
+        last_sync_was_slow: AtomicBool::new(false),
+    };
+    let (queue, waiting) = sync_channel(MAX_WAITING);
+    thread::scope(|scope| {
+        let syncer = thread::Builder::new().name("syncer".into());
+        let syncer = syncer.spawn_scoped(scope, move || shared.sync_in_groups(&waiting))?;
+        let driven = drive(Committer { shared, queue });
+        syncer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        driven
+    })
+}
+
+impl<S: Sink> Committer<'_, S> {
+    /// Syncs and releases a step, now or later, but after every step before it. After an error the
+    /// driver must stop.
+    pub fn commit(&mut self, unsynced: Unsynced, attachment: S::Attachment) -> Result<()> {
+        let would_stall = unsynced.has_writes() && self.shared.last_sync_was_slow.load(SeqCst);
+        let step = Group { unsynced, attachments: vec![attachment] };
+        if !would_stall && self.shared.handed_over.load(SeqCst) == 0 {
+            return Ok(self.shared.finish(step)?);
+        }
+        // A step whose sync fails is never taken off this count, so no later step can overtake it.
+        self.shared.handed_over.fetch_add(1, SeqCst);
+        self.queue.send(step).map_err(|_| anyhow::anyhow!("the disk has failed"))
+    }
+}
+
+impl<S: Sink> Shared<S> {
+    fn sync_in_groups(&self, waiting: &Receiver<Group<S>>) -> Result<(), S::Error> {
+        let mut left_over = None;
+        while let Some(mut group) = left_over.take().or_else(|| waiting.recv().ok()) {
+            left_over = waiting.try_iter().take(MAX_WAITING).find_map(|later| group.absorb(later));
+            let steps = group.attachments.len();
+            self.finish(group)?;
+            self.handed_over.fetch_sub(steps, SeqCst);
+        }
+        Ok(())
+    }
+
+    fn finish(&self, Group { unsynced, attachments }: Group<S>) -> Result<(), S::Error> {
+        let mut sink = self.sink.lock();
+        let started = unsynced.has_writes().then(Instant::now);
+        let output = unsynced.sync(&mut *sink)?;
+        if let Some(started) = started {
+            self.last_sync_was_slow.store(started.elapsed() > SLOW_SYNC, SeqCst);
+        }
+        sink.release(output, attachments);
+        Ok(())
+    }
+}
+
+impl<S: Sink> Group<S> {
+    /// Takes in the next step, or gives it back if it cannot share this sync.
+    fn absorb(&mut self, later: Self) -> Option<Self> {
+        if let Some(unsynced) = self.unsynced.absorb(later.unsynced) {
+            return Some(Self { unsynced, attachments: later.attachments });
+        }
+        self.attachments.extend(later.attachments);
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::sync::mpsc::{Sender, channel};
+
+    use tidemark_protocol::{Record, Reply, Ticket, Writes};
+    use tidemark_types::Epoch;
+
+    use super::*;
+
+    #[derive(Debug, PartialEq)]
+    enum Seen {
+        /// A sync began, of this many records.
+        Sync(usize),
+        /// These steps were released.
+        Released(Vec<u64>),
+    }
+
+    /// A slow disk, each of whose syncs ends only when the test says how.
+    struct Scripted {
+        seen: Sender<Seen>,
+        endings: Receiver<io::Result<()>>,
+    }
+
+    impl Disk for Scripted {
+        type Error = io::Error;
+
+        fn sync(&mut self, writes: &Writes) -> io::Result<()> {
+            self.seen.send(Seen::Sync(writes.records.len())).unwrap();
+            thread::sleep(2 * SLOW_SYNC);
+            self.endings.recv_timeout(Duration::from_secs(20)).expect("the driver is not held up")
+        }
+    }
+
+    impl Sink for Scripted {
+        type Attachment = u64;
+
+        fn release(&mut self, output: Output, steps: Vec<u64>) {
+            assert!(output.replies.iter().map(|reply| &reply.ticket.0).eq(&steps));
+            self.seen.send(Seen::Released(steps)).unwrap();
+        }
+    }
+
+    fn records(count: usize) -> Writes {
+        Writes { records: vec![Record::Rescued; count], ..Writes::default() }
+    }
+
+    /// Commits one step to show that the disk is slow, and then `later` ones while a second step's
+    /// sync is under way. Returns what was seen from then on, and how it all ended.
+    fn during_a_sync(later: Vec<Writes>, ending: io::Result<()>) -> (Vec<Seen>, Result<()>) {
+        let ((seen, sights), (end, endings)) = (channel(), channel());
+        let outcome = with_committer(Scripted { seen, endings }, |mut committer| {
+            let mut commit = |step, writes| {
+                let replies = vec![Reply { ticket: Ticket(step), answers: Vec::new() }];
+                committer
+                    .commit(Unsynced::new(writes, Output { replies, ..Output::default() }), step)
+            };
+            end.send(Ok(()))?;
+            commit(0, records(1))?;
+            commit(1, records(1))?;
+            let start: Vec<_> = sights.iter().take(3).collect();
+            assert_eq!(start, [Seen::Sync(1), Seen::Released(vec![0]), Seen::Sync(1)]);
+
+            (2..).zip(later).try_for_each(|(step, writes)| commit(step, writes))?;
+            assert!(sights.try_recv().is_err(), "nothing overtakes the sync under way");
+            end.send(ending)?;
+            (0..10).for_each(|_| _ = end.send(Ok(())));
+            Ok(())
+        });
+        (sights.try_iter().collect(), outcome)
+    }
+
+    #[test]
+    fn steps_go_on_during_a_slow_sync_share_the_next_and_leave_in_order() {
+        let (seen, outcome) = during_a_sync([0, 2, 0, 3].map(records).into(), Ok(()));
+        let released = |steps: &[u64]| Seen::Released(steps.to_vec());
+        // Step 2 wrote nothing, so it need not wait for the sync of those after it.
+        assert_eq!(seen, [released(&[1]), released(&[2]), Seen::Sync(5), released(&[3, 4, 5])]);
+        assert!(outcome.is_ok());
+    }
+
+    #[test]
+    fn a_step_that_prunes_does_not_share_a_sync_with_earlier_steps() {
+        let prunes = Writes { prune_below: Some(Epoch(1)), ..records(3) };
+        let (seen, _) = during_a_sync(vec![records(2), prunes, records(1)], Ok(()));
+        let syncs: Vec<_> = seen.into_iter().filter(|seen| matches!(seen, Seen::Sync(_))).collect();
+        assert_eq!(syncs, [Seen::Sync(2), Seen::Sync(4)]);
+    }
+
+    #[test]
+    fn after_a_failed_sync_nothing_is_written_or_released() {
+        let (seen, outcome) =
+            during_a_sync([0, 1].map(records).into(), Err(io::Error::other("full")));
+        assert_eq!((seen, outcome.unwrap_err().to_string()), (Vec::new(), "full".into()));
+    }
+}

@@ -1,0 +1,65 @@
+//! Peers take turns on the driver, so that one that sends much, or what is slow to handle, delays only itself.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use tidemark_types::ValidatorId;
+
+/// How long one peer's packets may keep the driver between two steps.
+const SLICE: Duration = Duration::from_millis(1);
+
+/// Each peer's packets, in the order in which they came. A waiting packet holds its sender's
+/// credit, and that bounds the queues.
+pub struct PeerQueues<T> {
+    queues: BTreeMap<ValidatorId, VecDeque<T>>,
+}
+
+impl<T> PeerQueues<T> {
+    pub fn new() -> Self {
+        Self { queues: BTreeMap::new() }
+    }
+
+    pub fn push(&mut self, peer: ValidatorId, packet: T) {
+        self.queues.entry(peer).or_default().push_back(packet);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.values().all(VecDeque::is_empty)
+    }
+
+    /// Handles each peer's packets until they or its slice of time run out. The rest wait for the next round.
+    pub fn round(&mut self, mut handle: impl FnMut(ValidatorId, T)) {
+        for (&peer, queue) in self.queues.iter_mut().filter(|(_, queue)| !queue.is_empty()) {
+            let started = Instant::now();
+            while let Some(packet) = queue.pop_front() {
+                handle(peer, packet);
+                if started.elapsed() >= SLICE {
+                    break;
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_with_a_pile_of_slow_packets_costs_the_others_one_slice_a_round() {
+        let (flooder, honest) = (ValidatorId(0), ValidatorId(1));
+        let mut queues = PeerQueues::new();
+        (0..100).for_each(|packet| queues.push(flooder, packet));
+        queues.push(honest, 7);
+
+        let mut handled = Vec::new();
+        for _ in 0..2 {
+            queues.round(|peer, packet| {
+                std::thread::sleep(SLICE);
+                handled.push((peer, packet));
+            });
+        }
+        assert_eq!(handled, [(flooder, 0), (honest, 7), (flooder, 1)]);
+        assert!(!queues.is_empty());
+    }
+}
