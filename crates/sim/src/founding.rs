@@ -5,14 +5,13 @@ use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
 use tidemark_protocol::subset::CoinKey;
-use tidemark_types::{Charter, Genesis, Limits, Member, SecretKey};
+use tidemark_types::{Charter, Genesis, Limits, Member, SecretKey, SubmitterId};
 
 use crate::dice::Dice;
+use crate::scenario::{Scale, Scenario};
 
-/// The length of every simulated epoch.
+/// The length of an epoch in a [toy](Scale::Toy) run.
 pub const EPOCH_MS: u64 = 6_000;
-pub(crate) const SUBMITTERS: u32 = 8;
-const PROJECTS: u32 = 3;
 const START_MS: u64 = 1_800_000_000_000;
 
 /// A genesis and all its secrets.
@@ -20,23 +19,40 @@ pub(crate) struct Founding {
     pub genesis: Arc<Genesis>,
     pub keys: Vec<SecretKey>,
     pub coins: Vec<CoinKey>,
+    /// The honest submitters' keys, and then those that the liars hold.
     pub submitters: Vec<SecretKey>,
+    pub honest_submitters: u32,
 }
 
 impl Founding {
     /// How many sets of limits there are. The first is the default, and the rest are tight.
     pub const VARIANTS: u64 = 16;
 
-    pub fn get(size: usize, variant: u64) -> Arc<Self> {
-        static FOUNDED: LazyLock<Mutex<BTreeMap<usize, Vec<Arc<Founding>>>>> =
-            LazyLock::new(Mutex::default);
-        FOUNDED.lock().entry(size).or_insert_with(|| Self::all(size))[variant as usize].clone()
+    pub fn of(scenario: &Scenario) -> Arc<Self> {
+        type Founded = BTreeMap<(usize, bool), Vec<Arc<Founding>>>;
+        static FOUNDED: LazyLock<Mutex<Founded>> = LazyLock::new(Mutex::default);
+        let (size, scale) = (scenario.roles.len(), scenario.scale);
+        let mut founded = FOUNDED.lock();
+        let all =
+            founded.entry((size, scale == Scale::Toy)).or_insert_with(|| Self::all(size, scale));
+        all[scenario.limits as usize].clone()
     }
 
-    fn all(size: usize) -> Vec<Arc<Self>> {
+    /// The submitters whose keys the liars hold.
+    pub fn liars_submitters(&self) -> Vec<(SubmitterId, SecretKey)> {
+        let all = (0..).map(SubmitterId).zip(self.submitters.iter().cloned());
+        all.skip(self.honest_submitters as usize).collect()
+    }
+
+    fn all(size: usize, scale: Scale) -> Vec<Arc<Self>> {
+        let (honest_submitters, lying_submitters, projects, variants) = match scale {
+            Scale::Toy => (8, 1, 3, Self::VARIANTS),
+            Scale::Full { .. } => (48, 64, 2_000, 1),
+        };
         let mut dice = Dice::new("keys", size as u64);
         let mut key = |_| SecretKey::from_seed(dice.bytes());
-        let submitters: Vec<_> = (0..SUBMITTERS as usize).map(&mut key).collect();
+        let submitters: Vec<_> =
+            (0..honest_submitters as usize + lying_submitters).map(&mut key).collect();
         let mut keys: Vec<_> = (0..size).map(key).collect();
         keys.sort_by_key(SecretKey::public);
         let coin = tidemark_ceremony::in_memory(&keys);
@@ -48,11 +64,11 @@ impl Founding {
             };
             let charter = Charter {
                 start_ms: START_MS,
-                epoch_ms: EPOCH_MS as u32,
-                limits: limits(variant),
+                epoch_ms: scale.epoch_ms() as u32,
+                limits: limits(variant, submitters.len()),
                 validators: keys.iter().enumerate().map(member).collect(),
                 coin: coin.public.clone(),
-                projects: PROJECTS,
+                projects,
                 submitters: submitters.iter().map(SecretKey::public).collect(),
             };
             let genesis = Arc::new(Genesis::new(charter).expect("the charter is sound"));
@@ -60,16 +76,16 @@ impl Founding {
                 CoinKey::new(&genesis, id, share).expect("the ceremony dealt this share")
             });
             let (coins, keys, submitters) = (coins.collect(), keys.clone(), submitters.clone());
-            Arc::new(Self { genesis, keys, coins, submitters })
+            Arc::new(Self { genesis, keys, coins, submitters, honest_submitters })
         };
-        (0..Self::VARIANTS).map(found).collect()
+        (0..variants).map(found).collect()
     }
 }
 
 /// Limits that a handful of clients can reach.
-fn limits(variant: u64) -> Limits {
+fn limits(variant: u64, submitters: usize) -> Limits {
     if variant == 0 {
-        return Limits::for_submitters(SUBMITTERS as usize);
+        return Limits::for_submitters(submitters);
     }
     let mut dice = Dice::new("limits", variant);
     let parcel_submissions = dice.pick(&[1, 2, 4, 16]);

@@ -29,6 +29,9 @@ pub enum Rule {
     Replies,
     /// It notices when it has forgotten, and is whole and up to date soon after the storm.
     Recovery,
+    /// Nothing that it sends or signs grows without bound.
+    Bounded,
+
     /// Nothing that it is sent makes it panic.
     NoPanic,
 }

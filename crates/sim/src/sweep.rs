@@ -52,7 +52,7 @@ pub fn sweep(
     sum.into_inner()
 }
 
-fn run_or_panic(scenario: &Scenario) -> Outcome {
+pub(crate) fn run_or_panic(scenario: &Scenario) -> Outcome {
     catch_unwind(AssertUnwindSafe(|| scenario.run())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().map(ToString::to_string);
         let evidence = text.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default();

@@ -25,8 +25,9 @@ struct Args {
     /// The indexes of all the liars, with commas between.
     #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
     accomplices: Vec<ValidatorId>,
-    /// `mix` for every attack at once, `turns` for one liar an epoch, or attacks by name, with
-    /// commas between, as in `Replay,LastMoment`.
+    /// `mix` for many attacks at once, `turns` for one liar an epoch, `worst` for what the
+    /// simulator's search found to cost the most lag, another plan in `crates/sim/plans.toml`, or
+    /// attacks by name, with commas between, as in `Replay,LastMoment`.
     #[arg(long, default_value = "mix")]
     plan: Plan,
 }
@@ -41,6 +42,7 @@ fn main() -> Result<()> {
         seed: args.seed,
         accomplices: args.accomplices.into_iter().collect(),
         from: args.from_epoch,
+        submitters: Vec::new(),
         plan: args.plan,
     };
     let make = |setup, recent, records| Blocking(Liar::new(plot.clone(), setup, recent, records));

@@ -5,12 +5,17 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use clap::Parser;
+use clap::{Parser, Subcommand};
+use tidemark_sim::liar::{Plan, Tactics};
+use tidemark_sim::search::{Goal, Search};
 use tidemark_sim::{Scenario, all_cores, sweep};
+use tidemark_types::ValidatorId;
 
 /// Runs Tidemark's protocol under simulated faults. Exits non-zero if any run breaks a rule.
 #[derive(Parser)]
 struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The seeds to run.
     #[arg(long, value_name = "FROM..TO", default_value = "0..1000", value_parser = range)]
     seeds: Range<u64>,
@@ -24,8 +29,46 @@ struct Args {
     #[arg(long, default_value_t = 20)]
     max_failures: usize,
     /// How many threads to use.
-    #[arg(long, default_value_t = all_cores())]
+    #[arg(long, global = true, default_value_t = all_cores())]
     threads: usize,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Measures 25 validators around the world, of which 8 lie. Exits non-zero if a target is missed.
+    Pace {
+        /// What the liars do, as `tidemark-liar --plan` takes it.
+        plan: Plan,
+        /// How many epochs to run.
+        #[arg(long, default_value_t = 25)]
+        epochs: u64,
+        /// The indexes of the liars, with commas between, if not those that the plan names.
+        #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
+        liars: Vec<ValidatorId>,
+        /// Fixes the load and the jitter.
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+        /// Print all that happens.
+        #[arg(long)]
+        trace: bool,
+    },
+    /// Searches for the liars' most harmful tactics, and prints them in the form of `plans.toml`.
+    Search {
+        /// The harm to look for.
+        goal: Goal,
+        /// How many generations to breed.
+        #[arg(long, default_value_t = 20)]
+        generations: usize,
+        /// How many tactics to try in each.
+        #[arg(long, default_value_t = 32)]
+        brood: usize,
+        /// How many epochs to try each for.
+        #[arg(long, default_value_t = 5)]
+        epochs: u64,
+        /// Fixes the search's choices.
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
 }
 
 fn range(text: &str) -> Result<Range<u64>> {
@@ -38,15 +81,52 @@ fn main() -> ExitCode {
 
     let size = |seed| args.validators.map_or(Scenario::usual_size(seed), usize::from);
     let scenario = |seed| Scenario::draw(size(seed), seed);
-    let passed = match args.trace {
-        Some(seed) => trace(&scenario(seed)),
-        None => {
+    let passed = match (args.command, args.trace) {
+        (Some(Command::Pace { plan, epochs, liars, seed, trace: traced }), _) => {
+            let liars = match &plan {
+                _ if !liars.is_empty() => liars.into_iter().collect(),
+                Plan::Fixed(tactics) => tactics.liars,
+                _ => Tactics::SPREAD,
+            };
+            let scenario = Scenario::full_scale(seed, epochs, liars, &plan);
+            if traced { trace(&scenario) } else { pace(&scenario) }
+        }
+        (Some(Command::Search { goal, generations, brood, epochs, seed }), _) => {
+            search(Search::new(goal, epochs, seed), generations, brood, args.threads)
+        }
+        (None, Some(seed)) => trace(&scenario(seed)),
+        (None, None) => {
             let sweep = sweep(args.seeds.clone(), args.threads, args.max_failures, scenario);
             println!("{sweep}");
             sweep.failures.is_empty()
         }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn pace(scenario: &Scenario) -> bool {
+    let outcome = scenario.run();
+    let misses = outcome.pace.misses();
+    println!("lags in ms: {:?}\n{}", outcome.pace.lags_ms, outcome.pace);
+    println!(
+        "longest step {} ms, {} full queues, a liar was the favourite after {} of {} batches",
+        outcome.longest_step_ms, outcome.overflows, outcome.lying_favourites, outcome.batches
+    );
+    outcome.failures.iter().for_each(|failure| println!("FAILED {failure}"));
+    misses.iter().for_each(|target| println!("MISSED {target}"));
+    outcome.failures.is_empty() && misses.is_empty()
+}
+
+fn search(mut search: Search, generations: usize, brood: usize, threads: usize) -> bool {
+    let mut passed = true;
+    for generation in 0..generations {
+        let best = search.breed(brood, threads);
+        let tactics = toml::to_string(&best.tactics).expect("tactics are plain data");
+        println!("# generation {generation}: {}\n{tactics}", best.outcome.pace);
+        best.outcome.failures.iter().for_each(|failure| println!("# FAILED {failure}"));
+        passed = best.outcome.failures.is_empty() && best.outcome.pace.misses().is_empty();
+    }
+    passed
 }
 
 fn trace(scenario: &Scenario) -> bool {

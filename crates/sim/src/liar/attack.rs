@@ -1,10 +1,12 @@
 //! Every attack, and the functions that make it.
 
+use serde::{Deserialize, Serialize};
+
 use super::kit::{Kit, Mail};
-use super::{ballots, digests, history, lanes, noise};
+use super::{bait, ballots, digests, favourite, fetches, history, lanes, noise};
 
 /// One way to lie.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Attack {
     /// Sends part of the mesh another chain of parcels.
     ForkLane,
@@ -54,9 +56,46 @@ pub enum Attack {
     Flood,
     /// Reads what it is sent seconds late.
     ReadSlowly,
+
+    /// Sends nothing that an honest validator would. The other attacks still send their own messages.
+    Silent,
+    /// Takes no part in agreements, and signs no batch.
+    Abstain,
+    /// Lays its own submissions in a long lane, hands them to every honest validator as a client,
+    /// and answers each request for their acks with a bad quorum, to make them fill their lanes.
+    Bait,
+    /// Packs copies of honest submissions until the epoch is nearly over, so that liars seem to be the
+    /// lanes that those submitters use, and then packs nothing.
+    Crowd,
+    /// Draws the requests of a validator that is behind, and times long, useless answers to be under
+    /// check whenever the honest answers come.
+    Starve,
+    /// Answers a request for batches with a single one, padded to look like a full answer.
+    Pad,
+    /// Repeats every vote back to its sender, with valid coin shares, and never says DONE.
+    Spin,
+    /// Shows its closing parcel to one validator, serves it to nobody, and keeps sending parcels that
+    /// lead nowhere, so that its lane always seems about to arrive.
+    Stall,
+    /// Sends one validator a stream of forged quorums of endorsements.
+    ForgeEndorsements,
+    /// Claims to hold parcels that one validator lacks, and answers its requests with long forgeries.
+    ForgeAnswers,
+    /// Sends one validator a digest as large as a packet.
+    Bloat,
+    /// Carries evidence of its own fork in an epoch that will never come.
+    FarEvidence,
+    /// As the favourite, shows its pick to so few that the others must fetch it.
+    Shy,
+    /// Accuses every honest validator of being slow, and makes a few of them slow enough to agree.
+    Usurp,
 }
 
 impl Attack {
+    /// The attacks that work on any part of the protocol. The rest are each aimed at one mechanism,
+    /// which they once broke.
+    pub const GENERAL: &[Self] = Self::ALL.split_at(Self::Silent as usize).0;
+
     /// All of them.
     pub const ALL: &[Self] = &[
         Self::ForkLane,
@@ -83,6 +122,20 @@ impl Attack {
         Self::FalseHistory,
         Self::Flood,
         Self::ReadSlowly,
+        Self::Silent,
+        Self::Abstain,
+        Self::Bait,
+        Self::Crowd,
+        Self::Starve,
+        Self::Pad,
+        Self::Spin,
+        Self::Stall,
+        Self::ForgeEndorsements,
+        Self::ForgeAnswers,
+        Self::Bloat,
+        Self::FarEvidence,
+        Self::Shy,
+        Self::Usurp,
     ];
 
     /// Tampers with mail on its way to the honest core.
@@ -93,6 +146,14 @@ impl Attack {
             Self::Parrot => ballots::parrot(kit, mail),
             Self::FalseHistory => history::serve_false_batches(kit, mail),
             Self::ReadSlowly => noise::read_slowly(kit, mail),
+            Self::Bait => bait::answer_with_bad_quorums(kit, mail),
+            Self::Crowd => lanes::join_crowds(kit, mail),
+            Self::Starve => history::note_requests(kit, mail),
+            Self::Pad => history::serve_one_padded_batch(kit, mail),
+            Self::Spin => ballots::mirror(kit, mail),
+            Self::ForgeAnswers => fetches::answer_with_forgeries(kit, mail),
+            Self::Shy => favourite::confide(kit, mail),
+            Self::Usurp => favourite::campaign(kit, mail),
             _ => {}
         }
     }
@@ -122,7 +183,19 @@ impl Attack {
             Self::FalsePositions => history::misreport_positions(kit, mail),
             Self::FalseHistory => history::claim_to_be_ahead(kit, mail),
             Self::Flood => noise::flood(kit, mail),
-            Self::Replay | Self::ReadSlowly => {}
+            Self::Silent => mail.clear(),
+            Self::Abstain | Self::Spin => noise::abstain(kit, mail),
+            Self::Bait => bait::lay_and_offer(kit),
+            Self::Starve => history::starve(kit, mail),
+            Self::Pad => history::claim_to_be_ahead(kit, mail),
+            Self::Stall => fetches::stall(kit, mail),
+            Self::ForgeEndorsements => noise::forge_endorsements(kit),
+            Self::ForgeAnswers => fetches::claim_parcels(kit, mail),
+            Self::Bloat => digests::bloat(kit),
+            Self::FarEvidence => digests::carry_far_evidence(kit, mail),
+            Self::Shy => favourite::open_shyly(kit, mail),
+            Self::Usurp => favourite::accuse(kit, mail),
+            Self::Replay | Self::ReadSlowly | Self::Crowd => {}
         }
     }
 }

@@ -1,9 +1,10 @@
 //! Attacks on the common subset.
 
+use std::collections::BTreeMap;
 use std::mem;
 
 use tidemark_protocol::Message;
-use tidemark_protocol::subset::{Ballot, Endorsement, Round, View, Vote};
+use tidemark_protocol::subset::{Ballot, CoinShare, Endorsement, Round, View, Vote};
 use tidemark_types::{Epoch, Hash, ValidatorId, ValidatorSet};
 
 use super::digests;
@@ -83,6 +84,39 @@ pub(super) fn keep_own_counsel(kit: &mut Kit, mail: &mut Mail) {
     for (_, _, ballot) in ballots(mail, kit.honest()) {
         let Ballot { picks, endorsement, .. } = mem::take(ballot);
         *ballot = Ballot { picks, endorsement, ..Ballot::default() };
+    }
+}
+
+/// The coin shares that a liar has made for the latest rounds.
+pub(super) type Shares = BTreeMap<(Epoch, Round, ValidatorId), CoinShare>;
+
+/// With one honest validator down, the rest can finish each round only with the liars' help, and
+/// can stop only with their DONEs. So they play round after round of an agreement that is decided.
+pub(super) fn mirror(kit: &mut Kit, mail: &mut Mail) {
+    // The core would add its own signature to theirs, and then serve them the batch.
+    mail.retain(|letter| !matches!(letter.message, Message::BatchSignatures(_)));
+    for (peer, epoch, heard) in ballots(mail, kit.honest()) {
+        let Ballot { echoes, nevers, readies, mut votes, .. } = heard.clone();
+        // Rounds long past are only being repeated, and need no answer.
+        let latest = votes.keys().filter_map(|vote| vote.round()).max().unwrap_or(0);
+        let is_recent = |round: Round| round >= latest.saturating_sub(3);
+        votes.retain(|vote, _| {
+            !matches!(vote, Vote::Coin(..)) && vote.round().is_some_and(is_recent)
+        });
+        let mut ballot =
+            Ballot { echoes, nevers, readies, votes: votes.clone(), ..Ballot::default() };
+        for (vote, subjects) in votes {
+            let Vote::Conf(round, _) = vote else { continue };
+            for subject in subjects.iter() {
+                let make = || kit.coin.share(epoch, subject, round);
+                let share = *kit.shares.entry((epoch, round, subject)).or_insert_with(make);
+                ballot.cast(subject, Vote::Coin(round, share));
+            }
+        }
+        kit.replies.push(Letter::new(peer, Message::Ballot(epoch, Box::new(ballot))));
+    }
+    while kit.shares.len() > 1_000 {
+        kit.shares.pop_first();
     }
 }
 

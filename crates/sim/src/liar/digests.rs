@@ -7,6 +7,7 @@ use tidemark_protocol::{Digest, Message, Tip};
 use tidemark_types::{Epoch, Evidence, Hash, Height, ParcelHeader, ValidatorSet};
 
 use super::kit::{Kit, Mail};
+use super::lanes;
 
 /// The dupes get a digest that leaves out some lanes.
 pub(super) fn fork(kit: &mut Kit, mail: &mut Mail) {
@@ -68,6 +69,28 @@ pub(super) fn frame(kit: &mut Kit, mail: &mut Mail) {
         digest.evidence = vec![Evidence { first, second }];
         digest.hint = kit.honest();
     });
+}
+
+/// The lane would be barred until long after that epoch, and every header would say so.
+pub(super) fn carry_far_evidence(kit: &mut Kit, mail: &mut Mail) {
+    rewrite(kit, mail, everyone, |kit, digest| {
+        let place = lanes::lone_close(Epoch(1 << 60), kit.me);
+        let [first, second] = [false, true]
+            .map(|closes| ParcelHeader { closes, ..place }.sign(&kit.genesis, &kit.key));
+        digest.evidence = vec![Evidence { first, second }];
+    });
+}
+
+/// Each empty tip is one byte on the wire and forty in memory. Under the usual limits the digest
+/// all but fills a packet.
+pub(super) fn bloat(kit: &mut Kit) {
+    if let Some(epoch) = kit.endgame()
+        && kit.once("bloat", epoch)
+    {
+        let tips = vec![None; 40 * kit.genesis.limits().lane_submissions.min(200_000) as usize];
+        let digest = Digest { tips, ..blank(kit, epoch) }.sign(&kit.genesis, &kit.key);
+        kit.tell(ValidatorSet::of(kit.victim(epoch)), &Message::Digest(Arc::new(digest)));
+    }
 }
 
 /// A digest that lists nothing.

@@ -1,9 +1,10 @@
 //! Lies about clocks, positions and history.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_protocol::{Message, Position, SignedPosition};
-use tidemark_types::{Domain, Epoch, FinalBatch};
+use tidemark_protocol::{Message, Position, SignedPosition, Tuning};
+use tidemark_types::{Domain, Epoch, FinalBatch, ValidatorId, ValidatorSet};
 
 use super::digests;
 use super::kit::{Kit, Letter, Mail};
@@ -83,4 +84,63 @@ pub(super) fn serve_false_batches(kit: &mut Kit, mail: &mut Mail) {
         let batches = kit.batches.iter().map(falsify).collect();
         kit.replies.push(Letter::new(letter.peer, Message::Batches(batches)));
     }
+}
+
+/// For each peer that awaits batches from this liar, the time of day at which the answer is to leave.
+pub(super) type Requests = BTreeMap<ValidatorId, u64>;
+
+/// A validator that is behind asks again at a steady beat. The liars take those beats in turn, each
+/// with an answer to an earlier request, which lands just before the answers to the new one.
+pub(super) fn note_requests(kit: &mut Kit, mail: &mut Mail) {
+    let beat_ms = 2 * Tuning::default().patience_ms;
+    for letter in mail.extract_if(.., |letter| matches!(letter.message, Message::AskBatches(_))) {
+        let one_way_ms = kit.one_way_ms.get(&letter.peer).copied().unwrap_or(0);
+        let asked_ms = kit.now.unix_ms.saturating_sub(one_way_ms);
+        let is_ours =
+            |at_ms: &u64| (at_ms / beat_ms) as usize % kit.accomplices().len() == kit.rank();
+        let beat =
+            (1..).map(|beats| asked_ms + beats * beat_ms).find(is_ours).expect("our turn comes");
+        let leaves_ms = beat - one_way_ms + kit.aim(kit.nearest_cutoff()).late_ms;
+        kit.requests_heard.entry(letter.peer).or_insert(leaves_ms);
+    }
+}
+
+pub(super) fn starve(kit: &mut Kit, mail: &mut Mail) {
+    claim_to_be_ahead(kit, mail);
+    let now_ms = kit.now.unix_ms;
+    let due = kit.requests_heard.extract_if(.., |_, leaves_ms| *leaves_ms <= now_ms);
+    let due: ValidatorSet = due.map(|(peer, _)| peer).collect();
+    if !due.is_empty()
+        && let Some(stale) = kit.first_batch.clone()
+    {
+        kit.tell(due, &padded(kit, &stale, None));
+    }
+    if let Some(next_ms) = kit.requests_heard.values().min() {
+        kit.wake_at = kit.wake_at.min(kit.now.steady_ms + next_ms - now_ms);
+    }
+}
+
+/// A peer that gives a full answer is asked again, so this one can trickle a batch at a time.
+pub(super) fn serve_one_padded_batch(kit: &mut Kit, mail: &mut Mail) {
+    for letter in mail.extract_if(.., |letter| matches!(letter.message, Message::AskBatches(_))) {
+        let is_wanted =
+            |batch: &&Arc<FinalBatch>| letter.message == Message::AskBatches(batch.epoch());
+        if let Some(stale) = &kit.first_batch {
+            let answer = padded(kit, stale, kit.batches.iter().find(is_wanted));
+            kit.replies.push(Letter {
+                delay_ms: kit.aim(kit.nearest_cutoff()).late_ms,
+                message: answer,
+                ..letter
+            });
+        }
+    }
+}
+
+/// As many copies of a stale batch as make a full answer under the usual limits, and then the `last`.
+fn padded(kit: &Kit, stale: &FinalBatch, last: Option<&Arc<FinalBatch>>) -> Message {
+    let full_bytes = (11 * kit.genesis.limits().lane_submissions as usize).min(2 << 20);
+    let (stale, last) = (stale.to_bytes(), last.map_or(stale, Arc::as_ref).to_bytes());
+    let mut batches = vec![stale.clone(); (full_bytes - 1) / stale.len()];
+    batches.push(last);
+    Message::Batches(batches)
 }

@@ -1,21 +1,21 @@
 //! What a liar knows, and its tools.
 
-use std::collections::{BTreeMap, VecDeque};
-
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use tidemark_protocol::subset::CoinKey;
 use tidemark_protocol::{Message, Now, Output, Request, Setup, SignedPosition, Ticket, Writes};
 use tidemark_types::{
-    Epoch, FinalBatch, Genesis, ParcelHeader, Schedule, SecretKey, Submission, ValidatorId,
-    ValidatorSet,
+    Epoch, FinalBatch, Genesis, ParcelHeader, Schedule, SecretKey, Submission, SubmitterId,
+    ValidatorId, ValidatorSet,
 };
 
-use super::{Attack, Plot};
+use super::{Aim, Attack, Plan, Plot, bait, ballots, favourite, fetches, history};
 use crate::dice::Dice;
 
 /// How many overheard submissions are kept, and how many final batches.
 const OVERHEARD: usize = 64;
-const BATCHES: usize = 4;
+const BATCHES: usize = 16;
 /// The ticket of a request that the liar made itself. No shell gets this far.
 const OWN_TICKET: Ticket = Ticket(u64::MAX);
 
@@ -38,6 +38,7 @@ impl Letter {
 pub(super) struct Kit {
     pub genesis: Arc<Genesis>,
     pub key: SecretKey,
+    pub coin: CoinKey,
     pub me: ValidatorId,
     plot: Plot,
     /// For choices that accomplices need not share.
@@ -49,6 +50,8 @@ pub(super) struct Kit {
     /// For each open epoch, submissions to dump; none once they have been.
     pub stock: BTreeMap<Epoch, Option<Vec<Submission>>>,
     pub batches: VecDeque<Arc<FinalBatch>>,
+    /// The first final batch that it saw.
+    pub first_batch: Option<Arc<FinalBatch>>,
     pub schedule: Schedule,
     /// The core's position, and the one that peers are shown.
     position: Option<SignedPosition>,
@@ -57,6 +60,23 @@ pub(super) struct Kit {
     /// nothing of.
     pub forks: BTreeMap<Epoch, ParcelHeader>,
 
+    /// How long each peer's last heartbeat took to come, if the two clocks agree.
+    pub one_way_ms: BTreeMap<ValidatorId, u64>,
+    /// The things that are done once an epoch, and have been.
+    done: BTreeSet<(Epoch, &'static str)>,
+    /// For each thing that is done over and over, the steady time at which it is next due.
+    repeats: BTreeMap<&'static str, u64>,
+    /// The steady time at which some attack wants another step.
+    pub wake_at: u64,
+
+    pub bait: bait::Progress,
+    pub shares: ballots::Shares,
+    pub campaign: favourite::Campaign,
+    pub forgeries: fetches::Forgeries,
+    pub requests_heard: history::Requests,
+
+    /// For other validators' APIs.
+    pub as_client: Vec<(ValidatorId, Vec<Submission>)>,
     /// For the core to pack.
     pub requests: Vec<Request>,
     /// To go out with the next step, as they are.
@@ -70,6 +90,7 @@ impl Kit {
         plot.accomplices.insert(me);
         let mut kit = Self {
             key: setup.key.clone(),
+            coin: setup.coin.clone(),
             me,
             dice: Dice::new("liar", (plot.seed, setup.nonce)),
             plot,
@@ -77,11 +98,21 @@ impl Kit {
             overheard: VecDeque::new(),
             stock: BTreeMap::new(),
             batches: VecDeque::new(),
+            first_batch: None,
             schedule: Schedule::at_genesis(&genesis),
             position: None,
             shown_position: None,
             forks: BTreeMap::new(),
-
+            one_way_ms: BTreeMap::new(),
+            done: BTreeSet::new(),
+            repeats: BTreeMap::new(),
+            wake_at: u64::MAX,
+            bait: Default::default(),
+            shares: Default::default(),
+            campaign: Default::default(),
+            forgeries: Default::default(),
+            requests_heard: Default::default(),
+            as_client: Vec::new(),
             requests: Vec::new(),
             replies: Vec::new(),
             genesis,
@@ -94,7 +125,80 @@ impl Kit {
         if self.now.unix_ms < self.genesis.start_ms(self.plot.from) {
             return Vec::new();
         }
-        self.plot.plan.attacks(self.me, self.plot.accomplices, self.nearest_cutoff())
+        self.attacks_around(self.nearest_cutoff())
+    }
+
+    pub fn attacks_around(&self, cutoff: Epoch) -> Vec<Attack> {
+        self.plot.plan.attacks(self.me, self.plot.accomplices, cutoff)
+    }
+
+    /// The first epoch in which it lies.
+    pub fn first_epoch(&self) -> Epoch {
+        self.plot.from
+    }
+
+    /// Whom the attacks around an epoch's cutoff are aimed at, and how they are timed.
+    pub fn aim(&self, epoch: Epoch) -> Aim {
+        match &self.plot.plan {
+            Plan::Fixed(tactics) => tactics.aim,
+            _ => Aim::draw(&mut self.shared_dice("aim", epoch)),
+        }
+    }
+
+    /// The honest validators, in the order in which an epoch's attacks choose them.
+    pub fn targets(&self, epoch: Epoch) -> Vec<ValidatorId> {
+        self.aim(epoch).rank(self.honest())
+    }
+
+    /// The honest validator that gets the attacks which are aimed at only one.
+    pub fn victim(&self, epoch: Epoch) -> ValidatorId {
+        *self.targets(epoch).last().expect("some validator is honest")
+    }
+
+    pub fn accomplices(&self) -> ValidatorSet {
+        self.plot.accomplices
+    }
+
+    /// How many accomplices come before this one.
+    pub fn rank(&self) -> usize {
+        self.plot.accomplices.iter().take_while(|other| *other < self.me).count()
+    }
+
+    pub fn submitters(&self) -> &[(SubmitterId, SecretKey)] {
+        &self.plot.submitters
+    }
+
+    /// The epoch whose agreement is under attack: from the aim's head start before its cutoff, until
+    /// its batch is final here or half an epoch has passed.
+    pub fn endgame(&mut self) -> Option<Epoch> {
+        let epoch = self.nearest_cutoff();
+        let wait_ms = self.left_ms(epoch).saturating_sub(self.aim(epoch).early_ms);
+        if wait_ms > 0 {
+            self.wake_at = self.wake_at.min(self.now.steady_ms + wait_ms);
+        }
+        (wait_ms == 0 && self.schedule.open[0].epoch <= epoch).then_some(epoch)
+    }
+
+    /// Whether this is the first time in an epoch that it is asked about some deed.
+    pub fn once(&mut self, deed: &'static str, epoch: Epoch) -> bool {
+        self.done.insert((epoch, deed))
+    }
+
+    /// Whether a deed that is done every `gap_ms` is due. It asks for a step when it next is.
+    pub fn every(&mut self, deed: &'static str, gap_ms: u64) -> bool {
+        let next_at = self.repeats.entry(deed).or_default();
+        let due = *next_at <= self.now.steady_ms;
+        if due {
+            *next_at = self.now.steady_ms + gap_ms;
+        }
+        self.wake_at = self.wake_at.min(*next_at);
+        due
+    }
+
+    /// Sends a message of the liar's own making, which no other attack will touch.
+    pub fn tell(&mut self, peers: ValidatorSet, message: &Message) {
+        let peers = peers - ValidatorSet::of(self.me);
+        self.replies.extend(peers.iter().map(|peer| Letter::new(peer, message.clone())));
     }
 
     /// The epoch whose cutoff is nearest, to come or just gone.
@@ -125,10 +229,12 @@ impl Kit {
         self.schedule.order[0]
     }
 
-    /// The honest validators who are told the truth in an epoch. With the liars, they are a quorum.
+    /// The honest validators who are told the truth in an epoch. With the liars they are a quorum,
+    /// unless the aim says otherwise.
     pub fn confidants(&self, epoch: Epoch) -> ValidatorSet {
-        let count = self.genesis.committee().quorum().saturating_sub(self.plot.accomplices.len());
-        self.shared_dice("confidants", epoch).some_of(self.honest(), count)
+        let needed = self.genesis.committee().quorum().saturating_sub(self.plot.accomplices.len());
+        let count = needed.saturating_add_signed(self.aim(epoch).extra_confidants.into());
+        self.targets(epoch).into_iter().take(count).collect()
     }
 
     /// The other honest validators.
@@ -147,6 +253,10 @@ impl Kit {
         for letter in mail {
             match &mut letter.message {
                 Message::Recalled(recalled) => recalled.positions = [None, self.position],
+                Message::Heartbeat(heartbeat) => {
+                    let one_way_ms = self.now.unix_ms.saturating_sub(heartbeat.unix_ms);
+                    self.one_way_ms.insert(letter.peer, one_way_ms.min(self.epoch_ms()));
+                }
                 Message::Parcel(parcel) if honest.contains(letter.peer) => {
                     self.overheard.extend(parcel.submissions.first());
                     self.overheard.drain(..self.overheard.len().saturating_sub(OVERHEARD));
@@ -172,9 +282,11 @@ impl Kit {
 
     fn learn(&mut self, batch: &Arc<FinalBatch>) {
         self.schedule = batch.header().schedule.clone();
+        self.first_batch.get_or_insert_with(|| batch.clone());
         self.batches.push_back(batch.clone());
         self.batches.drain(..self.batches.len().saturating_sub(BATCHES));
         self.stock.retain(|epoch, _| *epoch > batch.epoch());
+        self.done.retain(|(epoch, _)| epoch.next() >= batch.epoch());
         self.forks.retain(|epoch, _| *epoch > batch.epoch());
     }
 }

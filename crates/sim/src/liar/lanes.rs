@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tidemark_protocol::Message;
 use tidemark_types::{
-    Certificate, Epoch, Hash, Height, Parcel, ParcelHeader, Quorum, Submission, ValidatorSet,
-    merkle,
+    Certificate, Epoch, Hash, Height, Parcel, ParcelHeader, Quorum, Submission, ValidatorId,
+    ValidatorSet, merkle,
 };
 
 use super::kit::{Kit, Letter, Mail};
@@ -77,11 +77,21 @@ pub(super) fn spoil(kit: &mut Kit, mail: &mut Mail) {
 
 /// The core would not pack a copy that it holds, so it is given the submissions before the parcel.
 pub(super) fn replay(kit: &mut Kit, mail: &mut Mail) {
+    pack_copies(kit, mail, |kit, epoch| kit.left_ms(epoch) < kit.epoch_ms() / ENDGAME);
+}
+
+/// Honest validators that think a liar will pack a submission wait for its copy, which never comes.
+pub(super) fn join_crowds(kit: &mut Kit, mail: &mut Mail) {
+    // Two lanes are a crowd, but each liar more makes it likelier that a liar comes first in it.
+    pack_copies(kit, mail, |kit, epoch| kit.left_ms(epoch) > kit.epoch_ms() / ENDGAME);
+}
+
+fn pack_copies(kit: &mut Kit, mail: &mut Mail, is_time: impl Fn(&Kit, Epoch) -> bool) {
     for letter in mail {
         if let Message::Parcel(parcel) = &letter.message
             && kit.honest().contains(letter.peer)
             && !parcel.header().closes
-            && kit.left_ms(parcel.header().epoch) < kit.epoch_ms() / ENDGAME
+            && is_time(kit, parcel.header().epoch)
         {
             kit.submit(parcel.submissions.clone());
             letter.delay_ms += 100;
@@ -109,7 +119,7 @@ pub(super) fn show_at_the_last_moment(kit: &mut Kit, mail: &mut Mail) {
                 return true;
             }
             let mut dice = kit.shared_dice(&format!("audience of {}", kit.me), epoch);
-            letter.delay_ms += left_ms.saturating_sub(dice.roll(0..=150));
+            letter.delay_ms += left_ms.saturating_sub(dice.roll(0..=kit.aim(epoch).early_ms));
             let few = dice.up_to(kit.honest(), kit.honest().len().div_ceil(3));
             few.contains(letter.peer) || letter.peer == kit.favourite()
         }
@@ -136,13 +146,11 @@ pub(super) fn dump(kit: &mut Kit, mail: &mut Mail) {
             Message::Parcel(real) if ending(real.header().epoch) => {
                 let mut place = ParcelHeader { closes: false, ..*real.header() };
                 let stock = kit.stock.insert(place.epoch, None).flatten().unwrap_or_default();
-                let victim = kit.shared_dice("dump", place.epoch).some_of(kit.honest(), 1);
+                let victim = kit.victim(place.epoch);
                 for some in stock.chunks(kit.genesis.limits().parcel_submissions as usize) {
                     let parcel = Arc::new(pack(kit, place, None, some.to_vec()));
                     place = after(parcel.header());
-                    mail.extend(
-                        victim.iter().map(|to| Letter::new(to, Message::Parcel(parcel.clone()))),
-                    );
+                    mail.push(Letter::new(victim, Message::Parcel(parcel)));
                 }
             }
             Message::Pulled(..) => {}
@@ -179,8 +187,23 @@ fn replace_parcels(
     }
 }
 
+/// An empty parcel that is the whole of a lane. Any liar can work out any other's.
+pub(super) fn lone_close(epoch: Epoch, lane: ValidatorId) -> ParcelHeader {
+    let root = merkle::Tree::new::<Submission>([]).root();
+    ParcelHeader {
+        epoch,
+        lane,
+        height: Height(0),
+        previous: Hash::ZERO,
+        count: 0,
+        root,
+        shown: None,
+        closes: true,
+    }
+}
+
 /// The place that follows a parcel.
-fn after(header: &ParcelHeader) -> ParcelHeader {
+pub(super) fn after(header: &ParcelHeader) -> ParcelHeader {
     let height = Height(header.height.0 + 1);
     ParcelHeader { height, previous: header.hash(), closes: false, ..*header }
 }

@@ -5,13 +5,17 @@
 //! that mail. Liars collude without talking: they draw their victims from a seed that they share.
 
 mod attack;
+mod bait;
 mod ballots;
 mod digests;
+mod favourite;
+mod fetches;
 mod history;
 mod kit;
 mod lanes;
 mod noise;
 mod plot;
+mod tactics;
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -20,11 +24,12 @@ use std::sync::Arc;
 pub use attack::Attack;
 use kit::{Kit, Letter};
 pub use plot::{Plan, Plot};
+pub use tactics::{Aim, Tactics};
 use tidemark_protocol::{
     Channel, Envelope, Input, Machine, Message, Now, Packet, Record, Setup, Status, Step, Unsynced,
     Validator,
 };
-use tidemark_types::{Claim, Evidence, FinalBatch, ValidatorId};
+use tidemark_types::{Claim, Evidence, FinalBatch, Submission, ValidatorId};
 
 use crate::disk::pry_open;
 
@@ -40,12 +45,16 @@ impl Liar {
     /// Restores a liar from its disk, as [`Validator::new`] does an honest validator.
     pub fn new(
         plot: Plot,
-        setup: Setup,
+        mut setup: Setup,
         recent: Vec<Arc<FinalBatch>>,
         records: Vec<Record>,
     ) -> Self {
+        let kit = Kit::new(plot, &setup, &recent);
+        if kit.attacks_around(kit.first_epoch()).contains(&Attack::Bait) {
+            setup.tuning.fill_ms = bait::GAP_MS;
+        }
         Self {
-            kit: Kit::new(plot, &setup, &recent),
+            kit,
             core: Validator::new(setup, recent, records),
             unread: Tray::default(),
             unsent: Tray::default(),
@@ -55,6 +64,17 @@ impl Liar {
     /// Whether it is making this attack just now.
     pub fn is_making(&self, attack: Attack) -> bool {
         self.kit.attacks().contains(&attack)
+    }
+
+    /// The submissions that it wants sent, as from a client, and the validator that each lot is for.
+    pub fn take_requests(&mut self) -> Vec<(ValidatorId, Vec<Submission>)> {
+        mem::take(&mut self.kit.as_client)
+    }
+
+    fn pass_requests_to_core(&mut self, now: Now) {
+        for request in mem::take(&mut self.kit.requests) {
+            self.core.handle(now, Input::Submit(request));
+        }
     }
 
     fn read(&mut self, now: Now, Letter { peer, message, .. }: Letter) {
@@ -75,9 +95,7 @@ impl Machine for Liar {
         for attack in self.kit.attacks() {
             attack.on_hearing(&mut self.kit, &mut mail);
         }
-        for request in mem::take(&mut self.kit.requests) {
-            self.core.handle(now, Input::Submit(request));
-        }
+        self.pass_requests_to_core(now);
         for letter in self.unread.pass(now, mail) {
             self.read(now, letter);
         }
@@ -88,6 +106,8 @@ impl Machine for Liar {
         for letter in self.unread.pass(now, Vec::new()) {
             self.read(now, letter);
         }
+        self.pass_requests_to_core(now);
+        self.kit.wake_at = u64::MAX;
         let Step { jobs, events, wake_at, unsynced } = self.core.step(now);
         let (writes, mut output) = pry_open(unsynced);
         let mut mail = self.kit.intercept(&writes, &mut output);
@@ -107,7 +127,8 @@ impl Machine for Liar {
             channel,
             packet: Packet { position, messages },
         }));
-        let wake_at = wake_at.min(self.unread.next_at()).min(self.unsent.next_at());
+        let wake_at =
+            wake_at.min(self.kit.wake_at).min(self.unread.next_at()).min(self.unsent.next_at());
         Step { jobs, events, wake_at, unsynced: Unsynced::new(writes, output) }
     }
 

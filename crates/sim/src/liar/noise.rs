@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use tidemark_protocol::subset::{Ballot, Endorsed};
 use tidemark_protocol::{Message, Pull};
-use tidemark_types::{Epoch, Hash, Height, ParcelHeader, Signature};
+use tidemark_types::{Domain, Epoch, Hash, Height, ParcelHeader, Quorum, Signature, ValidatorSet};
 
 use super::kit::{Kit, Letter, Mail};
 use super::{ballots, digests, lanes};
@@ -26,7 +27,7 @@ pub(super) fn spoil_signatures(_: &mut Kit, mail: &mut Mail) {
 
 pub(super) fn be_just_in_time(kit: &mut Kit, mail: &mut Mail) {
     for letter in mail.iter_mut().filter(|letter| is_agreement(&letter.message)) {
-        letter.delay_ms += kit.shared_dice("lateness", kit.nearest_cutoff()).roll(50..=350);
+        letter.delay_ms += kit.aim(kit.nearest_cutoff()).late_ms;
     }
 }
 
@@ -46,7 +47,33 @@ pub(super) fn abdicate(kit: &mut Kit, mail: &mut Mail) {
     });
 }
 
-fn is_agreement(message: &Message) -> bool {
+pub(super) fn abstain(_: &mut Kit, mail: &mut Mail) {
+    mail.retain(|letter| {
+        !matches!(letter.message, Message::Ballot(..) | Message::BatchSignatures(_))
+    });
+}
+
+/// The forgeries are for the last open epoch, in which nobody has a real quorum that would end the checks.
+pub(super) fn forge_endorsements(kit: &mut Kit) {
+    if let Some(epoch) = kit.endgame()
+        && kit.every("forge endorsements", kit.aim(epoch).gap_ms)
+    {
+        let endorsed =
+            Endorsed { owner: kit.favourite(), pick: Hash::ZERO, quorum: forged_quorum(kit) };
+        let ballot = Ballot { endorsed: Some(endorsed), ..Ballot::default() };
+        let last = kit.schedule.open.last().expect("some epoch is open").epoch;
+        kit.tell(ValidatorSet::of(kit.victim(epoch)), &Message::Ballot(last, Box::new(ballot)));
+    }
+}
+
+/// Well-formed signatures from everyone, which only the arithmetic shows to be false.
+pub(super) fn forged_quorum(kit: &Kit) -> Quorum {
+    let signers = kit.genesis.committee().everyone();
+    let signature = kit.key.sign(&kit.genesis, Domain::Echo, &kit.now.steady_ms);
+    Quorum { signers, signatures: vec![signature; signers.len()] }
+}
+
+pub(super) fn is_agreement(message: &Message) -> bool {
     matches!(message, Message::Digest(_) | Message::Ballot(..) | Message::BatchSignatures(_))
 }
 

@@ -1,8 +1,9 @@
 //! What liars have agreed among themselves: who makes which attacks, and when.
 
-use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, SecretKey, SubmitterId, ValidatorId, ValidatorSet};
 
 use super::Attack::{self, *};
+use super::Tactics;
 
 /// All that liars need in order to collude.
 #[derive(Clone, Debug)]
@@ -13,6 +14,8 @@ pub struct Plot {
     pub accomplices: ValidatorSet,
     /// They are honest until this epoch begins.
     pub from: Epoch,
+    /// The registered submitters whose keys they hold.
+    pub submitters: Vec<(SubmitterId, SecretKey)>,
     /// Who does what.
     pub plan: Plan,
 }
@@ -20,13 +23,15 @@ pub struct Plot {
 /// Who does what.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Plan {
-    /// Every attack at once, shared out so that as many liars as can stay plausible.
+    /// All the [general](Attack::GENERAL) attacks at once, shared out so that as many liars as can stay plausible.
     Mix,
     /// One liar an epoch makes the attacks that cost most time. The rest keep their good names,
     /// until an agreement depends on one of them.
     Turns,
     /// These attacks.
     Only(Vec<Attack>),
+    /// The same attacks with the same aim in every epoch. The other plans draw their aim each epoch.
+    Fixed(Tactics),
 }
 
 /// A liar that is caught out is ignored, and then does no more harm than a crash. So the attacks
@@ -53,6 +58,7 @@ impl Plan {
         let count = accomplices.len();
         match self {
             Self::Only(attacks) => attacks.clone(),
+            Self::Fixed(tactics) => tactics.attacks(rank, count).to_vec(),
             // Fewer liars than crews change crews from epoch to epoch.
             Self::Mix if count < CREWS.len() => {
                 CREWS[(rank + epoch.0 as usize * count) % CREWS.len()].to_vec()
@@ -70,8 +76,14 @@ impl std::str::FromStr for Plan {
     fn from_str(text: &str) -> Result<Self, String> {
         let attack = |name| {
             let named = Attack::ALL.iter().find(|attack| format!("{attack:?}") == name);
-            named.copied().ok_or_else(|| format!("expected mix, turns or any of {:?}", Attack::ALL))
+            named.copied().ok_or_else(|| {
+                let plans = Vec::from_iter(Tactics::named().keys());
+                format!("expected mix, turns, one of {plans:?}, or any of {:?}", Attack::ALL)
+            })
         };
+        if let Some(tactics) = Tactics::named().get(text) {
+            return Ok(Self::Fixed(tactics.clone()));
+        }
         match text {
             "mix" => Ok(Self::Mix),
             "turns" => Ok(Self::Turns),
@@ -85,7 +97,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_mix_has_every_attack() {
-        assert!(Attack::ALL.iter().all(|attack| CREWS.concat().contains(attack)));
+    fn the_mix_has_every_general_attack() {
+        assert!(Attack::GENERAL.iter().all(|attack| CREWS.concat().contains(attack)));
     }
 }

@@ -40,8 +40,22 @@ impl Scenario {
         };
         if dice.percent(12) {
             scenario.add_outage(dice, committee, storm_epochs);
+        } else if dice.percent(4) {
+            scenario.add_rescue(dice, committee, storm_epochs);
         }
         scenario
+    }
+
+    /// Has more than f validators lose their disks, and be rescued. No other machine fails.
+    fn add_rescue(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
+        self.blows.retain(|blow| matches!(blow.harm, Harm::Partition(_) | Harm::Choke(_)));
+        let start = moment(dice, storm_epochs - 1);
+        // By then nothing that was sent before the rescue is still on its way.
+        let end = start + dice.roll(5 * EPOCH_MS..=8 * EPOCH_MS);
+        let count = dice.roll(committee.faults() as u64 + 1..=committee.size() as u64);
+        let lost = dice.some_of(committee.everyone(), count as usize);
+        self.blows.push(Blow { span: start..end, harm: Harm::Rescue(lost) });
+        self.calm_at = end + dice.roll(0..=2 * EPOCH_MS);
     }
 
     /// Stops the mesh for longer than its open epochs last, and moves the rest of the storm back.
@@ -181,7 +195,10 @@ fn lost_disk(dice: &mut Dice) -> Aftermath {
 }
 
 fn pause(dice: &mut Dice, committee: Committee) -> Harm {
-    Harm::Pause(dice.up_to(committee.everyone(), committee.faults() + 1))
+    match dice.percent(30) {
+        true => Harm::Suspend(dice.up_to(committee.everyone(), committee.size())),
+        false => Harm::Pause(dice.up_to(committee.everyone(), committee.faults() + 1)),
+    }
 }
 
 fn partition(dice: &mut Dice, committee: Committee) -> Harm {

@@ -10,13 +10,19 @@ use std::ops::Range;
 use tidemark_protocol::{Channel, Tuning};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
-use crate::liar::Attack;
+use crate::founding::EPOCH_MS;
+use crate::liar::{Attack, Plan};
+
+/// How long after the storm the mesh must be as good as new.
+pub(crate) const RESUME_MS: u64 = 2 * EPOCH_MS;
 
 /// Everything about a run but the dice that are thrown during it.
 #[derive(Clone, Debug)]
 pub struct Scenario {
     /// Fixes those dice.
     pub seed: u64,
+    /// Whether the mesh is a toy or lifelike.
+    pub scale: Scale,
     /// Each validator's part. At most f are not [`Role::Honest`].
     pub roles: Vec<Role>,
     /// Which set of limits the genesis has. 0 is the default, and the others are tight.
@@ -35,6 +41,29 @@ pub struct Scenario {
     pub calm_at: u64,
 }
 
+/// What a run is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scale {
+    /// To find broken promises quickly: short epochs, drawn delays, and a few unruly clients.
+    Toy,
+    /// To measure the [pace](crate::Pace): real epochs and limits, the round trips of
+    /// `data/world-rtt.csv`, and a light, steady load of honest clients.
+    Full {
+        /// How many epochs it lasts.
+        epochs: u64,
+    },
+}
+
+impl Scale {
+    /// The length of an epoch.
+    pub const fn epoch_ms(self) -> u64 {
+        match self {
+            Self::Toy => EPOCH_MS,
+            Self::Full { .. } => 12_000,
+        }
+    }
+}
+
 /// A validator's part in a run.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -44,6 +73,8 @@ pub enum Role {
     WrongClock,
     /// It makes these attacks.
     Liar(Vec<Attack>),
+    /// It plays its part in a plan that all the liars share.
+    Plotter(Plan),
     /// Two validators run with its key, each talking to a different part of the mesh.
     Twins,
 }
@@ -63,7 +94,7 @@ pub struct Weather {
     pub straggle_ms: u64,
     /// The longest sync.
     pub sync_ms: u64,
-    /// The longest job.
+    /// The longest that a job is held up, beyond the work that it does.
     pub job_ms: u64,
 }
 
@@ -100,6 +131,13 @@ pub enum Harm {
     Ambush(ValidatorId, Trigger, Aftermath),
     /// They are frozen, and their inputs queue up.
     Pause(ValidatorSet),
+    /// They are frozen, and their steady clocks stop meanwhile, as on a machine that sleeps.
+    Suspend(ValidatorSet),
+    /// Their wall clocks are stepped by so many milliseconds, and put right when the blow ends.
+    StepClock(ValidatorSet, i64),
+    /// The whole mesh stops, and these validators lose their disks, however many they are. When the
+    /// blow ends, every operator runs a rescue and starts again. No other crash may overlap it.
+    Rescue(ValidatorSet),
     /// Nothing passes between these validators and the rest.
     Partition(ValidatorSet),
     /// Some traffic is cut or delayed, in one direction only.
@@ -170,6 +208,7 @@ impl Scenario {
     pub fn quiet(size: usize, seed: u64, calm_at: u64) -> Self {
         Self {
             seed,
+            scale: Scale::Toy,
             roles: vec![Role::Honest; size],
             limits: 0,
             tuning: Tuning::default(),
@@ -181,6 +220,26 @@ impl Scenario {
         }
     }
 
+    /// 25 validators around the world, on a sound network, of which `liars` follow a plan.
+    pub fn full_scale(seed: u64, epochs: u64, liars: ValidatorSet, plan: &Plan) -> Self {
+        let mut scenario = Self { scale: Scale::Full { epochs }, ..Self::quiet(25, seed, 0) };
+        liars.iter().for_each(|liar| scenario.roles[liar.index()] = Role::Plotter(plan.clone()));
+        scenario
+    }
+
+    /// When clients send their first. A mesh at full scale has an epoch in which to start.
+    pub(crate) fn first_errand_at(&self) -> u64 {
+        if self.scale == Scale::Toy { 0 } else { self.scale.epoch_ms() }
+    }
+
+    /// When clients send their last.
+    pub(crate) fn last_errand_at(&self) -> u64 {
+        match self.scale {
+            Scale::Toy => self.calm_at + RESUME_MS + EPOCH_MS / 2,
+            Scale::Full { epochs } => epochs * self.scale.epoch_ms() - 1,
+        }
+    }
+
     /// The validators whose role passes a test.
     pub(crate) fn cast(&self, passes: impl Fn(&Role) -> bool) -> ValidatorSet {
         let ids = (0..).map(ValidatorId).zip(&self.roles);
@@ -189,7 +248,7 @@ impl Scenario {
 
     /// Those of whom nothing is expected.
     pub(crate) fn liars(&self) -> ValidatorSet {
-        self.cast(|role| matches!(role, Role::Liar(_) | Role::Twins))
+        self.cast(|role| matches!(role, Role::Liar(_) | Role::Plotter(_) | Role::Twins))
     }
 
     /// Those who count among the f from the start.

@@ -23,15 +23,17 @@ impl<'a> Journal<'a> {
     }
 
     /// The parcels in one place: more than one, if the lane forked.
-    pub fn parcels_at(self, lane: ValidatorId, height: Height) -> Vec<Hash> {
-        let there = self.parcels().filter(|held| (held.lane, held.height) == (lane, height));
-        there.map(ParcelHeader::hash).collect()
+    pub fn parcels_at(self, lane: ValidatorId, height: Height) -> impl Iterator<Item = Hash> {
+        let there = self.parcels().filter(move |held| (held.lane, held.height) == (lane, height));
+        there.map(ParcelHeader::hash)
     }
 
     /// Whether it has a digest, and all that the digest lists.
     pub fn holds_digest(self, owner: ValidatorId, hash: Hash) -> bool {
         let holds = |(lane, tip): (u8, &Option<Tip>)| {
-            tip.is_none_or(|tip| self.parcels_at(ValidatorId(lane), tip.height).contains(&tip.hash))
+            tip.is_none_or(|tip| {
+                self.parcels_at(ValidatorId(lane), tip.height).any(|held| held == tip.hash)
+            })
         };
         self.records().any(|record| match record {
             Record::Digest(signed) if signed.digest.owner == owner => {

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_lab::record::Batch;
+use tidemark_protocol::subset::Round;
 use tidemark_protocol::{Event, Message, Packet, Record, Writes};
 use tidemark_types::{Domain, Epoch, Hash, Height, Schedule, Signature, ValidatorId, ValidatorSet};
 
@@ -22,6 +23,9 @@ use self::quorums::Quorums;
 use crate::disk::Platter;
 use crate::founding::Founding;
 use crate::log::{Log, Rule};
+
+/// An agreement has about an even chance of ending in each round, so none should get this far.
+const LAST_LIKELY_ROUND: Round = 50;
 
 /// Something that a validator says about an epoch, and must never contradict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +68,15 @@ impl Watch {
             said: BTreeMap::new(),
             common: BTreeMap::new(),
             parcels: Parcels::default(),
+        }
+    }
+
+    /// Learns of the parcels that were stored before it began to watch.
+    pub fn inherit<'a>(&mut self, disks: impl Iterator<Item = &'a Platter>) {
+        for record in disks.flat_map(|disk| &disk.journal) {
+            if let Record::Parcel(parcel) = record {
+                self.parcels.keep(parcel);
+            }
         }
     }
 
@@ -146,6 +159,12 @@ impl Watch {
                 }
                 Message::Ballot(epoch, ballot) => {
                     Statement::all_in(id, ballot).for_each(|it| says(*epoch, Word::Ballot(it)));
+                    if ballot.votes.keys().any(|vote| vote.round() > Some(LAST_LIKELY_ROUND)) {
+                        log.fail(
+                            Rule::Bounded,
+                            format_args!("v{id} votes on and on in epoch {epoch}"),
+                        );
+                    }
                 }
                 Message::BatchSignatures(signatures) => {
                     let epochs = (disk.archive.len() as u64..).map(Epoch);
@@ -185,12 +204,12 @@ impl Watch {
         match word {
             Word::Parcel(lane, height, signature) => {
                 let (genesis, key) = (&self.founding.genesis, &self.founding.keys[id.index()]);
-                let mut there = journal.parcels_at(lane, height);
                 // Signing is deterministic, which tells the sides of a fork apart.
-                if there.len() > 1 {
-                    there.retain(|hash| key.sign(genesis, Domain::Ack, hash) == signature);
-                }
-                there.first().map(|hash| self.quorums.acked(id, *hash)).is_some()
+                let forked = self.parcels.is_forked(journal.1, lane, height);
+                let is_meant =
+                    |hash: &Hash| !forked || key.sign(genesis, Domain::Ack, hash) == signature;
+                let meant = journal.parcels_at(lane, height).find(is_meant);
+                meant.map(|hash| self.quorums.acked(id, hash)).is_some()
             }
             Word::Digest(hash) => journal.holds_digest(id, hash),
             Word::Ballot(statement) => journal.backs(id, statement),

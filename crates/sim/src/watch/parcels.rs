@@ -1,19 +1,34 @@
 //! The rules of a lane, stated afresh, so that a slip in the protocol's own shows up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_types::{Genesis, Hash, Parcel};
+use tidemark_types::{Epoch, Genesis, Hash, Height, Parcel, SubmitterId, ValidatorId};
 
 /// Every parcel that an honest validator has stored.
 #[derive(Default)]
-pub(super) struct Parcels(BTreeMap<Hash, Arc<Parcel>>);
+pub(super) struct Parcels {
+    by_hash: BTreeMap<Hash, Arc<Parcel>>,
+    /// The hashes of those in each place: more than one, if the lane forked.
+    by_place: BTreeMap<(Epoch, ValidatorId, Height), BTreeSet<Hash>>,
+}
 
 impl Parcels {
     /// A parcel and those before it, last first.
     pub fn chain(&self, end: Hash) -> impl Iterator<Item = &Parcel> {
-        let parent = |child: &&Arc<Parcel>| self.0.get(&child.header().previous);
-        std::iter::successors(self.0.get(&end), parent).map(AsRef::as_ref)
+        let parent = |child: &&Arc<Parcel>| self.by_hash.get(&child.header().previous);
+        std::iter::successors(self.by_hash.get(&end), parent).map(AsRef::as_ref)
+    }
+
+    pub fn is_forked(&self, epoch: Epoch, lane: ValidatorId, height: Height) -> bool {
+        self.by_place.get(&(epoch, lane, height)).is_some_and(|hashes| hashes.len() > 1)
+    }
+
+    /// Takes a parcel in without judging it, and says whether it is new.
+    pub fn keep(&mut self, parcel: &Arc<Parcel>) -> bool {
+        let (header, hash) = (parcel.header(), parcel.header().hash());
+        self.by_place.entry((header.epoch, header.lane, header.height)).or_default().insert(hash);
+        self.by_hash.insert(hash, parcel.clone()).is_none_or(|known| known != *parcel)
     }
 
     /// Adds a parcel, and names a rule that it breaks. Signatures are left to the audit.
@@ -24,18 +39,18 @@ impl Parcels {
         barred: bool,
     ) -> Option<&'static str> {
         let (header, limits) = (parcel.header(), genesis.limits());
-        if self.0.insert(header.hash(), parcel.clone()).is_some_and(|known| known == *parcel) {
+        if !self.keep(parcel) {
             return None;
         }
         let chain: Vec<_> = self.chain(header.hash()).collect();
-        let is_shown = |earlier: &Parcel| {
-            let mut shown = chain.iter().filter_map(|later| later.shown.as_ref());
-            shown.any(|shown| shown.parcel == earlier.header().hash())
-        };
+        let shown = chain.iter().filter_map(|later| Some(later.shown.as_ref()?.parcel));
+        let shown: BTreeSet<_> = shown.collect();
+        let is_shown = |earlier: &Parcel| shown.contains(&earlier.header().hash());
         let lead = &chain[..chain.iter().take_while(|earlier| !is_shown(earlier)).count()];
         let size = |parcels: &[&Parcel]| parcels.iter().map(|p| p.header().count).sum::<u32>();
         let claims = || chain.iter().flat_map(|parcel| &parcel.submissions).map(|s| s.claim);
-        let used = |submitter| claims().filter(|claim| claim.submitter == submitter).count() as u32;
+        let mut used = BTreeMap::<SubmitterId, u32>::new();
+        claims().for_each(|claim| *used.entry(claim.submitter).or_default() += 1);
         let quorum = genesis.committee().quorum();
 
         let always = [
@@ -51,7 +66,7 @@ impl Parcels {
             (size(&chain) <= limits.lane_submissions, "lane_submissions"),
             (lead.len() as u32 <= limits.lead_parcels, "lead_parcels"),
             (size(lead) <= limits.lead_submissions, "lead_submissions"),
-            (claims().all(|claim| used(claim.submitter) <= limits.submitter_quota), "the quota"),
+            (used.values().all(|used| *used <= limits.submitter_quota), "the quota"),
             (claims().all(|claim| claim.window(genesis).contains(&header.epoch)), "late_window"),
         ];
         let exempt = header.closes && header.count == 0;

@@ -1,12 +1,12 @@
 //! The receipts and final batches that liars *could* make, by adding their own signatures to the
 //! honest ones. Each must be as good as those that were made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_lab::record::Batch;
 use tidemark_protocol::SignedDigest;
-use tidemark_types::{Committee, Epoch, Hash, Parcel, ValidatorId, ValidatorSet};
+use tidemark_types::{Claim, Committee, Epoch, Hash, Parcel, ValidatorId, ValidatorSet};
 
 use super::parcels::Parcels;
 use crate::log::{Log, Rule};
@@ -50,17 +50,29 @@ impl Quorums {
         batches: &[Batch],
         log: &mut Log,
     ) {
+        let mut listed = BTreeMap::new();
+        for batch in batches.iter().rev() {
+            listed.extend(
+                batch.entries.iter().flatten().map(|entry| (entry.claim, batch.header.epoch)),
+            );
+        }
+        let mut chains = BTreeMap::<Hash, BTreeSet<Hash>>::new();
+        let mut leads_to = |hash: Hash, tip: Hash| {
+            let ancestors = || parcels.chain(tip).map(|it| it.header().previous).collect();
+            hash == tip || chains.entry(tip).or_insert_with(ancestors).contains(&hash)
+        };
         for (&hash, &ackers) in &self.acks {
             let Some(parcel) = parcels.chain(hash).next() else { continue };
             let header = parcel.header();
             for id in (ackers - excused).iter() {
                 let Some(signed) = self.digests.get(&(id, header.epoch)) else { continue };
                 let tip = signed.digest.tips[header.lane.index()];
-                if !tip.is_some_and(|tip| parcels.chain(tip.hash).any(|it| it.header() == header)) {
+                if !tip.is_some_and(|tip| leads_to(hash, tip.hash)) {
                     log.fail(Rule::AcksListed, format_args!("v{id} acks {header:?}, and omits it"));
                 }
             }
-            if self.is_within_reach(ackers) && is_lost(parcel, batches) {
+            let is_anchored = header.epoch.0 < batches.len() as u64;
+            if self.is_within_reach(ackers) && is_anchored && !is_listed(parcel, &listed) {
                 log.fail(
                     Rule::AnyQuorum,
                     format_args!("{ackers:?} ack {header:?}, and it is lost"),
@@ -80,10 +92,8 @@ impl Quorums {
     }
 }
 
-/// Whether the parcel's epoch is anchored, and one of its submissions is not listed by then.
-fn is_lost(parcel: &Parcel, batches: &[Batch]) -> bool {
-    batches.get(..=parcel.header().epoch.0 as usize).is_some_and(|batches| {
-        let entries = || batches.iter().rev().flat_map(|batch| batch.entries.iter().flatten());
-        !parcel.submissions.iter().all(|sent| entries().any(|entry| entry.claim == sent.claim))
-    })
+/// Whether all of a parcel's submissions are listed by its epoch, given where each is first listed.
+fn is_listed(parcel: &Parcel, listed: &BTreeMap<Claim, Epoch>) -> bool {
+    let in_time = |epoch: &Epoch| *epoch <= parcel.header().epoch;
+    parcel.submissions.iter().all(|sent| listed.get(&sent.claim).is_some_and(in_time))
 }

@@ -10,15 +10,14 @@ use tidemark_types::{
     ValidatorId, ValidatorSet,
 };
 
+use super::load;
 use crate::dice::Dice;
-use crate::founding::{EPOCH_MS, Founding, SUBMITTERS};
+use crate::founding::{EPOCH_MS, Founding};
 use crate::log::{Log, Rule};
-use crate::scenario::{Scenario, Traffic};
+use crate::scenario::{RESUME_MS, Scale, Scenario, Traffic};
 
-/// How long after the storm the mesh must be as good as new.
-pub(super) const RESUME_MS: u64 = 2 * EPOCH_MS;
-/// How long after the storm clients go on.
-pub(super) const LAST_ERRAND_MS: u64 = RESUME_MS + EPOCH_MS / 2;
+/// Tickets from here on are for the requests of liars, who pay no heed to the replies.
+const UNHEEDED: u64 = 1 << 63;
 
 /// A request that a client means to make.
 #[derive(Clone)]
@@ -28,6 +27,18 @@ pub(super) struct Call {
     submissions: Vec<(Submission, bool)>,
     sole: bool,
     failovers: u32,
+    /// It is made only if the client still has no receipt.
+    hedge: bool,
+}
+
+impl Call {
+    pub fn new(to: ValidatorId, submission: Submission, sole: bool) -> Self {
+        Self { to, submissions: vec![(submission, false)], sole, failovers: 0, hedge: false }
+    }
+
+    pub fn into_hedge(self) -> Self {
+        Self { hedge: true, ..self }
+    }
 }
 
 /// A request that awaits its reply.
@@ -45,13 +56,17 @@ pub(super) struct Clients {
     founding: Arc<Founding>,
     dice: Dice,
     traffic: Traffic,
+    scale: Scale,
     calm_at: u64,
+    last_errand_at: u64,
     tight_limits: bool,
     faulty: ValidatorSet,
     liars: ValidatorSet,
     open: BTreeMap<Ticket, Open>,
     /// The hashes of the seals whose signatures have been checked.
     verified: BTreeSet<Hash>,
+    receipted: BTreeSet<Claim>,
+    unheeded: u64,
     pub sends: Vec<Sent>,
     pub receipts: usize,
     pub longest_wait_ms: u64,
@@ -63,7 +78,11 @@ impl Clients {
             founding,
             dice: Dice::new("clients", scenario.seed),
             traffic: scenario.traffic,
+            scale: scenario.scale,
             calm_at: scenario.calm_at,
+            last_errand_at: scenario.last_errand_at(),
+            receipted: BTreeSet::new(),
+            unheeded: UNHEEDED,
             tight_limits: scenario.limits != 0,
             faulty: scenario.faulty(),
             liars: scenario.liars(),
@@ -77,6 +96,14 @@ impl Clients {
 
     /// One submitter's errand: its calls and their times, and when the next errand is.
     pub fn errand(&mut self, now: u64) -> (Vec<(u64, Call)>, Option<u64>) {
+        let (calls, next_at) = match self.scale {
+            Scale::Toy => self.unruly_errand(now),
+            Scale::Full { .. } => load::errand(&self.founding, self.liars, &mut self.dice, now),
+        };
+        (calls, (next_at < self.last_errand_at).then_some(next_at))
+    }
+
+    fn unruly_errand(&mut self, now: u64) -> (Vec<(u64, Call)>, u64) {
         let calm = Traffic { errands: 3, ..Traffic::default() };
         let committee = self.founding.genesis.committee();
         let (traffic, validators) = match now < self.calm_at {
@@ -84,7 +111,8 @@ impl Clients {
             // So few clients must not all be unlucky.
             false => (calm, committee.everyone() - self.faulty),
         };
-        let submitter = SubmitterId(self.dice.roll(0..=u64::from(SUBMITTERS) - 1) as u32);
+        let submitter =
+            SubmitterId(self.dice.roll(0..=u64::from(self.founding.honest_submitters) - 1) as u32);
         let count = self.dice.pick(&[1, 1, 2, 3, 6]).min(traffic.errands / 2).max(1);
         let submissions: Vec<_> =
             (0..count).map(|_| self.submission(now, submitter, traffic)).collect();
@@ -100,17 +128,20 @@ impl Clients {
         }
         let most = if dice.percent(traffic.fanned_out) { committee.size().min(9) } else { 1 };
         let mut calls = Vec::new();
-        for at in times.into_iter().filter(|at| *at <= self.calm_at + LAST_ERRAND_MS) {
+        for at in times.into_iter().filter(|at| *at <= self.last_errand_at) {
             for to in dice.up_to(validators, most).iter() {
                 let submissions = submissions.clone();
-                calls.push((at, Call { to, submissions, sole: most == 1, failovers: 0 }));
+                calls.push((
+                    at,
+                    Call { to, submissions, sole: most == 1, failovers: 0, hedge: false },
+                ));
             }
         }
         let longest_gap = |traffic: Traffic| 2 * EPOCH_MS / traffic.errands;
         // Receipts cannot be seen to resume in a calm in which nobody asks for one.
         let latest = now.max(self.calm_at) + longest_gap(calm);
         let next_at = latest.min(now + dice.roll(1..=longest_gap(traffic)));
-        (calls, (next_at < self.calm_at + LAST_ERRAND_MS).then_some(next_at))
+        (calls, next_at)
     }
 
     fn submission(&mut self, now: u64, by: SubmitterId, traffic: Traffic) -> (Submission, bool) {
@@ -137,6 +168,16 @@ impl Clients {
         (submission, forged)
     }
 
+    pub fn is_needless(&self, call: &Call) -> bool {
+        call.hedge && claims(call).iter().all(|claim| self.receipted.contains(claim))
+    }
+
+    /// A ticket for a liar's request.
+    pub fn unheeded_ticket(&mut self) -> Ticket {
+        self.unheeded += 1;
+        Ticket(self.unheeded)
+    }
+
     /// Makes a call to a host that is up, and perhaps `sound`.
     pub fn dial(
         &mut self,
@@ -160,7 +201,9 @@ impl Clients {
         let submissions = call.submissions.iter().map(|(submission, _)| *submission).collect();
         let request = Request { ticket, submissions, sole: call.sole };
         let in_good_time = (EPOCH_MS / 6..EPOCH_MS * 2 / 3).contains(&(now % EPOCH_MS));
-        let owed = sound && !self.tight_limits && now > self.calm_at + RESUME_MS && in_good_time;
+        let calm = now > self.calm_at + RESUME_MS;
+        // At full scale it is the pace of the whole run that is judged.
+        let owed = sound && !self.tight_limits && calm && in_good_time && self.scale == Scale::Toy;
         self.open.insert(ticket, Open { call, host, since: now, first_send, owed });
         request
     }
@@ -174,6 +217,9 @@ impl Clients {
         log: &mut Log,
     ) -> Option<(u64, Call)> {
         let Reply { ticket, answers } = reply;
+        if ticket.0 >= UNHEEDED {
+            return None;
+        }
         let expected =
             |open: &Open| (open.host, open.call.submissions.len()) == (host, answers.len());
         let Some(Open { mut call, since, first_send, owed, .. }) =
@@ -195,6 +241,7 @@ impl Clients {
                 Err(why) => log.fail(Rule::Replies, format_args!("{ticket:?} got {why}")),
             }
             self.receipts += usize::from(answer.is_ok());
+            self.receipted.extend(answer.iter().map(Receipt::claim));
             if let Err(Refusal { retry_after_ms: Some(_), .. }) = answer {
                 again.push(sent);
             }
@@ -248,8 +295,11 @@ impl Clients {
     /// The same call to another validator, unless the client has had enough.
     pub fn fail_over(&mut self, now: u64, call: Call) -> Option<(u64, Call)> {
         let others = self.founding.genesis.committee().everyone() - ValidatorSet::of(call.to);
-        let (at, to) = (now + self.dice.magnitude(1_000), self.dice.one_of(others));
-        let goes_on = call.failovers < 3 && at <= self.calm_at + LAST_ERRAND_MS;
+        let (at, to) = match self.scale {
+            Scale::Toy => (now + self.dice.magnitude(1_000), self.dice.one_of(others)),
+            Scale::Full { .. } => (now + 1, self.dice.one_of(others - self.liars)),
+        };
+        let goes_on = call.failovers < 3 && at <= self.last_errand_at;
         goes_on.then_some((at, Call { to, failovers: call.failovers + 1, ..call }))
     }
 

@@ -1,9 +1,12 @@
 //! One machine: a disk, a clock, and while it has power a process that drives a [`Machine`].
 
-use tidemark_protocol::{Event, Input, Job, Machine, Now, Output, Writes};
+use tidemark_protocol::{Event, Input, Machine, Now, Output, Validator, Writes};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
+use super::inbox::Inbox;
+use super::processor::Threads;
 use crate::disk::Platter;
+use crate::liar::Liar;
 use crate::scenario::{Aftermath, Trigger};
 
 pub(super) struct Host {
@@ -15,17 +18,24 @@ pub(super) struct Host {
     pub backups: Vec<Platter>,
     /// What its clock showed when epoch 0 began.
     pub origin_ms: u64,
+    /// How far that clock has been stepped since.
+    pub stepped_ms: i64,
     /// How many times it has started. What was due to an earlier process is void.
     pub life: u64,
     pub process: Option<Process>,
     /// How many blows keep it down, and how many keep it frozen.
     pub crashes: u32,
     pub pauses: u32,
+    /// When it was suspended, if it is.
+    pub suspended_at: Option<u64>,
     pub ambush: Option<(Trigger, Aftermath)>,
 }
 
 pub(super) struct Process {
-    pub machine: Box<dyn Machine>,
+    pub program: Program,
+    pub inbox: Inbox,
+    pub threads: Threads,
+    /// When its steady clock showed zero. Time spent suspended moves this on.
     pub started_at: u64,
     /// When the next step is due. It waits for the sync under way, if there is one.
     pub step_at: u64,
@@ -34,7 +44,21 @@ pub(super) struct Process {
     pub backlog: Vec<Local>,
 }
 
-/// A step whose writes are on their way to the disk.
+pub(super) enum Program {
+    Honest(Box<Validator>),
+    Lying(Box<Liar>),
+}
+
+impl Program {
+    pub fn machine(&mut self) -> &mut dyn Machine {
+        match self {
+            Self::Honest(validator) => &mut **validator,
+            Self::Lying(liar) => &mut **liar,
+        }
+    }
+}
+
+/// A step that is still being computed, or whose writes are on their way to the disk.
 pub(super) struct Syncing {
     pub writes: Writes,
     pub events: Vec<Event>,
@@ -44,7 +68,7 @@ pub(super) struct Syncing {
 /// Something that happens inside one process.
 pub(super) enum Local {
     Input(Input),
-    Run(Job),
+
     Step,
     Synced,
 }
@@ -57,10 +81,12 @@ impl Host {
             platter: Platter::first_start(),
             backups: vec![Platter::first_start()],
             origin_ms,
+            stepped_ms: 0,
             life: 0,
             process: None,
             crashes: 0,
             pauses: 0,
+            suspended_at: None,
             ambush: None,
         }
     }
@@ -77,6 +103,7 @@ impl Host {
     /// The time by this host's clocks. The steady one begins anew with each process.
     pub fn now(&self, now: u64) -> Now {
         let started_at = self.process.as_ref().map_or(now, |process| process.started_at);
-        Now { unix_ms: self.origin_ms + now, steady_ms: now - started_at }
+        let unix_ms = (self.origin_ms + now).saturating_add_signed(self.stepped_ms);
+        Now { unix_ms, steady_ms: now - started_at }
     }
 }

@@ -3,26 +3,32 @@
 mod agenda;
 mod clients;
 mod host;
+mod inbox;
+mod load;
 mod nemesis;
 mod network;
+mod processor;
+mod rescue;
 mod shell;
 mod verdict;
+mod wire;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_lab::record::{Record, Sighting};
-use tidemark_protocol::{Input, Mark, Packet};
-use tidemark_types::{Committee, ValidatorId, ValidatorSet};
+use tidemark_lab::record::Record;
+use tidemark_protocol::{Input, Mark};
+use tidemark_types::{Committee, Epoch, FinalBatch, ValidatorSet, meter};
 
 use self::agenda::Agenda;
 use self::clients::{Call, Clients};
 use self::host::{Host, Local};
 use self::nemesis::Amnesia;
-use self::network::Network;
+use self::network::{Network, Transit};
 use crate::dice::Dice;
 use crate::founding::Founding;
 use crate::log::{Failure, Log};
+use crate::pace::Pace;
 use crate::scenario::{Role, Scenario};
 use crate::watch::Watch;
 
@@ -39,8 +45,14 @@ pub struct Outcome {
     pub batches: usize,
     /// The longest that an honest validator took to answer a client.
     pub longest_wait_ms: u64,
-    /// The longest from a cutoff until its batch was anchored.
-    pub longest_lag_ms: u64,
+    /// The longest that one step occupied an honest validator's voting thread.
+    pub longest_step_ms: u64,
+    /// How often an honest validator's queue to a peer filled, and ended the connection.
+    pub overflows: u64,
+    /// How many batches left a liar as the next favourite.
+    pub lying_favourites: usize,
+    /// How quickly clients were served.
+    pub pace: Pace,
 }
 
 impl Scenario {
@@ -59,7 +71,7 @@ enum Due {
     /// Inside the process that a host had in one of its lives.
     Local(usize, u64, Local),
     /// A packet reaches a host.
-    Arrival(usize, ValidatorId, Packet),
+    Arrival(usize, Transit),
     /// A blow begins, or ends.
     Begin(usize),
     End(usize),
@@ -75,6 +87,7 @@ struct World<'a> {
     scenario: &'a Scenario,
     founding: Arc<Founding>,
     committee: Committee,
+    liars: ValidatorSet,
     dice: Dice,
     agenda: Agenda<Due>,
     network: Network,
@@ -85,13 +98,21 @@ struct World<'a> {
     watch: Watch,
     /// What the audit will see.
     record: Record,
+    anchor_log: Vec<Arc<FinalBatch>>,
+    /// When the anchor log would have had each batch, had the liars offered it none.
+    anchored_ms: Vec<u64>,
+    /// The epoch from which a rescued mesh went on.
+    rescued_at: Option<Epoch>,
     marks: BTreeMap<Mark, u64>,
+    longest_step_ms: u64,
+    overflows: u64,
     log: Log<'a>,
 }
 
 impl<'a> World<'a> {
     fn new(scenario: &'a Scenario, log: Log<'a>) -> Self {
-        let founding = Founding::get(scenario.roles.len(), scenario.limits);
+        meter::remember_valid_signatures();
+        let founding = Founding::of(scenario);
         let mut dice = Dice::new("world", scenario.seed);
         Self {
             committee: founding.genesis.committee(),
@@ -102,7 +123,13 @@ impl<'a> World<'a> {
             amnesia: Amnesia::default(),
             watch: Watch::new(founding.clone(), scenario.liars()),
             record: verdict::blank_record(scenario, &founding),
+            liars: scenario.liars(),
+            anchor_log: Vec::new(),
+            anchored_ms: Vec::new(),
+            rescued_at: None,
             marks: BTreeMap::new(),
+            longest_step_ms: 0,
+            overflows: 0,
             scenario,
             founding,
             dice,
@@ -118,7 +145,7 @@ impl<'a> World<'a> {
                 self.agenda.add(blow.span.end.min(self.scenario.calm_at), Due::End(index));
             }
         }
-        self.agenda.add(0, Due::Errand);
+        self.agenda.add(self.scenario.first_errand_at(), Due::Errand);
         self.agenda.add(self.scenario.calm_at, Due::Inspection);
 
         while self.log.failures.is_empty()
@@ -127,7 +154,7 @@ impl<'a> World<'a> {
             self.log.now = self.agenda.now();
             match due {
                 Due::Local(host, life, local) => self.happen(host, life, local),
-                Due::Arrival(host, from, packet) => self.arrive(host, from, packet),
+                Due::Arrival(host, transit) => self.arrive(host, transit),
                 Due::Begin(blow) => self.begin(&self.scenario.blows[blow].harm),
                 Due::End(blow) => self.end(&self.scenario.blows[blow].harm),
                 Due::Revive(host) => self.revive(host),
@@ -138,12 +165,13 @@ impl<'a> World<'a> {
             }
         }
         self.judge();
-        let lag_ms = |seen: &Sighting| {
-            seen.at_ms.saturating_sub(self.founding.genesis.cutoff_ms(seen.epoch))
-        };
+        let favourites = self.anchor_log.iter().map(|batch| batch.header().schedule.order[0]);
         Outcome {
             longest_wait_ms: self.clients.longest_wait_ms,
-            longest_lag_ms: self.record.anchored.iter().map(lag_ms).max().unwrap_or(0),
+            longest_step_ms: self.longest_step_ms,
+            overflows: self.overflows,
+            lying_favourites: favourites.filter(|id| self.liars.contains(*id)).count(),
+            pace: Pace::of(&self.record, &self.anchored_ms),
             failures: self.log.failures,
             marks: self.marks,
             receipts: self.clients.receipts,
@@ -160,13 +188,6 @@ impl<'a> World<'a> {
         self.scenario.faulty() | self.amnesia.forgetful
     }
 
-    fn arrive(&mut self, host: usize, from: ValidatorId, packet: Packet) {
-        let Host { id, life, .. } = self.hosts[host];
-        if self.network.connects(from, id) {
-            self.happen(host, life, Local::Input(Input::Packet(from, packet)));
-        }
-    }
-
     fn run_errand(&mut self) {
         let (calls, next_at) = self.clients.errand(self.agenda.now());
         calls.into_iter().for_each(|(at, call)| self.agenda.add(at, Due::Call(call)));
@@ -174,6 +195,9 @@ impl<'a> World<'a> {
     }
 
     fn call(&mut self, call: Call) {
+        if self.clients.is_needless(&call) {
+            return;
+        }
         let now = self.agenda.now();
         let reached = self.hosts.iter().enumerate().filter(|(_, host)| host.id == call.to);
         let index = self.dice.pick(&reached.map(|(index, _)| index).collect::<Vec<_>>());

@@ -39,6 +39,17 @@ impl World<'_> {
                 self.hosts_of(victims).into_iter().for_each(|host| self.hosts[host].pauses += 1);
                 self.tell_audit(Action::Pause { validators: indexes(victims) });
             }
+            Harm::Suspend(victims) => {
+                for host in self.hosts_of(victims) {
+                    self.hosts[host].pauses += 1;
+                    self.hosts[host].suspended_at.get_or_insert(self.agenda.now());
+                }
+                self.tell_audit(Action::Pause { validators: indexes(victims) });
+            }
+            Harm::StepClock(victims, by_ms) => self.step_clocks(victims, by_ms),
+            Harm::Rescue(_) => {
+                (0..self.hosts.len()).for_each(|host| self.crash(host, Aftermath::Intact))
+            }
             Harm::Partition(side) => {
                 self.network.partitions.push(side);
                 self.tell_audit(Action::Partition { sides: vec![indexes(side)] });
@@ -54,7 +65,12 @@ impl World<'_> {
                 self.hosts_of(victims).into_iter().for_each(|host| self.revive(host));
             }
             Harm::Ambush(victim, ..) => self.hosts[victim.index()].ambush = None,
-            Harm::Pause(victims) => {
+            Harm::StepClock(victims, by_ms) => self.step_clocks(victims, -by_ms),
+            Harm::Rescue(lost) => {
+                self.rescue(lost);
+                (0..self.hosts.len()).for_each(|host| self.revive(host));
+            }
+            Harm::Pause(victims) | Harm::Suspend(victims) => {
                 self.hosts_of(victims).into_iter().for_each(|host| self.thaw(host));
                 self.tell_audit(Action::Resume { validators: indexes(victims) });
             }
@@ -77,9 +93,18 @@ impl World<'_> {
         self.record.conditions.faults.push(Fault { at_ms: self.unix_ms(), action });
     }
 
+    fn step_clocks(&mut self, victims: ValidatorSet, by_ms: i64) {
+        self.hosts_of(victims).into_iter().for_each(|host| self.hosts[host].stepped_ms += by_ms);
+    }
+
     fn thaw(&mut self, index: usize) {
         let host = &mut self.hosts[index];
         host.pauses -= 1;
+        if let Some(since) = host.suspended_at.take()
+            && let Some(process) = &mut host.process
+        {
+            process.started_at += self.agenda.now() - since.max(process.started_at);
+        }
         let backlog = host.process.as_mut().map(|process| mem::take(&mut process.backlog));
         for local in backlog.into_iter().flatten() {
             self.later(self.agenda.now(), index, local);
@@ -124,7 +149,7 @@ impl World<'_> {
             self.tell_audit(Action::Kill { validators: vec![id.index()] });
         }
         let affordable = (self.unsound() | ValidatorSet::of(id)).len() <= self.committee.faults();
-        if aftermath != Aftermath::Intact && affordable && !self.scenario.liars().contains(id) {
+        if aftermath != Aftermath::Intact && affordable && !self.liars.contains(id) {
             self.make_forget(id, aftermath);
         }
     }

@@ -1,23 +1,82 @@
 //! The links between validators, and all that goes wrong with them.
+//!
+//! A sound link is like a real one: it loses nothing, keeps its order, carries only so many bytes a
+//! second, and ends its connection if its queue fills. In the storm it also loses, repeats and
+//! reorders packets, which no real link does but the protocol must survive.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
-use tidemark_protocol::Channel;
+use tidemark_lab::links::RoundTrips;
+use tidemark_protocol::{Channel, Packet};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 use crate::dice::Dice;
-use crate::scenario::{Blow, Harm, Scenario, Weather};
+use crate::scenario::{Blow, Harm, Scale, Scenario, Weather};
 
-/// One direction of one connection.
-pub(super) type Link = (ValidatorId, ValidatorId, Channel);
+/// The largest message that a link carries, unless it is an answer with batches.
+pub(super) const LARGEST_MESSAGE: usize = 8 << 20;
+/// Each machine sends, and receives, 200 Mbit/s: what an operator is told to provide.
+const BYTES_PER_US: u64 = 25;
+/// The most that a packet is delayed beyond the table of round trips.
+const JITTER_MS: u64 = 4;
+/// How long a link that has lost its connection waits before it calls again.
+const RETRY_MS: u64 = 250;
+const CHANNELS: [Channel; 2] = [Channel::Control, Channel::Bulk];
+
+/// What a real link may hold, in bytes.
+pub(super) struct Bounds {
+    /// Waiting to be sent.
+    pub queue: usize,
+    /// Received, and waiting for the voting thread.
+    pub credit: usize,
+}
+
+impl Bounds {
+    pub fn of(channel: Channel) -> Self {
+        match channel {
+            Channel::Control => Self { queue: 1 << 20, credit: 256 << 10 },
+            Channel::Bulk => Self { queue: 4 << 20, credit: 2 << 20 },
+        }
+    }
+}
+
+/// One direction of one connection: from whom, to whom, and on which channel.
+pub(super) type Route = (ValidatorId, ValidatorId, Channel);
+
+/// A packet on its way.
+#[derive(Clone)]
+pub(super) struct Transit {
+    pub from: ValidatorId,
+    pub channel: Channel,
+    pub packet: Packet,
+    pub bytes: usize,
+    pub sent_at: u64,
+}
+
+#[derive(Clone, Default)]
+struct Link {
+    /// Its usual delay in a drawn network, in percent of the longest.
+    share: Option<u64>,
+    /// When its last packet arrives.
+    last_arrival: u64,
+    /// The packets that it has yet to send in full: the microsecond of each one's end, and its size.
+    queue: VecDeque<(u64, usize)>,
+    queued_bytes: usize,
+    /// When its present connection began, or will begin. What was sent earlier is lost.
+    connected_at: u64,
+}
 
 pub(super) struct Network {
     dice: Dice,
     weather: Weather,
+    /// The world's round trips, unless delays are drawn.
+    table: Option<RoundTrips>,
     chokes: Vec<Blow>,
     calm_at: u64,
-    /// Each link's usual delay, in percent of the longest, and when its last packet arrives.
-    links: BTreeMap<Link, (u64, u64)>,
+    size: usize,
+    links: Vec<Link>,
+    /// For each link, the microsecond until which it is sending.
+    busy_until: Vec<u64>,
     /// One side of each partition now in force.
     pub partitions: Vec<ValidatorSet>,
 }
@@ -25,13 +84,20 @@ pub(super) struct Network {
 impl Network {
     pub fn new(scenario: &Scenario) -> Self {
         let chokes = scenario.blows.iter().filter(|blow| matches!(blow.harm, Harm::Choke(_)));
+        let world = || include_str!("../../../../data/world-rtt.csv").parse();
+        let size = scenario.roles.len();
+        let count = size * size * CHANNELS.len();
+
         Self {
-            dice: Dice::new("network", scenario.seed),
+            links: vec![Link::default(); count],
+            busy_until: vec![0; count],
+            table: (scenario.scale != Scale::Toy).then(|| world().expect("the table is sound")),
             weather: scenario.weather,
             chokes: chokes.cloned().collect(),
             calm_at: scenario.calm_at,
-            links: BTreeMap::new(),
             partitions: Vec::new(),
+            size,
+            dice: Dice::new("network", scenario.seed),
         }
     }
 
@@ -43,27 +109,88 @@ impl Network {
         self.partitions.iter().all(|side| side.contains(from) == side.contains(to))
     }
 
+    /// Whether the connection that was there at `sent_at` is there still.
+    pub fn has_lasted(&self, route: Route, sent_at: u64) -> bool {
+        self.links[self.index(route)].connected_at <= sent_at
+    }
+
+    /// What distance alone adds to a delay.
+    pub fn distance_ms(&self, from: ValidatorId, to: ValidatorId) -> u64 {
+        let one_way = |table: &RoundTrips| table.one_way(from.index(), to.index()).as_millis();
+        self.table.as_ref().map_or(0, one_way) as u64
+    }
+
+    /// Whether a link's queue can take more.
+    pub fn has_room(&mut self, now: u64, route: Route) -> bool {
+        let index = self.index(route);
+        let link = &mut self.links[index];
+        while let Some((_, bytes)) = link.queue.pop_front_if(|(end_us, _)| *end_us / 1000 <= now) {
+            link.queued_bytes -= bytes;
+        }
+        link.queued_bytes < Bounds::of(route.2).queue
+    }
+
+    /// Ends a connection, with all that it carries either way, and says when the next one begins.
+    pub fn disconnect(&mut self, now: u64, (from, to, channel): Route) -> u64 {
+        // The handshakes of TCP and TLS take three round trips.
+        let connected_at = now + RETRY_MS + 6 * self.distance_ms(from, to);
+        for index in [self.index((from, to, channel)), self.index((to, from, channel))] {
+            let share = self.links[index].share;
+            self.links[index] = Link { share, connected_at, ..Link::default() };
+            self.busy_until[index] = 0;
+        }
+        connected_at
+    }
+
     /// When a packet sent now arrives, if it does, and when it arrives again.
-    pub fn arrivals(&mut self, now: u64, link: Link) -> [Option<u64>; 2] {
+    pub fn arrivals(&mut self, now: u64, route: Route, bytes: usize) -> [Option<u64>; 2] {
         let weather = self.weather(now);
-        let Some(choked_ms) = self.choked_ms(now, link) else { return [None; 2] };
-        let dice = &mut self.dice;
-        if dice.percent(weather.loss) {
+        let Some(choked_ms) = self.choked_ms(now, route) else { return [None; 2] };
+        if self.dice.percent(weather.loss) {
             return [None; 2];
         }
+        let sent = self.transmit(now, route, bytes);
+        let (index, distance_ms) = (self.index(route), self.distance_ms(route.0, route.1));
+        let (link, dice) = (&mut self.links[index], &mut self.dice);
+        let delay_ms = match self.table {
+            Some(_) => distance_ms + dice.roll(0..=JITTER_MS),
+            None => {
+                let share = *link.share.get_or_insert_with(|| dice.roll(5..=80));
+                weather.link_ms * (share + dice.roll(0..=20)) / 100
+            }
+        };
         // The calm would not be calm if the storm's delays reached far into it.
-        let latest = self.calm_at.max(now) + Weather::default().link_ms;
-        let (share, last) = self.links.entry(link).or_insert_with(|| (dice.roll(5..=80), 0));
-        let delay_ms = weather.link_ms * (*share + dice.roll(0..=20)) / 100;
-        *last = (now + delay_ms + choked_ms).clamp(*last, latest);
+        let latest = self.calm_at.max(sent) + distance_ms + Weather::default().link_ms;
+        let last = (sent + delay_ms + choked_ms).min(latest).max(link.last_arrival);
+        link.last_arrival = last;
 
-        let straggle = |dice: &mut Dice| (*last + dice.magnitude(weather.straggle_ms)).min(latest);
-        let first = if dice.percent(weather.stragglers) { straggle(dice) } else { *last };
+        let straggle = |dice: &mut Dice| (last + dice.magnitude(weather.straggle_ms)).min(latest);
+        let first = if dice.percent(weather.stragglers) { straggle(dice) } else { last };
         [Some(first), dice.percent(weather.duplicates).then(|| straggle(dice))]
     }
 
+    /// Queues a packet, and says when its last byte leaves. As TCP would, the links that are busy at
+    /// a machine share its bandwidth equally. A packet keeps the share that it found.
+    fn transmit(&mut self, now: u64, route @ (from, to, _): Route, bytes: usize) -> u64 {
+        let (index, now_us) = (self.index(route), now * 1000);
+        let (mut sending, mut receiving) = (1, 1);
+        let is_rival = |other| other != index && self.busy_until[other] > now_us;
+        for peer in (0..self.size as u8).map(ValidatorId) {
+            for channel in CHANNELS {
+                sending += u64::from(is_rival(self.index((from, peer, channel))));
+                receiving += u64::from(is_rival(self.index((peer, to, channel))));
+            }
+        }
+        let end_us = self.busy_until[index].max(now_us)
+            + bytes as u64 * sending.max(receiving) / BYTES_PER_US;
+        self.busy_until[index] = end_us;
+        self.links[index].queue.push_back((end_us, bytes));
+        self.links[index].queued_bytes += bytes;
+        end_us / 1000
+    }
+
     /// What chokes add to a link's delay, or none if one of them cuts it.
-    fn choked_ms(&self, now: u64, (from, to, channel): Link) -> Option<u64> {
+    fn choked_ms(&self, now: u64, (from, to, channel): Route) -> Option<u64> {
         let delay_ms = |blow: &Blow| match blow.harm {
             Harm::Choke(choke)
                 if choke.from.contains(from)
@@ -76,5 +203,38 @@ impl Network {
         };
         let in_force = |blow: &&Blow| now < self.calm_at && blow.span.contains(&now);
         self.chokes.iter().filter(in_force).map(delay_ms).sum()
+    }
+
+    fn index(&self, (from, to, channel): Route) -> usize {
+        (from.index() * self.size + to.index()) * CHANNELS.len() + channel as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MEGABYTE: usize = 1_000_000;
+
+    fn route(to: u8, channel: Channel) -> Route {
+        (ValidatorId(0), ValidatorId(to), channel)
+    }
+
+    #[test]
+    fn bytes_take_time_and_a_vote_does_not_wait_behind_them() {
+        let mut network = Network::new(&Scenario::quiet(4, 0, 0));
+        let ends = [1, 2, 3].map(|to| network.transmit(0, route(to, Channel::Bulk), MEGABYTE));
+        assert_eq!(ends, [40, 80, 120]);
+        assert_eq!(network.transmit(0, route(1, Channel::Control), 200), 0);
+    }
+
+    #[test]
+    fn a_queue_fills_and_drains_and_a_new_connection_loses_what_the_old_one_carried() {
+        let (mut network, bulk) =
+            (Network::new(&Scenario::quiet(4, 0, 0)), route(1, Channel::Bulk));
+        (0..5).for_each(|_| _ = network.transmit(0, bulk, MEGABYTE));
+        assert!(!network.has_room(39, bulk) && network.has_room(40, bulk));
+        let connected_at = network.disconnect(50, bulk);
+        assert!(!network.has_lasted(bulk, 0) && network.has_lasted(bulk, connected_at));
     }
 }

@@ -2,16 +2,18 @@
 
 use std::mem;
 
-use tidemark_protocol::{Envelope, Event, Input, Machine, Output, Setup, Step, Validator, Writes};
+use tidemark_protocol::{Event, Input, Output, Request, Setup, Step, Validator, Writes};
 use tidemark_types::Epoch;
 
-use super::host::{Local, Process, Syncing};
+use super::host::{Local, Process, Program, Syncing};
+use super::inbox::Inbox;
+use super::processor::{STEP_NS, Threads, metered};
 use super::{Due, World};
 use crate::disk::pry_open;
 use crate::founding::EPOCH_MS;
 use crate::liar::{Liar, Plan, Plot};
 use crate::log::Brief;
-use crate::scenario::Role;
+use crate::scenario::{Role, Scale};
 
 /// As far as a wrong clock goes, either way: about thirty years.
 const WRONGEST_MS: u64 = 1 << 40;
@@ -28,11 +30,17 @@ impl World<'_> {
             self.hosts[index].origin_ms =
                 self.dice.pick(&[start_ms - error_ms, start_ms + error_ms]);
         }
-        let machine = self.boot(index);
+        let workers = match self.scenario.scale {
+            Scale::Toy => self.dice.pick(&[1, 2, 8]),
+            Scale::Full { .. } => 2,
+        };
+        let program = self.boot(index, workers);
         let host = &mut self.hosts[index];
         host.life += 1;
         host.process = Some(Process {
-            machine,
+            program,
+            inbox: Inbox::default(),
+            threads: Threads::new(workers),
             started_at: now,
             step_at: now,
             syncing: None,
@@ -48,33 +56,35 @@ impl World<'_> {
         }
     }
 
-    fn boot(&mut self, index: usize) -> Box<dyn Machine> {
+    fn boot(&mut self, index: usize, workers: usize) -> Program {
         let (host, founding) = (&self.hosts[index], &self.founding);
         let setup = Setup {
             genesis: founding.genesis.clone(),
             key: founding.keys[host.id.index()].clone(),
             coin: founding.coins[host.id.index()].clone(),
             nonce: self.dice.roll(0..=u64::MAX),
-            workers: self.dice.pick(&[1, 2, 8]),
+            workers,
             tuning: self.scenario.tuning,
         };
         let archive = &host.platter.archive;
         let recent = archive.len().saturating_sub(founding.genesis.limits().late_window as usize);
         let (recent, records) = (archive[recent..].to_vec(), host.platter.journal.clone());
-        let attacks = match &self.scenario.roles[host.id.index()] {
+        let plan = match &self.scenario.roles[host.id.index()] {
             Role::Honest | Role::WrongClock => {
-                return Box::new(Validator::new(setup, recent, records));
+                return Program::Honest(Box::new(Validator::new(setup, recent, records)));
             }
-            Role::Liar(attacks) => attacks.clone(),
-            Role::Twins => Vec::new(),
+            Role::Liar(attacks) => Plan::Only(attacks.clone()),
+            Role::Plotter(plan) => plan.clone(),
+            Role::Twins => Plan::Only(Vec::new()),
         };
         let plot = Plot {
             seed: self.scenario.seed,
-            accomplices: self.scenario.liars(),
+            accomplices: self.liars,
             from: Epoch(0),
-            plan: Plan::Only(attacks),
+            submitters: founding.liars_submitters(),
+            plan,
         };
-        Box::new(Liar::new(plot, setup, recent, records))
+        Program::Lying(Box::new(Liar::new(plot, setup, recent, records)))
     }
 
     pub(super) fn later(&mut self, at: u64, index: usize, local: Local) {
@@ -85,49 +95,75 @@ impl World<'_> {
     pub(super) fn happen(&mut self, index: usize, life: u64, local: Local) {
         let now = self.agenda.now();
         let host = &mut self.hosts[index];
-        let clocks = host.now(now);
         let Some(process) = host.process.as_mut().filter(|_| host.life == life) else { return };
-        if host.pauses > 0 {
-            return process.backlog.push(local);
-        }
-        let input = match local {
-            Local::Input(input) => input,
-            Local::Run(job) => Input::Done(job.run()),
-            Local::Synced => return self.finish_sync(index),
-            Local::Step if process.syncing.is_some() || now < process.step_at => return,
-            Local::Step => {
-                let step = process.machine.step(clocks);
-                process.step_at = (process.started_at.saturating_add(step.wake_at)).max(now + 1);
-                return self.carry_out(index, step);
+        match local {
+            Local::Input(input) => {
+                process.inbox.put(input);
+                self.wake(index);
             }
-        };
-        if let Input::Packet(from, packet) = &input {
-            self.log.note(host.id, format_args!("hears v{from}: {}", Brief(packet)));
+            _ if host.pauses > 0 => process.backlog.push(local),
+            Local::Synced => self.finish_step(index),
+            Local::Step if process.syncing.is_some() || now < process.step_at => {}
+            Local::Step => self.step(index),
         }
-        process.machine.handle(clocks, input);
-        if mem::replace(&mut process.step_at, now) > now {
+    }
+
+    /// Asks for a step as soon as the voting thread is free.
+    pub(super) fn wake(&mut self, index: usize) {
+        let now = self.agenda.now();
+        if mem::replace(&mut self.process(index).step_at, now) > now {
             self.later(now, index, Local::Step);
         }
     }
 
-    fn carry_out(&mut self, index: usize, step: Step) {
-        let now = self.agenda.now();
-        let weather = self.network.weather(now);
-        for job in step.jobs {
-            let at = now + self.dice.magnitude(weather.job_ms);
-            self.later(at, index, Local::Run(job));
+    /// One turn of the voting thread. Its effects are held back for as long as its work would take.
+    fn step(&mut self, index: usize) {
+        let (now, host) = (self.agenda.now(), &mut self.hosts[index]);
+        let (id, clocks, weather) = (host.id, host.now(now), self.network.weather(now));
+        let process = host.process.as_mut().expect("the host is up");
+        let (inputs, intake_ns) = process.inbox.take();
+        for input in &inputs {
+            if let Input::Packet(from, packet) = input {
+                self.log.note(id, format_args!("hears v{from}: {}", Brief(packet)));
+            }
+        }
+        let machine = process.program.machine();
+        let (Step { jobs, events, wake_at, unsynced }, work_ns) = metered(|| {
+            inputs.into_iter().for_each(|input| machine.handle(clocks, input));
+            machine.step(clocks)
+        });
+        let wake_at = process.started_at.saturating_add(wake_at).max(now + 1);
+        process.step_at = if process.inbox.is_empty() { wake_at } else { now };
+
+        // Liars have as many processors as they like.
+        let charged = |cost_ns| if self.liars.contains(id) { 0 } else { cost_ns };
+        let computed_at = process.threads.vote(now, charged(STEP_NS + intake_ns + work_ns));
+        self.longest_step_ms = self.longest_step_ms.max(computed_at - now);
+        for job in jobs {
+            let (done, cost_ns) = metered(|| job.run());
+            let at = process.threads.work(charged(cost_ns)) + self.dice.magnitude(weather.job_ms);
+            self.agenda.add(at, Due::Local(index, host.life, Local::Input(Input::Done(done))));
         }
 
-        let (writes, output) = pry_open(step.unsynced);
-        if writes.batches.is_empty() && writes.records.is_empty() {
-            return self.release(index, step.events, output);
-        }
-        self.process(index).syncing = Some(Syncing { writes, events: step.events, output });
-        let at = now + self.dice.magnitude(weather.sync_ms);
-        self.later(at, index, Local::Synced);
+        let (writes, output) = pry_open(unsynced);
+        let sync_ms = if is_empty(&writes) { 0 } else { self.dice.magnitude(weather.sync_ms) };
+        process.syncing = Some(Syncing { writes, events, output });
+        self.later(computed_at + sync_ms, index, Local::Synced);
+        self.pose_as_client(index);
     }
 
-    fn finish_sync(&mut self, index: usize) {
+    /// Makes the requests that a liar sends to other validators' APIs.
+    fn pose_as_client(&mut self, index: usize) {
+        let Program::Lying(liar) = &mut self.process(index).program else { return };
+        for (to, submissions) in liar.take_requests() {
+            let at = self.agenda.now() + self.network.distance_ms(self.hosts[index].id, to);
+            let request =
+                Request { ticket: self.clients.unheeded_ticket(), submissions, sole: true };
+            self.later(at, to.index(), Local::Input(Input::Submit(request)));
+        }
+    }
+
+    fn finish_step(&mut self, index: usize) {
         let ambush = self.ambush(index);
         if let Some(aftermath) = ambush.filter(|_| self.dice.percent(30)) {
             return self.spring(index, aftermath);
@@ -142,8 +178,13 @@ impl World<'_> {
     }
 
     pub(super) fn write(&mut self, index: usize, writes: &Writes) {
+        if is_empty(writes) {
+            return;
+        }
         let host = &mut self.hosts[index];
-        if self.agenda.now() < self.scenario.calm_at && self.dice.percent(5) {
+        let may_roll_back =
+            self.scenario.scale == Scale::Toy && self.agenda.now() < self.scenario.calm_at;
+        if may_roll_back && self.dice.percent(5) {
             host.backups.push(host.platter.clone());
         }
         host.platter.write(writes, &mut self.dice);
@@ -177,29 +218,13 @@ impl World<'_> {
         self.later(at, index, Local::Step);
     }
 
-    fn send(&mut self, index: usize, Envelope { to, channel, packet }: Envelope) {
-        let (sender, now) = (&self.hosts[index], self.agenda.now());
-        if !self.network.connects(sender.id, to) {
-            return;
-        }
-        let second_twins = self.committee.size()..self.hosts.len();
-        for other in second_twins.chain([to.index()]) {
-            if self.hosts[other].id == to && sender.talks_to(&self.hosts[other]) {
-                for at in self.network.arrivals(now, (sender.id, to, channel)).into_iter().flatten()
-                {
-                    self.agenda.add(at, Due::Arrival(other, sender.id, packet.clone()));
-                }
-            }
-        }
-    }
-
     fn observe(&mut self, index: usize, event: Event) {
         let id = self.hosts[index].id;
         self.log.note(id, format_args!("{event:?}"));
         self.watch.event(id, event, &mut self.log);
         self.follow_recovery(id, event);
         if let Event::Mark(mark) = event
-            && !self.scenario.liars().contains(id)
+            && !self.liars.contains(id)
         {
             *self.marks.entry(mark).or_default() += 1;
         }
@@ -208,4 +233,8 @@ impl World<'_> {
     pub(super) fn process(&mut self, index: usize) -> &mut Process {
         self.hosts[index].process.as_mut().expect("the host is up")
     }
+}
+
+fn is_empty(writes: &Writes) -> bool {
+    writes.batches.is_empty() && writes.records.is_empty()
 }

@@ -1,21 +1,24 @@
 //! When a run is over, and whether it kept the promises, by the rules of the lab's audit.
 
 use std::mem;
+use std::sync::Arc;
 
 use tidemark_lab::audit::{self, Kind};
 use tidemark_lab::record::{Conditions, Outcome, Record, Report, Sighting};
 use tidemark_lab::workload::{Action, Fault};
 use tidemark_protocol::Phase;
-use tidemark_types::{Epoch, FinalBatch};
+use tidemark_types::{Epoch, FinalBatch, ValidatorId};
 
-use super::clients::LAST_ERRAND_MS;
 use super::{Due, World};
-use crate::founding::{EPOCH_MS, Founding};
+use crate::founding::Founding;
 use crate::log::Rule;
 use crate::scenario::Scenario;
 
+/// The anchor log is in the same region as this validator.
+const BESIDE_THE_LOG: ValidatorId = ValidatorId(0);
+
 pub(super) fn blank_record(scenario: &Scenario, founding: &Founding) -> Record {
-    let last_errand = Epoch((scenario.calm_at + LAST_ERRAND_MS) / EPOCH_MS);
+    let last_errand = Epoch(scenario.last_errand_at() / scenario.scale.epoch_ms());
     Record {
         genesis: founding.genesis.clone(),
         measured: Epoch(0)..last_errand.next(),
@@ -28,7 +31,7 @@ pub(super) fn blank_record(scenario: &Scenario, founding: &Founding) -> Record {
             faults: Vec::new(),
             faulty: scenario.faulty(),
             liars: scenario.liars(),
-            other_submitters: Vec::new(),
+            other_submitters: founding.liars_submitters().into_iter().map(|(id, _)| id).collect(),
             clock_skew_ms: scenario.skew_ms,
         },
         ended_ms: 0,
@@ -38,7 +41,7 @@ pub(super) fn blank_record(scenario: &Scenario, founding: &Founding) -> Record {
 impl World<'_> {
     /// A validator has archived a batch. It reports it, and offers it to the anchor log, which
     /// takes the next batch if a quorum signed it.
-    pub(super) fn report(&mut self, index: usize, batch: &FinalBatch) {
+    pub(super) fn report(&mut self, index: usize, batch: &Arc<FinalBatch>) {
         let id = self.hosts[index].id;
         let seen = Sighting {
             at_ms: self.unix_ms(),
@@ -50,17 +53,25 @@ impl World<'_> {
         self.record.reports.push(Report::Final(id, seen));
         if seen.signed && seen.epoch.0 == self.record.batches.len() as u64 {
             self.record.anchored.push(seen);
-            self.record.batches.push(batch.into());
+            self.record.batches.push((&**batch).into());
+            self.anchor_log.push(batch.clone());
+        }
+        if !self.liars.contains(id) {
+            let at_ms = seen.at_ms + self.network.distance_ms(id, BESIDE_THE_LOG);
+            match self.anchored_ms.get_mut(seen.epoch.0 as usize) {
+                Some(earliest) => *earliest = at_ms.min(*earliest),
+                None => self.anchored_ms.resize(seen.epoch.0 as usize + 1, at_ms),
+            }
         }
     }
 
     /// Whether the run is over: all that is owed has been done, or there has been time enough.
     pub(super) fn inspect(&mut self) -> bool {
-        let now = self.agenda.now();
-        self.agenda.add(now + EPOCH_MS / 10, Due::Inspection);
-        let quiet_since = self.scenario.calm_at + LAST_ERRAND_MS;
+        let (now, epoch_ms) = (self.agenda.now(), self.scenario.scale.epoch_ms());
+        self.agenda.add(now + epoch_ms / 10, Due::Inspection);
+        let quiet_since = self.scenario.last_errand_at();
         // One that has forgotten sits out a window of epochs, and one more.
-        let patience_ms = u64::from(self.founding.genesis.limits().window + 3) * EPOCH_MS;
+        let patience_ms = u64::from(self.founding.genesis.limits().window + 3) * epoch_ms;
         match (now > quiet_since).then(|| self.unfinished()) {
             Some(None) => true,
             Some(Some((rule, what))) if now > quiet_since + patience_ms => {
@@ -71,7 +82,7 @@ impl World<'_> {
         }
     }
 
-    fn unfinished(&self) -> Option<(Rule, String)> {
+    fn unfinished(&mut self) -> Option<(Rule, String)> {
         if let Some((id, ticket)) = self.clients.unanswered() {
             return Some((Rule::Replies, format!("v{id} has not answered {ticket:?}")));
         }
@@ -81,8 +92,9 @@ impl World<'_> {
         });
         let owed = deadlines.fold(self.record.measured.end, Epoch::max);
         (self.committee.everyone() - self.scenario.liars()).iter().find_map(|id| {
-            let host = &self.hosts[id.index()];
-            let status = host.process.as_ref()?.machine.status(host.now(self.agenda.now()));
+            let host = &mut self.hosts[id.index()];
+            let clocks = host.now(self.agenda.now());
+            let status = host.process.as_mut()?.program.machine().status(clocks);
             let held = host.platter.archive.len() as u64;
             (held < owed.0 || status.phase != Phase::Serving).then(|| {
                 (
@@ -98,7 +110,12 @@ impl World<'_> {
         self.record.sends = mem::take(&mut self.clients.sends);
         self.record.ended_ms = self.unix_ms();
         let is_delay = |kind| matches!(kind, Kind::SlowResume | Kind::Stalled);
-        let wrongs = audit::violations(&self.record).into_iter().filter(|v| !is_delay(v.kind));
+        let mut wrongs = audit::violations(&self.record);
+        wrongs.retain(|violation| !is_delay(violation.kind));
+        if let Some(rescued_at) = self.rescued_at {
+            wrongs.retain(|violation| violation.kind != Kind::ListedTwice);
+            self.check_listings_around(rescued_at);
+        }
 
         // No progress is owed in the storm, so for delays the audit is told that it was an outage.
         let start_ms = self.founding.genesis.charter().start_ms;
@@ -108,7 +125,7 @@ impl World<'_> {
             Fault { at_ms: start_ms + self.scenario.calm_at, action: Action::Heal },
         ];
         let delays = audit::violations(&self.record).into_iter().filter(|v| is_delay(v.kind));
-        for violation in wrongs.chain(delays) {
+        for violation in wrongs.into_iter().chain(delays) {
             self.log.fail(Rule::Audit(violation.kind), format_args!("{violation}"));
         }
     }

@@ -86,18 +86,32 @@ fn one_who_loses_a_batch_that_nobody_else_has_sits_out_the_epoch_that_it_opened(
 fn agreements_that_outlast_an_epoch_leave_no_backlog() {
     let weather = Weather { link_ms: 2_500, ..Weather::default() };
     let outcome = passes(&Scenario { weather, ..Scenario::quiet(4, 0, 50 * EPOCH_MS) });
-    assert!(outcome.longest_lag_ms > EPOCH_MS && outcome.longest_lag_ms < 2 * EPOCH_MS);
+    assert!(
+        (EPOCH_MS + 1..2 * EPOCH_MS).contains(&outcome.pace.worst_lag_ms()),
+        "{}",
+        outcome.pace
+    );
     assert_eq!(outcome.marks.get(&Mark::Gap), None);
 }
 
 #[test]
-fn no_single_attack_by_f_liars_costs_as_much_as_an_epoch() {
+fn no_single_attack_by_f_liars_holds_a_batch_up_for_longer_than_the_targets_allow() {
     for (seed, attack) in (0..).zip(Attack::ALL) {
         let mut scenario = Scenario::quiet(7, seed, 3 * EPOCH_MS);
         scenario.roles[..2].fill(Role::Liar(vec![*attack]));
-        let outcome = passes(&scenario);
-        assert!(outcome.longest_lag_ms < EPOCH_MS, "{attack:?}: {outcome:?}");
+        let pace = passes(&scenario).pace;
+        assert!(
+            pace.median_lag_ms() <= 1_250 && pace.worst_lag_ms() <= 3_000,
+            "{attack:?}: {pace}"
+        );
     }
+}
+
+#[test]
+fn a_mesh_that_lost_most_of_its_disks_in_mid_agreement_goes_on_after_a_rescue() {
+    let rescue = |at| dealt([(at..at + 5 * EPOCH_MS, Harm::Rescue(ValidatorSet(0b0111)))]);
+    let sweep = sweep(0..50, all_cores(), 1, |seed| rescue(2 * EPOCH_MS + 5 * seed));
+    assert!(sweep.failures.is_empty(), "\n{sweep}");
 }
 
 #[test]

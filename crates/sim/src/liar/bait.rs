@@ -1,0 +1,91 @@
+//! An attack that makes honest validators fill their own lanes.
+//!
+//! A validator that is given a submission which another lane holds asks that lane's owner for its
+//! acks. If they are bad, it packs the submission itself. Should it do so at once, rather than with
+//! its next parcel, a liar can make it spend a parcel on each submission, until its lane has no
+//! room left for honest votes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tidemark_protocol::Message;
+use tidemark_types::{
+    Claim, Epoch, Hash, ProjectId, Quorum, Submission, ValidatorId, ValidatorSet,
+};
+
+use super::kit::{Kit, Letter, Mail};
+
+/// The time between two pieces of bait. A liar that lays bait packs a parcel this often.
+pub(super) const GAP_MS: u64 = 4;
+/// How many pieces a validator is offered in one request.
+const HANDFUL: u64 = 10;
+
+#[derive(Default)]
+pub(super) struct Progress {
+    laid: Cursor,
+    offered: Cursor,
+    /// For each validator, the steady time at which it gets its next bad quorum.
+    next_answer: BTreeMap<ValidatorId, u64>,
+}
+
+/// How many pieces of which epoch's bait have been dealt with.
+#[derive(Default)]
+struct Cursor(Epoch, u64);
+
+impl Cursor {
+    /// Moves up to `count` pieces of an epoch, and gives those that it passes.
+    fn advance(&mut self, epoch: Epoch, count: u64) -> Range<u64> {
+        let Self(earlier, done) = std::mem::replace(self, Self(epoch, count));
+        if earlier == epoch { done..count } else { 0..count }
+    }
+}
+
+/// An epoch's bait is laid from shortly before the epoch begins, and each piece is offered once
+/// the honest validators hold it.
+pub(super) fn lay_and_offer(kit: &mut Kit) {
+    if !kit.every("bait", GAP_MS) {
+        return;
+    }
+    let (epoch, count) = due(kit, kit.epoch_ms() / 6);
+    let pieces = kit.bait.laid.advance(epoch, count);
+    if !pieces.is_empty() {
+        kit.submit(pieces.map(|index| piece(kit, epoch, index)).collect());
+    }
+
+    let (epoch, count) = due(kit, kit.epoch_ms() / 12);
+    let pieces = kit.bait.offered.advance(epoch, count - count % HANDFUL);
+    let handful: Vec<_> = pieces.map(|index| piece(kit, epoch, index)).collect();
+    if !handful.is_empty() {
+        kit.as_client.extend(kit.honest().iter().map(|validator| (validator, handful.clone())));
+    }
+}
+
+/// The answers are spaced out, so that each comes in a step of its own.
+pub(super) fn answer_with_bad_quorums(kit: &mut Kit, mail: &mut Mail) {
+    for letter in mail.extract_if(.., |letter| matches!(letter.message, Message::AskQuorum(..))) {
+        let Message::AskQuorum(epoch, height) = letter.message else { continue };
+        let next_at = kit.bait.next_answer.entry(letter.peer).or_default();
+        let delay_ms = next_at.saturating_sub(kit.now.steady_ms);
+        *next_at = kit.now.steady_ms + delay_ms + GAP_MS;
+        let nobody = Quorum { signers: ValidatorSet::EMPTY, signatures: Vec::new() };
+        let message = Message::Quorum(epoch, height, nobody);
+        kit.replies.push(Letter { message, delay_ms, ..letter });
+    }
+}
+
+/// For work that begins `ahead_ms` before each epoch: the epoch, and how many pieces are due by now.
+fn due(kit: &Kit, ahead_ms: u64) -> (Epoch, u64) {
+    let epoch = kit.genesis.epoch_at(kit.now.unix_ms + ahead_ms);
+    let elapsed_ms = (kit.now.unix_ms + ahead_ms).saturating_sub(kit.genesis.start_ms(epoch));
+    let limits = kit.genesis.limits();
+    let most = limits.lane_parcels.min(kit.submitters().len() as u32 * limits.submitter_quota);
+    (epoch, if epoch > kit.first_epoch() { (elapsed_ms / GAP_MS).min(most.into()) } else { 0 })
+}
+
+fn piece(kit: &Kit, epoch: Epoch, index: u64) -> Submission {
+    let keys = kit.submitters().len() as u64;
+    let (submitter, key) = &kit.submitters()[(index % keys) as usize];
+    let project = ProjectId((index / keys) as u32 % kit.genesis.charter().projects);
+    let hash = Hash::tagged("bait", &(kit.me, index / keys));
+    Claim { project, epoch, submitter: *submitter, hash }.sign(&kit.genesis, key)
+}

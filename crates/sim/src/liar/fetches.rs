@@ -1,0 +1,99 @@
+//! Attacks on the fetching of parcels that a validator lacks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_protocol::{Message, Tip};
+use tidemark_types::{
+    Certificate, Epoch, Hash, Height, Parcel, ParcelHeader, Submission, ValidatorId, ValidatorSet,
+};
+
+use super::kit::{Kit, Letter, Mail};
+use super::{digests, lanes, noise};
+
+/// How many parcels a forged answer has. Full ones come to 4 MB.
+const FORGED_PARCELS: usize = 8;
+
+/// The forged chain for each lane of each epoch that has been asked for.
+pub(super) type Forgeries = BTreeMap<(Epoch, ValidatorId), Vec<Arc<Parcel>>>;
+
+/// Each liar's lane is one closing parcel, which a single honest validator gets just in time to list
+/// it. Every liar's digest lists them all, so the others may ask each liar in turn before they ask
+/// the one validator that will answer.
+pub(super) fn stall(kit: &mut Kit, mail: &mut Mail) {
+    mail.retain(|letter| {
+        letter.message.parcels().is_empty() && !matches!(letter.message, Message::Digest(_))
+    });
+    let Some(epoch) = kit.endgame() else { return };
+    let close = lanes::lone_close(epoch, kit.me);
+    if kit.once("stall", epoch) {
+        let mut digest = digests::blank(kit, epoch);
+        for lane in kit.accomplices().iter() {
+            let hash = lanes::lone_close(epoch, lane).hash();
+            digest.tips[lane.index()] = Some(Tip { height: Height(0), hash });
+        }
+        kit.tell(kit.honest(), &Message::Digest(Arc::new(digest.sign(&kit.genesis, &kit.key))));
+
+        let targets = kit.targets(epoch);
+        let holder = targets[kit.rank() * targets.len() / kit.accomplices().len()];
+        let message = Message::Parcel(Arc::new(lanes::pack(kit, close, None, Vec::new())));
+        let one_way_ms = kit.one_way_ms.get(&holder).copied().unwrap_or(0);
+        let delay_ms = kit.left_ms(epoch).saturating_sub(one_way_ms + 20);
+        kit.replies.push(Letter { peer: holder, message, delay_ms });
+    }
+    if kit.every("orphans", kit.aim(epoch).gap_ms) {
+        let place = ParcelHeader { height: Height(5), previous: Hash([5; 32]), ..close };
+        kit.tell(
+            kit.honest(),
+            &Message::Parcel(Arc::new(lanes::pack(kit, place, None, Vec::new()))),
+        );
+    }
+}
+
+/// Each liar says that it holds a parcel in a few lanes of the epochs still to come.
+pub(super) fn claim_parcels(kit: &mut Kit, mail: &mut Mail) {
+    let victim = kit.victim(kit.nearest_cutoff());
+    for letter in mail.iter_mut().filter(|letter| letter.peer == victim) {
+        let Message::Heartbeat(heartbeat) = &mut letter.message else { continue };
+        let is_ours = |lane| lane % kit.accomplices().len() == kit.rank();
+        let claims = (0..kit.genesis.committee().size()).map(|lane| u32::from(is_ours(lane)));
+        heartbeat.lanes.truncate(1);
+        let later = kit.schedule.open.iter().skip(1);
+        heartbeat.lanes.extend(later.map(|terms| (terms.epoch, claims.clone().collect())));
+    }
+}
+
+/// The forgeries need no key, and only the arithmetic shows them up.
+pub(super) fn answer_with_forgeries(kit: &mut Kit, mail: &mut Mail) {
+    let first_open = kit.schedule.open[0].epoch;
+    kit.forgeries.retain(|(epoch, _), _| *epoch >= first_open);
+    let honest = kit.honest();
+    let is_pull = |letter: &mut Letter| {
+        matches!(letter.message, Message::Pull(_)) && honest.contains(letter.peer)
+    };
+    for letter in mail.extract_if(.., is_pull) {
+        let Message::Pull(pull) = letter.message else { continue };
+        let place = (pull.epoch, pull.lane);
+        let chain = kit.forgeries.get(&place).cloned().unwrap_or_else(|| forge_chain(kit, place));
+        kit.forgeries.insert(place, chain.clone());
+        kit.tell(ValidatorSet::of(letter.peer), &Message::Pulled(pull, chain));
+    }
+}
+
+fn forge_chain(kit: &Kit, (epoch, lane): (Epoch, ValidatorId)) -> Vec<Arc<Parcel>> {
+    let mut place = ParcelHeader { closes: false, ..lanes::lone_close(epoch, lane) };
+    let forge = |(index, real): (u32, &Submission)| {
+        let mut forged = *real;
+        (forged.claim.epoch, forged.claim.hash) = (epoch, Hash::tagged("forged", &index));
+        forged
+    };
+    let count = kit.genesis.limits().parcel_submissions;
+    let submissions: Vec<_> = (0..count).zip(kit.overheard.iter().cycle()).map(forge).collect();
+    let next = |_| {
+        let shown = Certificate { parcel: place.previous, acks: noise::forged_quorum(kit) };
+        let parcel = lanes::pack(kit, place, Some(shown), submissions.clone());
+        place = lanes::after(parcel.header());
+        Arc::new(parcel)
+    };
+    (0..FORGED_PARCELS).map(next).collect()
+}

@@ -1,0 +1,137 @@
+//! Looks for the liars' most harmful tactics, by breeding them.
+//!
+//! The search starts from every plan that we know. In each generation it tries a brood of small
+//! changes to the most harmful so far, each in a short run at full scale. It depends only on its seed.
+
+use std::cmp::Reverse;
+use std::thread;
+
+use parking_lot::Mutex;
+use tidemark_types::ValidatorSet;
+
+use crate::dice::Dice;
+use crate::liar::{Aim, Attack, Plan, Tactics};
+use crate::sweep::run_or_panic;
+use crate::{Outcome, Scenario};
+
+/// How many of the most harmful tactics go on to breed.
+const SURVIVORS: usize = 8;
+const EVERYONE: ValidatorSet = ValidatorSet((1 << 25) - 1);
+
+/// The harm that a search looks for. A broken rule outranks any of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Goal {
+    /// The longest lag, epoch after epoch.
+    Lag,
+    /// The longest waits for receipts.
+    Receipts,
+    /// The most honest submissions that miss their epoch's batch.
+    Lateness,
+}
+
+/// Tactics, and what they did.
+#[derive(Clone, Debug)]
+pub struct Trial {
+    /// What the liars did.
+    pub tactics: Tactics,
+    /// What came of it.
+    pub outcome: Outcome,
+}
+
+/// A search in progress.
+pub struct Search {
+    goal: Goal,
+    epochs: u64,
+    dice: Dice,
+    /// The most harmful first.
+    survivors: Vec<Trial>,
+}
+
+impl Search {
+    /// A search that plays each trial for so many epochs.
+    pub fn new(goal: Goal, epochs: u64, seed: u64) -> Self {
+        Self { goal, epochs, dice: Dice::new("search", seed), survivors: Vec::new() }
+    }
+
+    /// Tries one generation, and gives the most harmful tactics so far.
+    pub fn breed(&mut self, size: usize, threads: usize) -> &Trial {
+        let brood = match self.survivors.len() {
+            0 => Tactics::named().values().cloned().collect(),
+            _ => (0..size).map(|_| self.child()).collect(),
+        };
+        self.survivors.extend(try_all(brood, self.epochs, threads));
+        // Of two that do the same harm, the simpler says more.
+        self.survivors.sort_by_key(|Trial { tactics, outcome }| {
+            let attacks = tactics.attacks.len() + tactics.second_attacks.len();
+            (outcome.failures.is_empty(), Reverse(self.goal.harm(outcome)), attacks)
+        });
+        self.survivors.dedup_by(|a, b| a.outcome.pace == b.outcome.pace);
+        self.survivors.truncate(SURVIVORS);
+        &self.survivors[0]
+    }
+
+    fn child(&mut self) -> Tactics {
+        let mut child = self.dice.pick(&self.survivors).tactics;
+        let mate = self.dice.pick(&self.survivors).tactics;
+        for _ in 0..self.dice.pick(&[1, 2, 2, 4]) {
+            mutate(&mut child, &mate, &mut self.dice);
+        }
+        child
+    }
+}
+
+impl Goal {
+    fn harm(self, Outcome { pace, .. }: &Outcome) -> u64 {
+        match self {
+            // The median counts double, since a lag that can be had in every epoch matters most.
+            Self::Lag => 2 * pace.median_lag_ms() + pace.worst_lag_ms(),
+            // The mean breaks ties, and shows the search the way before the slowest 1% moves.
+            Self::Receipts => {
+                let mean_ms = pace.waits_ms.iter().sum::<u64>() / pace.waits_ms.len().max(1) as u64;
+                4 * pace.receipt_p99_ms() + mean_ms
+            }
+            Self::Lateness => (10 * pace.in_good_time.late + pace.last_moment.late) as u64,
+        }
+    }
+}
+
+fn try_all(brood: Vec<Tactics>, epochs: u64, threads: usize) -> Vec<Trial> {
+    let (untried, tried) = (Mutex::new(brood.into_iter().enumerate()), Mutex::new(Vec::new()));
+    let next = || untried.lock().next();
+    let work = || {
+        while let Some((index, tactics)) = next() {
+            let plan = Plan::Fixed(tactics.clone());
+            let outcome = run_or_panic(&Scenario::full_scale(0, epochs, tactics.liars, &plan));
+            tried.lock().push((index, Trial { tactics, outcome }));
+        }
+    };
+    thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+    let mut tried = tried.into_inner();
+    tried.sort_by_key(|(index, _)| *index);
+    tried.into_iter().map(|(_, trial)| trial).collect()
+}
+
+fn mutate(tactics: &mut Tactics, mate: &Tactics, dice: &mut Dice) {
+    let Tactics { liars, attacks, second_crew, second_attacks, aim } = tactics;
+    let crew = if *second_crew > 0 && dice.percent(40) { &mut *second_attacks } else { attacks };
+    match dice.roll(0..=13) {
+        0..=3 => crew.push(dice.pick(Attack::ALL)),
+        4 | 5 if !crew.is_empty() => _ = crew.remove(dice.roll(0..=crew.len() as u64 - 1) as usize),
+        6 => (*second_crew, *second_attacks) = (dice.roll(1..=7) as usize, mate.attacks.clone()),
+        7 => *liars = (*liars - dice.some_of(*liars, 1)) | dice.some_of(EVERYONE - *liars, 1),
+        // Liars that fill whole regions leave the honest validators furthest from a quorum.
+        8 => {
+            let ranked = Aim::draw(dice).rank(EVERYONE);
+            *liars = ranked.into_iter().take(liars.len()).collect();
+        }
+        9 => aim.order = Aim::draw(dice).order,
+        10 => aim.extra_confidants = dice.roll(0..=16) as i8 - 8,
+        11 => aim.early_ms = dice.magnitude(2_000),
+        12 => aim.late_ms = dice.magnitude(1_500),
+        _ => aim.gap_ms = 1 + dice.magnitude(100),
+    }
+    for crew in [&mut tactics.attacks, &mut tactics.second_attacks] {
+        crew.sort_unstable();
+        crew.dedup();
+    }
+}

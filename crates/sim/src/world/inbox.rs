@@ -1,0 +1,72 @@
+//! What waits for a process's voting thread.
+
+use std::collections::BTreeMap;
+
+use tidemark_protocol::{Channel, Input};
+use tidemark_types::ValidatorId;
+
+use super::network::{Bounds, Transit};
+use super::processor::{BYTE_NS, ITEM_NS};
+
+/// The most messages that one link's credit covers, however small they are.
+const MESSAGES: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Inbox {
+    /// Everything but packets.
+    local: Vec<Input>,
+    packets: Vec<Transit>,
+    /// How many bytes of those packets came by each link.
+    unread: BTreeMap<(ValidatorId, Channel), usize>,
+}
+
+impl Inbox {
+    pub fn put(&mut self, input: Input) {
+        self.local.push(input);
+    }
+
+    /// Takes in a packet, unless so much of its link is unread that the sender's queue is full.
+    pub fn put_packet(&mut self, transit: Transit) -> bool {
+        let bounds = Bounds::of(transit.channel);
+        let unread = self.unread.entry((transit.from, transit.channel)).or_default();
+        let has_room = *unread < bounds.credit + bounds.queue;
+        if has_room {
+            *unread += transit.bytes;
+            self.packets.push(transit);
+        }
+        has_room
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.local.is_empty() && self.packets.is_empty()
+    }
+
+    /// The inputs of one step, and the nanoseconds that it costs to take them in. As in the real
+    /// shell, each link gives no more than its credit, and peers go before clients.
+    pub fn take(&mut self) -> (Vec<Input>, u64) {
+        let (mut items, mut bytes) = (0, 0);
+        let (requests, mut inputs): (Vec<_>, Vec<_>) =
+            self.local.drain(..).partition(|input| matches!(input, Input::Submit(_)));
+        let mut spent = BTreeMap::<_, usize>::new();
+        let within_credit = |transit: &mut Transit| {
+            let credit = Bounds::of(transit.channel).credit;
+            let spent = spent.entry((transit.from, transit.channel)).or_default();
+            let within = *spent < credit;
+            *spent += transit.bytes.max(transit.packet.messages.len() * credit / MESSAGES);
+            within
+        };
+        for transit in self.packets.extract_if(.., within_credit) {
+            *self.unread.entry((transit.from, transit.channel)).or_default() -= transit.bytes;
+            items += transit.packet.messages.len();
+            bytes += transit.bytes;
+            inputs.push(Input::Packet(transit.from, transit.packet));
+        }
+        for input in &requests {
+            if let Input::Submit(request) = input {
+                items += request.submissions.len();
+            }
+        }
+        inputs.extend(requests);
+        (inputs, items as u64 * ITEM_NS + bytes as u64 * BYTE_NS)
+    }
+}

@@ -1,0 +1,52 @@
+//! The operators' last resort, after more than f validators have lost their disks.
+
+use std::collections::BTreeSet;
+
+use tidemark_lab::record::Outcome;
+use tidemark_protocol::Record;
+use tidemark_types::{Epoch, ValidatorSet};
+
+use super::World;
+use crate::disk::Platter;
+use crate::log::Rule;
+use crate::watch::Watch;
+
+impl World<'_> {
+    /// Does to the disks of a stopped mesh what `tidemark rescue` does, and lets the judges forget
+    /// exactly what a rescue is documented to give up.
+    pub(super) fn rescue(&mut self, lost: ValidatorSet) {
+        for host in &mut self.hosts {
+            if lost.contains(host.id) {
+                host.platter = Platter::default();
+            }
+            host.platter.archive.clone_from(&self.anchor_log);
+            host.platter.journal.push(Record::Rescued);
+            host.backups = vec![host.platter.clone()];
+        }
+        let next = Epoch(self.anchor_log.len() as u64);
+        self.rescued_at = Some(next);
+        for sent in &mut self.clients.sends {
+            if matches!(sent.outcome, Outcome::Receipt { deadline, .. } if deadline >= next) {
+                sent.outcome = Outcome::Unanswered;
+            }
+        }
+        self.watch.conclude(&self.record.batches, &mut self.log);
+        self.watch = Watch::new(self.founding.clone(), self.liars);
+        self.watch.inherit(self.hosts.iter().map(|host| &host.platter));
+    }
+
+    /// Stands in for the audit's rule that nothing is listed twice. A submission from before a
+    /// rescue may be listed once more after it, but only as late.
+    pub(super) fn check_listings_around(&mut self, rescued_at: Epoch) {
+        let mut listed = BTreeSet::new();
+        for batch in &self.record.batches {
+            let epoch = batch.header.epoch;
+            for claim in batch.entries.iter().flatten().map(|entry| entry.claim) {
+                if !listed.insert((claim, epoch < rescued_at)) {
+                    let evidence = format_args!("batch {epoch} lists {claim:?} again");
+                    self.log.fail(Rule::Audit(tidemark_lab::audit::Kind::ListedTwice), evidence);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Takes packets from one process to another, within the limits that real links enforce.
+
+use borsh::object_length;
+use tidemark_protocol::{Envelope, Input, Message, Packet};
+use tidemark_types::{decode, encode};
+
+use super::host::Local;
+use super::network::{LARGEST_MESSAGE, Route, Transit};
+use super::{Due, World};
+use crate::log::Rule;
+
+/// What framing adds to each message.
+const FRAME_BYTES: usize = 4;
+
+impl World<'_> {
+    pub(super) fn send(&mut self, index: usize, Envelope { to, channel, mut packet }: Envelope) {
+        let (from, now) = (self.hosts[index].id, self.agenda.now());
+        let route = (from, to, channel);
+        if !self.network.connects(from, to) || !self.network.has_lasted(route, now) {
+            return;
+        }
+        if self.liars.contains(from) {
+            // A liar can say only what decodes, and takes care to keep its connections.
+            let decodes = |message: &Message| decode::<Message>(&encode(message)).is_ok();
+            packet.messages.retain(|message| fits(message) && decodes(message));
+        } else if !packet.messages.iter().all(fits) {
+            self.log.fail(Rule::Bounded, format_args!("v{from} sends v{to} too large a message"));
+        }
+        if !self.network.has_room(now, route) {
+            return self.overflow(route);
+        }
+        let transit = Transit { from, channel, bytes: wire_bytes(&packet), packet, sent_at: now };
+        let second_twins = self.committee.size()..self.hosts.len();
+        for other in second_twins.chain([to.index()]) {
+            if self.hosts[other].id == to && self.hosts[index].talks_to(&self.hosts[other]) {
+                for at in self.network.arrivals(now, route, transit.bytes).into_iter().flatten() {
+                    self.agenda.add(at, Due::Arrival(other, transit.clone()));
+                }
+            }
+        }
+    }
+
+    pub(super) fn arrive(&mut self, index: usize, transit: Transit) {
+        let host = &mut self.hosts[index];
+        let route = (transit.from, host.id, transit.channel);
+        if let Some(process) = &mut host.process
+            && self.network.connects(transit.from, host.id)
+            && self.network.has_lasted(route, transit.sent_at)
+        {
+            if process.inbox.put_packet(transit) { self.wake(index) } else { self.overflow(route) }
+        }
+    }
+
+    /// A full queue ends its connection, and both ends are told of the next one. A liar just drops
+    /// what does not fit.
+    fn overflow(&mut self, route @ (from, to, channel): Route) {
+        if self.liars.contains(from) {
+            return;
+        }
+        self.log.note(from, format_args!("has a full {channel:?} queue to v{to}"));
+        self.overflows += 1;
+        let at = self.network.disconnect(self.agenda.now(), route);
+        for (end, peer) in [(from, to), (to, from)] {
+            self.later(at, end.index(), Local::Input(Input::Connected(peer)));
+        }
+    }
+}
+
+fn fits(message: &Message) -> bool {
+    matches!(message, Message::Batches(_)) || length(message) <= LARGEST_MESSAGE
+}
+
+/// On a real link each message has a frame of its own, with a copy of the position.
+fn wire_bytes(packet: &Packet) -> usize {
+    let overhead = FRAME_BYTES + length(&packet.position);
+    packet.messages.iter().map(|message| overhead + length(message)).sum()
+}
+
+fn length(value: &impl borsh::BorshSerialize) -> usize {
+    object_length(value).expect("counting bytes cannot fail")
+}
