@@ -1,5 +1,8 @@
 """The package against a running mesh, and against servers that hang or lie in front of it."""
 
+import asyncio
+import base64
+import contextlib
 import dataclasses
 import itertools
 import json
@@ -10,6 +13,7 @@ import subprocess
 import sys
 import threading
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -17,10 +21,23 @@ from typing import Any
 
 import pytest
 
-from tidemark import Claim, Client, Fate, Refused, Submitter, Unavailable, dump, to_cid
-from tidemark.transport import fetch
+from tidemark import (
+    AckedReceipt,
+    AsyncClient,
+    Claim,
+    Client,
+    Fate,
+    Refused,
+    Submission,
+    Submitter,
+    Unavailable,
+    dump,
+    to_cid,
+)
 
 A, B = b"a" * 32, b"b" * 32
+# What a lying server answers in order to send a space every 0.1 s, for ever.
+DRIP = object()
 Liar = Callable[[Callable[[str], Any]], str]
 
 
@@ -54,12 +71,25 @@ def liar() -> Iterator[Liar]:
 
     def start(answer: Callable[[str], Any]) -> str:
         class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
             def do_GET(self) -> None:
                 self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 body = answer(self.path)
+                with contextlib.suppress(ConnectionError):
+                    self.drip() if body is DRIP else self.reply(body)
+
+            def reply(self, body: Any) -> None:
+                line = json.dumps(body).encode() + b"\n"
                 self.send_response(body.get("status", 200))
+                self.send_header("Content-Length", str(len(line)))
                 self.end_headers()
-                self.wfile.write(json.dumps(body).encode() + b"\n")
+                self.wfile.write(line)
+
+            def drip(self) -> None:
+                self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
+                while self.wfile.write(b" "):
+                    time.sleep(0.1)
 
             do_POST = do_GET
 
@@ -71,6 +101,18 @@ def liar() -> Iterator[Liar]:
     for server in servers:
         server.shutdown()
         server.server_close()
+
+
+def fetch(url: str, body: Any = None) -> Any:
+    data = None if body is None else json.dumps(body).encode()
+    request = urllib.request.Request(url, data, {"Content-Type": "application/json"})
+    with urllib.request.urlopen(request) as reply:
+        return json.load(reply)
+
+
+def reply_to(client: Client, submission: Submission) -> Any:
+    """What an honest validator replies to a submission."""
+    return fetch(f"{client.validators[0]}/v1/submissions", {"submissions": [dump(submission)]})
 
 
 def fresh_epoch(client: Client) -> int:
@@ -124,28 +166,74 @@ def test_a_refusal_for_good_is_raised_with_its_code(submitters: list[Submitter])
     assert refusal.value.code == "unknown_project"
 
 
-def test_a_receipt_is_had_past_servers_that_are_down_hang_or_lie(
+def test_many_are_submitted_at_once_and_each_has_its_own_answer(
+    client: Client, submitters: list[Submitter]
+) -> None:
+    answers = submitters[1].submit_many({10: A, 1_000_000: A, 11: B})
+    first, refusal, last = answers.values()
+    assert isinstance(refusal, Refused) and refusal.code == "unknown_project"
+    assert isinstance(first, AckedReceipt) and isinstance(last, AckedReceipt)
+    assert (first.claim.project, last.claim.project, first.parcel) == (10, 11, last.parcel)
+    assert B.hex() in repr(last.claim)
+
+    copies = client.send_many([first.submission] * 257)
+    assert len(copies) == 257 and not isinstance(copies[-1], Exception)
+
+
+def test_the_asyncio_client_submits_waits_and_follows(devnet: Path) -> None:
+    async def snapshot() -> None:
+        async with AsyncClient.open(devnet / "mesh.json") as client:
+            receipt = await client.submitter(devnet / "submitter-0.key").submit(12, A)
+            assert await client.wait(receipt.claim) in (Fate.BACKED, Fate.LATE)
+            async with contextlib.aclosing(client.follow(receipt.deadline)) as batches:
+                assert (await anext(batches)).epoch == receipt.deadline
+
+    asyncio.run(snapshot())
+
+
+def test_one_connection_serves_every_request(
+    client: Client, submitters: list[Submitter], liar: Liar
+) -> None:
+    submission = submitters[0].sign(13, A)
+    reply, callers = reply_to(client, submission), set()
+
+    def answer(_: str) -> Any:
+        # The server has one thread for each connection.
+        callers.add(threading.current_thread())
+        return reply
+
+    relayed = Client(client.genesis, [liar(answer)], client.anchor)
+    assert all(relayed.send(submission).claim == submission.claim for _ in range(5))
+    assert len(callers) == 1
+
+
+def test_a_receipt_is_had_past_a_server_that_is_down_hangs_or_lies(
     client: Client, submitters: list[Submitter], liar: Liar
 ) -> None:
     submission = submitters[0].sign(6, A)
-    another = dump(submitters[0].submit(6, B))
+    sound, another = reply_to(client, submission), reply_to(client, submitters[0].sign(6, B))
+    unsigned = bytearray(base64.b64decode(sound["parcels"][0]))
+    unsigned[-40] ^= 1
     with socket.create_server(("127.0.0.1", 0)) as hung, socket.socket() as down:
         down.bind(("127.0.0.1", 0))
         useless = [f"http://127.0.0.1:{port.getsockname()[1]}" for port in (hung, down)] + [
             liar(lambda _: another),
-            liar(lambda _: another | {"submission": dump(submission)}),
+            liar(lambda _: sound | {"parcels": another["parcels"]}),
+            liar(lambda _: sound | {"parcels": [base64.b64encode(unsigned).decode()]}),
+            liar(lambda _: sound | {"padding": " " * 100_000}),
             liar(lambda _: {"status": 410, "code": "too_late", "message": "Give up."}),
-            liar(lambda _: {"kind": "listed", "claim": []}),
+            liar(lambda _: {"status": 503, "code": "busy", "retry_after_ms": 10**12}),
+            liar(lambda _: {"outcomes": [{"listed": {"proof": []}}], "parcels": []}),
+            liar(lambda _: DRIP),
         ]
-        honest, client.validators = client.validators, useless
-        with pytest.raises(Unavailable):
-            client.send(submission, timeout=2)
+        for server in useless:
+            with pytest.raises(Unavailable):
+                Client(client.genesis, [server], client.anchor).send(submission, timeout=0.3)
 
-        client.validators = useless + honest
-        receipt = client.send(submission)
-    client.genesis.verify_receipt(receipt)
-    assert receipt.claim == submission.claim
-    assert client.validators[0] in honest
+            misled = Client(client.genesis, [server, *client.validators], client.anchor)
+            receipt = misled.send(submission, timeout=2)
+            client.genesis.verify_receipt(receipt)
+            assert receipt.claim == submission.claim
 
 
 def test_one_validator_cannot_keep_a_submission_pending(
@@ -166,8 +254,20 @@ def test_following_skips_nothing_whatever_the_stream_skips_or_forges(
         return fetch(f"{client.validators[-1]}/v1/batches/{epoch}")
 
     forged = {"project": 19, "hash": A.hex(), "backers": 1, "submitters": 1}
-    client.anchor = liar(lambda _: batch(1))
-    client.validators.insert(0, liar(lambda _: batch(0) | {"results": [forged]}))
-    followed = itertools.islice(client.follow(0), 3)
+    forger = liar(lambda _: batch(0) | {"results": [forged]})
+    misled = Client(client.genesis, [forger, *client.validators], liar(lambda _: batch(1)))
+    followed = itertools.islice(misled.follow(0), 3)
     for ours, theirs in zip(followed, honest, strict=True):
         assert (ours.batch.header, ours.results) == (theirs.batch.header, theirs.results)
+
+
+def test_servers_that_drip_bytes_are_left_by_followers_and_readers(
+    client: Client, liar: Liar
+) -> None:
+    client.result(0, 0)
+    anchor, validator = liar(lambda _: DRIP), liar(lambda _: DRIP)
+    misled = Client(client.genesis, [validator, *client.validators], anchor)
+    start = time.monotonic()
+    assert next(misled.follow(0)).epoch == 0
+    assert misled.result(0, 0).project == 0
+    assert time.monotonic() - start < 5

@@ -102,9 +102,14 @@ def test_one_signer_listed_three_times_is_no_quorum() -> None:
         load_receipt(receipt)
 
 
-def test_a_raw_cid_is_the_same_hash_and_any_other_cid_is_none() -> None:
+def test_a_cid_that_holds_a_sha_256_is_that_hash_and_any_other_cid_is_none() -> None:
     cid = "bafkreifzjut3te2nhyekklss27nh3k72ysco7y32koao5eei66wof36n5e"
     digest = sha256(b"hello world").digest()
     assert (parse_hash(cid), parse_hash(digest.hex()), to_cid(digest)) == (digest, digest, cid)
-    with pytest.raises(Invalid):
-        parse_hash(cid.replace("bafkrei", "bafybei"))
+    # The two names of one file, from the IPFS documentation.
+    old = parse_hash("QmbWqxBEKC3P8tqsKc98xmWNzrzDtRLMiMPL8wBuTGsMnR")
+    assert old == parse_hash("bafybeigdyrzt5sfp7udm7hu76uh7y26nf3efuylqabf3oclgtqy55fbzdi")
+    assert repr(old) == "c3c4733ec8affd06cf9e9ff50ffc6bcd2ec85a6170004bb709669c31de94391a"
+    for other in (cid.replace("bafkrei", "bafkr4i"), "Qm" + "z" * 44, cid[:-1]):
+        with pytest.raises(Invalid):
+            parse_hash(other)

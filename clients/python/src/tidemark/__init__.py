@@ -1,6 +1,7 @@
 """A client for Tidemark that trusts the genesis, and no single server."""
 
-from .client import Client, Submitter, Unavailable
+from .aio import AsyncClient, AsyncSubmitter
+from .client import Client, Submitter
 from .codec import Invalid, dump, load
 from .hashes import parse_hash, to_cid
 from .keys import SecretKey
@@ -15,11 +16,13 @@ from .shapes import (
     Submission,
     load_receipt,
 )
-from .transport import Refused
+from .transport import Refused, Unavailable
 from .verify import Genesis
 
 __all__ = [
     "AckedReceipt",
+    "AsyncClient",
+    "AsyncSubmitter",
     "Batch",
     "Claim",
     "Client",

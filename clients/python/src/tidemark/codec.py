@@ -2,6 +2,7 @@
 
 import dataclasses
 import enum
+import io
 import typing
 from collections.abc import Iterator
 from typing import Annotated, Any, TypeVar
@@ -21,9 +22,18 @@ class Invalid(ValueError):
     """Something that should prove itself does not."""
 
 
+class Hex(bytes):
+    """Bytes that print as hex, as hashes, keys and signatures do everywhere else."""
+
+    def __repr__(self) -> str:
+        return self.hex()
+
+    __str__ = __repr__
+
+
 def encode(value: Any, shape: Any = None) -> bytes:
     """The one binary encoding of a value. A dataclass is its own shape."""
-    shape, width = _split(shape or type(value))
+    shape, width = _split(shape or (bytes if isinstance(value, Hex) else type(value)))
     origin, arguments = typing.get_origin(shape), typing.get_args(shape)
     if shape is bool:
         return bytes([value])
@@ -44,6 +54,17 @@ def encode(value: Any, shape: Any = None) -> bytes:
     return b"".join(encode(getattr(value, name), field) for name, field in _fields(shape))
 
 
+def decode(shape: type[T], data: bytes) -> T:
+    """Reads a binary encoding from anywhere."""
+    try:
+        value = _decode(shape, io.BytesIO(data))
+    except (IndexError, ValueError) as error:
+        raise Invalid(f"not a {shape.__name__}: {error!r}") from error
+    if encode(value, shape) != data:
+        raise Invalid(f"not the one encoding of a {shape.__name__}")
+    return typing.cast(T, value)
+
+
 def load(shape: type[T], json: Any) -> T:
     """Reads parsed JSON from anywhere. Whatever it returns can be encoded."""
     try:
@@ -61,6 +82,32 @@ def dump(value: Any) -> Any:
     return value.hex() if isinstance(value, bytes) else value
 
 
+def _decode(shape: Any, data: io.BytesIO) -> Any:
+    def take(count: int) -> bytes:
+        taken = data.read(count)
+        _expect(len(taken) == count, "end")
+        return taken
+
+    shape, width = _split(shape)
+    origin, arguments = typing.get_origin(shape), typing.get_args(shape)
+    if shape in (bool, int):
+        return shape(int.from_bytes(take(width or 1), "little"))
+    if shape is str:
+        return _decode(bytes, data).decode()
+    if shape is bytes:
+        return take(width or _decode(U32, data))
+    if origin is list and width:
+        bitmap = int.from_bytes(take(width), "little")
+        return [member for member in range(8 * width) if bitmap >> member & 1]
+    if origin is list:
+        return [_decode(arguments[0], data) for _ in range(_decode(U32, data))]
+    if type(None) in arguments:
+        return _decode(arguments[0], data) if _decode(bool, data) else None
+    if origin is None and issubclass(shape, enum.Enum):
+        return list(shape)[_decode(U8, data)]
+    return (origin or shape)(**{name: _decode(field, data) for name, field in _fields(shape)})
+
+
 def _load(shape: Any, json: Any) -> Any:
     shape, width = _split(shape)
     origin, arguments = typing.get_origin(shape), typing.get_args(shape)
@@ -70,7 +117,7 @@ def _load(shape: Any, json: Any) -> Any:
     if shape is bytes:
         data = bytes.fromhex(json)
         _expect(width in (0, len(data)), json)
-        return data
+        return Hex(data)
     if origin is list:
         _expect(isinstance(json, list), json)
         items = [_load(arguments[0], item) for item in json]

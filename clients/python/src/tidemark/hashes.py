@@ -5,18 +5,24 @@ import re
 from hashlib import sha256
 from typing import Any
 
-from .codec import Invalid, encode
+from .codec import Hex, Invalid, encode
 
-_CID_PREFIX = bytes([0x01, 0x55, 0x12, 32])
+_SHA_256 = bytes([0x12, 32])
+_CID_PREFIX = bytes([0x01, 0x55]) + _SHA_256
+_BASE58 = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz"
 
 
 def parse_hash(text: str) -> bytes:
-    """The 32 bytes of a content hash, given as hex or as a raw SHA-256 CID."""
+    """The 32 bytes of a content hash, given as hex or as an IPFS CID that holds a SHA-256."""
     if re.fullmatch("[0-9a-fA-F]{64}", text):
-        return bytes.fromhex(text)
-    if re.fullmatch("bafkrei[a-h][a-z2-7]{50}[aeimquy4]", text):
-        return base64.b32decode(text[1:] + "======", casefold=True).removeprefix(_CID_PREFIX)
-    raise Invalid(f"{text!r} is neither 64 hex digits nor a raw SHA-256 CID (bafkrei...)")
+        return Hex.fromhex(text)
+    if re.fullmatch("baf(kr|yb)ei[a-h][a-z2-7]{50}[aeimquy4]", text):
+        return Hex(base64.b32decode(text[1:] + "======", casefold=True)[-32:])
+    if re.fullmatch(f"Qm[{_BASE58}]{{44}}", text):
+        number = sum(_BASE58.index(digit) * 58**place for place, digit in enumerate(text[::-1]))
+        if (multihash := number.to_bytes(34)).startswith(_SHA_256):
+            return Hex(multihash[-32:])
+    raise Invalid(f"{text!r} is neither 64 hex digits nor a SHA-256 CID (Qm, bafybei or bafkrei)")
 
 
 def to_cid(content_hash: bytes) -> str:

@@ -1,88 +1,119 @@
-"""HTTP to servers that may be down, slow or lying."""
+"""HTTP to servers that may be down, slow or lying.
 
-import http.client
+Connections stay open between requests. Every reply has a greatest size, and the callers give every
+wait a deadline that no trickle of bytes can put off.
+"""
+
 import json
-import queue
-import threading
-import urllib.error
-import urllib.request
-from collections.abc import Callable, Iterable, Iterator
-from typing import Any, TypeVar
+from collections.abc import AsyncGenerator
+from typing import Any
+
+import aiohttp
 
 from .codec import Invalid
 
-T = TypeVar("T")
-
-_MAX_REPLY_BYTES = 32 << 20
+MAX_REPLY_BYTES = 32 << 20
+_MAX_PROBLEM_BYTES = 16 << 10
+# Servers close a connection that has been idle for 60 s.
+_KEEP_OPEN_S = 50
 # A stream sends a blank line every five seconds, so this much silence means that it is dead.
-_SILENCE_S = 12
+_SILENCE_S = 15
 
 
 class Refused(Exception):
     """A server's refusal. It means "not promised", never "not included"."""
 
-    def __init__(self, code: str, message: str) -> None:
+    def __init__(self, code: str, message: str, retry_after: float | None = None) -> None:
         super().__init__(message)
         self.code = code
+        self.retry_after = retry_after
+        """In how many seconds the same server may say otherwise, if it ever may."""
+
+    @classmethod
+    def from_problem(cls, problem: Any) -> "Refused":
+        """Reads the API's description of a problem."""
+        if not isinstance(problem, dict):
+            raise Invalid("the reply is not a problem")
+        ms = problem.get("retry_after_ms")
+        retry_after = ms / 1000 if isinstance(ms, int) and 0 <= ms < 2**64 else None
+        return cls(str(problem.get("code")), str(problem.get("message")), retry_after)
+
+
+class Unavailable(TimeoutError):
+    """No server gave a verifiable answer in time. Asking or sending again is always safe."""
 
 
 # The ways in which one server can fail us.
-FAILURES = (Refused, Invalid, OSError, http.client.HTTPException)
+FAILURES = (Refused, Invalid, OSError, aiohttp.ClientError)
 
 
-def fetch(url: str, body: Any = None) -> Any:
-    """GETs JSON, or POSTs it if there is a body."""
-    with _open(url, body) as reply:
-        return _parse(reply.read(_MAX_REPLY_BYTES))
+class Http:
+    """A pool of connections, each opened when it is first needed."""
 
+    def __init__(self) -> None:
+        self._session: aiohttp.ClientSession | None = None
 
-def lines(url: str) -> Iterator[Any]:
-    """Each line of a stream as JSON, and None for each heartbeat."""
-    with _open(url, None) as reply:
-        while line := reply.readline(_MAX_REPLY_BYTES):
-            yield _parse(line) if line.strip() else None
+    async def close(self) -> None:
+        if self._session:
+            await self._session.close()
 
+    async def fetch(self, url: str, body: Any = None, limit: int = MAX_REPLY_BYTES) -> Any:
+        """GETs JSON, or POSTs it if there is a body."""
+        async with await self._open(url, body) as reply:
+            return _parse(await _read(reply, limit))
 
-def in_turn(
-    servers: Iterable[str], ask: Callable[[str], T], patience: float
-) -> Iterator[tuple[str, T | Exception]]:
-    """Asks servers one after another, and yields each answer or failure as it comes.
+    async def lines(self, url: str) -> AsyncGenerator[Any, None]:
+        """Each line of a stream as JSON, leaving out the blank ones."""
+        async with await self._open(url, None) as reply:
+            unfinished = bytearray()
+            async for chunk in reply.content.iter_any():
+                whole, newline, rest = chunk.rpartition(b"\n")
+                if newline:
+                    for line in filter(bytearray.strip, (unfinished + whole).strip().splitlines()):
+                        yield _parse(line)
+                    unfinished.clear()
+                unfinished += rest
+                if len(unfinished) > MAX_REPLY_BYTES:
+                    raise Invalid("a line is too long")
+        raise ConnectionError("the stream ended")
 
-    A server that has been silent for `patience` seconds is not given up on, but no longer waited
-    for: its answer is yielded if it comes while another's is awaited.
-    """
-    answers: queue.SimpleQueue[tuple[str, T | Exception]] = queue.SimpleQueue()
-
-    def work(server: str) -> None:
+    async def _open(self, url: str, body: Any) -> aiohttp.ClientResponse:
+        """The reply if it is a success. Otherwise this raises the problem that it states."""
+        session = self._session = self._session or _new_session()
+        method = "GET" if body is None else "POST"
         try:
-            answers.put((server, ask(server)))
-        except FAILURES as failure:
-            answers.put((server, failure))
-
-    for server in servers:
-        threading.Thread(target=work, args=[server], daemon=True).start()
-        try:
-            while (answer := answers.get(timeout=patience))[0] != server:
-                yield answer
-        except queue.Empty:
-            answer = server, TimeoutError(f"{server} did not answer")
-        yield answer
+            reply = await session.request(method, url, json=body, allow_redirects=False)
+        except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError):
+            # An idle connection may have died unnoticed, and any request may be repeated.
+            reply = await session.request(method, url, json=body, allow_redirects=False)
+        if reply.status == 200:
+            return reply
+        async with reply:
+            raise Refused.from_problem(_parse(await _read(reply, _MAX_PROBLEM_BYTES)))
 
 
-def _open(url: str, body: Any) -> Any:
-    data = None if body is None else json.dumps(body).encode()
-    request = urllib.request.Request(url, data, {"Content-Type": "application/json"})
-    try:
-        return urllib.request.urlopen(request, timeout=_SILENCE_S)
-    except urllib.error.HTTPError as error:
-        with error:
-            problem = _parse(error.read(_MAX_REPLY_BYTES))
-        if not isinstance(problem, dict):
-            raise
-        raise Refused(str(problem.get("code")), str(problem.get("message"))) from None
+def _new_session() -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        # With a limit on all connections together, servers that hang could use it up.
+        connector=aiohttp.TCPConnector(limit=0, limit_per_host=64, keepalive_timeout=_KEEP_OPEN_S),
+        timeout=aiohttp.ClientTimeout(sock_connect=_SILENCE_S, sock_read=_SILENCE_S),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        # A small compressed reply could unpack to any size.
+        headers={"Accept-Encoding": "identity"},
+        auto_decompress=False,
+    )
 
 
-def _parse(text: bytes) -> Any:
+async def _read(reply: aiohttp.ClientResponse, limit: int) -> bytearray:
+    body = bytearray()
+    async for chunk in reply.content.iter_any():
+        body += chunk
+        if len(body) > limit:
+            raise Invalid("the reply is too long")
+    return body
+
+
+def _parse(text: bytearray) -> Any:
     try:
         return json.loads(text)
     except (ValueError, RecursionError) as error:

@@ -2,7 +2,7 @@
 
 import json
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, TypeVar
@@ -49,6 +49,10 @@ class Genesis:
         """The epoch in progress by this machine's clock."""
         return max(0, int(time.time() * 1000) - self.charter.start_ms) // self.charter.epoch_ms
 
+    def cutoff(self, epoch: int) -> float:
+        """When an epoch ends, as `time.time()` counts."""
+        return (self.charter.start_ms + (epoch + 1) * self.charter.epoch_ms) / 1000
+
     def message(self, domain: str, payload: bytes) -> bytes:
         """The bytes that Ed25519 signs."""
         tag = f"tidemark/v1/{domain}".encode()
@@ -60,13 +64,23 @@ class Genesis:
     def verify_receipt(self, receipt: Receipt) -> None:
         if isinstance(receipt, AckedReceipt):
             header = receipt.parcel.header
-            leaf = encode(receipt.submission)
-            check_path(leaf, receipt.index, header.count, receipt.path, header.root)
+            _check_inclusion(receipt)
             self._verify_quorum(receipt.parcel.acks, "ack", tagged("parcel-header", header))
         else:
             self.verify_header(receipt.batch)
             if _entry(receipt.batch.header, receipt.claim, receipt.proof) is None:
                 raise Invalid("the batch does not list the submission")
+
+    def verify_receipts(self, receipts: Iterable[Receipt]) -> None:
+        """All of a parcel's receipts share their acks, which this checks only once."""
+        verified = []
+        for receipt in receipts:
+            if isinstance(receipt, AckedReceipt) and receipt.parcel in verified:
+                _check_inclusion(receipt)
+            else:
+                self.verify_receipt(receipt)
+                if isinstance(receipt, AckedReceipt):
+                    verified.append(receipt.parcel)
 
     def verify_header(self, signed: SignedHeader) -> None:
         self._verify_quorum(signed.signatures, "batch", tagged("batch-header", signed.header))
@@ -112,6 +126,11 @@ def proven_result(
     """The result that a proof shows under a header that the caller has verified."""
     found = _find(header.results, proof, lambda result: result.project, project)
     return found or ProjectResult(project, None, 0, 0)
+
+
+def _check_inclusion(receipt: AckedReceipt) -> None:
+    header, leaf = receipt.parcel.header, encode(receipt.submission)
+    check_path(leaf, receipt.index, header.count, receipt.path, header.root)
 
 
 def _entry(header: BatchHeader, claim: Claim, proof: list[Page[Entry]]) -> Entry | None:

@@ -1,0 +1,210 @@
+"""The client for asyncio. Every answer is verified."""
+
+import asyncio
+import json
+import random
+import time
+from collections.abc import AsyncGenerator, Callable, Coroutine, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+from . import reading
+from .codec import Invalid, load
+from .experience import Experience
+from .failover import Failover
+from .hashes import parse_hash
+from .keys import SecretKey
+from .shapes import (
+    Batch,
+    Claim,
+    Fate,
+    FateProof,
+    Page,
+    ProjectResult,
+    Receipt,
+    SignedHeader,
+    Submission,
+)
+from .submitting import MAX_SUBMISSIONS, Answer, Submitting
+from .transport import Http, Unavailable
+from .verify import Genesis, proven_result
+
+T = TypeVar("T")
+
+# How many seconds to keep trying for a receipt, unless the caller says otherwise.
+PATIENCE_S = 15
+# The pause between two rounds of asking for something that is not final yet.
+_POLL_S = 0.25
+
+
+@dataclass(frozen=True)
+class _FateReply:
+    proofs: list[FateProof]
+
+
+@dataclass(frozen=True)
+class _ResultReply:
+    batch: SignedHeader
+    proof: list[Page[ProjectResult]]
+
+
+class AsyncClient:
+    """A way into one mesh. It prefers the first of `validators`. Use it in `async with`."""
+
+    def __init__(self, genesis: Genesis, validators: list[str], anchor: str) -> None:
+        self.genesis = genesis
+        self.validators = list(dict.fromkeys(url.rstrip("/") for url in validators))
+        self.anchor = anchor.rstrip("/")
+        self._http = Http()
+        self._failover = Failover(Experience(genesis.faults))
+
+    @classmethod
+    def open(cls, path: str | Path) -> Self:
+        """Reads a `mesh.json`, and prefers a random validator to spread the load."""
+        mesh = json.loads(Path(path).read_bytes())
+        genesis = Genesis.read(Path(path).parent / mesh["genesis"])
+        validators = random.sample(mesh["validators"], len(mesh["validators"]))
+        return cls(genesis, validators, mesh["anchor"])
+
+    async def close(self) -> None:
+        """Closes its connections."""
+        await self._failover.close()
+        await self._http.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    def submitter(self, key: SecretKey | str | Path) -> "AsyncSubmitter":
+        """The registered submitter with this key, or with the key in this file."""
+        return AsyncSubmitter(self, key)
+
+    async def send(self, submission: Submission, timeout: float = PATIENCE_S) -> Receipt:
+        """Gets a receipt from whichever validator will give one.
+
+        Raises `Refused` once more validators than can lie have refused for good, and otherwise
+        `Unavailable`.
+        """
+        [answer] = await self.send_many([submission], timeout)
+        if isinstance(answer, Exception):
+            raise answer
+        return answer
+
+    async def send_many(
+        self, submissions: Sequence[Submission], timeout: float = PATIENCE_S
+    ) -> list[Answer]:
+        """For each submission in order, its receipt or the exception that `send` would raise."""
+        errands = [
+            Submitting(self.genesis, self._http, submissions[at : at + MAX_SUBMISSIONS])
+            for at in range(0, len(submissions), MAX_SUBMISSIONS)
+        ]
+        await asyncio.gather(*(self._failover.run(e, self.validators, timeout) for e in errands))
+        return [answer for errand in errands for answer in errand.answers()]
+
+    async def fate(self, claim: Claim, timeout: float = 30) -> Fate:
+        """What has become of a submission so far. Every fate but `PENDING` is proved."""
+        fate = await self._read(lambda server: self._fate_at(server, claim), timeout, wait=False)
+        return fate or Fate.PENDING
+
+    async def wait(self, claim: Claim, timeout: float = 120) -> Fate:
+        """Waits until a submission's fate is settled."""
+        until_cutoff = min(max(0, self.genesis.cutoff(claim.epoch) - time.time()), timeout)
+        await asyncio.sleep(until_cutoff)
+        fate = await self._read(lambda server: self._fate_at(server, claim), timeout - until_cutoff)
+        assert fate
+        return fate
+
+    async def result(self, epoch: int, project: int, timeout: float = 30) -> ProjectResult:
+        """One project's result in one epoch, once that is final."""
+
+        async def ask(server: str) -> ProjectResult:
+            url = f"{server}/v1/batches/{epoch}/results/{project}"
+            reply = load(_ResultReply, await self._http.fetch(url))
+            if reply.batch.header.epoch != epoch:
+                raise Invalid("the proof is from another epoch")
+            self.genesis.verify_header(reply.batch)
+            return proven_result(reply.batch.header, project, reply.proof)
+
+        result = await self._read(ask, timeout)
+        assert result
+        return result
+
+    def follow(self, epoch: int) -> AsyncGenerator[Batch, None]:
+        """Every batch from `epoch` on, for ever: from the anchor log, or else a validator."""
+        return reading.follow(self.genesis, self._http, [self.anchor, *self.validators], epoch)
+
+    async def _fate_at(self, server: str, claim: Claim) -> Fate | None:
+        path = f"{claim.epoch}/{claim.project}/{claim.submitter}/{claim.hash.hex()}"
+        reply = load(_FateReply, await self._http.fetch(f"{server}/v1/submissions/{path}"))
+        fate = self.genesis.verify_fate(claim, reply.proofs)
+        return None if fate == Fate.PENDING else fate
+
+    async def _read(
+        self, ask: Callable[[str], Coroutine[Any, Any, T | None]], timeout: float, wait: bool = True
+    ) -> T | None:
+        """Asks the validators until one answers. Only if not told to `wait` may it give None."""
+        reason, pause = "no validator answered in time", _POLL_S
+        try:
+            async with asyncio.timeout(timeout):
+                while True:
+                    try:
+                        answer = await reading.first_answer(
+                            self.validators, ask, self.genesis.faults
+                        )
+                        if answer is not None or not wait:
+                            return answer
+                        reason, pause = "it is not final yet", _POLL_S
+                    except Unavailable as failure:
+                        reason, pause = str(failure), 2 * pause
+                    await asyncio.sleep(pause * random.uniform(0.5, 1.5))
+        except TimeoutError:
+            raise Unavailable(reason) from None
+
+
+class Signer:
+    """One registered key."""
+
+    def __init__(self, genesis: Genesis, key: SecretKey | str | Path) -> None:
+        key = key if isinstance(key, SecretKey) else SecretKey.read(key)
+        registry = genesis.charter.submitters
+        if key.public not in registry:
+            raise Invalid(f"the genesis does not register the key {key.public.hex()}")
+        self.index = registry.index(key.public)
+        self._genesis, self._key = genesis, key
+
+    def sign(self, project: int, content_hash: bytes | str, epoch: int | None = None) -> Submission:
+        """Signs a hash (32 bytes, hex or a CID) for an epoch, by default the one in progress."""
+        digest = parse_hash(content_hash if isinstance(content_hash, str) else content_hash.hex())
+        epoch = self._genesis.current_epoch() if epoch is None else epoch
+        return self._genesis.sign(Claim(project, epoch, self.index, digest), self._key)
+
+    def sign_many(
+        self, hashes: Mapping[int, bytes | str], epoch: int | None = None
+    ) -> list[Submission]:
+        """Signs a hash for each of several projects, all for one epoch."""
+        epoch = self._genesis.current_epoch() if epoch is None else epoch
+        return [self.sign(project, content_hash, epoch) for project, content_hash in hashes.items()]
+
+
+class AsyncSubmitter(Signer):
+    """One registered key, and the client that it submits through."""
+
+    def __init__(self, client: AsyncClient, key: SecretKey | str | Path) -> None:
+        super().__init__(client.genesis, key)
+        self._client = client
+
+    async def submit(
+        self, project: int, content_hash: bytes | str, epoch: int | None = None
+    ) -> Receipt:
+        """Signs and sends. Once this returns, the submission is saved."""
+        return await self._client.send(self.sign(project, content_hash, epoch))
+
+    async def submit_many(
+        self, hashes: Mapping[int, bytes | str], epoch: int | None = None
+    ) -> dict[int, Answer]:
+        """Signs and sends a hash for each project, and gives each one's receipt or exception."""
+        answers = await self._client.send_many(self.sign_many(hashes, epoch))
+        return dict(zip(hashes, answers, strict=True))

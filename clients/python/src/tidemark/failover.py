@@ -1,0 +1,194 @@
+"""Whom to ask for a receipt, and when.
+
+The rules are those of the Rust client, and are listed under "Failing over" in `docs/api.md`. In
+short, a request may ask f + 1 validators for free. Each further retry waits for a pause that
+doubles, and is paid for from a budget.
+"""
+
+import asyncio
+import math
+from collections.abc import Coroutine
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from .experience import PROMPT, Experience, Service
+
+# The second validator's share of the first one's time. All f + 1 have then been asked by 1.3 s.
+_SECOND_HEDGE = 6 / 7
+# How long requests that lost a race may run on. Their times tell whether the whole mesh is slow.
+_LINGER_S = 3
+
+
+@dataclass(frozen=True)
+class Heard:
+    """What one reply amounts to. The default is a validator that is down, or that lied."""
+
+    receipt: bool = False
+    busy: bool = False
+    too_early: bool = False
+    retry_after: float = 0
+
+
+class Errand(Protocol):
+    """Something that any validator can do for us."""
+
+    def ask(self, validator: str) -> Coroutine[Any, Any, Heard]:
+        """Sends what is still to be done, and keeps what is good in the reply."""
+
+    def time_wanted(self) -> float:
+        """How long it may be left before this is asked again. Zero means that it is done."""
+
+
+class Failover:
+    """Runs errands, and learns from each."""
+
+    def __init__(self, experience: Experience) -> None:
+        self._experience = experience
+        # The event loop keeps no hold on its tasks.
+        self._attempts: set[asyncio.Task[Heard]] = set()
+
+    async def close(self) -> None:
+        """Ends the requests that are still lingering."""
+        for attempt in self._attempts:
+            attempt.cancel()
+        await asyncio.gather(*self._attempts, return_exceptions=True)
+
+    async def run(self, errand: Errand, validators: list[str], patience: float) -> None:
+        """Asks until the errand is done, the budget is spent, or `patience` seconds have passed."""
+        clock = asyncio.get_running_loop().time
+        give_up_at = clock() + patience
+        request = _Request(self._experience, validators, patience, clock())
+        attempts = {self._begin(errand, request.first): request.first}
+        try:
+            while (wanted := min(errand.time_wanted(), give_up_at - clock())) > 0:
+                while validator := request.next(clock()):
+                    attempts[self._begin(errand, validator)] = validator
+                wake_at = request.wake_at()
+                timeout = min(wanted, wake_at - clock())
+                if attempts:
+                    done, _ = await asyncio.wait(
+                        attempts, timeout=timeout, return_when=asyncio.FIRST_COMPLETED
+                    )
+                    for attempt in done:
+                        request.answered(attempts.pop(attempt), attempt.result(), clock())
+                elif wake_at < give_up_at:
+                    await asyncio.sleep(timeout)
+                else:
+                    break
+            request.finish(clock())
+        finally:
+            for attempt, validator in attempts.items():
+                self._linger(attempt, validator, request.waiting[validator])
+
+    def _begin(self, errand: Errand, validator: str) -> asyncio.Task[Heard]:
+        attempt = asyncio.create_task(errand.ask(validator))
+        self._attempts.add(attempt)
+        attempt.add_done_callback(self._attempts.discard)
+        return attempt
+
+    def _linger(self, attempt: asyncio.Task[Heard], validator: str, asked_at: float) -> None:
+        loop = asyncio.get_running_loop()
+
+        def note(_: object) -> None:
+            if not attempt.cancelled():
+                self._experience.note_wait(validator, loop.time() - asked_at)
+
+        attempt.add_done_callback(note)
+        loop.call_later(_LINGER_S, attempt.cancel)
+
+
+class _Request:
+    """The decisions of one request. It is given the time, and does no I/O."""
+
+    def __init__(
+        self, experience: Experience, validators: list[str], patience: float, now: float
+    ) -> None:
+        self._experience, self._faults = experience, experience.faults
+        self._home, self._patience = validators[0], patience
+        self.first = experience.start(validators)
+        # Those whose answer is still awaited, and when each was asked.
+        self.waiting = {self.first: now}
+        self._unasked = [validator for validator in validators if validator != self.first]
+        self._asks = 1
+        # For each that has answered, when it may be asked again.
+        self._not_before: dict[str, float] = {}
+        self._started_at = self._last_asked_at = now
+        # However slow the mesh was, there must be time left to try a second validator.
+        self._hedge = max(PROMPT, min(experience.hedge, patience * 2 / 3))
+        self._pause = experience.jitter(PROMPT)
+        self._service_at_home = Service.FAILED if self.first == self._home else None
+        self._has_receipt = self._believes_busy = self._too_early = False
+
+    def next(self, now: float) -> str | None:
+        """A validator to ask now, if any. Call it until there is none."""
+        if now < self.wake_at():
+            return None
+        if not self._is_free():
+            self._pause *= 2
+            if not self._too_early:
+                self._experience.pay_for_retry()
+        if self._unasked:
+            validator = self._experience.choose(self._unasked)
+            self._unasked.remove(validator)
+        else:
+            rested = [validator for validator, at in self._not_before.items() if at <= now]
+            validator = self._experience.choose(rested)
+            del self._not_before[validator]
+        self._asks += 1
+        self.waiting[validator] = self._last_asked_at = now
+        return validator
+
+    def wake_at(self) -> float:
+        """When the next validator is to be asked, if no answer comes first."""
+        if self._is_free():
+            # This counts from the start, so that no answer can put it off.
+            ask_the_rest_at = self._started_at + self._hedge * (1 + _SECOND_HEDGE)
+            match list(self.waiting.values()):
+                case []:
+                    return self._started_at
+                case [asked_at]:
+                    return min(ask_the_rest_at, asked_at + self._hedge)
+            return ask_the_rest_at
+        honest_one_is_at_work = len(self.waiting) > self._faults
+        if honest_one_is_at_work or not (self._too_early or self._experience.can_afford_retry):
+            return math.inf
+        after_pause = self._last_asked_at + max(self._pause, self._hedge if self.waiting else 0)
+        # A liar may name any retry time, but the soonest of f + 1 is no later than an honest one.
+        if len(self._not_before) > self._faults or not self._unasked:
+            return max(after_pause, min(self._not_before.values(), default=math.inf))
+        return after_pause
+
+    def answered(self, validator: str, heard: Heard, now: float) -> None:
+        experience, wait = self._experience, now - self.waiting.pop(validator)
+        self._not_before[validator] = now + min(heard.retry_after, self._patience)
+        self._too_early = heard.too_early
+        if heard.receipt:
+            self._has_receipt = True
+            experience.note_receipt(validator, wait)
+            service = Service.PROMPT if wait <= PROMPT else Service.OVERDUE
+        else:
+            experience.note_wait(validator, wait)
+            if not self._has_receipt and len(self._not_before) > self._faults:
+                experience.note_trouble_everywhere()
+                self._service_at_home = None
+            service = Service.BUSY if heard.busy else Service.FAILED
+        if heard.busy:
+            experience.note_strain(validator)
+            self._believes_busy |= experience.mesh_is_strained
+
+        if service is Service.PROMPT and self._asks == 1:
+            experience.note_health(validator)
+        if validator == self._home:
+            self._service_at_home = self._service_at_home and service
+        elif service is Service.PROMPT:
+            experience.note_substitute(validator)
+
+    def finish(self, now: float) -> None:
+        """Tells the client's experience what the request as a whole has shown."""
+        for validator, asked_at in self.waiting.items():
+            self._experience.note_wait(validator, now - asked_at)
+        if self._service_at_home:
+            self._experience.note_home(self._service_at_home)
+
+    def _is_free(self) -> bool:
+        return self._asks <= self._faults and bool(self._unasked) and not self._believes_busy

@@ -1,0 +1,148 @@
+"""Reading from whichever server can prove its answer, at a pace that no server can set."""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter, deque
+from collections.abc import AsyncGenerator, Callable, Coroutine
+from typing import Any, TypeVar
+
+from .codec import Invalid, load
+from .shapes import Batch
+from .transport import FAILURES, Http, Refused, Unavailable
+from .verify import Genesis
+
+T = TypeVar("T")
+
+# How long servers may keep a reader waiting before as many more are asked as well.
+HEDGE_S = 0.5
+# A healthy mesh has anchored a batch well within this time of its cutoff.
+_OVERDUE_S = 2.0
+
+
+async def first_answer(
+    servers: list[str], ask: Callable[[str], Coroutine[Any, Any, T | None]], faults: int
+) -> T | None:
+    """The first answer that any server gives, where None means "not yet".
+
+    A server that fails is replaced at once, and silence doubles the number being asked. "Not yet"
+    can't be proved, so it is believed only from f + 1, or when nobody is left to ask. The same goes
+    for a refusal.
+    """
+    clock = asyncio.get_running_loop().time
+    unasked, width, widen_at = deque(servers), 1, clock() + HEDGE_S
+    asking: set[asyncio.Task[T | None]] = set()
+    refusals: Counter[str] = Counter()
+    not_yet, last_failure = 0, None
+    try:
+        while not_yet <= faults and (asking or unasked):
+            while unasked and len(asking) < width:
+                asking.add(asyncio.create_task(ask(unasked.popleft())))
+            if not (task := await _first_done(asking, widen_at - clock())):
+                width, widen_at = 2 * width, widen_at + HEDGE_S
+                continue
+            asking.remove(task)
+            try:
+                if (answer := task.result()) is not None:
+                    return answer
+                not_yet += 1
+            except FAILURES as failure:
+                last_failure = failure
+                if isinstance(failure, Refused) and failure.code == "not_final":
+                    not_yet += 1
+                elif isinstance(failure, Refused) and failure.retry_after is None:
+                    refusals[failure.code] += 1
+                    if refusals[failure.code] > faults:
+                        raise
+    finally:
+        await _cancel(asking)
+    if not not_yet:
+        raise Unavailable(f"no server could answer; the last: {last_failure}") from last_failure
+    return None
+
+
+async def follow(
+    genesis: Genesis, http: Http, servers: list[str], epoch: int
+) -> AsyncGenerator[Batch, None]:
+    """Every batch from `epoch` on.
+
+    It reads one server's stream. When a batch is overdue it opens more streams beside that one,
+    and stays with the first to deliver. So a server that withholds batches, or drips them out,
+    costs one short wait and loses its reader.
+    """
+
+    async def batches(server: str, epoch: int) -> AsyncGenerator[Batch, None]:
+        async with contextlib.aclosing(http.lines(f"{server}/v1/stream?from={epoch}")) as lines:
+            async for line in lines:
+                batch = load(Batch, line)
+                if batch.epoch != epoch:
+                    raise Invalid("the stream skips or repeats a batch")
+                genesis.verify_batch(batch)
+                yield batch
+                epoch += 1
+
+    streams: dict[str, AsyncGenerator[Batch, None]] = {}
+
+    async def read(server: str) -> Batch:
+        if server not in streams:
+            streams[server] = batches(server, epoch)
+        try:
+            return await anext(streams[server])
+        except BaseException:
+            del streams[server]
+            raise
+
+    try:
+        while True:
+            grace = max(HEDGE_S, genesis.cutoff(epoch) + _OVERDUE_S - time.time())
+            # The anchor log and f + 1 validators, of which one is honest.
+            winner, batch = await _race(servers, read, grace, enough=genesis.faults + 2)
+            servers = sorted(servers, key=lambda server: server != winner)
+            for loser in set(streams) - {winner}:
+                await streams.pop(loser).aclose()
+            yield batch
+            epoch += 1
+    finally:
+        for stream in streams.values():
+            await stream.aclose()
+
+
+async def _race(
+    servers: list[str], read: Callable[[str], Coroutine[Any, Any, T]], grace: float, enough: int
+) -> tuple[str, T]:
+    """The first server to deliver, and what it gave. The first in the list has a head start."""
+    clock = asyncio.get_running_loop().time
+    idle, more, widen_at, failures = deque(servers), 1, clock() + grace, 0
+    reading: dict[asyncio.Task[T], str] = {}
+    try:
+        while True:
+            for server in [idle.popleft() for _ in range(min(more, len(idle)))]:
+                reading[asyncio.create_task(read(server))] = server
+            if task := await _first_done(set(reading), widen_at - clock()):
+                server = reading.pop(task)
+                with contextlib.suppress(*FAILURES):
+                    return server, task.result()
+                idle.append(server)
+                failures += 1
+                # Once every server has had its chance, the timer alone gives them another.
+                more = int(failures < len(servers))
+            else:
+                lacking = enough - len(reading)
+                widen_at = clock() + (HEDGE_S if lacking > 0 else _OVERDUE_S)
+                more = max(1, min(len(reading), lacking))
+    finally:
+        await _cancel(set(reading))
+
+
+async def _first_done(tasks: set[asyncio.Task[T]], timeout: float) -> asyncio.Task[T] | None:
+    if not tasks:
+        await asyncio.sleep(timeout)
+        return None
+    done, _ = await asyncio.wait(tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+    return next(iter(done), None)
+
+
+async def _cancel(tasks: set[asyncio.Task[T]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)

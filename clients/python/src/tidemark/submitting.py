@@ -1,0 +1,126 @@
+"""Getting receipts: sends the requests that the failover asks for, and judges the answers."""
+
+import base64
+import math
+import time
+from collections import Counter
+from collections.abc import Sequence
+from typing import Any
+
+from .codec import Bytes32, Invalid, decode, dump, load
+from .failover import Heard
+from .shapes import AckedParcel, AckedReceipt, ListedReceipt, Receipt, Submission
+from .transport import FAILURES, Http, Refused, Unavailable
+from .verify import Genesis
+
+MAX_SUBMISSIONS = 256
+# Bounds a reply, for each submission in it. A receipt with 100 signatures fits twice.
+_MAX_RECEIPT_BYTES = 64 << 10
+
+Answer = Receipt | Refused | Unavailable
+
+
+class Submitting:
+    """As many submissions as fit in one request, on their way to receipts."""
+
+    def __init__(self, genesis: Genesis, http: Http, submissions: Sequence[Submission]) -> None:
+        self._genesis, self._http = genesis, http
+        self._items = [_Item(genesis, submission) for submission in submissions]
+        self._last_failure = "none answered in time"
+
+    async def ask(self, validator: str) -> Heard:
+        items = [item for item in self._items if item.time_wanted()]
+        request = {"submissions": [dump(item.submission) for item in items], "sole": True}
+        try:
+            url, limit = f"{validator}/v1/submissions", len(items) * _MAX_RECEIPT_BYTES
+            answers = self._verified(await self._http.fetch(url, request, limit), items)
+        except Refused as refusal:
+            answers = [refusal] * len(items)
+        except FAILURES as failure:
+            self._last_failure = f"{validator}: {failure}"
+            return Heard()
+        for item, answer in zip(items, answers, strict=True):
+            item.add(validator, answer)
+        refusals = [answer for answer in answers if isinstance(answer, Refused)]
+        return Heard(
+            receipt=len(refusals) < len(answers),
+            busy=any(refusal.code == "busy" for refusal in refusals),
+            too_early=any(refusal.code == "too_early" for refusal in refusals),
+            retry_after=min((refusal.retry_after or 0 for refusal in refusals), default=0),
+        )
+
+    def time_wanted(self) -> float:
+        return min(filter(None, (item.time_wanted() for item in self._items)), default=0)
+
+    def answers(self) -> list[Answer]:
+        return [item.answer(self._last_failure) for item in self._items]
+
+    def _verified(self, reply: Any, items: list["_Item"]) -> list[Receipt | Refused]:
+        try:
+            answers = [
+                _unpack(outcome, reply["parcels"], item.submission)
+                for outcome, item in zip(reply["outcomes"], items, strict=True)
+            ]
+        except (LookupError, TypeError, ValueError) as error:
+            raise Invalid(f"the reply is malformed: {error!r:.200}") from error
+        self._genesis.verify_receipts(a for a in answers if not isinstance(a, Refused))
+        return answers
+
+
+def _unpack(outcome: Any, parcels: Any, sent: Submission) -> Receipt | Refused:
+    """Makes a whole receipt of an outcome, which leaves out what the reply says elsewhere."""
+    if "refused" in outcome:
+        return Refused.from_problem(outcome["refused"])
+    if "listed" in outcome:
+        return load(ListedReceipt, outcome["listed"] | {"claim": dump(sent.claim)})
+    acked = outcome["acked"]
+    whole = {
+        "submission": {"claim": dump(sent.claim), "signature": acked["signature"]},
+        "index": acked["index"],
+        "path": dump(decode(list[Bytes32], base64.b64decode(acked["path"]))),
+        "parcel": dump(decode(AckedParcel, base64.b64decode(parcels[acked["parcel"]]))),
+    }
+    return load(AckedReceipt, whole)
+
+
+class _Item:
+    """One submission, and what has been said of it so far."""
+
+    def __init__(self, genesis: Genesis, submission: Submission) -> None:
+        self._genesis, self.submission = genesis, submission
+        # The receipt with the earliest deadline.
+        self._receipt: Receipt | None = None
+        self._refusals: list[Refused] = []
+        # Those that say nothing better is to be had. Any f of them may be lying.
+        self._naysayers: set[str] = set()
+
+    def add(self, validator: str, answer: Receipt | Refused) -> None:
+        if isinstance(answer, Refused):
+            self._refusals.append(answer)
+            if answer.retry_after is not None:
+                return
+        elif not self._receipt or answer.deadline < self._receipt.deadline:
+            self._receipt = answer
+        self._naysayers.add(validator)
+
+    def time_wanted(self) -> float:
+        """How much longer it is worth asking for a receipt, or for one that is not late."""
+        epoch = self.submission.claim.epoch
+        if self._is_final() or (self._receipt and self._receipt.deadline <= epoch):
+            return 0
+        # One validator must not be able to make us late while the epoch is still running.
+        return max(0, self._genesis.cutoff(epoch) - time.time()) if self._receipt else math.inf
+
+    def answer(self, last_failure: str) -> Answer:
+        if self._receipt:
+            return self._receipt
+        final = self._is_final()
+        refusals = [r for r in self._refusals if not final or r.retry_after is None]
+        if not refusals:
+            return Unavailable(f"no validator gave a receipt; the last failure: {last_failure}")
+        votes = Counter(refusal.code for refusal in refusals)
+        commonest = max(refusals, key=lambda refusal: votes[refusal.code])
+        return commonest if final else Unavailable(f"{commonest.code}: {commonest}")
+
+    def _is_final(self) -> bool:
+        return len(self._naysayers) > self._genesis.faults
