@@ -35,7 +35,7 @@ STRUCTS = {
         " totals:Totals digests:Set schedule:Schedule",
         "Commitment": "count:u32 root:Hash",
         "Totals": "late:u32 conflict:u32 no_consensus:u32",
-        "Schedule": "agreements:u64 open:[Terms] order:[u8] bars:[Bar]",
+        "Schedule": "agreements:u64 open:[Terms] order:[u8] handicaps_ms:[u32] bars:[Bar]",
         "Terms": "epoch:u64 barred:Set",
         "Bar": "lane:u8 until:u64",
         "ProjectResult": "project:u32 hash:Hash? backers:u32 submitters:u32",

@@ -2,8 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{
-    Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey, Signature, ValidatorId, ValidatorSet,
+    Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey, Signature, ValidatorId,
 };
+
+use crate::subset::Hint;
 
 /// All that one validator acked in an epoch, and perhaps more.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -16,8 +18,8 @@ pub struct Digest {
     pub tips: Vec<Option<Tip>>,
     /// The epoch that the owner's clock showed, which tells the mesh how far to jump after an outage.
     pub clock: Epoch,
-    /// The owner's [opinion](crate::subset::Subset::hint) of the last agreement.
-    pub hint: ValidatorSet,
+    /// How long the last epoch took, by which its favourite is judged.
+    pub hint: Hint,
     /// Forks that no batch has punished yet.
     pub evidence: Vec<Evidence>,
 }

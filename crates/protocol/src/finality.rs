@@ -191,7 +191,7 @@ fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &Outcome)
     Reduction {
         ledger: ledger.clone(),
         parcels: open.parcels_under(tips),
-        order: outcome.next_order(&ledger.schedule().order, &hints, cx.committee()),
+        order: outcome.next_order(ledger.schedule().into(), &hints, cx.committee()),
         digests,
     }
 }

@@ -12,6 +12,7 @@ use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::mesh::Mesh;
 use tidemark_fuzz::network::{GENESIS, KEYS, submission};
 use tidemark_fuzz::{HEAP, sow};
+use tidemark_protocol::subset::Hint;
 use tidemark_protocol::{Digest, Input, Message, Packet, Pull, Tip};
 use tidemark_types::{
     Domain, Epoch, Hash, Height, Parcel, ParcelHeader, SecretKey, ValidatorId, ValidatorSet,
@@ -145,7 +146,11 @@ impl Liar {
                     owner: LIAR,
                     tips: GENESIS.committee().members().zip(tips).map(tip).collect(),
                     clock: Epoch(clock),
-                    hint: ValidatorSet(clock.into()),
+                    hint: Hint {
+                        favourite: Some(ValidatorId(clock % 8)),
+                        lag_ms: u32::from(clock) << 24,
+                        distance_ms: u32::from(clock) << 24,
+                    },
                     evidence: Vec::new(),
                 };
                 self.say(to, Message::Digest(Arc::new(digest.sign(&GENESIS, &KEYS[LIAR.index()]))));

@@ -138,6 +138,7 @@ class Schedule:
     agreements: U64
     open: list[Terms]
     order: list[U8]
+    handicaps_ms: list[U32]
     bars: list[Bar]
 
 

@@ -8,6 +8,7 @@ use tidemark_types::{Schedule, ValidatorSet};
 use super::OpenEpoch;
 use crate::context::Context;
 use crate::evidence::Dossier;
+use crate::subset::{Hint, patience_ms};
 use crate::{Digest, Event, Mark, Message, Stage};
 
 #[derive(Default)]
@@ -26,7 +27,7 @@ pub(crate) struct Sealing<'a> {
     pub expected: ValidatorSet,
     pub dossier: &'a Dossier,
     pub schedule: &'a Schedule,
-    pub hint: ValidatorSet,
+    pub hint: Hint,
 }
 
 impl OpenEpoch {
@@ -39,6 +40,18 @@ impl OpenEpoch {
     /// Whether our lane can take more in this epoch.
     pub fn is_packing(&self, cx: &Context) -> bool {
         !self.closed.contains(cx.me) && self.sealed.is_none()
+    }
+
+    /// Tells the subset whose picks are still worth waiting for.
+    pub fn be_patient(&mut self, cx: &mut Context, reachable: ValidatorSet, distance_ms: u64) {
+        let deadline = self.cutoff.closed_at.map(|closed_at| closed_at + patience_ms(distance_ms));
+        let is_over = deadline.is_some_and(|deadline| cx.due(deadline));
+        self.subset.wait_for(if is_over { ValidatorSet::EMPTY } else { reachable });
+    }
+
+    /// How long ago our lane closed, or zero if it is open.
+    pub fn since_close_ms(&self, cx: &Context) -> u64 {
+        self.cutoff.closed_at.map_or(0, |closed_at| cx.now - closed_at)
     }
 
     /// The lanes that were seen not to close within the grace.

@@ -43,7 +43,7 @@ impl Scene {
     fn digest(&self, owner: ValidatorId, height: u32, parcel: &Verified) -> Arc<SignedDigest> {
         let mut tips = vec![None; self.cx.committee().size()];
         tips[LANE.index()] = Some(Tip { height: Height(height), hash: parcel.hash() });
-        let (epoch, hint) = (Epoch(0), ValidatorSet::EMPTY);
+        let (epoch, hint) = (Epoch(0), Default::default());
         let digest = Digest { epoch, owner, tips, clock: epoch, hint, evidence: Vec::new() };
         Arc::new(digest.sign(&self.cx.genesis, &self.network.validators[owner.index()]))
     }

@@ -9,8 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_types::{
-    Bar, Batch, BatchHeader, Epoch, Evidence, Genesis, Hash, Paged, Schedule, Terms, ValidatorId,
-    ValidatorSet,
+    Bar, Batch, BatchHeader, Epoch, Evidence, Genesis, Hash, Paged, Schedule, Terms, ValidatorSet,
 };
 
 use self::count::{Contents, count};
@@ -19,6 +18,7 @@ use crate::SignedDigest;
 use crate::evidence::bar_until;
 use crate::lane::inbox::Verified;
 use crate::ledger::Ledger;
+use crate::subset::Order;
 
 /// Everything that the next batch depends on.
 pub(crate) struct Reduction {
@@ -26,7 +26,7 @@ pub(crate) struct Reduction {
     pub digests: Vec<Arc<SignedDigest>>,
     /// The union of what the digests list. One honest digest may be all that lists a receipted parcel.
     pub parcels: Vec<Verified>,
-    pub order: Vec<ValidatorId>,
+    pub order: Order,
 }
 
 impl Reduction {
@@ -77,7 +77,8 @@ impl Reduction {
         Schedule {
             agreements: before.agreements + 1,
             open: before.open[1..].iter().copied().chain([Terms { epoch, barred }]).collect(),
-            order: self.order.clone(),
+            order: self.order.validators.clone(),
+            handicaps_ms: self.order.handicaps_ms.clone(),
             bars: bars.into_iter().map(|(lane, until)| Bar { lane, until }).collect(),
         }
     }

@@ -3,7 +3,9 @@ use std::collections::BTreeSet;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_types::{Claim, Entry, FinalBatch, Listing, ProjectId, ProjectResult, Totals};
+use tidemark_types::{
+    Claim, Entry, FinalBatch, Listing, ProjectId, ProjectResult, Totals, ValidatorId,
+};
 
 use super::*;
 use crate::Digest;
@@ -28,7 +30,7 @@ fn reduce(
             owner: ValidatorId(owner),
             tips: Vec::new(),
             clock: Epoch(clock),
-            hint: ValidatorSet::EMPTY,
+            hint: Default::default(),
             evidence: evidence.to_vec(),
         };
         Arc::new(digest.sign(&net.genesis, &net.validators[usize::from(owner)]))
@@ -37,7 +39,7 @@ fn reduce(
         ledger: ledger.clone(),
         digests: (0..).zip(clocks).map(digest).collect(),
         parcels: (0..).zip(lanes).map(parcel).collect(),
-        order: ledger.schedule().order.clone(),
+        order: ledger.schedule().into(),
     };
     let (batch, _) = reduction.run(&net.genesis);
     ledger.push(Arc::new(batch.clone().with_signatures(no_signatures())));

@@ -8,9 +8,10 @@
 //! 2. Send one AUX with the first accepted value. Wait for a quorum of AUXs with accepted values.
 //!    The *view* is {v} if a quorum agree on v, and otherwise {0,1}. Quorums overlap, so {0} and
 //!    {1} are never both seen in one round.
-//! 3. The first rounds have fixed coins, which cost nothing. In later ones send CONF(view), wait
-//!    for a quorum of CONFs within the accepted values, take the view anew from those, and only
-//!    then share the coin. That settles which {v} can still be seen before anyone knows the coin.
+//! 3. Two rounds in three have fixed coins, which cost nothing. In the third send CONF(view) with a
+//!    share of the coin, and take the view anew from a quorum of CONFs within the accepted values.
+//!    The coin needs a quorum of shares, and the CONFs that came with them settle which {v} can
+//!    still be seen. So that is settled before anyone knows the coin.
 //! 4. With view {v}, keep v, and decide it if the coin is v. Otherwise take the coin. So whoever
 //!    decides v knows that all leave the round with v, and a real coin unites them half the time.
 //! 5. On deciding send DONE and go on, since others may need our votes. f+1 DONEs decide, and a
@@ -30,7 +31,7 @@ use std::mem;
 
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 
-use super::ballot::{FIXED_COINS, ROUNDS, Round, View, Vote, fixed_coin};
+use super::ballot::{ROUNDS, Round, View, Vote, fixed_coin};
 use super::coin::{Coin, Toss};
 use super::tally::Tally;
 use super::voice::Voice;
@@ -91,13 +92,11 @@ impl Agreement {
     /// We lean to a value by casting AUX for it in the first round whose coin it is. A quorum of
     /// those leaves no way to a view without it, so everyone ends that round with it.
     pub fn leaning(&self, me: ValidatorId) -> Option<bool> {
-        let leans = |value: &bool| {
-            let round = FIXED_COINS.iter().position(|coin| coin == value);
-            let votes = round.and_then(|round| self.rounds.get(round));
-            votes.is_some_and(|votes| votes.auxs.backers(View::Only(*value)).contains(me))
+        let leans_in = |round: Round| {
+            let auxs = &self.rounds.get(usize::from(round))?.auxs;
+            fixed_coin(round).filter(|coin| auxs.backers(View::Only(*coin)).contains(me))
         };
-        // The later round first.
-        [!FIXED_COINS[0], FIXED_COINS[0]].into_iter().find(leans)
+        leans_in(1).or_else(|| leans_in(0))
     }
 
     /// Lets us vote for a value in round 0.
@@ -142,9 +141,10 @@ impl Agreement {
         }
         // Step 4, in hindsight: one liar's AUX can spoil our view, but it can't delay a decision.
         let quorum = voice.committee.quorum();
-        let is_won =
-            |(votes, coin): &(&Votes, bool)| votes.auxs.backers(View::Only(*coin)).len() >= quorum;
-        if let Some((_, coin)) = self.rounds.iter().zip(FIXED_COINS).find(is_won) {
+        let is_won = |(votes, round): (&Votes, Round)| {
+            fixed_coin(round).filter(|coin| votes.auxs.backers(View::Only(*coin)).len() >= quorum)
+        };
+        if let Some(coin) = self.rounds.iter().zip(0..).find_map(is_won) {
             self.decide(coin, voice);
         }
         while self.stopped_at(voice.committee).is_none() {
@@ -202,11 +202,9 @@ impl Agreement {
         }
         if !self.votes(round).confs.has(me) {
             self.say(Vote::Conf(round, view), voice);
-        }
-        let view = view_of(&self.votes(round).confs, accepted, quorum)?;
-        if !self.votes(round).toss.has(me) {
             self.say(Vote::Coin(round, self.coin.share(round)), voice);
         }
+        let view = view_of(&self.votes(round).confs, accepted, quorum)?;
         let toss = &mut self.rounds[usize::from(round)].toss;
         Some((view, self.coin.reveal(round, toss, voice)?))
     }

@@ -61,10 +61,11 @@ impl Ballot {
         let by_owner = size_of::<u32>() + size * (size_of::<ValidatorId>() + size_of::<Hash>());
         let hashes = MOST_PICKS * (size_of::<ValidatorId>() + by_owner) + 2 * by_owner;
         let vote = 2 + size_of::<Round>() + size_of::<ValidatorSet>();
-        // A round has two BVALs, two AUXs and three CONFs, each listing its agreements, and a coin
-        // share for each agreement. The two DONEs fit in the room that round 0 does not use.
-        let round = 7 * vote + size * (vote + size_of::<CoinShare>());
-        FRAMING + hashes + size * size_of::<Signature>() + usize::from(ROUNDS) * round
+        // A round has two BVALs, two AUXs and perhaps three CONFs, each listing its agreements. The two
+        // DONEs fit in the room that round 0 does not use.
+        let votes = usize::from(ROUNDS) * 4 * vote + REAL_COINS * 3 * vote;
+        let shares = REAL_COINS * size * (vote + size_of::<CoinShare>());
+        FRAMING + hashes + size * size_of::<Signature>() + votes + shares
     }
 
     /// An upper estimate of the microseconds that receiving this ballot can cost the voting
@@ -170,15 +171,18 @@ pub(super) fn endorsed_hash(epoch: Epoch, owner: ValidatorId, pick: Hash) -> Has
 /// A round of one binary agreement, from 0.
 pub type Round = u16;
 
-/// The most rounds that an agreement plays, which is what bounds a ballot. Even against liars who
-/// control the network, the chance that it needs more is below one in 2^55.
-pub(super) const ROUNDS: Round = 64;
+/// The most real coins that an agreement tosses. Each ends it with even chances at least, even if
+/// liars control the network.
+const REAL_COINS: usize = 56;
 
-/// The coins of the first rounds. A network that knows them can stall these rounds, and no more.
-pub(super) const FIXED_COINS: [bool; 3] = [true, false, true];
+/// The most rounds that an agreement plays, which is what bounds a ballot.
+pub(super) const ROUNDS: Round = 3 * REAL_COINS as Round + 2;
 
+/// The coins go 1, 0, real, over and over. A fixed coin costs nothing, and lets validators who are
+/// united decide without waiting for luck. Liars who know it can keep them apart, but only until
+/// a real one.
 pub(super) fn fixed_coin(round: Round) -> Option<bool> {
-    FIXED_COINS.get(usize::from(round)).copied()
+    [Some(true), Some(false), None][usize::from(round % 3)]
 }
 
 /// One validator's signature share on a coin's name: a compressed point, not yet checked.

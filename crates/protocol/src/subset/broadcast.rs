@@ -37,6 +37,12 @@ impl Broadcast {
         self.echoes.iter().find(|(_, backers)| backers.contains(voter))?.0
     }
 
+    /// A hash that f+1 have echoed, so that someone honest had it from the owner.
+    pub fn vouched(&self, committee: Committee) -> Option<Hash> {
+        let backed = self.echoes.iter().filter(|(_, backers)| backers.len() > committee.faults());
+        backed.filter_map(|(hash, _)| hash).next()
+    }
+
     /// Steps 2 to 4.
     pub fn advance(&mut self, owner: ValidatorId, voice: &mut Voice) {
         let committee = voice.committee;
@@ -49,11 +55,6 @@ impl Broadcast {
             voice.ballot.readies.insert(owner, hash);
             voice.marks.extend(echoed.is_none().then_some(Mark::ReadyAmplified));
         }
-        self.check_delivery(committee);
-    }
-
-    /// Step 4.
-    pub fn check_delivery(&mut self, committee: Committee) {
         self.delivered = self.delivered.or_else(|| self.readies.reaching(committee.quorum()));
     }
 

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_types::{Committee, Hash, ValidatorId, ValidatorSet};
+use tidemark_types::{Hash, ValidatorId, ValidatorSet};
 
 use super::agreement::Agreement;
 use super::ballot::{Note, Pick};
 use super::broadcast::Broadcast;
 use super::coin::Coin;
+use super::picks::Picks;
 use super::voice::Voice;
 use crate::Mark;
 
@@ -22,7 +23,7 @@ pub(super) struct Candidate {
     shown: Option<Shown>,
 }
 
-/// The pick that the owner showed us or, if that was another, the one that was delivered.
+/// The pick that the owner showed us or, failing that, the one that the others back.
 struct Shown {
     pick: Pick,
     hash: Hash,
@@ -40,14 +41,22 @@ impl Candidate {
         }
     }
 
-    /// Takes the first pick that the owner shows, and the delivered one from anybody.
-    pub fn show(&mut self, from: ValidatorId, pick: &Pick, committee: Committee) {
-        self.broadcast.check_delivery(committee);
-        let is_wanted = match self.broadcast.delivered() {
-            Some(hash) => self.delivered().is_none() && pick.hash() == hash,
-            None => self.shown.is_none() && from == self.owner,
-        };
-        if is_wanted {
+    /// Takes the first pick that the owner shows us.
+    pub fn show(&mut self, pick: &Pick) {
+        if self.shown.is_none() {
+            self.keep(pick.clone());
+        }
+    }
+
+    /// Turns to the pick that was delivered or, until we have echoed one, to a pick that f+1 others
+    /// have echoed. So an owner gains little by showing its pick to only a few.
+    pub fn follow_others(&mut self, picks: &Picks, voice: &Voice) {
+        let is_free = self.broadcast.echoed_by(voice.me).is_none();
+        let vouched = || self.broadcast.vouched(voice.committee).filter(|_| is_free);
+        if let Some(hash) = self.broadcast.delivered().or_else(vouched)
+            && self.shown.as_ref().is_none_or(|shown| shown.hash != hash)
+            && let Some(pick) = picks.get(hash)
+        {
             self.keep(pick.clone());
         }
     }
@@ -65,6 +74,12 @@ impl Candidate {
     pub fn delivered(&self) -> Option<&Pick> {
         let shown = self.shown.as_ref()?;
         (self.broadcast.delivered() == Some(shown.hash)).then_some(&shown.pick)
+    }
+
+    /// The pick, if `voter` has echoed it.
+    pub fn echoed_by(&self, voter: ValidatorId) -> Option<&Pick> {
+        let shown = self.shown.as_ref()?;
+        (self.broadcast.echoed_by(voter) == Some(shown.hash)).then_some(&shown.pick)
     }
 
     /// The digests that we lack of a pick that may yet win, each with those who claim to hold it.

@@ -1,9 +1,9 @@
 //! The common coin: a random bit that all see alike, and that nobody knows too soon.
 //!
 //! No deterministic protocol can agree against a hostile network (Fischer, Lynch and Paterson).
-//! The way out is a threshold BLS signature on the coin's name. Any `threshold` shares combine to
-//! the same signature, and f shares tell nothing about it, so the bit is unknown until an honest
-//! validator shows its share. The name holds the genesis, epoch, agreement and round, so no coin
+//! The way out is a threshold BLS signature on the coin's name. Any quorum of shares combine to
+//! the same signature, and fewer tell nothing about it, so the bit is unknown until f+1 honest
+//! validators show their shares. The name holds the genesis, epoch, agreement and round, so no coin
 //! is ever used twice.
 
 use std::collections::BTreeMap;
@@ -40,7 +40,7 @@ pub struct CoinKey {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CoinKeyError {
     /// The genesis is at fault.
-    #[error("the genesis has no coin key that is shared among its validators, f+1 to n-f needed")]
+    #[error("the genesis has no coin key that is shared among its validators, with n-f needed")]
     BadSharing,
     /// The share does not parse.
     #[error("the coin share is malformed")]
@@ -55,12 +55,11 @@ impl CoinKey {
     pub fn new(genesis: &Genesis, me: ValidatorId, share: &[u8]) -> Result<Self, CoinKeyError> {
         let committee = genesis.committee();
         let size = NonZeroU32::new(committee.size() as u32).expect("a committee has members");
-        let thresholds = committee.faults() + 1..=committee.quorum();
         let sharing =
             Sharing::decode_cfg(Copying(&genesis.charter().coin), &(size, ModeVersion::v0()))
                 .ok()
                 .filter(|sharing: &Sharing<MinSig>| sharing.total() == size)
-                .filter(|sharing| thresholds.contains(&(sharing.required() as usize)))
+                .filter(|sharing| sharing.required() as usize == committee.quorum())
                 .ok_or(CoinKeyError::BadSharing)?;
         let share = Share::decode(Copying(share)).map_err(|_| CoinKeyError::Malformed)?;
         let listed = sharing.partial_public(participant(me)).ok();
@@ -154,10 +153,6 @@ impl Toss {
         if self.senders.insert(from) {
             self.unchecked.insert(from, share);
         }
-    }
-
-    pub fn has(&self, sender: ValidatorId) -> bool {
-        self.senders.contains(sender)
     }
 }
 

@@ -15,7 +15,8 @@
 //!    signature on the batch that would follow. A quorum of such signatures is then the decision.
 //!
 //! With a sound favourite that is three steps from digests to a final batch: pick, echo, sign.
-//! Nothing waits on a clock. The other picks are the favourite's timer, and its understudies.
+//! The other picks are its understudies. A clock can put off a vote against a pick, in steps 3
+//! and 4, and can do nothing else.
 
 mod agreement;
 mod ballot;
@@ -24,6 +25,7 @@ mod candidate;
 mod coin;
 mod endorsement;
 mod order;
+mod picks;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -40,7 +42,8 @@ use self::candidate::{Candidate, Offered};
 use self::coin::Coin;
 pub use self::coin::{CoinKey, CoinKeyError};
 use self::endorsement::Endorsements;
-pub use self::order::Outcome;
+pub use self::order::{Hint, Order, Outcome};
+use self::picks::Picks;
 use self::voice::Voice;
 use crate::{Fault, Mark};
 
@@ -50,14 +53,16 @@ pub struct Subset {
     /// Everything that we have sent.
     said: Ballot,
     offered: Offered,
+    picks: Picks,
     /// By owner.
     candidates: Vec<Candidate>,
     endorsements: Endorsements,
     /// Empty until the previous batch is final.
     order: Vec<ValidatorId>,
-    tardy: Option<ValidatorSet>,
+    /// Those against whose picks we cast no vote yet.
+    awaited: ValidatorSet,
     /// Whether anything has come in since the last step.
-    stirred: bool,
+    has_news: bool,
 }
 
 /// What a subset asks its validator to do.
@@ -74,6 +79,15 @@ pub struct SubsetStep {
     pub faults: Vec<(ValidatorId, Fault)>,
 }
 
+/// How long after closing our lane we wait for the picks of the peers that we can reach, given
+/// our round trip to the nearest quorum. It is time enough for an honest pick to be delivered
+/// with no help from liars, even if it lists something of theirs that everyone must fetch.
+pub fn patience_ms(distance_ms: u64) -> u64 {
+    // A longer wait would save more badly placed favourites, and give as much time to lying ones.
+    const MOST_MS: u64 = 1300;
+    distance_ms.saturating_mul(7).saturating_add(300).min(MOST_MS)
+}
+
 impl Subset {
     /// Starts with nothing heard and nothing said.
     pub fn new(genesis: Arc<Genesis>, epoch: Epoch, key: SecretKey, coin: Arc<CoinKey>) -> Self {
@@ -83,11 +97,12 @@ impl Subset {
             voice: Voice::new(coin.holder(), committee),
             said: Ballot::default(),
             offered: Offered::new(),
+            picks: Picks::default(),
             candidates: committee.members().map(candidate).collect(),
             endorsements: Endorsements::new(genesis, epoch, key),
             order: Vec::new(),
-            tardy: None,
-            stirred: false,
+            awaited: ValidatorSet::EMPTY,
+            has_news: false,
         }
     }
 
@@ -107,14 +122,21 @@ impl Subset {
     pub fn rank(&mut self, order: &[ValidatorId]) {
         if self.order.is_empty() {
             self.order = order.to_vec();
-            self.stirred = true;
+            self.has_news = true;
         }
+    }
+
+    /// Puts off voting against these validators' picks, until a later call leaves them out. The
+    /// caller names the peers that it can reach until [`patience_ms`] after its lane closed, and
+    /// nobody from then on. Liars can hurry other picks along, but they can't hurry a clock.
+    pub fn wait_for(&mut self, owners: ValidatorSet) {
+        self.has_news |= mem::replace(&mut self.awaited, owners) != owners;
     }
 
     /// Says that we hold this signed digest and every parcel that it lists, and that they will be
     /// on disk before the next step's ballot leaves.
     pub fn offer(&mut self, owner: ValidatorId, digest: Hash) {
-        self.stirred |= self.offered.insert((owner, digest));
+        self.has_news |= self.offered.insert((owner, digest));
     }
 
     /// Takes in a peer's ballot, up to the first fault in it.
@@ -127,15 +149,15 @@ impl Subset {
 
     /// Acts on all that has come in.
     pub fn step(&mut self) -> SubsetStep {
-        if !mem::take(&mut self.stirred) {
+        if !mem::take(&mut self.has_news) {
             return SubsetStep::default();
         }
         let known_forgers = self.voice.forgers;
         self.pick();
         self.broadcast();
-        self.time_picks();
+        self.give_up_on_the_absent();
         self.vote();
-        self.relay_winner();
+        self.pass_on_picks();
         let Voice { ballot, notes, marks, forgers, .. } = &mut self.voice;
         let (ballot, mut notes, marks) = (mem::take(ballot), mem::take(notes), mem::take(marks));
         let faults =
@@ -181,13 +203,16 @@ impl Subset {
         Some(Outcome { digests: pick.digests(), skipped: ValidatorSet::EMPTY })
     }
 
-    /// Whose picks were a whole step behind the rest, for our next digest to say.
-    pub fn hint(&self) -> ValidatorSet {
-        self.tardy.unwrap_or_default()
+    /// What our next digest should say of this epoch, now that its batch is final. `lag_ms` is the
+    /// time since our lane closed, and `distance_ms` our round trip to the nearest quorum.
+    pub fn hint(&self, lag_ms: u64, distance_ms: u64) -> Hint {
+        let [lag_ms, distance_ms] =
+            [lag_ms, distance_ms].map(|ms| u32::try_from(ms).unwrap_or(u32::MAX));
+        Hint { favourite: self.order.first().copied(), lag_ms, distance_ms }
     }
 
     fn count(&mut self, from: ValidatorId, ballot: &Ballot) -> Result<(), Fault> {
-        self.stirred = true;
+        self.has_news = true;
         let committee = self.voice.committee;
         if !ballot.is_well_formed(committee) {
             return Err(Fault::MalformedBallot);
@@ -213,8 +238,9 @@ impl Subset {
         if let Some(endorsed) = self.endorsements.endorsed() {
             self.candidates[endorsed.owner.index()].broadcast.deliver(endorsed.pick);
         }
-        for (owner, pick) in &ballot.picks {
-            self.candidates[owner.index()].show(from, pick, committee);
+        ballot.picks.values().for_each(|pick| self.picks.add(from, pick));
+        if let Some(pick) = ballot.picks.get(&from) {
+            self.candidates[from.index()].show(pick);
         }
         Ok(())
     }
@@ -236,6 +262,7 @@ impl Subset {
     fn broadcast(&mut self) {
         let voice = &mut self.voice;
         for candidate in &mut self.candidates {
+            candidate.follow_others(&self.picks, voice);
             candidate.echo_if_held(&self.offered, voice);
             candidate.broadcast.advance(candidate.owner, voice);
         }
@@ -251,17 +278,20 @@ impl Subset {
                 voice.ballot.endorsed = Some(endorsed.clone());
             }
         }
+        // What was delivered just now may not be the pick that we were shown.
+        for candidate in &mut self.candidates {
+            candidate.follow_others(&self.picks, voice);
+            candidate.echo_if_held(&self.offered, voice);
+        }
     }
 
-    /// Step 4, and a step before it, the hint. Any f+1 picks include an honest one, so liars can't
-    /// run down this timer by being quick.
-    fn time_picks(&mut self) {
-        let (me, enough) = (self.voice.me, self.voice.committee.faults() + 1);
-        if self.tardy.is_none() && self.those(|it| it.broadcast.readies.has(me)).len() >= enough {
-            self.tardy = Some(self.those(|it| it.broadcast.echoed_by(me).is_none()));
-        }
-        if self.those(|it| it.broadcast.delivered().is_some()).len() >= enough {
-            self.candidates.iter_mut().for_each(|it| it.give_up_if_absent(&mut self.voice));
+    /// Step 4. Any f+1 picks include an honest one, so liars can't run down this timer by being quick.
+    fn give_up_on_the_absent(&mut self) {
+        let delivered = self.those(|it| it.broadcast.delivered().is_some());
+        if delivered.len() > self.voice.committee.faults() {
+            for owner in (self.voice.committee.everyone() - self.awaited).iter() {
+                self.candidates[owner.index()].give_up_if_absent(&mut self.voice);
+            }
         }
     }
 
@@ -270,7 +300,7 @@ impl Subset {
         let running = self.running();
         running.iter().for_each(|owner| self.candidates[owner.index()].vote(&mut self.voice));
         if !self.those(|it| it.agreement.decision() == Some(true)).is_empty() {
-            for owner in running.iter() {
+            for owner in (running - self.awaited).iter() {
                 let agreement = &mut self.candidates[owner.index()].agreement;
                 agreement.admit(false);
                 agreement.advance(&mut self.voice);
@@ -299,13 +329,17 @@ impl Subset {
         None
     }
 
-    /// A lying winner may have shown its pick to no more than the f+1 honest who echoed it.
-    fn relay_winner(&mut self) {
-        if let Some((seat, winner)) = self.winner()
-            && let Some(pick) = winner.delivered()
-            && !self.said.picks.contains_key(&winner.owner)
-        {
-            let (owner, pick) = (winner.owner, pick.clone());
+    /// A liar may show its pick to no more than f+1 honest validators. So we pass on the winner's
+    /// pick, and the favourite's as soon as we echo it.
+    fn pass_on_picks(&mut self) {
+        let me = self.voice.me;
+        let favourite = self.order.first().map(|owner| &self.candidates[owner.index()]);
+        let echoed = favourite.and_then(|it| Some((0, it.owner, it.echoed_by(me)?)));
+        let won = self.winner().and_then(|(seat, it)| Some((seat, it.owner, it.delivered()?)));
+        let news = [echoed, won].into_iter().flatten();
+        let news = news.filter(|(_, owner, pick)| self.said.picks.get(owner) != Some(pick));
+        let news = Vec::from_iter(news.map(|(seat, owner, pick)| (seat, owner, pick.clone())));
+        for (seat, owner, pick) in news {
             self.voice.ballot.picks.insert(owner, pick);
             self.voice.marks.extend((seat > 0).then_some(Mark::FavouriteSkipped));
         }

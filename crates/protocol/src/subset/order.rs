@@ -1,10 +1,19 @@
-//! Who is preferred next time.
+//! Whose picks are preferred next time.
 //!
-//! The order decides only how soon an epoch ends, never whether it ends or ends safely. It is a
-//! queue that nobody can jump: the only move is to the back. So a sound favourite keeps its seat
-//! for good, and a faulty one costs an epoch or two, and then waits behind everyone else.
+//! The order decides only how soon an epoch ends, never whether it ends or ends safely. Each
+//! validator has a **handicap**, which is the lag of its slowest recent epoch as the favourite, or
+//! zero if none was slow. The order is sorted by handicap. So a liar can keep the first seat only
+//! by being as fast as the best honest validator is when the liars do their worst against it.
+//!
+//! The digests of one epoch report on the epoch before, so a verdict comes one batch late. If the
+//! first two in the order have equal handicaps they take turns, so that a newcomer to the first
+//! seat is judged before it serves again.
 
-use tidemark_types::{Committee, Hash, ValidatorId, ValidatorSet};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidemark_types::{Committee, Hash, Schedule, ValidatorId, ValidatorSet};
+
+/// The greatest handicap. It falls by a millisecond an epoch, so anything is forgiven in the end.
+const MOST_HANDICAP_MS: u32 = 3000;
 
 /// A subset, and how it was chosen.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,46 +24,164 @@ pub struct Outcome {
     pub skipped: ValidatorSet,
 }
 
-impl Outcome {
-    /// The order for this batch's header, given the last one and the hints in the agreed digests.
-    ///
-    /// The skipped go to the very back. Just ahead of them go those whom f+1 hints call tardy, which
-    /// unseats a favourite that is always late but never quite too late. Liars alone are too few to
-    /// accuse anyone, and too few to protect one of their own from all the honest.
-    pub fn next_order(
-        &self,
-        previous: &[ValidatorId],
-        hints: &[ValidatorSet],
-        committee: Committee,
-    ) -> Vec<ValidatorId> {
-        let accusers = |validator| hints.iter().filter(|hint| hint.contains(validator)).count();
-        let mut order = previous.to_vec();
-        order.sort_by_cached_key(|&it| {
-            (self.skipped.contains(it), accusers(it) > committee.faults())
-        });
-        order
+/// What a digest's owner saw of the last epoch that it finished. The default says nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hint {
+    /// That epoch's favourite.
+    pub favourite: Option<ValidatorId>,
+    /// The time from the owner's closing its lane until it had the final batch.
+    pub lag_ms: u32,
+    /// The owner's round trip to its nearest quorum.
+    pub distance_ms: u32,
+}
+
+/// The part of a [`Schedule`] that says whose picks are preferred.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// Every validator, the favourite first.
+    pub validators: Vec<ValidatorId>,
+    /// Each validator's handicap, by its number.
+    pub handicaps_ms: Vec<u32>,
+}
+
+impl From<&Schedule> for Order {
+    fn from(schedule: &Schedule) -> Self {
+        Self { validators: schedule.order.clone(), handicaps_ms: schedule.handicaps_ms.clone() }
     }
+}
+
+impl Outcome {
+    /// The order for this batch's header, given the last one and the hint in each agreed digest.
+    ///
+    /// Every figure that is taken from the hints lies between two honest ones. So liars alone can
+    /// neither accuse a validator nor excuse one, and nobody moves forward unless others fall back.
+    pub fn next_order(&self, previous: Order, hints: &[Hint], committee: Committee) -> Order {
+        let Order { mut validators, mut handicaps_ms } = previous;
+        let favourite = validators[0];
+        let distance_ms = sorted(hints.iter().map(|hint| hint.distance_ms))[committee.faults()];
+        let fair_lag_ms = fair_lag_ms(distance_ms);
+
+        // We take the favourite's word for its own distance, since it can only harm itself by it.
+        let owners = self.digests.iter().map(|(owner, _)| *owner);
+        let is_remote = owners.clone().zip(hints).any(|(owner, hint)| {
+            owner == favourite && is_far_beyond(hint.distance_ms, distance_ms)
+        });
+
+        for (validator, handicap_ms) in committee.members().zip(&mut handicaps_ms) {
+            let lag_ms = reported_lag_ms(validator, hints, committee);
+            let earned_ms = if lag_ms > fair_lag_ms {
+                lag_ms
+            } else if self.skipped.contains(validator) || (validator == favourite && is_remote) {
+                fair_lag_ms
+            } else {
+                0
+            };
+            *handicap_ms = handicap_ms.saturating_sub(1).max(earned_ms.min(MOST_HANDICAP_MS));
+        }
+
+        // Among equals, those whose digests came too late for this subset would be poor favourites.
+        let prompt: ValidatorSet = owners.collect();
+        validators.sort_by_key(|&it| (handicaps_ms[it.index()], !prompt.contains(it)));
+        if let [first, second, ..] = validators[..]
+            && first == favourite
+            && handicaps_ms[first.index()] == handicaps_ms[second.index()]
+        {
+            validators.swap(0, 1);
+        }
+        Order { validators, handicaps_ms }
+    }
+}
+
+/// The lag that needs no excuse. An epoch takes five one-way trips (close, digest, pick, echo and
+/// sign), and the rest is for the grace, the disks and the reduction.
+pub(super) fn fair_lag_ms(distance_ms: u32) -> u32 {
+    (distance_ms.saturating_mul(5) / 2).saturating_add(250)
+}
+
+/// Whether a distance is clearly worse than the usual one. A usual distance of zero is unknown.
+fn is_far_beyond(distance_ms: u32, usual_ms: u32) -> bool {
+    usual_ms > 0 && distance_ms.saturating_sub(usual_ms) > usual_ms / 8 + 10
+}
+
+/// The greatest lag that f+1 hints lay at this validator's door.
+fn reported_lag_ms(validator: ValidatorId, hints: &[Hint], committee: Committee) -> u32 {
+    let about = hints.iter().filter(|hint| hint.favourite == Some(validator));
+    let lags_ms = sorted(about.map(|hint| hint.lag_ms));
+    lags_ms.into_iter().nth_back(committee.faults()).unwrap_or(0)
+}
+
+fn sorted(values: impl Iterator<Item = u32>) -> Vec<u32> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn next(skipped: u128, hints: [u128; 3]) -> Vec<u8> {
-        let outcome = Outcome { digests: Vec::new(), skipped: ValidatorSet(skipped) };
-        let previous = [2, 0, 3, 1].map(ValidatorId);
-        let order =
-            outcome.next_order(&previous, &hints.map(ValidatorSet), Committee::new(4).unwrap());
-        order.into_iter().map(|validator| validator.0).collect()
+    /// With these, a lag of 500 ms is fair.
+    const QUIET: Hint = Hint { favourite: None, lag_ms: 0, distance_ms: 100 };
+
+    fn slow(favourite: u8, lag_ms: u32) -> Hint {
+        Hint { favourite: Some(ValidatorId(favourite)), lag_ms, ..QUIET }
+    }
+
+    /// The order after 2, 0, 3, 1 and the new handicaps, given the hints of validators 0, 2 and 3.
+    fn next(handicaps_ms: [u32; 4], skipped: u128, hints: [Hint; 3]) -> (Vec<u8>, Vec<u32>) {
+        let digests = [0, 2, 3].map(|owner| (ValidatorId(owner), Hash::ZERO)).into();
+        let outcome = Outcome { digests, skipped: ValidatorSet(skipped) };
+        let validators = [2, 0, 3, 1].map(ValidatorId).into();
+        let previous = Order { validators, handicaps_ms: handicaps_ms.into() };
+        let order = outcome.next_order(previous, &hints, Committee::new(4).unwrap());
+        (order.validators.iter().map(|validator| validator.0).collect(), order.handicaps_ms)
     }
 
     #[test]
-    fn liars_alone_cannot_change_the_order() {
-        assert_eq!(next(0, [0b0101, 0, 0]), [2, 0, 3, 1]);
+    fn the_first_two_take_turns_while_their_lags_are_fair() {
+        assert_eq!(next([0; 4], 0, [slow(0, 500); 3]), (vec![0, 2, 3, 1], vec![0; 4]));
     }
 
     #[test]
-    fn the_skipped_go_behind_the_tardy_who_go_behind_the_rest() {
-        assert_eq!(next(0b0100, [0b0001, 0b0001, 0]), [3, 1, 0, 2]);
+    fn liars_alone_can_neither_accuse_nor_excuse() {
+        let accusing = Hint { distance_ms: 0, ..slow(0, u32::MAX) };
+        assert_eq!(next([0; 4], 0, [accusing, slow(0, 400), slow(0, 400)]).1, [0; 4]);
+        let excusing = Hint { distance_ms: u32::MAX, ..slow(0, 0) };
+        let after = next([0; 4], 0, [excusing, slow(0, 700), slow(0, 800)]);
+        assert_eq!(after, (vec![3, 2, 1, 0], vec![700, 0, 0, 0]));
+    }
+
+    #[test]
+    fn a_slow_favourite_serves_again_if_the_others_were_slower() {
+        let after = next([0, 901, 801, 1001], 0, [slow(0, 700); 3]);
+        assert_eq!(after, (vec![0, 2, 1, 3], vec![700, 900, 800, 1000]));
+        assert_eq!(next([901, 901, 801, 901], 0, [QUIET; 3]).0[0], 2, "the best takes no turns");
+    }
+
+    #[test]
+    fn those_who_were_passed_over_fall_back_at_once() {
+        assert_eq!(next([0; 4], 0b0101, [QUIET; 3]), (vec![3, 1, 2, 0], vec![500, 0, 500, 0]));
+    }
+
+    #[test]
+    fn a_favourite_that_is_far_from_a_quorum_falls_back_and_nobody_else_does() {
+        let far = Hint { distance_ms: 150, ..QUIET };
+        assert_eq!(next([0; 4], 0, [QUIET, far, QUIET]).0, [0, 3, 1, 2]);
+        assert_eq!(next([0; 4], 0, [far, QUIET, QUIET]).0, [0, 2, 3, 1]);
+    }
+
+    #[test]
+    fn one_whose_digest_was_not_agreed_does_not_get_the_next_turn() {
+        let digests = [1, 2, 3].map(|owner| (ValidatorId(owner), Hash::ZERO)).into();
+        let outcome = Outcome { digests, skipped: ValidatorSet::EMPTY };
+        let previous =
+            Order { validators: [2, 0, 3, 1].map(ValidatorId).into(), handicaps_ms: vec![0; 4] };
+        let order = outcome.next_order(previous, &[QUIET; 3], Committee::new(4).unwrap());
+        assert_eq!(order.validators, [3, 2, 1, 0].map(ValidatorId));
+    }
+
+    #[test]
+    fn an_outage_is_not_held_against_a_favourite_for_ever() {
+        assert_eq!(next([0; 4], 0, [slow(0, u32::MAX); 3]).1[0], MOST_HANDICAP_MS);
     }
 }

@@ -21,7 +21,7 @@ use crate::lane::inbox::Inbox;
 use crate::ledger::Ledger;
 use crate::peers::Peers;
 use crate::recovery::{Recovery, Witness};
-use crate::subset::CoinKey;
+use crate::subset::{CoinKey, Hint};
 use crate::{
     Channel, Envelope, Event, Heartbeat, Input, Machine, Mark, Message, Now, Output, Packet, Phase,
     Record, Status, Step, Tuning, Unsynced,
@@ -58,7 +58,7 @@ pub struct Validator {
     /// The `window` epochs in which anything is packed, acked or voted on. Nothing else can pile up.
     epochs: BTreeMap<Epoch, OpenEpoch>,
     /// Our opinion of the last agreement, for our next digest.
-    hint: ValidatorSet,
+    hint: Hint,
     /// The lanes that closed too late in the last epoch to be worth waiting for in this one.
     tardy: ValidatorSet,
     finality: Finality,
@@ -122,7 +122,7 @@ impl Validator {
             inbox: Inbox::new(&cx, workers),
             dossier,
             epochs: BTreeMap::new(),
-            hint: ValidatorSet::EMPTY,
+            hint: Hint::default(),
             tardy: ValidatorSet::EMPTY,
             finality: Finality::default(),
             catch_up: CatchUp::default(),
@@ -236,6 +236,7 @@ impl Validator {
                 open.subset.rank(&self.ledger.schedule().order);
             }
             open.seal_if_due(cx, open.epoch < silent_before, &sealing);
+            open.be_patient(cx, reachable, self.peers.distance_ms());
             open.agree(cx, checking);
         }
         let first = self.epochs.values_mut().next().expect("some epoch is always open");
@@ -251,7 +252,7 @@ impl Validator {
         for batch in batches.into_iter().map(Arc::new) {
             if let Some(mut done) = self.epochs.remove(&batch.epoch()) {
                 self.desk.requeue(cx, done.dismiss());
-                self.hint = done.subset.hint();
+                self.hint = done.subset.hint(done.since_close_ms(cx), self.peers.distance_ms());
                 self.tardy = done.tardy();
             }
             if batch.header().schedule.bars.len() > self.ledger.schedule().bars.len() {

@@ -30,7 +30,7 @@ pub enum Attack {
     Lure,
     /// Lists parcels that do not exist, and says that it holds them.
     Phantom,
-    /// Carries made-up evidence against honest validators, and calls them all tardy.
+    /// Carries made-up evidence against honest validators, and calls every honest favourite slow.
     Frame,
     /// Proposes another subset to part of the mesh, or one that is too small or cannot be had.
     ForkPick,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tidemark_protocol::subset::Hint;
 use tidemark_protocol::{Digest, Message, Tip};
 use tidemark_types::{Epoch, Evidence, Hash, Height, ParcelHeader, ValidatorSet};
 
@@ -67,7 +68,7 @@ pub(super) fn frame(kit: &mut Kit, mail: &mut Mail) {
             .sign(&kit.genesis, &kit.key)
         });
         digest.evidence = vec![Evidence { first, second }];
-        digest.hint = kit.honest();
+        digest.hint = slander(kit);
     });
 }
 
@@ -93,17 +94,16 @@ pub(super) fn bloat(kit: &mut Kit) {
     }
 }
 
+/// Calls an honest favourite slow. The first two take turns, so the last epoch's is now the second.
+pub(super) fn slander(kit: &Kit) -> Hint {
+    let favourite = kit.schedule.order.get(1).copied().filter(|it| kit.honest().contains(*it));
+    Hint { favourite, lag_ms: u32::MAX, distance_ms: 1 }
+}
+
 /// A digest that lists nothing.
 pub(super) fn blank(kit: &Kit, epoch: Epoch) -> Digest {
     let tips = vec![None; kit.genesis.committee().size()];
-    Digest {
-        epoch,
-        owner: kit.me,
-        tips,
-        clock: epoch,
-        hint: ValidatorSet::EMPTY,
-        evidence: Vec::new(),
-    }
+    Digest { epoch, owner: kit.me, tips, clock: epoch, hint: Hint::default(), evidence: Vec::new() }
 }
 
 pub(super) fn everyone(kit: &Kit, _: Epoch) -> ValidatorSet {

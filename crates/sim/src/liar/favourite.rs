@@ -53,7 +53,7 @@ pub(super) fn confide(kit: &mut Kit, mail: &mut Mail) {
 pub(super) fn accuse(kit: &mut Kit, mail: &mut Mail) {
     let audience = kit.genesis.committee().everyone() - dupes(kit, kit.nearest_cutoff());
     open(kit, mail, audience, |kit, epoch| Digest {
-        hint: kit.honest(),
+        hint: digests::slander(kit),
         ..digests::blank(kit, epoch)
     });
 }

@@ -45,6 +45,8 @@ data! {
         pub open: Vec<Terms>,
         /// Every validator, in the order in which the next agreement prefers their proposals.
         pub order: Vec<ValidatorId>,
+        /// For each validator, the lag of its slowest recent epoch at the head of that order.
+        pub handicaps_ms: Vec<u32>,
         /// The lanes that have forked, in order.
         pub bars: Vec<Bar>,
     }
@@ -84,6 +86,7 @@ impl Schedule {
             agreements: 0,
             open: (0..genesis.limits().window).map(terms).collect(),
             order: genesis.committee().members().collect(),
+            handicaps_ms: vec![0; genesis.committee().size()],
             bars: Vec::new(),
         }
     }

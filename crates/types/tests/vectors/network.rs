@@ -142,6 +142,7 @@ fn batch(
             agreements: epoch.0 + 1,
             open: (1..=3).map(terms).collect(),
             order: [2, 0, 3, 1].map(ValidatorId).into(),
+            handicaps_ms: vec![0, 1250, 0, 700],
             bars: vec![Bar { lane: forker, until: Epoch(7200) }],
         },
     };

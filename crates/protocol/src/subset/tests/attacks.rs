@@ -6,13 +6,13 @@ use tidemark_types::{Epoch, ValidatorId};
 use super::Founders;
 use crate::Mark;
 use crate::subset::agreement::{Agreement, ROUNDS_AHEAD};
-use crate::subset::ballot::{FIXED_COINS, fixed_coin};
+use crate::subset::ballot::fixed_coin;
 use crate::subset::coin::{Coin, Toss};
 use crate::subset::{Round, View, Voice, Vote};
 
 const LIAR: ValidatorId = ValidatorId(3);
 const SUBJECT: ValidatorId = ValidatorId(0);
-const FIRST_REAL_COIN: Round = FIXED_COINS.len() as Round;
+const FIRST_REAL_COIN: Round = 2;
 
 /// Three honest validators in one binary agreement.
 struct Table {
@@ -85,12 +85,15 @@ impl Table {
         self.push(1, Vote::Bval(round, held));
         self.push(1, Vote::Bval(round, !held));
         self.push(0, Vote::Bval(round, held));
+        if round == FIRST_REAL_COIN {
+            assert_eq!(self.peek(round), None, "the coin was shown before CONF");
+        }
         for seat in [0, 1] {
             self.push(seat, Vote::Aux(round, held));
             self.deliver(seat, |vote| *vote == Vote::Aux(round, !held));
         }
-        if round >= FIRST_REAL_COIN {
-            assert_eq!(self.peek(round), None, "the coin was shown before CONF");
+        if round == FIRST_REAL_COIN {
+            assert!((0..2).all(|seat| self.said(seat).contains(&Vote::Conf(round, View::Both))));
             [0, 1].into_iter().for_each(|seat| self.push(seat, Vote::Conf(round, View::Both)));
         }
         let coin = self.peek(round).expect("two honest shares and the liar's make a coin");
@@ -126,27 +129,27 @@ fn a_liar_learns_a_real_coin_too_late_to_keep_the_honest_apart() {
 
 #[test]
 fn a_value_is_relayed_in_a_round_already_left() {
-    let mut table = Table::new(&Founders::new(4), Epoch(0), 2, [false, false, true]);
-    [1, 0].into_iter().for_each(|seat| table.push(seat, Vote::Bval(2, false)));
-    table.push(0, Vote::Aux(2, false));
-    assert!(table.said(0).contains(&Vote::Bval(3, false)));
+    let mut table = Table::new(&Founders::new(4), Epoch(0), 3, [false, false, true]);
+    [1, 0].into_iter().for_each(|seat| table.push(seat, Vote::Bval(3, false)));
+    table.push(0, Vote::Aux(3, false));
+    assert!(table.said(0).contains(&Vote::Bval(4, false)));
 
-    table.push(0, Vote::Bval(2, true));
-    assert!(table.said(0).contains(&Vote::Bval(2, true)));
+    table.push(0, Vote::Bval(3, true));
+    assert!(table.said(0).contains(&Vote::Bval(3, true)));
     assert_eq!(table.seats[0].1.marks, [Mark::LateBvalRelay]);
 }
 
 #[test]
 fn a_value_accepted_late_sways_a_validator_only_once_someone_honest_backs_it() {
-    let mut table = Table::new(&Founders::new(4), Epoch(0), 2, [false, false, true]);
-    [1, 0].into_iter().for_each(|seat| table.push(seat, Vote::Bval(2, false)));
-    table.push(0, Vote::Aux(2, false));
-    table.push(0, Vote::Bval(2, true));
-    table.hear(0, LIAR, Vote::Aux(3, true));
-    assert!(!table.said(0).contains(&Vote::Aux(3, true)));
+    let mut table = Table::new(&Founders::new(4), Epoch(0), 3, [false, false, true]);
+    [1, 0].into_iter().for_each(|seat| table.push(seat, Vote::Bval(3, false)));
+    table.push(0, Vote::Aux(3, false));
+    table.push(0, Vote::Bval(3, true));
+    table.hear(0, LIAR, Vote::Aux(4, true));
+    assert!(!table.said(0).contains(&Vote::Aux(4, true)));
 
-    table.hear(0, ValidatorId(2), Vote::Aux(3, true));
-    assert!(table.said(0).contains(&Vote::Aux(3, true)));
+    table.hear(0, ValidatorId(2), Vote::Aux(4, true));
+    assert!(table.said(0).contains(&Vote::Aux(4, true)));
 }
 
 #[test]
@@ -161,14 +164,15 @@ fn a_value_that_the_coin_went_against_is_not_carried_over() {
     table.hear(0, LIAR, Vote::Aux(2, true));
     table.hear(0, ValidatorId(1), Vote::Aux(2, false));
     assert!(table.said(0).iter().all(|vote| vote.round() < Some(3)));
+    assert!(!table.said(0).iter().any(|vote| matches!(vote, Vote::Conf(..))));
 }
 
 #[test]
 fn a_validator_that_decides_alone_goes_on_voting_until_the_others_have_decided() {
-    let mut table = Table::new(&Founders::new(4), Epoch(0), 2, [true, true, false]);
-    [0, 1].into_iter().for_each(|seat| table.push(seat, Vote::Bval(2, true)));
-    [1, 0, 2].into_iter().for_each(|seat| table.push(seat, Vote::Bval(2, false)));
-    table.push(0, Vote::Aux(2, true));
+    let mut table = Table::new(&Founders::new(4), Epoch(0), 3, [true, true, false]);
+    [0, 1].into_iter().for_each(|seat| table.push(seat, Vote::Bval(3, true)));
+    [1, 0, 2].into_iter().for_each(|seat| table.push(seat, Vote::Bval(3, false)));
+    table.push(0, Vote::Aux(3, true));
     let decisions = |table: &Table| table.seats.each_ref().map(|(seat, _)| seat.decision());
     assert_eq!(decisions(&table), [Some(true), None, None]);
 

@@ -92,8 +92,8 @@ fn liars_cannot_keep_a_decided_agreement_playing_rounds() {
         for epoch in epochs.map(Epoch) {
             let mut spin = Spin::new(&founders, epoch);
             spin.settle();
-            // Each real coin ends an agreement half of the time.
-            assert!(spin.last_round() < 20, "round {} of {epoch}", spin.last_round());
+            // Nothing splits the votes here, so each value's second round is its last.
+            assert!(spin.last_round() <= 4, "round {} of {epoch}", spin.last_round());
             assert_eq!(spin.faults, []);
 
             // The liars leave and the missing validator returns. It needs the others' old votes.
@@ -171,9 +171,9 @@ fn a_vote_that_no_honest_validator_casts_is_a_fault() {
     for ballot in [
         casting(Vote::Aux(ROUNDS, true), one),
         casting(Vote::Bval(0, true), one),
-        casting(Vote::Conf(2, View::Both), one),
-        casting(Vote::Coin(2, [0; 48]), one),
-        casting(Vote::Coin(3, [0; 48]), two),
+        casting(Vote::Conf(3, View::Both), one),
+        casting(Vote::Coin(3, [0; 48]), one),
+        casting(Vote::Coin(2, [0; 48]), two),
     ] {
         assert_eq!(subset.receive(ValidatorId(1), ballot), Err(Fault::MalformedBallot));
     }
@@ -184,5 +184,5 @@ fn a_ballot_is_charged_for_each_signature_and_coin_share_in_it() {
     let Ballot { endorsed, .. } = fullest_ballot(&Founders::new(25));
     assert!(Ballot::default().cost_us() < 50);
     assert!(Ballot { endorsed, ..Ballot::default() }.cost_us() > 25 * 10);
-    assert!(casting(Vote::Coin(3, [0; 48]), ValidatorSet(1)).cost_us() > 1000);
+    assert!(casting(Vote::Coin(2, [0; 48]), ValidatorSet(1)).cost_us() > 1000);
 }

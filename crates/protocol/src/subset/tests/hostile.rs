@@ -41,6 +41,7 @@ impl Network for Storm {
 /// Plays one epoch, and returns whether anyone signed two batches, and the rare paths taken.
 fn play(founders: &Founders, seed: u64) -> (bool, Vec<Mark>) {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let moods = &mut ChaCha8Rng::seed_from_u64(!seed);
     let committee = founders.genesis.committee();
     let mut order: Vec<_> = committee.members().collect();
     order.shuffle(rng);
@@ -72,6 +73,8 @@ fn play(founders: &Founders, seed: u64) -> (bool, Vec<Mark>) {
         for conduct in conducts {
             let ranks = if rng.random_bool(0.2) { rng.random_range(0..1500) } else { 0 };
             mesh.join(id, conduct, [rng.random_range(0..500), ranks], &restarts);
+            // These draws come from a generator of their own, so that they change no other.
+            mesh.wait_for(ValidatorSet(moods.random()), moods.random_range(0..4) * 400);
         }
     }
     mesh.run();

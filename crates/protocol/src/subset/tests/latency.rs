@@ -1,19 +1,18 @@
-//! A model of the lag from cutoff to anchor log: the real subset among 25 validators, on the round
-//! trips of `data/world-rtt.csv`, with no payloads. To see the figures:
+//! The lag of the first epochs after validators become faulty. To see the figures:
 //! `cargo test -p tidemark-protocol latency -- --nocapture`
 
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, Schedule, ValidatorSet};
 
 use super::Founders;
-use super::mesh::{Conduct, Mesh, Network, Time};
+use super::mesh::{Conduct, Mesh, Time};
+use super::world::{Played, World, in_parallel, median_and_worst};
+use crate::subset::{Hint, Order, patience_ms};
 
-const GRACE: Time = 50;
-const PER_MESSAGE: Time = 2;
-/// A sample, to catch a step gained or lost. `journal/common-subset.md` has the tails of 400.
-const RUNS: u64 = 16;
+/// How many times it is drawn who is faulty, and how.
+const RUNS: u64 = 400;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Trouble {
@@ -27,39 +26,6 @@ enum Trouble {
     TakingTurns,
 }
 
-#[derive(Clone)]
-struct World {
-    round_trips: Vec<Vec<Time>>,
-    /// By sender.
-    lateness: Vec<Time>,
-}
-
-impl World {
-    fn new(size: usize) -> Self {
-        let row = |line: &str| line.split(',').skip(1).map(|ms| ms.parse().unwrap()).collect();
-        let table = include_str!("../../../../../data/world-rtt.csv");
-        Self { round_trips: table.lines().skip(1).map(row).collect(), lateness: vec![0; size] }
-    }
-
-    fn hop(&self, from: ValidatorId, to: ValidatorId) -> Time {
-        let region = |validator: ValidatorId| validator.index() % self.round_trips.len();
-        self.round_trips[region(from)][region(to)] / 2 + PER_MESSAGE + self.lateness[from.index()]
-    }
-
-    /// When what each validator sent at its time reaches `to`, earliest first.
-    fn arrivals(&self, sent: &[(ValidatorId, Time)], to: ValidatorId) -> Vec<Time> {
-        let mut times: Vec<_> = sent.iter().map(|(from, at)| at + self.hop(*from, to)).collect();
-        times.sort_unstable();
-        times
-    }
-}
-
-impl Network for World {
-    fn delay(&mut self, _: Time, from: ValidatorId, to: ValidatorId) -> Option<Time> {
-        Some(self.hop(from, to))
-    }
-}
-
 /// Which validators are faulty, and how, from one epoch to the next.
 struct Run<'a> {
     founders: &'a Founders,
@@ -67,12 +33,13 @@ struct Run<'a> {
     world: World,
     trouble: Trouble,
     faulty: ValidatorSet,
-    order: Vec<ValidatorId>,
-    hints: Vec<ValidatorSet>,
+    order: Order,
+    last: Option<Played>,
 }
 
 impl<'a> Run<'a> {
-    /// `count` validators are drawn to be faulty. The favourite is among them if `favourite` says so.
+    /// `count` validators are drawn to be faulty. The favourite is among them if `favourite` says so,
+    /// and otherwise neither of the two who take turns at being the favourite is.
     fn new(
         founders: &'a Founders,
         seed: u64,
@@ -81,73 +48,78 @@ impl<'a> Run<'a> {
         favourite: bool,
     ) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let order: Vec<_> = founders.genesis.committee().members().collect();
-        let mut drawn = order.clone();
-        drawn[1..].shuffle(&mut rng);
+        let order = Order::from(&Schedule::at_genesis(&founders.genesis));
+        let mut drawn = order.validators.clone();
+        let seats = if favourite { 1 } else { 2 };
+        drawn[seats..].shuffle(&mut rng);
         let faulty: ValidatorSet =
-            drawn.into_iter().skip(usize::from(!favourite)).take(count).collect();
-        let mut world = World::new(order.len());
+            drawn.into_iter().skip(if favourite { 0 } else { seats }).take(count).collect();
+        let mut world = World::new(founders.genesis.committee());
         if trouble == Trouble::Slow {
             faulty.iter().for_each(|id| world.lateness[id.index()] = rng.random_range(0..600));
         }
-        Self { founders, rng, world, trouble, faulty, order, hints: Vec::new() }
+        Self { founders, rng, world, trouble, faulty, order, last: None }
     }
 
-    /// Plays an epoch. Returns its lag, and how many ballots each validator had sent by then.
-    fn epoch(&mut self) -> (Time, usize) {
-        let Self { founders, rng, world, trouble, faulty, order, hints } = self;
+    /// Plays an epoch, and returns its lag.
+    fn epoch(&mut self) -> Time {
+        let Self { founders, rng, world, trouble, faulty, order, last } = self;
+        let favourite = order.validators[0];
         let committee = founders.genesis.committee();
         let unruly = match trouble {
             Trouble::Slow => ValidatorSet::EMPTY,
             Trouble::Crashed | Trouble::Splitting => *faulty,
-            Trouble::TakingTurns => *faulty & ValidatorSet::of(order[0]),
+            Trouble::TakingTurns => *faulty & ValidatorSet::of(favourite),
         };
         let honest = committee.everyone() - unruly;
         if *trouble != Trouble::Slow {
             world.lateness.fill(0);
-            if unruly.contains(order[0]) {
-                world.lateness[order[0].index()] = rng.random_range(0..400);
+            if unruly.contains(favourite) {
+                world.lateness[favourite.index()] = rng.random_range(0..400);
             }
         }
-        let closes: Vec<_> = honest.iter().map(|id| (id, 0)).collect();
-        let mut mesh = Mesh::new(founders, Epoch(rng.random()), order.clone(), world.clone());
+        let reachable = if *trouble == Trouble::Crashed { honest } else { committee.everyone() };
+        let mut mesh =
+            Mesh::new(founders, Epoch(rng.random()), order.validators.clone(), world.clone());
         for id in committee.members() {
-            let closed = world.arrivals(&closes, id);
-            let all_closed = closed.get(committee.size() - 1).copied().unwrap_or(Time::MAX);
-            let seals = all_closed.min(closed[committee.quorum() - 1] + GRACE);
+            let seals = world.seals(id, honest);
             if honest.contains(id) {
                 mesh.join(id, Conduct::Honest, [seals, 0], &[]);
+                mesh.wait_for(reachable, patience_ms(world.distance(id, honest)));
             } else if *trouble != Trouble::Crashed {
                 let audience = ValidatorSet(rng.random::<u128>() | rng.random::<u128>()) | *faulty;
                 mesh.join(id, Conduct::Twin(audience), [seals, 0], &[]);
                 mesh.join(id, Conduct::Mirror, [seals, 0], &[]);
             }
         }
-        let outcome = mesh.run();
-        *order = outcome.next_order(order, hints, committee);
-        *hints = mesh.hints(&outcome);
+        let played = world.play(&mut mesh, favourite);
 
-        let signatures = mesh.signatures(&outcome);
-        let anchored = |id| {
-            world.arrivals(&signatures, id)[committee.quorum() - 1] + world.hop(id, ValidatorId(0))
+        let slander = |last: &Played| Hint {
+            favourite: Some(last.favourite).filter(|it| !faulty.contains(*it)),
+            lag_ms: u32::MAX,
+            distance_ms: 1,
         };
-        let lag = honest.iter().map(anchored).min().unwrap();
-        (lag, mesh.ballots.iter().filter(|sent| **sent < lag).count() / honest.len())
+        let hint = |id, last| world.hint(id, last, honest).unwrap_or_else(|| slander(last));
+        let owners = played.outcome.digests.iter().map(|(owner, _)| *owner);
+        let hints = owners.map(|id| last.as_ref().map(|last| hint(id, last)).unwrap_or_default());
+        *order = played.outcome.next_order(order.clone(), &Vec::from_iter(hints), committee);
+        last.insert(played).lag
     }
 }
 
 /// Prints the lags of the first three epochs of a trouble, and returns the worst of each.
 fn worst_lags(count: usize, trouble: Trouble, favourite: bool) -> [Time; 3] {
     let founders = Founders::new(25);
-    let mut runs: Vec<_> =
-        (0..RUNS).map(|seed| Run::new(&founders, seed, count, trouble, favourite)).collect();
+    let draws = if count == 0 { 0..1 } else { 0..RUNS };
+    let runs = in_parallel(&Vec::from_iter(draws), |seed| {
+        let mut run = Run::new(&founders, *seed, count, trouble, favourite);
+        [(); 3].map(|()| run.epoch())
+    });
     [0, 1, 2].map(|epoch| {
-        let mut lags: Vec<_> = runs.iter_mut().map(Run::epoch).collect();
-        lags.sort_unstable();
-        let ((median, ballots), (worst, _)) = (lags[lags.len() / 2], lags[lags.len() - 1]);
+        let (median, worst) = median_and_worst(&Vec::from_iter(runs.iter().map(|it| it[epoch])));
         println!(
             "{count} {trouble:?}, favourite among them: {favourite}, epoch {epoch}: \
-             median {median} ms ({ballots} ballots), worst {worst} ms"
+             median {median} ms, worst {worst} ms"
         );
         worst
     })

@@ -2,6 +2,7 @@
 //! its digest, fetches what is wanted, repeats itself, restarts, and signs the outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::rc::Rc;
 
 use tidemark_types::{Committee, Epoch, Hash, ValidatorId, ValidatorSet};
@@ -20,6 +21,23 @@ const GIVE_UP: Time = 600_000;
 pub trait Network {
     /// How long it takes, or `None` if it is lost.
     fn delay(&mut self, now: Time, from: ValidatorId, to: ValidatorId) -> Option<Time>;
+
+    /// What liars without a node send, on overhearing the moment that a node sends something.
+    fn overhear(&mut self, _now: Time, _from: ValidatorId, _: &Event) -> Vec<Lie> {
+        Vec::new()
+    }
+
+    /// How many round trips it takes to fetch this digest and the parcels that it lists.
+    fn fetch_trips(&self, _digest: Hash) -> u64 {
+        1
+    }
+}
+
+/// A message that liars have made to arrive at a time of their choice.
+pub struct Lie {
+    pub at: Time,
+    pub to: ValidatorSet,
+    pub event: Event,
 }
 
 /// How a validator behaves. A crashed one has no node at all.
@@ -40,7 +58,8 @@ struct Node {
     /// Its own digest, once sealed.
     digest: Option<Hash>,
     held: BTreeSet<(ValidatorId, Hash)>,
-    fetching: BTreeSet<Hash>,
+    /// The digests that it is fetching, with those whom it has asked.
+    fetching: BTreeMap<Hash, ValidatorSet>,
     /// The outcomes that it has signed, with when.
     signed: Vec<(Time, Outcome)>,
 }
@@ -54,10 +73,12 @@ impl Node {
 }
 
 #[derive(Clone)]
-enum Event {
+pub enum Event {
     Seal,
     /// The previous batch is final.
     Rank,
+    /// The validator waits for these owners' picks from now on.
+    WaitFor(ValidatorSet),
     Repeat,
     Restart,
     Digest(ValidatorId, Hash),
@@ -77,8 +98,6 @@ pub struct Mesh<'a, N> {
     pub marks: Vec<Mark>,
     /// Those whose coin shares an honest validator found to be bad.
     blamed: ValidatorSet,
-    /// When honest validators sent ballots, repeats aside.
-    pub ballots: Vec<Time>,
 }
 
 impl<'a, N: Network> Mesh<'a, N> {
@@ -94,7 +113,6 @@ impl<'a, N: Network> Mesh<'a, N> {
             events: BTreeMap::new(),
             marks: Vec::new(),
             blamed: ValidatorSet::EMPTY,
-            ballots: Vec::new(),
         }
     }
 
@@ -115,13 +133,20 @@ impl<'a, N: Network> Mesh<'a, N> {
             journal: Vec::new(),
             digest: None,
             held: BTreeSet::new(),
-            fetching: BTreeSet::new(),
+            fetching: BTreeMap::new(),
             signed: Vec::new(),
         });
         self.schedule(seals, node, Event::Seal);
         self.schedule(ranks, node, Event::Rank);
         self.schedule(seals + REPEAT_EVERY, node, Event::Repeat);
         restarts.iter().for_each(|at| self.schedule(*at, node, Event::Restart));
+    }
+
+    /// Has the node that joined last wait for the picks of `owners`, until `patience` has passed.
+    pub fn wait_for(&mut self, owners: ValidatorSet, patience: Time) {
+        let node = self.nodes.len() - 1;
+        self.schedule(0, node, Event::WaitFor(owners));
+        self.schedule(patience, node, Event::WaitFor(ValidatorSet::EMPTY));
     }
 
     /// Runs until every honest validator has decided, and checks what a subset promises.
@@ -162,15 +187,6 @@ impl<'a, N: Network> Mesh<'a, N> {
         self.honest().filter_map(signed).collect()
     }
 
-    /// What the owners of the agreed digests would put in their next ones, if the liars accuse all
-    /// but themselves.
-    pub fn hints(&self, outcome: &Outcome) -> Vec<ValidatorSet> {
-        let honest = self.honest().map(|node| node.id).collect();
-        let hint =
-            |owner| self.honest().find(|node| node.id == owner).map(|node| node.subset.hint());
-        outcome.digests.iter().map(|(owner, _)| hint(*owner).unwrap_or(honest)).collect()
-    }
-
     /// Whether an honest validator signed a batch that lost.
     pub fn signed_twice(&self) -> bool {
         self.honest().any(|node| node.signed.len() > 1)
@@ -193,6 +209,7 @@ impl<'a, N: Network> Mesh<'a, N> {
                 self.send(index, everyone, Event::Digest(id, digest));
             }
             Event::Rank => node.subset.rank(&self.order),
+            Event::WaitFor(owners) => node.subset.wait_for(owners),
             Event::Repeat => {
                 node.fetching.clear();
                 let digest = node.digest.map(|digest| Event::Digest(id, digest));
@@ -234,12 +251,10 @@ impl<'a, N: Network> Mesh<'a, N> {
         if node.conduct == Conduct::Honest {
             self.marks.extend(step.marks);
             self.blamed = self.blamed | step.faults.iter().map(|(peer, _)| *peer).collect();
-            self.ballots.extend(step.ballot.as_ref().map(|_| self.now));
         }
         for (hash, holders) in node.subset.wanted() {
-            if self.nodes[index].fetching.insert(hash) {
-                self.fetch(index, hash, holders);
-            }
+            let asked = mem::replace(self.nodes[index].fetching.entry(hash).or_default(), holders);
+            self.fetch(index, hash, holders - asked);
         }
         if let Some(ballot) = step.ballot {
             self.send(index, self.committee.everyone(), Event::Ballot(id, ballot.into()));
@@ -250,20 +265,29 @@ impl<'a, N: Network> Mesh<'a, N> {
     fn fetch(&mut self, index: usize, hash: Hash, holders: ValidatorSet) {
         let (now, me) = (self.now, self.nodes[index].id);
         let answer = |node: &Node| {
+            let node = Some(node).filter(|node| holders.contains(node.id))?;
             let (owner, _) = node.held.iter().find(|(_, held)| *held == hash)?;
             let is_shy = matches!(node.conduct, Conduct::Twin(audience) if !audience.contains(me));
-            (holders.contains(node.id) && !is_shy).then_some((node.id, *owner))
+            (!is_shy).then_some((node.id, *owner))
         };
         for (holder, owner) in Vec::from_iter(self.nodes.iter().filter_map(answer)) {
             let there = self.network.delay(now, me, holder);
             if let Some((there, back)) = there.zip(self.network.delay(now, holder, me)) {
-                self.schedule(now + there + back, index, Event::Digest(owner, hash));
+                let wait = self.network.fetch_trips(hash) * (there + back);
+                self.schedule(now + wait, index, Event::Digest(owner, hash));
             }
         }
     }
 
     fn send(&mut self, sender: usize, to: ValidatorSet, event: Event) {
         let from = self.nodes[sender].id;
+        for Lie { at, to, event } in self.network.overhear(self.now, from, &event) {
+            for index in 0..self.nodes.len() {
+                if to.contains(self.nodes[index].id) {
+                    self.schedule(at.max(self.now + 1), index, event.clone());
+                }
+            }
+        }
         let to = match self.nodes[sender].conduct {
             Conduct::Twin(audience) => to & audience,
             Conduct::Honest | Conduct::Mirror => to,

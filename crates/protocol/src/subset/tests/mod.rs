@@ -5,7 +5,10 @@ mod bounds;
 mod hostile;
 mod latency;
 mod mesh;
+mod patient;
 mod picks;
+mod plot;
+mod world;
 
 use std::num::NonZeroU32;
 use std::sync::Arc;

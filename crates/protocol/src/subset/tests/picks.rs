@@ -4,7 +4,7 @@ use tidemark_types::{Epoch, Hash, ValidatorId, ValidatorSet};
 
 use super::Founders;
 use crate::Fault;
-use crate::subset::{Ballot, Note, Pick, Subset, Vote};
+use crate::subset::{Ballot, Note, Pick, Subset, SubsetStep, Vote};
 
 const LIAR: ValidatorId = ValidatorId(3);
 const ORDER: [ValidatorId; 4] = [LIAR, ValidatorId(0), ValidatorId(1), ValidatorId(2)];
@@ -52,7 +52,7 @@ fn one_who_sees_a_quorum_endorse_may_sign_and_passes_on_the_proof_and_the_pick()
     let mut subset = start(&founders, 0, 0, Vec::new());
     subset.receive(LIAR, showing(pick(3))).unwrap();
     subset.receive(ValidatorId(1), endorsing(&founders, 1, 0)).unwrap();
-    let mut notes = subset.step().notes;
+    let SubsetStep { mut notes, ballot: echo, .. } = subset.step();
     assert_eq!(subset.outcome(), None);
 
     subset.receive(LIAR, endorsing(&founders, 3, 0)).unwrap();
@@ -61,7 +61,11 @@ fn one_who_sees_a_quorum_endorse_may_sign_and_passes_on_the_proof_and_the_pick()
     assert_eq!(outcome.digests, pick(3).digests());
 
     let mut left_out = start(&founders, 2, 0, Vec::new());
-    left_out.receive(ValidatorId(0), step.ballot.unwrap()).unwrap();
+    // The pick comes before the proof that makes it worth having.
+    for ballot in [echo, step.ballot] {
+        left_out.receive(ValidatorId(0), ballot.unwrap()).unwrap();
+        let _ = left_out.step();
+    }
     notes.extend(step.notes);
     for mut other in [left_out, start(&founders, 0, 0, notes)] {
         let _ = other.step();
@@ -82,7 +86,53 @@ fn a_pick_echoed_before_a_restart_is_still_the_only_one_and_can_still_be_shown()
     for id in [1, 2] {
         subset.receive(ValidatorId(id), endorsing(&founders, id, 0)).unwrap();
     }
-    assert_eq!(subset.step().ballot.unwrap().picks[&LIAR], pick(3));
+    let _ = subset.step();
+    assert_eq!(subset.outcome().unwrap().digests, pick(3).digests());
+    assert_eq!(subset.repeat().unwrap().picks[&LIAR], pick(3));
+}
+
+#[test]
+fn a_pick_that_was_kept_from_us_is_echoed_once_someone_honest_has_echoed_it() {
+    let founders = Founders::new(4);
+    let mut subset = start(&founders, 0, 0, Vec::new());
+    let mut echoes_after = |id| {
+        subset.receive(ValidatorId(id), endorsing(&founders, id, 0)).unwrap();
+        subset.step().ballot.is_some_and(|ballot| ballot.echoes.contains_key(&LIAR))
+    };
+    assert_eq!([echoes_after(1), echoes_after(2)], [false, true]);
+}
+
+#[test]
+fn the_likely_outcome_is_the_favourites_pick_once_it_is_held() {
+    let mut subset = start(&Founders::new(4), 0, 0, Vec::new());
+    subset.receive(LIAR, showing(pick(4))).unwrap();
+    let _ = subset.step();
+    assert_eq!(subset.likely_outcome(), None);
+
+    subset.offer(LIAR, Hash([3; 32]));
+    let _ = subset.step();
+    assert_eq!(subset.likely_outcome().unwrap().digests, pick(4).digests());
+    assert_eq!(subset.outcome(), None);
+}
+
+#[test]
+fn no_vote_is_cast_against_a_pick_while_it_is_awaited() {
+    let mut subset = start(&Founders::new(4), 0, 0, Vec::new());
+    subset.wait_for(ValidatorSet::of(LIAR));
+    let rivals = [1, 2].map(ValidatorId);
+    let readies = rivals.map(|owner| (owner, pick(3).hash())).into();
+    let mut ballot = Ballot { readies, ..Ballot::default() };
+    ballot.cast(rivals[0], Vote::Done(true));
+    rivals.iter().for_each(|from| subset.receive(*from, ballot.clone()).unwrap());
+    let opposes = |subset: &mut Subset| {
+        let Ballot { nevers, votes, .. } = subset.step().ballot.unwrap();
+        [nevers, votes.get(&Vote::Aux(0, false)).copied().unwrap_or_default()]
+            .map(|against| against.contains(LIAR))
+    };
+    assert_eq!(opposes(&mut subset), [false; 2]);
+
+    subset.wait_for(ValidatorSet::EMPTY);
+    assert_eq!(opposes(&mut subset), [true; 2]);
 }
 
 #[test]
