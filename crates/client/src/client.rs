@@ -48,6 +48,15 @@ impl Client {
         directory: &Directory,
         options: Options,
     ) -> Result<Self, Error> {
+        Self::remembering(genesis, directory, options, Arc::new(Cache::new(REMEMBERED_QUORUMS)))
+    }
+
+    fn remembering(
+        genesis: Arc<Genesis>,
+        directory: &Directory,
+        options: Options,
+        verified: Arc<Cache<Hash, ()>>,
+    ) -> Result<Self, Error> {
         let (listed, expected) = (directory.validators.len(), genesis.committee().size());
         if listed != expected {
             return Err(Error::ValidatorCount { listed, expected });
@@ -58,14 +67,13 @@ impl Client {
             options,
             validators: directory.validators.iter().map(server).collect::<Result<_, _>>()?,
             anchor: server(&directory.anchor)?,
-            verified: Arc::new(Cache::new(REMEMBERED_QUORUMS)),
+            verified,
         })
     }
 
     /// A client with connections of its own, which need not verify again what this one has.
     pub fn sibling(&self, directory: &Directory) -> Result<Self, Error> {
-        let sibling = Self::new(self.genesis.clone(), directory, self.options)?;
-        Ok(Self { verified: self.verified.clone(), ..sibling })
+        Self::remembering(self.genesis.clone(), directory, self.options, self.verified.clone())
     }
 
     /// What everything is verified against.

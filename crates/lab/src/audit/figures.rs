@@ -9,7 +9,7 @@ use tidemark_types::Epoch;
 use super::by_epoch::{self, EpochClients};
 use super::history::{self, History};
 use super::{Timeline, outage};
-use crate::record::{Outcome, Record, Sent};
+use crate::record::{Outcome, OutcomeWait, Record, Sent};
 
 /// A submission sent this long before its cutoff, or longer, is expected to be on time.
 const LAST_MOMENT_MS: u64 = 500;
@@ -32,6 +32,10 @@ pub struct Figures {
     pub sound: Clients,
     /// How the others fared, if any validator was faulty.
     pub others: Option<Clients>,
+    /// From the cutoff until a submitter held the verified outcomes of a request, if it asked.
+    pub outcome_ms: Option<Spread>,
+    /// Requests whose submitter gave up waiting for that. They are in no percentile.
+    pub outcomes_missed: usize,
     /// The longest wait for receipts and batches after a quorum's return, if it was ever lost.
     pub resume_ms: Option<u64>,
     /// Receipts whose last batch was not anchored by the end, so that they could not be judged.
@@ -92,7 +96,13 @@ impl Figures {
             clients_by_epoch.add(history);
         });
         let clients_by_epoch = clients_by_epoch.into_rows();
+        let held_us = record.outcome_waits.iter().filter_map(|wait| match wait {
+            OutcomeWait::Held { after_ms } => Some(after_ms * 1000),
+            OutcomeWait::GaveUp => None,
+        });
         Self {
+            outcomes_missed: record.outcome_waits.len() - held_us.clone().count(),
+            outcome_ms: Spread::of_micros(held_us),
             epochs: lag_by_epoch.len(),
             lag_ms: Spread::of_micros(lag_by_epoch.iter().map(|epoch| epoch.lag_ms * 1000)),
             sent: counts.receipted + counts.refusals.values().sum::<u64>(),
@@ -226,6 +236,11 @@ impl fmt::Display for Figures {
             line(&format!("on time{whose}"), percent(clients.on_time_share))?;
             line(&format!("last moment{whose}"), percent(clients.last_moment_share))?;
         }
+        line("outcome wait", text(self.outcome_ms))?;
+        line(
+            "outcomes missed",
+            (self.outcomes_missed > 0).then(|| self.outcomes_missed.to_string()),
+        )?;
         line("resumed within", self.resume_ms.map(|ms| format!("{ms} ms")))?;
         line("unsettled receipts", (self.unsettled > 0).then(|| self.unsettled.to_string()))?;
         line("load's own lateness", text(self.lateness_ms))?;

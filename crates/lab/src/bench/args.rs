@@ -38,7 +38,7 @@ pub struct Args {
     validators: Option<usize>,
     /// Delay every link by this table of round trips, such as data/world-rtt.csv.
     #[arg(long, value_name = "FILE")]
-    rtt: Option<PathBuf>,
+    pub(super) rtt: Option<PathBuf>,
     /// Make K validators crashed, frozen, slow or lying, from the first epoch's cutoff on.
     #[arg(long, value_name = "K:HOW")]
     pub(super) faulty: Option<Faulty>,
@@ -122,6 +122,9 @@ impl Args {
             (None, None) => bail!("give --workload or --trace"),
         };
         trace.shares = self.shares.clone();
+        let slow = self.faulty.is_some_and(|faulty| faulty.how == How::Slow);
+        let why = "the other processes of such a load would not see the validators as slow";
+        ensure!(!(slow && trace.spec.await_outcomes), "can't wait for outcomes: {why}");
         let size = trace.spec.validators;
         let mut named = trace.spec.faults.iter().flat_map(|fault| faults::nodes(&fault.action));
         if let Some(node) = named.find(|&node| node >= Node::Validator(size)) {

@@ -42,7 +42,7 @@ pub struct Usage {
     pub deliveries_per_submission: f64,
     /// CPU seconds a second, summed over validators.
     pub validator_cores: f64,
-    /// The same for this process: the clients and the links.
+    /// The same for the clients and the links.
     pub bench_cores: f64,
     /// The largest peak of any validator, as the operating system counts it.
     pub validator_rss_mb: f64,
@@ -53,10 +53,10 @@ pub struct Usage {
 }
 
 /// Watches one mesh.
-#[derive(Default)]
 pub struct Meter {
     gauges: Vec<Gauge>,
-    own_cpu_s: Counter,
+    /// For each process of the load, its number and its CPU time.
+    load_cpu_s: Vec<(u32, Counter)>,
     epochs: Vec<EpochUsage>,
 }
 
@@ -90,6 +90,13 @@ impl Counter {
 }
 
 impl Meter {
+    /// A meter for a mesh whose load is played by this process and these others.
+    pub fn new(others: Vec<u32>) -> Self {
+        let processes = others.into_iter().chain([std::process::id()]);
+        let load_cpu_s = processes.map(|process| (process, Counter::default())).collect();
+        Self { gauges: Vec::new(), load_cpu_s, epochs: Vec::new() }
+    }
+
     /// Takes readings from the start of `first` until it is dropped.
     pub async fn watch(&mut self, mesh: &Mesh, first: Epoch) -> std::convert::Infallible {
         let genesis = &mesh.network.genesis;
@@ -146,7 +153,9 @@ impl Meter {
             }
         };
         join_all(self.gauges.iter_mut().enumerate().map(read)).await;
-        self.own_cpu_s.read(std::process::id(), cpu_seconds(std::process::id()));
+        for (process, cpu_s) in &mut self.load_cpu_s {
+            cpu_s.read(*process, cpu_seconds(*process));
+        }
     }
 
     /// Charges all that was used, the work after the last cutoff included, to a load of this size.
@@ -163,7 +172,8 @@ impl Meter {
             refused_by_validators,
             deliveries_per_submission: sum(|gauge| gauge.deliveries.total) / sent.max(1) as f64,
             validator_cores: sum(|gauge| gauge.cpu_s.total) / seconds,
-            bench_cores: self.own_cpu_s.total / seconds,
+            bench_cores: self.load_cpu_s.iter().map(|(_, cpu_s)| cpu_s.total).sum::<f64>()
+                / seconds,
             validator_rss_mb: most(self.gauges.iter().map(|gauge| gauge.peak_rss_bytes)) / MB,
             usage_by_epoch: self.epochs,
         }

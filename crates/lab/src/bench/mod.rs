@@ -4,9 +4,11 @@ mod args;
 mod meter;
 mod plots;
 mod report;
+mod shards;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidemark_types::{Epoch, SubmitterId, ValidatorId, ValidatorSet};
@@ -15,6 +17,7 @@ use tokio::sync::mpsc;
 pub use self::args::Args;
 use self::meter::Meter;
 use self::report::Report;
+use self::shards::Shards;
 use crate::audit;
 use crate::faults::{self, Chaos, Culprits, How, Player};
 use crate::load::{self, Plan, Progress};
@@ -36,14 +39,18 @@ async fn run(args: &Args) -> Result<Report> {
 
     let culprits = args.culprits(spec.validators)?;
     let faulty = culprits.as_ref().map_or(Vec::new(), Culprits::validators);
-    let mesh = start(args, &trace, &faulty, &scratch.path().join("mesh"), out.join("logs")).await?;
-    let first = mesh.next_whole_epoch();
-    let (player, mut meter) = (Player::new(&mesh, args.seed), Meter::default());
+    let shards = Shards::of(&trace, scratch.path().join("shared-trace"))?;
+    let folder = scratch.path().join("mesh");
+    let mesh = start(args, &trace, &faulty, shards.notice(), &folder, out.join("logs")).await?;
+    let first = mesh.next_whole_epoch_after(shards.notice());
+    let others = shards.start(args, &mesh, first, &record_dir)?;
+    let (player, mut meter) = (Player::new(&mesh, args.seed), Meter::new(others.process_ids()));
     let load = async {
         let plan = mesh.plan(trace.clone(), args.seed, first);
-        let plan = Plan { record: Some(record_dir.clone()), ..plan };
+        let plan = Plan { record: Some(record_dir.clone()), shard: shards.own(), ..plan };
         let (progress, anchored) = mpsc::channel(1024);
-        let load = async { tokio::join!(load::run(plan, progress), show(anchored, first, spec)).0 };
+        let own = async { tokio::join!(load::run(plan, progress), show(anchored, first, spec)).0 };
+        let load = async { tokio::try_join!(own, others.finish(&mesh)).map(drop) };
         tokio::select! {
             loaded = load => loaded?,
             never = meter.watch(&mesh, first) => match never {},
@@ -99,6 +106,7 @@ async fn start(
     args: &Args,
     trace: &Trace,
     faulty: &[usize],
+    notice: Duration,
     folder: &Path,
     logs: PathBuf,
 ) -> Result<Mesh> {
@@ -111,7 +119,8 @@ async fn start(
     );
     // The mesh starts up during epoch 0.
     let first = Epoch(1);
-    let network = Network::found(folder, spec, args.seed, || Mesh::genesis_ms(spec, first))?;
+    let start_ms = || Mesh::genesis_ms(spec, first) + notice.as_millis() as u64;
+    let network = Network::found(folder, spec, args.seed, start_ms)?;
     let liars = program.map(|program| Liars {
         program,
         validators: faulty.to_vec(),

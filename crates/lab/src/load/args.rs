@@ -1,7 +1,7 @@
 //! `tidemark load`.
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +12,8 @@ use tidemark_types::{Epoch, Genesis};
 use tokio::sync::mpsc;
 
 use super::{Plan, Progress, Shard};
+use crate::links::{Conditions, Links, RoundTrips};
+use crate::mesh::seen_from_regions;
 use crate::workload::{self, Trace, Workload};
 
 /// Enough to make and sign the first requests.
@@ -58,6 +60,10 @@ pub struct Args {
     /// Spread the requests over this many connections or more.
     #[arg(long, value_name = "N", default_value_t = 1)]
     connections: usize,
+    /// Delay the clients by this table of round trips, as `tidemark bench --rtt` does. It is for a
+    /// mesh on this machine.
+    #[arg(long, value_name = "FILE")]
+    rtt: Option<PathBuf>,
     /// How long a client keeps trying for a receipt.
     #[arg(long, value_name = "MS", default_value_t = Options::default().patience.as_millis() as u64)]
     patience_ms: u64,
@@ -81,7 +87,9 @@ impl Args {
             self.trace(None)?.save(folder)?;
         } else {
             rlimit::increase_nofile_limit(u64::MAX)?;
-            tokio::runtime::Runtime::new()?.block_on(play(self.plan()?))?;
+            let mut plan = self.plan()?;
+            let _links = self.rtt.as_deref().map(|table| delay(&mut plan, table)).transpose()?;
+            tokio::runtime::Runtime::new()?.block_on(play(plan))?;
             let (out, mesh) = (self.out.display(), self.mesh.display());
             eprintln!("Done. To check the record: tidemark audit {out} --mesh {mesh}");
         }
@@ -126,6 +134,15 @@ impl Args {
             ..plan
         })
     }
+}
+
+/// Sends each region's clients by links of their own, which last until the result is dropped.
+fn delay(plan: &mut Plan, table: &Path) -> Result<Links> {
+    let round_trips = RoundTrips::read(table)?;
+    let regions = round_trips.regions();
+    let links = Links::start(Conditions { round_trips, ..Default::default() })?;
+    plan.directories = seen_from_regions(&plan.directories[0], &links, regions)?;
+    Ok(links)
 }
 
 async fn play(plan: Plan) -> Result<()> {

@@ -10,11 +10,12 @@
 //! ```
 //!
 //! Real submitters have machines of their own, so one must not delay another here. A sender is a
-//! thread with its own connections, and opens more before any request has to wait for room. A
+//! thread with its own connections, and opens more before any request finds them full. A
 //! submitter that exceeds its quota is moved to senders that the others don't use. Every queue is
 //! bounded, which is what keeps the planner only a few seconds ahead.
 
 mod args;
+mod outcomes;
 mod planner;
 mod pool;
 mod reader;
@@ -31,7 +32,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub use args::Args;
-use futures_util::future::try_join_all;
 use tidemark_client::{Client, Directory, Options, unix_ms};
 use tidemark_types::api::BatchReply;
 use tidemark_types::{Epoch, Genesis, SubmitterId, ValidatorId};
@@ -43,18 +43,22 @@ use self::reader::{Reader, Seen};
 use self::recorder::Tally;
 use self::sender::Sender;
 use self::signer::Signer;
-use crate::record::{Manifest, SendLog};
+use crate::record::{Manifest, OutcomeWait, SendLog};
 use crate::workload::{Trace, submitter_key};
 
 /// A sending thread is not worth having for fewer submitters than this.
 const SUBMITTERS_PER_SENDER: u32 = 5000;
+/// The same for submitters with connections of their own, which all get their outcomes at once.
+const CONNECTED_SUBMITTERS_PER_SENDER: u32 = 2000;
 /// How far the planner runs ahead of the senders.
 const AHEAD_MS: u64 = 5_000;
 /// How far a flood may fall behind before the planner waits for it, and so delays the others.
 const FLOOD_BEHIND_MS: u64 = 60_000;
-/// The most connections that each kind of sender opens in all. Through a link, each takes three of
-/// the 20,000 sockets that a process may be limited to.
-const MOST_CONNECTIONS: usize = 2_500;
+/// The most connections that ordinary submitters share. Through a link, each takes three of the
+/// 20,000 sockets that a process may be limited to.
+const ORDINARY_CONNECTIONS: usize = 5_000;
+/// The same for those that flood.
+const FLOOD_CONNECTIONS: usize = 1_000;
 
 /// What to send, where and when.
 #[derive(Clone, Debug)]
@@ -120,7 +124,7 @@ impl Plan {
             seed,
             first_epoch,
             record: None,
-            shard: Shard { index: 0, count: 1, by_validator: false },
+            shard: Shard::first_of(1),
             connections: 1,
             patience: Options::default().patience,
             cores: all_cores() / 3,
@@ -157,8 +161,13 @@ impl Plan {
 
     /// Enough for a burst or a fan-out, which no average rate foretells.
     fn senders(&self) -> usize {
-        let most =
-            (self.trace.spec.submitters / self.shard.stride() / SUBMITTERS_PER_SENDER) as usize;
+        let spec = &self.trace.spec;
+        let each = if spec.await_outcomes {
+            CONNECTED_SUBMITTERS_PER_SENDER
+        } else {
+            SUBMITTERS_PER_SENDER
+        };
+        let most = (spec.submitters / self.shard.stride() / each) as usize;
         most.min(self.cores).max(1)
     }
 }
@@ -168,6 +177,11 @@ fn all_cores() -> usize {
 }
 
 impl Shard {
+    /// Shard 0 of `count`, which share the submitters evenly.
+    pub fn first_of(count: u32) -> Self {
+        Self { index: 0, count, by_validator: false }
+    }
+
     /// How far apart its submitters are. One validator's clients may be any of them, or all.
     fn stride(self) -> u32 {
         if self.by_validator { 1 } else { self.count }
@@ -207,14 +221,14 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
     let tally = Arc::new(Tally::default());
     let reader = Reader::new(&plan, &client);
     let load = async {
-        send_all(&plan, &client, &tally).await?;
+        let outcome_waits = send_all(&plan, &client, &tally).await?;
         reader.wait_until(tally.owed_until().max(plan.measured().end)).await;
-        anyhow::Ok(())
+        anyhow::Ok(outcome_waits)
     };
-    tokio::select! {
+    let outcome_waits = tokio::select! {
         finished = load => finished?,
         never = reader.run(&tally, &progress) => match never {},
-    }
+    };
 
     let Some(folder) = &plan.record else { return Ok(()) };
     let Seen { anchored, reports, recoveries } = reader.into_seen();
@@ -225,13 +239,18 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
         anchored,
         reports,
         recoveries,
+        outcome_waits,
         ended_ms: unix_ms(),
     };
     manifest.save(folder, plan.shard.index)
 }
 
 /// Runs the threads until every request has had its answer.
-async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<Tally>) -> Result<()> {
+async fn send_all(
+    plan: &Arc<Plan>,
+    client: &Client,
+    tally: &Arc<Tally>,
+) -> Result<Vec<OutcomeWait>> {
     let log = plan.record.as_ref().map(|folder| SendLog::create(folder, plan.shard.index));
     let (log, tally) = (log.transpose()?, tally.clone());
     let (to_recorder, finished) = mpsc::channel(recorder::BACKLOG);
@@ -240,25 +259,29 @@ async fn send_all(plan: &Arc<Plan>, client: &Client, tally: &Arc<Tally>) -> Resu
 
     let signer = Arc::new(Signer::new(plan.genesis.clone(), plan.seed));
     let pools = plan.senders() * plan.directories.len();
-    let most_clients = MOST_CONNECTIONS / (pools * plan.genesis.committee().size());
     let mut queues = Vec::new();
-    for queue_ms in [AHEAD_MS, AHEAD_MS + FLOOD_BEHIND_MS] {
+    let ordinary = (AHEAD_MS, ORDINARY_CONNECTIONS);
+    let flooding = (AHEAD_MS + FLOOD_BEHIND_MS, FLOOD_CONNECTIONS);
+    for (queue_ms, connections) in [ordinary, flooding] {
+        let most_clients = connections / (pools * plan.genesis.committee().size());
         for _ in 0..plan.senders() {
             let (queue, slices) = mpsc::channel((queue_ms / planner::SLICE_MS) as usize);
             queues.push(queue);
             let pool = |directory| Pool::new(client, directory, most_clients);
             let pools = plan.directories.iter().map(pool).collect::<Result<_>>()?;
-            let sender = Sender { signer: signer.clone(), pools, recorder: to_recorder.clone() };
+            let sender = Sender {
+                signer: signer.clone(),
+                pools,
+                await_outcomes: plan.trace.spec.await_outcomes,
+                recorder: to_recorder.clone(),
+            };
             sender.spawn(slices, stopped.clone())?;
         }
     }
     drop(to_recorder);
 
     let planning = plan.clone();
-    let threads = [
-        spawn_blocking(move || planner::run(&planning, &queues)),
-        spawn_blocking(move || recorder::run(finished, log, &tally)),
-    ];
-    try_join_all(threads.map(|thread| async { thread.await? })).await?;
-    Ok(())
+    let planner = spawn_blocking(move || planner::run(&planning, &queues));
+    let recorder = spawn_blocking(move || recorder::run(finished, log, &tally));
+    Ok(tokio::try_join!(async { planner.await? }, async { recorder.await? })?.1)
 }

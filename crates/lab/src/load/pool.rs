@@ -1,11 +1,11 @@
-//! Connections that submitters share, and that multiply before anyone has to wait for room on one.
+//! Connections that submitters share, and that multiply before anyone finds one full.
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use tidemark_client::{Client, Directory};
 
-/// Well under the number of unanswered requests past which a client holds new ones back.
+/// Well under the number of unanswered requests past which a client takes a validator to be hung.
 const REQUESTS_PER_CLIENT: usize = 512;
 
 /// Clients of one mesh, each with its own connections. A request holds its client's `Arc` until it
@@ -32,9 +32,16 @@ impl Pool {
         {
             return idlest.clone();
         }
-        let added = Arc::new(idlest.sibling(&self.directory).expect("this directory has served"));
+        let added = self.private_client();
         self.clients.push(added.clone());
         added
+    }
+
+    /// A client whose connections the pool gives to nobody else.
+    pub(super) fn private_client(&self) -> Arc<Client> {
+        Arc::new(
+            self.clients[0].sibling(&self.directory).expect("this directory has served before"),
+        )
     }
 }
 

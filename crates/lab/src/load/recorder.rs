@@ -8,12 +8,20 @@ use anyhow::Result;
 use tidemark_types::Epoch;
 use tokio::sync::mpsc::{Receiver, error::TryRecvError};
 
-use crate::record::{Outcome, SendLog, Sent};
+use crate::record::{Outcome, OutcomeWait, SendLog, Sent};
 
 /// How many finished requests may wait to be recorded.
 pub(super) const BACKLOG: usize = 1 << 16;
 /// Looking now and then spares each request the cost of waking this thread.
 const NAP: Duration = Duration::from_millis(20);
+
+/// What a sender has to tell of one request.
+pub(super) enum Finished {
+    /// Each of its submissions has a receipt, or will get none.
+    Sends(Vec<Sent>),
+    /// Its submitter has stopped waiting for their outcomes.
+    Wait(OutcomeWait),
+}
 
 /// Running totals of the sends that have finished.
 #[derive(Default)]
@@ -39,21 +47,26 @@ impl Tally {
     }
 }
 
+/// Runs until the senders have ended, and returns the waits for outcomes if a record is kept.
 pub(super) fn run(
-    mut finished: Receiver<Vec<Sent>>,
+    mut finished: Receiver<Finished>,
     mut log: Option<SendLog>,
     tally: &Tally,
-) -> Result<()> {
+) -> Result<Vec<OutcomeWait>> {
+    let mut waits = Vec::new();
     loop {
         match finished.try_recv() {
-            Ok(sends) => {
+            Ok(Finished::Sends(sends)) => {
                 for sent in sends {
                     tally.add(&sent);
                     log.as_mut().map_or(Ok(()), |log| log.append(&sent))?;
                 }
             }
+            Ok(Finished::Wait(wait)) => waits.extend(log.is_some().then_some(wait)),
             Err(TryRecvError::Empty) => sleep(NAP),
-            Err(TryRecvError::Disconnected) => return log.map_or(Ok(()), SendLog::finish),
+            Err(TryRecvError::Disconnected) => {
+                return log.map_or(Ok(()), SendLog::finish).map(|()| waits);
+            }
         }
     }
 }

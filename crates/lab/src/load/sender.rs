@@ -13,8 +13,10 @@ use tidemark_types::{Receipt, Submission, SubmitterId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
+use super::outcomes;
 use super::planner::Request;
 use super::pool::Pool;
+use super::recorder::Finished;
 use super::signer::Signer;
 use crate::record::{Outcome, Sent};
 
@@ -22,7 +24,17 @@ pub(super) struct Sender {
     pub signer: Arc<Signer>,
     /// The connections of each region's clients.
     pub pools: Vec<Pool>,
-    pub recorder: mpsc::Sender<Vec<Sent>>,
+    /// Whether each submitter has its own connections instead, and waits for its outcomes.
+    pub await_outcomes: bool,
+    pub recorder: mpsc::Sender<Finished>,
+}
+
+/// What one submitter keeps between its requests.
+#[derive(Default)]
+struct Submitter {
+    /// What it, and nobody else, has learned of the validators.
+    suspects: Arc<Suspects>,
+    own_client: Option<Arc<Client>>,
 }
 
 impl Sender {
@@ -40,15 +52,14 @@ impl Sender {
     }
 
     async fn send_on_schedule(mut self, mut slices: mpsc::Receiver<Vec<Request>>) {
-        // What each submitter, and nobody else, has learned of the validators.
-        let mut learned = HashMap::<SubmitterId, Arc<Suspects>>::default();
+        let mut submitters = HashMap::<SubmitterId, Submitter>::default();
         while let Some(slice) = slices.recv().await {
             let claims: Vec<_> = slice.iter().flat_map(|it| &it.claims).copied().collect();
             let mut signed = self.signer.sign(&claims).into_iter();
             for request in slice {
                 let submissions = signed.by_ref().take(request.claims.len()).collect();
-                let suspects = learned.entry(request.submitter).or_default().clone();
-                self.send_when_due(request, submissions, suspects).await;
+                let submitter = submitters.entry(request.submitter).or_default();
+                self.send_when_due(request, submissions, submitter).await;
             }
         }
     }
@@ -57,23 +68,35 @@ impl Sender {
         &mut self,
         request: Request,
         submissions: Vec<Submission>,
-        suspects: Arc<Suspects>,
+        submitter: &mut Submitter,
     ) {
         let due = instant_of(request.at_ms);
         if due > Instant::now() {
             sleep_until(due).await;
         }
         let region = request.first.index() % self.pools.len();
-        let (client, recorder) = (self.pools[region].client(), self.recorder.clone());
+        let (pool, await_outcomes) = (&mut self.pools[region], self.await_outcomes);
+        let client = match &mut submitter.own_client {
+            own if await_outcomes => own.get_or_insert_with(|| pool.private_client()).clone(),
+            _ => pool.client(),
+        };
+        let (suspects, recorder) = (submitter.suspects.clone(), self.recorder.clone());
         tokio::spawn(async move {
-            let sends = send(client, &request, &submissions, &suspects, due).await;
-            recorder.send(sends).await.is_ok()
+            let sends = send(&client, &request, &submissions, &suspects, due).await;
+            let awaited = if await_outcomes { sends.clone() } else { Vec::new() };
+            recorder.send(Finished::Sends(sends)).await.ok()?;
+            if await_outcomes {
+                // Boxed, or every request of every load would have room for this wait.
+                let wait = Box::pin(outcomes::wait(&client, &awaited)).await?;
+                recorder.send(Finished::Wait(wait)).await.ok()?;
+            }
+            Some(())
         });
     }
 }
 
 async fn send(
-    client: Arc<Client>,
+    client: &Client,
     request: &Request,
     submissions: &[Submission],
     suspects: &Suspects,

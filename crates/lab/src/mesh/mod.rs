@@ -10,6 +10,7 @@ mod wiring;
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
+use std::fmt::Display;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
@@ -27,6 +28,7 @@ pub use self::liar::Liars;
 pub use self::network::{Addresses, Network, Node, SPARE_SUBMITTERS};
 pub use self::ports::Ports;
 pub use self::process::{Process, Tether};
+pub(crate) use self::wiring::seen_from_regions;
 use crate::links::{Conditions, Links};
 use crate::load::Plan;
 use crate::workload::{Spec, Trace};
@@ -137,7 +139,12 @@ impl Mesh {
 
     /// The first epoch that a load generator started now can fill from its beginning.
     pub fn next_whole_epoch(&self) -> Epoch {
-        self.network.genesis.epoch_at(unix_ms() + NOTICE_MS).next()
+        self.next_whole_epoch_after(Duration::ZERO)
+    }
+
+    /// The same for a load generator that takes this much longer to start.
+    pub fn next_whole_epoch_after(&self, delay: Duration) -> Epoch {
+        self.network.genesis.epoch_at(unix_ms() + NOTICE_MS + delay.as_millis() as u64).next()
     }
 
     /// A client that no link delays.
@@ -184,6 +191,11 @@ impl Mesh {
         }
         let process = self.tether.spawn(&mut command, &self.log(node));
         process.with_context(|| format!("can't start {node}"))
+    }
+
+    /// Starts some other program, with a log of this name, that ends when the mesh does at the latest.
+    pub(crate) fn run_beside(&self, name: &str, command: &mut Command) -> Result<Process> {
+        self.tether.spawn(command, &self.log(name)).with_context(|| format!("can't start {name}"))
     }
 
     /// Ends these processes together and without warning, if they are running.
@@ -258,12 +270,13 @@ impl Mesh {
         response.error_for_status()?.text().await
     }
 
-    fn log(&self, node: Node) -> PathBuf {
-        self.setup.logs.join(format!("{node}.log"))
+    fn log(&self, name: impl Display) -> PathBuf {
+        self.setup.logs.join(format!("{name}.log"))
     }
 
-    fn last_words(&self, node: Node) -> String {
-        let log = fs::read_to_string(self.log(node)).unwrap_or_default();
+    /// The end of the log with this name.
+    pub(crate) fn last_words(&self, name: impl Display) -> String {
+        let log = fs::read_to_string(self.log(name)).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(3)..].join(" | ")
     }

@@ -9,6 +9,8 @@ use super::network::{Addresses, Network, url};
 use super::ports::Ports;
 use crate::links::{Conditions, Links, Place};
 
+const NO_LINK: &str = "can't open a link; is the limit on open files too low?";
+
 pub(super) struct Wiring {
     pub directory: Directory,
     pub regions: Vec<Directory>,
@@ -24,7 +26,7 @@ pub(super) fn wire(
     let links = conditions.map(Links::start).transpose()?;
     let route = |from, to, target: SocketAddr| -> Result<String> {
         let address = links.as_ref().map_or(Ok(target), |links| links.route(from, to, target));
-        Ok(address.context("can't open a link; is the limit on open files too low?")?.to_string())
+        Ok(address.context(NO_LINK)?.to_string())
     };
     let validators = 0..network.size();
 
@@ -44,12 +46,29 @@ pub(super) fn wire(
 
     let apis: Vec<_> = validators.clone().map(|index| ports.api(index).to_string()).collect();
     let directory = network.publish(&apis, &ports.anchor().to_string())?;
-    // The reader of the anchor log sits beside it, so only the way to the validators differs.
-    let seen_from = |region| {
-        let reach = |to| route(Place::Clients(region), Place::Validator(to), ports.api(to));
-        let validators = validators.clone().map(|to| reach(to).map(url)).collect::<Result<_>>()?;
-        Ok(Directory { validators, ..directory.clone() })
+    let regions = match &links {
+        Some(links) => seen_from_regions(&directory, links, regions)?,
+        None => vec![directory.clone()],
     };
-    let regions = (0..regions).map(seen_from).collect::<Result<_>>()?;
     Ok(Wiring { directory, regions, links })
+}
+
+/// Opens a link from each region's clients to each validator, and gives each region's way in. The
+/// reader of the anchor log sits beside it, so only the way to the validators differs.
+pub(crate) fn seen_from_regions(
+    directory: &Directory,
+    links: &Links,
+    regions: usize,
+) -> Result<Vec<Directory>> {
+    let seen_from = |region| {
+        let reach = |(index, base): (usize, &String)| {
+            let target = base.strip_prefix("http://").and_then(|address| address.parse().ok());
+            let target = target.with_context(|| format!("a link can't lead to {base}"))?;
+            let near_end = links.route(Place::Clients(region), Place::Validator(index), target);
+            Ok(url(near_end.context(NO_LINK)?))
+        };
+        let validators = directory.validators.iter().enumerate().map(reach);
+        Ok(Directory { validators: validators.collect::<Result<_>>()?, ..directory.clone() })
+    };
+    (0..regions).map(seen_from).collect()
 }

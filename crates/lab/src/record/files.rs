@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidemark_types::{Epoch, FinalBatch, Genesis, Hash, files};
 
-use super::{Batch, Conditions, Record, Recovery, Report, Sent, Sighting};
+use super::{Batch, Conditions, OutcomeWait, Record, Recovery, Report, Sent, Sighting};
 
 const GENESIS: &str = "genesis.json";
 const BATCHES: &str = "batches.bin";
@@ -36,6 +36,8 @@ pub(crate) struct Manifest {
     pub anchored: Vec<Sighting>,
     pub reports: Vec<Report>,
     pub recoveries: Vec<Recovery>,
+    #[serde(default)]
+    pub outcome_waits: Vec<OutcomeWait>,
     pub ended_ms: u64,
 }
 
@@ -113,18 +115,20 @@ impl Record {
             mut reports,
             recoveries,
             ended_ms,
+            ..
         } = Manifest::open(folders, 0)?;
         let genesis_path = find(folders, GENESIS).context("the batches have not been collected")?;
         let genesis = Arc::new(files::read_genesis(&genesis_path)?);
         ensure!(genesis.hash() == hash, "the batches were collected from another mesh");
 
-        let mut sends = Vec::new();
+        let (mut sends, mut outcome_waits) = (Vec::new(), Vec::new());
         for shard in 0..shards {
             let other = Manifest::open(folders, shard)?;
             let same_run =
                 (other.genesis, other.shards, &other.measured) == (hash, shards, &measured);
             ensure!(same_run, "shard {shard} is from another run than shard 0");
             SendLog::read(folders, shard, &mut sends)?;
+            outcome_waits.extend(other.outcome_waits);
         }
         reports.extend(read_json::<Vec<Report>>(&find(folders, REPORTS)?)?);
 
@@ -138,6 +142,7 @@ impl Record {
             genesis,
             measured,
             sends,
+            outcome_waits,
             anchored,
             reports,
             recoveries,

@@ -30,6 +30,8 @@ pub struct Record {
     pub measured: Range<Epoch>,
     /// Every submission sent, in any order.
     pub sends: Vec<Sent>,
+    /// Each request's wait for its outcomes, if submitters waited for them.
+    pub outcome_waits: Vec<OutcomeWait>,
     /// What a reader following the anchor log was given, in order of arrival.
     pub anchored: Vec<Sighting>,
     /// What validators said of single epochs, during the run and after it.
@@ -75,6 +77,19 @@ pub enum Outcome {
     Refused(RefusalCode),
     /// No validator gave a usable answer.
     Unanswered,
+}
+
+/// How the wait ended for the outcomes of the receipted submissions in one request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OutcomeWait {
+    /// The submitter held them all, verified.
+    Held {
+        /// How long after the cutoff of the batch that settled them.
+        after_ms: i64,
+    },
+    /// No validator proved them in time.
+    GaveUp,
 }
 
 /// A batch's header, as somebody served it.

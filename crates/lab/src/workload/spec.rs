@@ -16,6 +16,8 @@ pub enum Workload {
     Tenfold,
     /// Quarry, with a quarter of each epoch sent in its last 200 ms.
     Cutoff,
+    /// Quarry, where each submitter has its own connection and waits for its verified outcomes.
+    Outcomes,
 }
 
 impl Workload {
@@ -27,6 +29,7 @@ impl Workload {
             Self::Fanout => ("fanout", 1),
             Self::Tenfold => ("tenfold", 10),
             Self::Cutoff => ("cutoff", 1),
+            Self::Outcomes => ("outcomes", 1),
         };
         Spec {
             name: name.to_owned(),
@@ -35,6 +38,7 @@ impl Workload {
             projects: 2_000 * size,
             epochs,
             epoch_ms: 12_000,
+            await_outcomes: self == Self::Outcomes,
             faults: Vec::new(),
         }
     }
@@ -55,6 +59,9 @@ pub struct Spec {
     pub epochs: u64,
     /// The length of an epoch.
     pub epoch_ms: u64,
+    /// Whether each submitter has its own connections, and waits for the outcome of all it sends.
+    #[serde(default)]
+    pub await_outcomes: bool,
     /// What to do to the mesh, timed from the start of the trace's epoch 0.
     #[serde(default)]
     pub faults: Vec<Fault>,

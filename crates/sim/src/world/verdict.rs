@@ -23,6 +23,7 @@ pub(super) fn blank_record(scenario: &Scenario, founding: &Founding) -> Record {
         genesis: founding.genesis.clone(),
         measured: Epoch(0)..last_errand.next(),
         sends: Vec::new(),
+        outcome_waits: Vec::new(),
         anchored: Vec::new(),
         reports: Vec::new(),
         recoveries: Vec::new(),

@@ -25,6 +25,20 @@ fn a_sound_mesh_around_the_world_is_quiet_and_sends_each_submission_once_to_each
 }
 
 #[test]
+fn submitters_with_connections_of_their_own_all_get_verified_outcomes_soon_after_the_cutoff() {
+    let mut scenario = Scenario::calm("outcomes", 2);
+    // Just enough of them for the load to need a second process.
+    (scenario.spec.submitters, scenario.spec.epoch_ms) = (1_300, 12_000);
+    scenario.spec.await_outcomes = true;
+    let run = scenario.run(&["--rtt", WORLD]);
+    run.assert_all_but_a_thousandth_receipted();
+    assert!(run.record.outcome_waits.len() >= 2 * 1_300);
+    assert_eq!(run.figure("/outcomes_missed"), 0.0);
+    assert!((140.0..3_000.0).contains(&run.figure("/outcome_ms/p50")));
+    assert!(run.figure("/outcome_ms/max") < 12_000.0);
+}
+
+#[test]
 fn a_cut_off_minority_stops_nobody_and_catches_up() {
     let run = Scenario::scripted("minority-cut-off", 9).run(&[]);
     run.assert_all_but_a_thousandth_receipted();

@@ -2,6 +2,7 @@ use tidemark_types::{RefusalCode, ValidatorSet};
 
 use super::*;
 use crate::audit::{Spread, figures};
+use crate::record::OutcomeWait;
 
 fn refused(claim: Claim, at_ms: u64, code: RefusalCode) -> Sent {
     Sent { outcome: Outcome::Refused(code), ..receipted(claim, at_ms) }
@@ -85,6 +86,15 @@ fn the_report_says_when_the_load_ran_late_for_more_than_a_few_submitters() {
     let figures = figures(&record);
     assert!(figures.load_too_late);
     assert!(figures.to_string().contains("THE LOAD RAN TOO LATE TO TRUST in 1 of 10 epochs"));
+}
+
+#[test]
+fn submitters_that_gave_up_on_their_outcomes_are_counted_beside_the_waits() {
+    let mut record = honest();
+    assert_eq!(figures(&record).outcome_ms, None);
+    record.outcome_waits = vec![OutcomeWait::Held { after_ms: 800 }, OutcomeWait::GaveUp];
+    let figures = figures(&record);
+    assert_eq!((figures.outcome_ms.unwrap().max, figures.outcomes_missed), (800.0, 1));
 }
 
 #[test]

@@ -79,6 +79,7 @@ fn honest() -> Record {
         genesis: genesis.clone(),
         measured: Epoch(0)..Epoch(EPOCHS),
         sends: Vec::new(),
+        outcome_waits: Vec::new(),
         anchored: Vec::new(),
         reports: Vec::new(),
         recoveries: Vec::new(),
