@@ -20,8 +20,9 @@ use tidemark_types::{Charter, Committee, Genesis, GenesisError, Limits, Member, 
 
 use crate::workload::{self, Spec};
 
-/// Registered after the workload's submitters, for people and liars to sign with.
-pub const SPARE_SUBMITTERS: u32 = 16;
+/// Registered after the workload's submitters, for people and liars to sign with. Their quotas
+/// add up to one submission for each parcel that a lane may have, so liars can try to fill lanes.
+pub const SPARE_SUBMITTERS: u32 = 32;
 
 const GENESIS_FILE: &str = "genesis.json";
 

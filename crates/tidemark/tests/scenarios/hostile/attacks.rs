@@ -19,7 +19,7 @@ const CONNECTIONS: usize = 8;
 /// Together, more full requests than a validator's desk has room for.
 const REQUESTS: usize = 256;
 /// The attackers hold the first so many of the spare keys.
-pub const HOSTILE_KEYS: u32 = 5;
+const HOSTILE_KEYS: u32 = 5;
 pub const CROWD: usize = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_client::unix_ms;
-use tidemark_lab::mesh::SPARE_SUBMITTERS;
 use tidemark_lab::workload::{DEFAULT_SEED, content_hash, submitter_key};
 use tidemark_types::api::{SubmitReply, SubmitRequest};
 use tidemark_types::{Claim, Genesis, ProjectId, SubmitterId};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::attacks::HOSTILE_KEYS;
+/// They hold the last so many of the spare keys, and the attackers the first few.
+const KEYS: u32 = 11;
 
 /// Asks one validator twenty times a second, and never another. Gives each wait for receipts in
 /// milliseconds, which is the most there is if none came.
@@ -26,7 +26,7 @@ pub async fn ask(
     let http = http.local_address(Some(from.into())).build().unwrap();
     let mut requests = JoinSet::new();
     while unix_ms() < until_ms {
-        let key = requests.len() as u32 % (SPARE_SUBMITTERS - HOSTILE_KEYS);
+        let key = requests.len() as u32 % KEYS;
         let submitter = SubmitterId(genesis.charter().submitters.len() as u32 - 1 - key);
         let (project, epoch) = (ProjectId(0), genesis.epoch_at(unix_ms()));
         let sign = |_| {
