@@ -9,6 +9,7 @@ won, and our wrong guesses.
 | [lanes.md](lanes.md) | lanes against flooding, and clients that send to many |
 | [receipts.md](receipts.md) | receipts in one round trip |
 | [common-subset.md](common-subset.md) | "vote on each" against "pick one" |
+| [favourite.md](favourite.md) | who proposes the subset, and what liars can do about it |
 | [open-epochs.md](open-epochs.md) | a bounded backlog, gaps, and validators that forget |
 | [libraries.md](libraries.md) | what we did not write |
 | [storage.md](storage.md) | our own journal against a key-value store |

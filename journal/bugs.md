@@ -112,3 +112,12 @@ What was wrong, how it was found, and what changed.
   the damaged ones. If every later mark is lost too, rot still looks like a torn end, and peers refill what is cut.
 - **A genesis could set limits that the documents called unsafe** (review), and the defaults did so above 420,000 submitters.
   Such a genesis is now refused, and the default lane shrinks to keep a batch under 4 GiB.
+- **A favourite that showed its pick to only nine honest validators cost 1.8 s every epoch** (review). The pick was
+  passed on before the others could tell that it had won, so they dropped it and waited for a repeat. A pick that is
+  passed on is now kept, and the favourite's is passed on as soon as it is echoed.
+- **False hints made a liar the favourite after 29 of 30 batches** (review). A hint now reports only the last
+  favourite's lag, and the order goes by [handicaps](favourite.md).
+- **Liars could split the vote on an honest favourite, for epochs of up to 5 s** (a search of the subset's model), by
+  hurrying the other picks along. Votes against a reachable peer's pick now wait for a clock.
+- **The subset's latency limits held for 16 draws and not for 400** (review): 1,085 ms against 800, and 2,866 against
+  2,000. The patience and the new order of coins cured both, and the tests now make 400 draws.

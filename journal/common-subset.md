@@ -1,5 +1,7 @@
 # The common subset: pick one, and let the signature be the vote
 
+The order, the coins and the figures below have changed since: see [favourite.md](favourite.md).
+
 ## The problem
 
 The main number is the lag of the slowest epochs, with 8 of 25 validators faulty. On

@@ -147,9 +147,9 @@ impl Liar {
                     tips: GENESIS.committee().members().zip(tips).map(tip).collect(),
                     clock: Epoch(clock),
                     hint: Hint {
-                        favourite: Some(ValidatorId(clock % 8)),
-                        lag_ms: u32::from(clock) << 24,
-                        distance_ms: u32::from(clock) << 24,
+                        favourite: Some(ValidatorId(clock as u8 % 8)),
+                        lag_ms: (clock >> 8) as u32,
+                        distance_ms: (clock >> 32) as u32,
                     },
                     evidence: Vec::new(),
                 };

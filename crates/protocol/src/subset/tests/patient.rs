@@ -25,15 +25,6 @@ enum Strategy {
     Squat,
 }
 
-/// Rules for the order that lost to the real one.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Rule {
-    Handicaps,
-    HandicapsWithoutTurns,
-    SlowGoLast,
-    Rotation,
-}
-
 struct Attacker {
     founders: Founders,
     liars: ValidatorSet,
@@ -75,7 +66,7 @@ impl Attacker {
     }
 
     /// Plays from genesis, and returns each epoch's lag.
-    fn lags(&self, rule: Rule, strategy: Strategy) -> Vec<Time> {
+    fn lags(&self, strategy: Strategy) -> Vec<Time> {
         let Self { founders, liars, .. } = self;
         let committee = founders.genesis.committee();
         let (world, honest) = (World::new(committee), committee.everyone() - *liars);
@@ -90,19 +81,7 @@ impl Attacker {
             let played = Plot::play(founders, Epoch(epoch), &order.validators, *liars, plan);
             let hint = |(owner, _): &(_, _)| last.as_ref().map(|it| self.hint(&world, *owner, it));
             let hints = played.outcome.digests.iter().map(hint).map(Option::unwrap_or_default);
-            let next = played.outcome.next_order(order.clone(), &Vec::from_iter(hints), committee);
-            match rule {
-                Rule::Handicaps => order = next,
-                Rule::HandicapsWithoutTurns => {
-                    order = next;
-                    let handicaps_ms = &order.handicaps_ms;
-                    order
-                        .validators
-                        .sort_by_key(|it| (handicaps_ms[it.index()], *it != played.favourite));
-                }
-                Rule::SlowGoLast => order.validators = next.validators,
-                Rule::Rotation => order.validators.rotate_left(1),
-            }
+            order = played.outcome.next_order(order.clone(), &Vec::from_iter(hints), committee);
             last.insert(played).lag
         };
         (0..EPOCHS).map(play).collect()
@@ -140,24 +119,18 @@ fn rehearse(
 
 fn check(liars: [u8; 8]) {
     let attacker = Attacker::new(liars);
-    let rules = [Rule::Handicaps, Rule::HandicapsWithoutTurns, Rule::SlowGoLast, Rule::Rotation];
-    let runs = Vec::from_iter(
-        rules.into_iter().flat_map(|rule| [(rule, Strategy::Burn), (rule, Strategy::Squat)]),
-    );
-    let lags = in_parallel(&runs, |(rule, strategy)| attacker.lags(*rule, *strategy));
-    for (run, lags) in runs.iter().zip(&lags) {
-        let ((median, worst), (early, _)) = (median_and_worst(lags), median_and_worst(&lags[..25]));
-        let slow = |ms| lags.iter().filter(|lag| **lag > ms).count();
+    in_parallel(&[Strategy::Burn, Strategy::Squat], |strategy| {
+        let lags = attacker.lags(*strategy);
+        let ((median, worst), (early, _)) =
+            (median_and_worst(&lags), median_and_worst(&lags[..25]));
+        let slow = lags.iter().filter(|lag| **lag > 2000).count();
         println!(
-            "liars {liars:?}, {run:?}: median {median} ms ({early} in the first 25), worst {worst} ms, \
-             {} epochs over 2 s, {} over 3 s",
-            slow(2000),
-            slow(3000)
+            "liars {liars:?}, {strategy:?}: median {median} ms ({early} in the first 25 epochs), \
+             worst {worst} ms, {slow} epochs over 2 s"
         );
-    }
-    for lags in &lags[..2] {
-        assert!(median_and_worst(lags).0 <= 1250);
-    }
+        // How slow the slowest epoch is depends on the coins. How many are slow depends on the order.
+        assert!(median <= 1250 && slow < 25);
+    });
 }
 
 #[test]

@@ -1,0 +1,69 @@
+# The favourite: judge it by the lag, and don't let liars hurry the vote
+
+## The problem
+
+A review found two attacks on the first rule, under which f+1 hints could call any validator tardy. A favourite
+that showed its pick to only nine honest validators made every epoch take 1.8 s, and kept its seat, since only
+eight saw it late. And eight liars with one misled honest validator could send anybody to the back: a liar was
+the favourite after 29 of 30 batches. The aim was a median lag of at most 1.25 s and no epoch over 3 s, with any
+8 of 25 lying, and no loss when nothing is wrong.
+
+## How it was measured
+
+`subset/tests/plot.rs` has liars who hear every message as it is sent, and whose own arrive when they like. They
+choose when and to whom to show a pick or a digest, whom to vouch to, whether to hurry the other picks along, and
+how to vote in each round. In `patient.rs` they rehearse 60 plans against each favourite, and then play 300 epochs.
+An honest favourite always meets their worst plan. A lying one either *burns* its seat, by being as slow as it
+can, or *squats*, by being as slow as it can without losing it. Figures are milliseconds from cutoff to anchor
+log on `data/world-rtt.csv`, with no payloads and no CPU time. Eight crashes cost 666 there.
+
+## First, the attacks had to be cheaper
+
+That attacker showed that no order could have met the aim, because it did not need the seat. The other picks were
+the favourite's only timer, and liars can run that timer fast: with their help a rival needs nine honest votes at
+each step, and the favourite needs all seventeen. So they could split the vote on an *honest* favourite.
+
+| change | an honest favourite under attack | a lying favourite, at worst |
+|---|---|---|
+| none but passing on the favourite's pick | 2,572 to 5,461 | 4,140 |
+| a patience by the clock, before any vote against a pick | 998 and 1,065 in the best two regions | 5,687 |
+| coins 1, 0, 1 and then real, 1, 0 over and over | | 3,365 |
+| coins 1, 0, real over and over | | 3,414 |
+| the share sent with CONF, and not a step later | | 3,054 |
+
+The first row is the worst of 200 plans with one set of coins. The others replay the worst plan for each of eight
+favourites with eight other sets. The patience was being varied too, between 1.0 and 1.35 s, so small differences
+mean little. Most of the old tail was a united mesh waiting for a real coin to match, which two fixed rounds now
+do at once. Sending the share early is sound only if the coin needs a quorum of shares, which the ceremony
+always made it, and which is now checked.
+
+The patience is a trade. At 1.1 s it left favourites in six regions of eight open to a split vote, and let a
+merely slow one split it by accident (2,359, against a limit of 2,000). At 1.3 s a liar's worst epoch is that much longer.
+
+## Then the order
+
+Commit `effaa23` holds the rivals, in `patient.rs`. Each cell is the median of 300 epochs under the worse of the
+two strategies, and how many epochs took over 2 s. Fetching a liar's digest and its parcels took two round trips.
+
+| rule | liars in every region | liars 0 to 7 | liars in the best places |
+|---|---|---|---|
+| everyone in rotation | 1,333; 132 | 1,369; 132 | 2,083; 156 |
+| a slow favourite goes last | 1,070; 59 | 1,099; 74 | 2,182; 160 |
+| handicaps, and the first two always take turns | 1,030; 11 | 1,030; 11 | 1,254; 13 |
+| handicaps, and no turns | 998; 14 | 966; 15 | 1,214; 23 |
+| **handicaps, and turns between equals** | 998; 13 | 966; 12 | 1,214; 14 |
+
+A queue forgets: liars make each honest favourite slow, and so come round again. Handicaps remember who was least
+slow. They also need no threshold that is right under every load, and have no baseline that a favourite can creep
+upward, since it is held against what *others* did. The fair lag only saves a sound mesh from trying everyone.
+The price is four bytes a validator in each header.
+
+## Wrong guesses
+
+- *The order is the problem.* It was the smaller half.
+- *An estimate should take the coin's value whenever that is accepted.* It is safe, and it changed nothing: liars
+  only moved the moment at which they let the value be accepted.
+- *A favourite should prefer digests that others are known to hold.* Not built. Learning that takes a step in every
+  epoch, and eight liars with a few dupes can vouch for anything.
+- *Liars' distances can be ignored.* They can make honest ones anything between the ninth and the seventeenth
+  nearest peer, and do so to suit themselves. That is why a handicap is a lag, and not an excess over the fair lag.
