@@ -44,6 +44,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} and {{ $labels.peer }} do not hear each other."
 
+      - alert: TidemarkLinkBehind
+        expr: min_over_time(tidemark_peer_backlog_bytes[2m]) > 65536
+        labels: { severity: warning }
+        annotations:
+          summary: "The link from {{ $labels.instance }} to {{ $labels.peer }} cannot keep up."
+
       - alert: TidemarkRecovering
         expr: tidemark_state{state="recovering"} == 1
         labels: { severity: warning }

@@ -9,7 +9,7 @@ We write the protocol, and take the rest from others.
 | coin and ceremony | `commonware-cryptography` | threshold BLS with a ceremony that has no dealer: [ceremony.md](ceremony.md) |
 | encoding | `borsh` | one encoding for each value, derived, and a page of code in any language |
 | hash | `sha2` | the processor does it, and every client language has it |
-| peers | `tokio`, `rustls` | TCP and TLS 1.3, with keys pinned by the genesis |
+| peers | `quinn`, `rustls`, `tokio` | QUIC and TLS 1.3, with keys pinned by the genesis ([transport.md](transport.md)) |
 | API | `axum`, `utoipa` | the OpenAPI description comes from the handlers |
 | store | our own | the one exception: [storage.md](storage.md) |
 | common subset | our own | `hbbft` is unmaintained and keeps nothing on disk; the maintained BFT libraries are logs, not common subsets |

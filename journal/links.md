@@ -19,6 +19,9 @@ Bytes cost little beside messages, and fewer threads are as true for less, so th
 eight cores. Timers tick in whole milliseconds. That is not corrected for: a link is never early, and
 errs against the mesh. Links lose nothing and have no limit on bandwidth but an 8 MiB window.
 
+Since validators [moved to QUIC](transport.md), the links between them carry UDP, and a cut loses its
+packets. The table above is from before that. Links to clients and the anchor log are still TCP.
+
 **Processes** join a group whose leader is a shell that waits on a pipe from the benchmark, and then
 kills the group. The kernel closes the pipe however the benchmark ends. Linux's parent-death signal
 would have taken `unsafe`.

@@ -1,82 +1,86 @@
-"""A process that carries validators' connections to each other, and cuts or slows them when told to.
+"""A process that carries validators' packets to each other, and cuts or slows them when told to.
 
 It reads JSON lines and answers each. The first lists its links as [caller, callee, callee's port],
 and is answered with the port to call for each. Each later one is {"cuts": [[from, to], ...],
-"reset": bool, "slow": [from, ...], "delay": seconds}. A cut link holds its bytes in silence, as a
-dead route does, or with `reset` drops its connections, as a firewall does. All that the slow send
-arrives `delay` late.
+"reset": bool, "slow": [from, ...], "delay": seconds}. A cut link loses its packets in silence, as a
+dead route does. With `reset` it also forgets its connections, as a firewall or a NAT does, so that
+none outlives the cut. All that the slow send arrives `delay` late.
 """
 
 import asyncio
 import json
+import socket
 import sys
-from asyncio import Event, StreamReader, StreamWriter
 from collections import deque
 from contextlib import suppress
 
+# Linux hands over a run of packets in one read, and takes one in one write, if asked with these.
+UDP_SEGMENT, UDP_GRO = 103, 104
 
-class Way:
-    """One direction of a link."""
+Run = tuple[bytes, list[tuple[int, int, bytes]]]
 
-    def __init__(self) -> None:
-        self.passable = Event()
+
+class End:
+    """A socket, which passes what it receives to the link's other end."""
+
+    other: "End"
+
+    def __init__(self, neighbour: tuple[str, int] | None) -> None:
+        self.neighbour = neighbour
+        self.cut = False
         self.delay = 0.0
+        self.in_flight: deque[Run] = deque()  # the oldest always lands first, whatever the delay does
+        self.socket = self.open()
 
-    async def pump(self, reader: StreamReader, writer: StreamWriter) -> None:
-        in_flight: deque[bytes] = deque()  # the oldest always lands first, whatever the delay does
+    def open(self) -> socket.socket:
+        udp = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        udp.setsockopt(socket.SOL_UDP, UDP_GRO, 1)
+        udp.bind(("127.0.0.1", 0))
+        asyncio.get_running_loop().add_reader(udp, self.receive)
+        return udp
 
-        def land() -> None:
-            data = in_flight.popleft()
-            if not writer.is_closing():
-                writer.write(data)
+    def move(self) -> None:
+        """Takes another port, from which the neighbour accepts no packet of an old connection."""
+        old, self.socket = self.socket, self.open()
+        asyncio.get_running_loop().remove_reader(old)
+        old.close()
 
+    def receive(self) -> None:
         with suppress(OSError):
-            while data := await reader.read(1 << 16):
-                while not self.passable.is_set():
-                    await self.passable.wait()
-                in_flight.append(data)
-                asyncio.get_running_loop().call_later(self.delay, land) if self.delay else land()
-                await writer.drain()
-        await self.passable.wait()
-        while in_flight:
-            await asyncio.sleep(0.01)
-        writer.close()
+            data, sizes, _, self.neighbour = self.socket.recvmsg(1 << 16, socket.CMSG_SPACE(4))
+            if not self.cut:
+                size = [int.from_bytes(size, sys.byteorder) for _, _, size in sizes]
+                split = [(socket.SOL_UDP, UDP_SEGMENT, n.to_bytes(2, sys.byteorder)) for n in size]
+                self.in_flight.append((data, split))
+                loop = asyncio.get_running_loop()
+                loop.call_later(self.delay, self.land) if self.delay else self.land()
+
+    def land(self) -> None:
+        data, split = self.in_flight.popleft()
+        if self.other.neighbour:
+            with suppress(OSError):
+                self.other.socket.sendmsg([data], split, 0, self.other.neighbour)
 
 
 class Link:
     def __init__(self, caller: int, callee: int, port: int) -> None:
-        self.port = port
-        self.ways = {(caller, callee): Way(), (callee, caller): Way()}
-        self.refusing = False
-        self.writers: set[StreamWriter] = set()
-        self.set([], reset=False, slow=[], delay=0)
+        self.near, self.far = End(None), End(("127.0.0.1", port))
+        self.near.other, self.far.other = self.far, self.near
+        self.ways = {(caller, callee): self.near, (callee, caller): self.far}
 
     def set(self, cuts: list[list[int]], reset: bool, slow: list[int], delay: float) -> None:
-        for ends, way in self.ways.items():
-            way.passable.clear() if list(ends) in cuts else way.passable.set()
-            way.delay = delay if ends[0] in slow else 0
-        self.refusing = reset and any(list(ends) in cuts for ends in self.ways)
-        if self.refusing:
-            for writer in self.writers:
-                writer.transport.abort()
-
-    async def carry(self, from_caller: StreamReader, to_caller: StreamWriter) -> None:
-        with suppress(OSError):
-            if not self.refusing:
-                from_callee, to_callee = await asyncio.open_connection("127.0.0.1", self.port)
-                out, back = self.ways.values()
-                self.writers |= {to_caller, to_callee}
-                await asyncio.gather(
-                    out.pump(from_caller, to_callee), back.pump(from_callee, to_caller)
-                )
-                self.writers -= {to_caller, to_callee}
-        to_caller.close()
+        for ends, source in self.ways.items():
+            source.cut = list(ends) in cuts
+            source.delay = delay if ends[0] in slow else 0
+        if reset and (self.near.cut or self.far.cut):
+            self.near.cut = self.far.cut = True
+            self.far.move()
 
 
 async def main() -> None:
     links = [Link(*link) for link in json.loads(input())]
-    servers = [await asyncio.start_server(link.carry, "127.0.0.1", 0) for link in links]
-    print([server.sockets[0].getsockname()[1] for server in servers], flush=True)
+    print([link.near.socket.getsockname()[1] for link in links], flush=True)
     while line := await asyncio.to_thread(sys.stdin.readline):
         order = json.loads(line)
         for link in links:

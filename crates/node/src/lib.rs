@@ -30,6 +30,7 @@ mod run;
 
 pub use config::Config;
 pub use handle::Handle;
+pub use peers::Port as PeerPort;
 #[cfg(fuzzing)]
 pub use peers::fuzzing;
 pub use rescue::{Rescue, rescue};

@@ -25,7 +25,7 @@ pub struct ValidatorFlags {
     /// The folder for the journal and the archive [default: data].
     #[arg(long, env = "TIDEMARK_DATA_DIR", value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// Where to listen for peers [default: 0.0.0.0:7400].
+    /// The UDP address for peers [default: 0.0.0.0:7400].
     #[arg(long, env = "TIDEMARK_PEER_LISTEN", value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
     /// Where to listen for clients [default: 127.0.0.1:7401].

@@ -6,16 +6,16 @@ use std::sync::LazyLock;
 
 use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::mesh::batches;
-use tidemark_fuzz::network::{GENESIS, KEYS};
+use tidemark_fuzz::network::GENESIS;
 use tidemark_fuzz::sow;
 use tidemark_node::fuzzing::Port;
-use tidemark_protocol::{Message, SignedPosition};
+use tidemark_protocol::Message;
 use tidemark_types::encode;
 use tokio::runtime::{Builder, Runtime};
 
 static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_current_thread().build().unwrap());
-static PORT: LazyLock<Port> = LazyLock::new(|| Port::new(&GENESIS, &KEYS[0]));
+static PORT: LazyLock<Port> = LazyLock::new(|| Port::new(&GENESIS));
 
 fuzz_target!(init: sow("oversize", seeds()), |bytes: &[u8]| {
     let most = batches().iter().map(|batch| batch.signed.most_bytes()).max().unwrap();
@@ -25,7 +25,7 @@ fuzz_target!(init: sow("oversize", seeds()), |bytes: &[u8]| {
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
     (1..=batches().len()).map(|count| {
         let answer = batches()[..count].iter().map(|batch| batch.to_bytes()).collect();
-        let seed = encode(&(None::<SignedPosition>, Message::Batches(answer)));
+        let seed = encode(&Message::Batches(answer));
         assert!(RUNTIME.block_on(PORT.vouches_for(&seed, seed.len())));
         seed
     })

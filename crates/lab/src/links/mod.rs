@@ -1,10 +1,11 @@
 //! The network between the processes: distance, slow senders and partitions.
 //!
-//! Each link is a TCP proxy in this process, so the validators know nothing of it and nobody needs
-//! root. A cut link holds its bytes and says nothing, as a real one does while TCP retransmits: the
-//! ends find out by their own timeouts, and a connection that outlives the cut is intact.
+//! Each link is a proxy in this process, so the validators know nothing of it and nobody needs root.
+//! Links between validators carry UDP, and lose their packets while they are cut. The ends find out by
+//! their own timeouts. Links for HTTP, to and from clients and the anchor log, carry TCP.
 
 mod conditions;
+mod datagrams;
 mod relay;
 mod rtt;
 
@@ -34,9 +35,9 @@ impl Links {
         Ok(Self { conditions: watch::Sender::new(conditions), shards, routes: AtomicUsize::new(0) })
     }
 
-    /// Opens a link, and returns the address at which `from` reaches `to`, who listens on `target`.
+    /// Opens a TCP link, and returns the address at which `from` reaches `to`, who listens on `target`.
     pub fn route(&self, from: Place, to: Place, target: SocketAddr) -> io::Result<SocketAddr> {
-        let shard = &self.shards[self.routes.fetch_add(1, Ordering::Relaxed) % self.shards.len()];
+        let shard = self.next_shard();
         let _inside = shard.runtime.enter();
         let socket = TcpSocket::new_v4()?;
         socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
@@ -45,6 +46,27 @@ impl Links {
         let link = relay::Link { from, to, conditions: self.conditions.subscribe() };
         shard.runtime.spawn(relay::serve(listener, target, link));
         Ok(address)
+    }
+
+    /// The same for the UDP packets between two validators.
+    pub fn route_peers(
+        &self,
+        from: usize,
+        to: usize,
+        target: SocketAddr,
+    ) -> io::Result<SocketAddr> {
+        let shard = self.next_shard();
+        let _inside = shard.runtime.enter();
+        let (near, far) = (datagrams::End::open(None)?, datagrams::End::open(Some(target))?);
+        let address = near.address()?;
+        let (from, to) = (Place::Validator(from), Place::Validator(to));
+        let link = relay::Link { from, to, conditions: self.conditions.subscribe() };
+        shard.runtime.spawn(datagrams::serve(near, far, link));
+        Ok(address)
+    }
+
+    fn next_shard(&self) -> &Shard {
+        &self.shards[self.routes.fetch_add(1, Ordering::Relaxed) % self.shards.len()]
     }
 
     /// Changes the conditions at once. Bytes under way keep their time of arrival, unless cut off.

@@ -1,4 +1,4 @@
-//! Carries the connections of one link, each byte late by the link's delay.
+//! Carries the TCP connections of one link, each byte late by the link's delay.
 
 use std::io;
 use std::net::SocketAddr;
@@ -27,20 +27,16 @@ pub(super) struct Link {
 }
 
 impl Link {
-    fn reversed(&self) -> Self {
+    pub fn reversed(&self) -> Self {
         Self { from: self.to, to: self.from, conditions: self.conditions.clone() }
     }
 
-    fn delay(&self) -> Duration {
+    pub fn delay(&self) -> Duration {
         self.conditions.borrow().delay(self.from, self.to)
     }
 
-    async fn until_whole(&self) -> io::Result<()> {
-        let whole = |conditions: &Conditions| !conditions.is_cut(self.from, self.to);
-        if !whole(&self.conditions.borrow()) {
-            self.conditions.clone().wait_for(whole).await.map_err(io::Error::other)?;
-        }
-        Ok(())
+    pub fn is_cut(&self) -> bool {
+        self.conditions.borrow().is_cut(self.from, self.to)
     }
 }
 
@@ -60,9 +56,8 @@ pub(super) async fn serve(listener: TcpListener, target: SocketAddr, link: Link)
 async fn connect(mut dialer: TcpStream, target: SocketAddr, out: Link) -> io::Result<()> {
     let back = out.reversed();
     // The dialer's connect has already returned, so it pays for TCP's handshake here. Reading
-    // meanwhile shows when it gives up; otherwise every attempt during a cut would pile up.
+    // meanwhile shows when it gives up.
     let handshake = async {
-        out.until_whole().await?;
         sleep(out.delay() + back.delay()).await;
         TcpStream::connect(target).await
     };
@@ -116,7 +111,6 @@ async fn carry(
             if due > Instant::now() {
                 sleep_until(due).await;
             }
-            link.until_whole().await?;
             if bytes.is_empty() {
                 break;
             }
@@ -160,21 +154,6 @@ mod tests {
         near.write_u8(2).await.unwrap();
         assert_eq!((far.read_u8().await.unwrap(), start.elapsed()), (1, DELAY));
         assert_eq!((far.read_u8().await.unwrap(), start.elapsed()), (2, apart + DELAY));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_cut_is_silent_even_about_a_close_and_loses_nothing() {
-        let (mut near, mut far, control) = one_way();
-        near.write_all(b"under way").await.unwrap();
-        sleep(DELAY / 2).await;
-        control.send_modify(|conditions| conditions.sides = vec![vec![0]]);
-        drop(near);
-        assert!(timeout(AGES, far.read_u8()).await.is_err());
-
-        control.send_modify(|conditions| conditions.sides.clear());
-        let mut arrived = String::new();
-        far.read_to_string(&mut arrived).await.unwrap();
-        assert_eq!(arrived, "under way");
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,6 +1,6 @@
 //! Ports that stay ours while a validator is down, however many meshes share the machine.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
 use anyhow::{Context, Result};
 
@@ -23,7 +23,9 @@ impl Ports {
         let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
         let claim = |first| {
             let claim = bind(first).ok()?;
-            let free = (first + 1..first + BLOCK).all(|port| bind(port).is_ok());
+            let is_free =
+                |port| bind(port).is_ok() && UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+            let free = (first + 1..first + BLOCK).all(is_free);
             free.then_some(Self { first, _claim: claim })
         };
         (0..BLOCKS).find_map(|block| claim(FIRST + block * BLOCK)).with_context(|| {

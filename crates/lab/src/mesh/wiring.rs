@@ -1,5 +1,6 @@
 //! Tells each process where the others are: at their own ports, or at the near end of a link.
 
+use std::io;
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result};
@@ -24,16 +25,21 @@ pub(super) fn wire(
 ) -> Result<Wiring> {
     let regions = conditions.as_ref().map_or(1, |conditions| conditions.round_trips.regions());
     let links = conditions.map(Links::start).transpose()?;
-    let route = |from, to, target: SocketAddr| -> Result<String> {
-        let address = links.as_ref().map_or(Ok(target), |links| links.route(from, to, target));
+    let opened = |address: io::Result<SocketAddr>| -> Result<String> {
         Ok(address.context(NO_LINK)?.to_string())
+    };
+    let route = |from, to, target| {
+        opened(links.as_ref().map_or(Ok(target), |links| links.route(from, to, target)))
+    };
+    let route_peers = |from, to, target| {
+        opened(links.as_ref().map_or(Ok(target), |links| links.route_peers(from, to, target)))
     };
     let validators = 0..network.size();
 
     network.configure_anchor(ports.anchor())?;
     for index in validators.clone() {
         let here = Place::Validator(index);
-        let reach = |peer| Ok((peer, route(here, Place::Validator(peer), ports.peer(peer))?));
+        let reach = |peer| Ok((peer, route_peers(index, peer, ports.peer(peer))?));
         let others = validators.clone().filter(|&peer| peer != index);
         let addresses = Addresses {
             peer_listen: ports.peer(index),

@@ -1,69 +1,53 @@
-//! The peer port's decoders without their sockets, for the fuzz targets.
+//! What a peer's bytes go through once QUIC has authenticated them, for the fuzz targets.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_protocol::Channel;
-use tidemark_types::{Genesis, SecretKey, ValidatorId};
-use tokio::io::{AsyncReadExt, join, sink};
-use tokio::net::{TcpListener, TcpStream};
+use tidemark_protocol::{Channel, Message};
+use tidemark_types::{Genesis, ValidatorId};
 
-use super::link::Link;
 use super::oversize::Oversize;
-use super::tls::Tls;
-use super::{Arrival, Bounds, Deliver};
+use super::pipe::Pipe;
+use super::wire::Encoder;
+use super::{Arrival, Deliver};
 use crate::metrics::Metrics;
 
 /// One validator's peer port.
 pub struct Port {
-    tls: Tls,
-    link: Link,
+    pipe: Pipe,
     oversize: Arc<Oversize>,
 }
 
 impl Port {
-    /// The port of the validator with this key.
-    pub fn new(genesis: &Genesis, key: &SecretKey) -> Self {
-        let traffic = Metrics::default().traffic("control");
+    /// The port of a validator of this genesis.
+    pub fn new(genesis: &Genesis) -> Self {
+        let traffic = Metrics::default().traffic("bulk");
         let oversize = Arc::new(Oversize::new(genesis));
-        let link =
-            Link::new(ValidatorId(0), Bounds::of(Channel::Control), oversize.clone(), traffic);
-        Self { tls: Tls::new(genesis, key), link, oversize }
+        Self { pipe: Pipe::new(ValidatorId(0), Channel::Bulk, oversize.clone(), traffic), oversize }
     }
 
-    /// Whether a caller that sends these bytes gets through the handshake.
-    pub async fn admits(&self, bytes: &[u8]) -> bool {
-        self.tls.accept(join(bytes, sink())).await.is_ok()
+    /// The bytes that a validator sends for these messages, on a new connection.
+    pub fn frames(messages: &[Message]) -> Vec<u8> {
+        let (mut encoder, mut bytes) = (Encoder::default(), Vec::new());
+        messages.iter().for_each(|message| encoder.push(&None, message, &mut bytes));
+        bytes
     }
 
-    /// The packets that are delivered when a peer sends these bytes.
-    pub async fn packets(&self, bytes: &[u8]) -> Vec<Vec<u8>> {
-        let packets = Arc::new(Mutex::new(Vec::new()));
-        let delivered = packets.clone();
+    /// The encoded messages that are delivered when a peer sends these bytes.
+    pub async fn messages(&self, bytes: &[u8]) -> Vec<Vec<u8>> {
+        let messages = Arc::new(Mutex::new(Vec::new()));
+        let delivered = messages.clone();
         let deliver: Deliver = Arc::new(move |arrival| {
             if let Arrival::Packet { bytes, .. } = arrival {
                 delivered.lock().push(bytes.to_vec());
             }
         });
-        let Err(_) = self.link.read(bytes, &deliver).await;
-        std::mem::take(&mut packets.lock())
+        let Err(_) = self.pipe.read(bytes, &deliver).await;
+        std::mem::take(&mut messages.lock())
     }
 
     /// Whether a packet beyond the usual limit may begin with these bytes, and be so long.
     pub async fn vouches_for(&self, start: &[u8], length: usize) -> bool {
         self.oversize.admit(start, length).await.is_ok()
-    }
-
-    /// The first bytes that this validator sends when it calls.
-    pub async fn hello(&self) -> Vec<u8> {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (mut called, _) = listener.accept().await.unwrap();
-        let mut hello = Vec::with_capacity(4096);
-        tokio::select! {
-            _ = self.tls.connect(socket, ValidatorId(0), Channel::Control) => {}
-            _ = called.read_buf(&mut hello) => {}
-        }
-        hello
     }
 }

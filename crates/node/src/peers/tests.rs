@@ -3,18 +3,22 @@
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tidemark_protocol::{Message, SignedPosition};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tidemark_protocol::Position;
 use tidemark_types::{
-    BatchHeader, Charter, Commitment, Domain, Epoch, Hash, Limits, Member, Quorum, Schedule,
-    SignedHeader, Totals, ValidatorSet, encode,
+    BatchHeader, Charter, Claim, Commitment, Domain, Epoch, Hash, Height, Limits, Member, Parcel,
+    ParcelHeader, ProjectId, Quorum, Schedule, Signature, SignedHeader, Submission, SubmitterId,
+    Totals, ValidatorSet, decode, encode,
 };
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
-use tokio::net::TcpStream;
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::io::AsyncWriteExt;
+use tokio::time::{sleep, sleep_until, timeout};
 
-use super::link::HEARTBEAT;
+use super::quic::Session;
+use super::wire::{PACKED, PLAIN};
 use super::*;
+use crate::metrics::labelled;
 
 const PATIENCE: Duration = Duration::from_secs(20);
 const IDS: [ValidatorId; 3] = [ValidatorId(0), ValidatorId(1), ValidatorId(2)];
@@ -39,19 +43,23 @@ fn genesis(start_ms: u64) -> Genesis {
     Genesis::new(charter).unwrap()
 }
 
+fn socket() -> UdpSocket {
+    UdpSocket::bind("127.0.0.1:0").unwrap()
+}
+
 struct Node {
     peers: Peers,
     address: SocketAddr,
     metrics: Metrics,
-    packets: mpsc::Receiver<(ValidatorId, Vec<u8>, OwnedSemaphorePermit)>,
+    packets: mpsc::Receiver<(ValidatorId, Option<SignedPosition>, Message, OwnedSemaphorePermit)>,
     connections: Arc<AtomicU64>,
 }
 
 impl Node {
     /// A validator that calls the higher ones at these addresses, in order.
     async fn start(me: ValidatorId, higher: &[SocketAddr]) -> Self {
-        let listener = tidemark_http::listen(([127, 0, 0, 1], 0).into()).unwrap();
-        let address = listener.local_addr().unwrap();
+        let socket = socket();
+        let address = socket.local_addr().unwrap();
         let higher = higher.iter().map(|address| format!("localhost:{}", address.port()));
         let lower = (0..me.0).map(|peer| (ValidatorId(peer), String::new()));
         let addresses = lower.chain((me.0 + 1..).map(ValidatorId).zip(higher)).collect();
@@ -60,12 +68,12 @@ impl Node {
         let count = connections.clone();
         let deliver: Deliver = Arc::new(move |arrival| match arrival {
             Arrival::Connected(_) => _ = count.fetch_add(1, Ordering::Relaxed),
-            Arrival::Packet { from, bytes, credit } => {
-                _ = sender.try_send((from, bytes.to_vec(), credit));
+            Arrival::Packet { from, position, bytes, credit } => {
+                _ = sender.try_send((from, position, decode(bytes).unwrap(), credit));
             }
         });
         let key = &keys()[me.index()];
-        let peers = Peers::start(&genesis(0), key, &addresses, listener, deliver, &metrics);
+        let peers = Peers::start(&genesis(0), key, &addresses, socket, deliver, &metrics).unwrap();
         Self { peers, address, metrics, packets, connections }
     }
 
@@ -82,9 +90,13 @@ impl Node {
         timeout(PATIENCE, wait).await.expect("the links should come up");
     }
 
-    async fn receive(&mut self) -> (ValidatorId, Vec<u8>) {
-        let (from, bytes, _) = timeout(PATIENCE, self.packets.recv()).await.unwrap().unwrap();
-        (from, bytes)
+    async fn receive(&mut self) -> (ValidatorId, Message) {
+        let (from, _, message, _) = timeout(PATIENCE, self.packets.recv()).await.unwrap().unwrap();
+        (from, message)
+    }
+
+    fn send(&self, to: ValidatorId, message: Message) {
+        self.peers.send(to, message.channel(), None, message);
     }
 }
 
@@ -106,67 +118,141 @@ fn header(entries: u32) -> SignedHeader {
 }
 
 /// An answer with a small batch, and then one that has this header and this size.
-fn answer(header: &SignedHeader, size: usize) -> Vec<u8> {
+fn answer(header: &SignedHeader, size: usize) -> Message {
     let mut batch = encode(header);
     batch.resize(size, 0);
-    encode(&(None::<SignedPosition>, Message::Batches(vec![vec![1; 100], batch])))
+    Message::Batches(vec![vec![1; 100], batch])
 }
 
-/// Calls as `key` would, and says whether anything at all comes back.
-async fn is_heard(address: SocketAddr, genesis: &Genesis, key: &SecretKey) -> bool {
-    let call = async {
-        let mut stream = call(address, genesis, key).await?;
-        stream.read_u8().await
+/// A message for the bulk channel, of about this size.
+fn bulk(size: usize) -> Message {
+    Message::Batches(vec![vec![size as u8; size]])
+}
+
+pub fn parcel(submissions: Vec<Submission>) -> Message {
+    let header = ParcelHeader {
+        epoch: Epoch(0),
+        lane: IDS[0],
+        height: Height(0),
+        previous: Hash::ZERO,
+        count: submissions.len() as u32,
+        root: Hash::ZERO,
+        shown: None,
+        closes: false,
     };
-    timeout(PATIENCE, call).await.unwrap().is_ok()
+    let signed = header.sign(&genesis(0), &keys()[0]);
+    Message::Parcel(Arc::new(Parcel { signed, shown: None, submissions }))
 }
 
-async fn call(to: SocketAddr, genesis: &Genesis, key: &SecretKey) -> std::io::Result<tls::Stream> {
-    let socket = TcpStream::connect(to).await?;
-    let mut stream = Tls::new(genesis, key).connect(socket, IDS[2], Channel::Bulk).await?;
-    stream.write_all(&HEARTBEAT).await?;
-    Ok(stream)
+/// Calls as `key` would, expecting the highest validator to answer.
+async fn call(to: SocketAddr, genesis: &Genesis, key: &SecretKey) -> io::Result<Session> {
+    Session::open(Port::new(genesis, key, socket())?.call(to, IDS[2]).await?).await
 }
 
-/// Forwards to `to`. Connections made before the last change of `era`, or in an odd one, stay open
-/// and carry nothing: a partition after which the old paths never come back.
-async fn black_hole(to: SocketAddr, era: watch::Receiver<u32>) -> SocketAddr {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    tokio::spawn(async move {
-        while let Ok((mut near, _)) = listener.accept().await {
-            let mut era = era.clone();
-            tokio::spawn(async move {
-                let mut far = TcpStream::connect(to).await.unwrap();
-                if era.borrow_and_update().is_multiple_of(2) {
-                    tokio::select! {
-                        _ = copy_bidirectional(&mut near, &mut far) => return,
-                        _ = era.changed() => {}
-                    }
+/// Calls as `key` would, and says whether a heartbeat comes back.
+async fn is_heard(address: SocketAddr, genesis: &Genesis, key: &SecretKey) -> bool {
+    let Ok(session) = call(address, genesis, key).await else { return false };
+    timeout(PATIENCE, session.connection.read_datagram()).await.unwrap().is_ok()
+}
+
+/// Begins a frame on the bulk channel of a new connection, and waits for the connection to be ended.
+async fn is_ended_by(node: &Node, kind: u8, length: usize, start: &[u8]) -> bool {
+    let mut session = call(node.address, &genesis(0), &keys()[0]).await.unwrap();
+    let (writer, _) = &mut session.streams[Channel::Bulk as usize];
+    writer.write_u32_le(length as u32).await.unwrap();
+    let _ = writer.write_all(&[&[kind], start].concat()).await;
+    timeout(PATIENCE, session.connection.closed()).await.is_ok()
+}
+
+/// What happens to the packets on a path, each way.
+#[derive(Clone, Copy, Default)]
+struct Weather {
+    delay: Duration,
+    loss: f64,
+}
+
+const CUT: Weather = Weather { delay: Duration::ZERO, loss: 1.0 };
+
+/// Two validators, and the path between them.
+struct Pair {
+    low: Node,
+    high: Node,
+    weather: Arc<Mutex<Weather>>,
+}
+
+impl Pair {
+    async fn connect(weather: Weather) -> Self {
+        let high = Node::start(IDS[1], &[]).await;
+        let (weather, to) = (Arc::new(Mutex::new(weather)), high.address);
+        let path = socket();
+        socket2::SockRef::from(&path).set_recv_buffer_size(4 << 20).unwrap();
+        path.set_nonblocking(true).unwrap();
+        let path = Arc::new(tokio::net::UdpSocket::from_std(path).unwrap());
+        let low = Node::start(IDS[0], &[path.local_addr().unwrap()]).await;
+
+        let (departures, mut arrivals) = mpsc::channel::<(Instant, Vec<u8>, SocketAddr)>(1 << 16);
+        let (entrance, sky, back) = (path.clone(), weather.clone(), low.address);
+        tokio::spawn(async move {
+            let (mut buffer, mut random) = ([0; 2048], StdRng::seed_from_u64(1));
+            while let Ok((length, from)) = entrance.recv_from(&mut buffer).await {
+                let (Weather { delay, loss }, to) =
+                    (*sky.lock(), if from == to { back } else { to });
+                if !random.random_bool(loss) {
+                    _ = departures.try_send((
+                        Instant::now() + delay,
+                        buffer[..length].to_vec(),
+                        to,
+                    ));
                 }
-                std::future::pending().await
-            });
-        }
-    });
-    address
+            }
+        });
+        tokio::spawn(async move {
+            while let Some((due, packet, to)) = arrivals.recv().await {
+                if due > Instant::now() {
+                    sleep_until(due).await;
+                }
+                let _ = path.send_to(&packet, to).await;
+            }
+        });
+        tokio::join!(low.connected(1), high.connected(1));
+        Self { low, high, weather }
+    }
+
+    fn connections(&self) -> (u64, u64) {
+        (self.low.connections(), self.high.connections())
+    }
 }
 
 #[tokio::test]
-async fn packets_of_any_size_cross_both_ways_in_order() {
+async fn messages_of_any_size_cross_both_ways_in_order() {
     let mut high = Node::start(IDS[1], &[]).await;
     let mut low = Node::start(IDS[0], &[high.address]).await;
-    tokio::join!(low.connected(2), high.connected(2));
+    tokio::join!(low.connected(1), high.connected(1));
     high.peers.expect_batches(IDS[0]);
-    let mut packets = Vec::from([1, 16_380, 3, 16_385, 5].map(|size| vec![size as u8; size]));
-    packets.push(answer(&header(1 << 20), 20 << 20));
-    for packet in &packets {
-        low.peers.send(IDS[1], Channel::Bulk, |out| out.extend(packet));
+    let (project, submitter) = (ProjectId(3), SubmitterId(4));
+    let claim = Claim { project, epoch: Epoch(5), submitter, hash: Hash([6; 32]) };
+    let parcel = parcel(vec![Submission { claim, signature: Signature([7; 64]) }; 1000]);
+    let mut messages = Vec::from([1, 16_380, 3, 16_385, 5].map(bulk));
+    messages.extend([parcel.clone(), answer(&header(1 << 20), 20 << 20), parcel]);
+    messages.iter().for_each(|message| low.send(IDS[1], message.clone()));
+    high.send(IDS[0], Message::Recall(1));
+    for message in messages {
+        assert!(high.receive().await == (IDS[0], message));
     }
-    high.peers.send(IDS[0], Channel::Control, |out| out.extend(b"back"));
-    for packet in packets {
-        assert!(high.receive().await == (IDS[0], packet));
+    assert_eq!(low.receive().await, (IDS[1], Message::Recall(1)));
+}
+
+#[tokio::test]
+async fn each_message_arrives_with_the_position_that_it_was_sent_with() {
+    let Pair { low, mut high, .. } = Pair::connect(Weather::default()).await;
+    let at = |step| {
+        let position = Position { incarnation: 1, step };
+        Some(SignedPosition { position, signature: Signature([step as u8; 64]) })
+    };
+    for position in [None, at(1), at(1), at(2), None] {
+        low.peers.send(IDS[1], Channel::Control, position, Message::Recall(0));
+        assert_eq!(high.packets.recv().await.unwrap().1, position);
     }
-    assert_eq!(low.receive().await, (IDS[1], b"back".to_vec()));
 }
 
 #[tokio::test]
@@ -179,31 +265,54 @@ async fn only_a_validator_of_the_same_genesis_is_heard() {
 }
 
 #[tokio::test]
-async fn a_call_answered_by_another_validator_is_dropped() {
-    let other = Node::start(IDS[1], &[]).await;
-    assert!(call(other.address, &genesis(0), &keys()[0]).await.is_err());
+async fn a_call_answered_by_another_validator_or_network_is_known_for_a_mistake() {
+    let (other, right) = (Node::start(IDS[1], &[]).await, Node::start(IDS[2], &[]).await);
+    for (node, genesis) in [(other, genesis(0)), (right, genesis(1))] {
+        let error = call(node.address, &genesis, &keys()[0]).await.err().unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+    }
 }
 
 #[tokio::test]
 async fn strangers_that_hold_every_slot_do_not_keep_a_peer_out() {
-    rlimit::increase_nofile_limit(4096).unwrap();
-    let high = Node::start(IDS[1], &[]).await;
-    let mut strangers = Vec::new();
-    for _ in 0..600 {
-        strangers.push(TcpStream::connect(high.address).await.unwrap());
+    let node = Node::start(IDS[2], &[]).await;
+    // Only a validator's key gets through the handshake. It then holds a slot until it opens its streams.
+    let squatter = Port::new(&genesis(0), &keys()[0], socket()).unwrap();
+    let mut calls = Vec::new();
+    for _ in 0..listen::SLOTS + 100 {
+        calls.push(squatter.call(node.address, IDS[2]).await.unwrap());
     }
-    let _low = Node::start(IDS[0], &[high.address]).await;
-    high.connected(2).await;
-    let evicted = timeout(Duration::from_secs(1), strangers[0].read(&mut [0])).await;
-    assert_eq!(evicted.unwrap().unwrap_or(0), 0);
+    let _sound = Node::start(IDS[1], &[node.address]).await;
+    node.connected(1).await;
+    timeout(Duration::from_secs(1), calls[0].closed()).await.unwrap();
+}
+
+#[tokio::test]
+async fn calls_from_forged_addresses_hold_only_half_the_slots() {
+    let (port, ear) = (Port::new(&genesis(0), &keys()[2], socket()).unwrap(), socket());
+    let port = Arc::new(port);
+    tokio::spawn(listen::listen(port.clone(), Arc::default()));
+    ear.set_nonblocking(true).unwrap();
+    // The first packets of real calls are sent on from an address that never answers.
+    let stranger = Port::new(&genesis(0), &SecretKey::from_seed([9; 32]), socket()).unwrap();
+    let (forger, mut packet, mut calls) = (socket(), [0; 2048], Vec::new());
+    for _ in 0..listen::SLOTS {
+        calls.push(stranger.endpoint.connect(ear.local_addr().unwrap(), "tidemark").unwrap());
+        sleep(Duration::from_millis(1)).await;
+        while let Ok(length) = ear.recv(&mut packet) {
+            forger.send_to(&packet[..length], port.endpoint.local_addr().unwrap()).unwrap();
+        }
+    }
+    assert_eq!(port.endpoint.open_connections(), listen::SLOTS / 2);
+    assert!(call(port.endpoint.local_addr().unwrap(), &genesis(0), &keys()[0]).await.is_ok());
 }
 
 #[tokio::test]
 async fn a_packet_as_large_as_a_batch_that_nobody_asked_for_ends_the_connection() {
     let node = Node::start(IDS[2], &[]).await;
-    let mut stream = call(node.address, &genesis(0), &keys()[0]).await.unwrap();
-    stream.write_u32_le(MAX_PACKET as u32 + 1).await.unwrap();
-    let _ = timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap();
+    assert!(is_ended_by(&node, PLAIN, MAX_PACKET + 1, &[]).await);
+    node.peers.expect_batches(IDS[0]);
+    assert!(is_ended_by(&node, PACKED, MAX_PACKET + 1, &[]).await);
 }
 
 #[tokio::test]
@@ -211,20 +320,17 @@ async fn a_peer_that_was_asked_may_send_no_more_than_a_signed_header_accounts_fo
     let (real, mut forged) = (header(200_000), header(200_000));
     forged.header.entries.count = u32::MAX;
     let size = real.most_bytes();
-    for packet in [vec![0; size], answer(&forged, size), answer(&real, size + 1)] {
+    for packet in [vec![0; size], encode(&answer(&forged, size)), encode(&answer(&real, size + 1))]
+    {
         let node = Node::start(IDS[2], &[]).await;
         node.peers.expect_batches(IDS[0]);
-        let mut stream = call(node.address, &genesis(0), &keys()[0]).await.unwrap();
-        stream.write_u32_le(packet.len() as u32).await.unwrap();
-        let _ = stream.write_all(&packet[..MAX_PACKET]).await;
-        let _ = stream.flush().await;
-        let _ = timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap();
+        assert!(is_ended_by(&node, PLAIN, packet.len(), &packet[..MAX_PACKET]).await);
     }
 }
 
 #[tokio::test]
 async fn only_one_more_huge_packet_is_read_at_once_than_there_can_be_liars() {
-    let (oversize, packet) = (Oversize::new(&genesis(0)), answer(&header(1 << 20), 1000));
+    let (oversize, packet) = (Oversize::new(&genesis(0)), encode(&answer(&header(1 << 20), 1000)));
     let admit = || timeout(Duration::from_millis(100), oversize.admit(&packet, 20 << 20));
     let turns = [admit().await.unwrap().unwrap(), admit().await.unwrap().unwrap()];
     assert!(admit().await.is_err());
@@ -233,20 +339,36 @@ async fn only_one_more_huge_packet_is_read_at_once_than_there_can_be_liars() {
 }
 
 #[tokio::test]
-async fn a_peer_that_never_reads_loses_only_its_own_packets() {
+async fn a_peer_that_never_reads_loses_only_its_own_connection() {
     let mut node = Node::start(IDS[2], &[]).await;
-    let _deaf = call(node.address, &genesis(0), &keys()[0]).await.unwrap();
+    let deaf = call(node.address, &genesis(0), &keys()[0]).await.unwrap();
     let mut sound = Node::start(IDS[1], &[node.address]).await;
-    tokio::join!(node.connected(3), sound.connected(2));
+    tokio::join!(node.connected(2), sound.connected(1));
     for _ in 0..100 {
-        for peer in [IDS[0], IDS[1]] {
-            node.peers.send(peer, Channel::Bulk, |out| out.extend(vec![7; 1 << 20]));
-        }
-        assert_eq!(sound.receive().await.1.len(), 1 << 20);
+        IDS[..2].iter().for_each(|&peer| node.send(peer, bulk(1 << 20)));
+        assert!(sound.receive().await.1 == bulk(1 << 20));
     }
-    assert!(node.metrics.traffic("bulk").dropped.get() > 70);
-    sound.peers.send(IDS[2], Channel::Bulk, |out| out.push(1));
-    assert_eq!(node.receive().await, (IDS[1], vec![1]));
+    timeout(PATIENCE, deaf.connection.closed()).await.unwrap();
+    let name = keys()[0].public().to_string();
+    assert_eq!(labelled(&node.metrics.peer_overflows, "peer", &name).get(), 1);
+    sound.send(IDS[2], bulk(1));
+    assert_eq!(node.receive().await, (IDS[1], bulk(1)));
+    assert_eq!(sound.connections(), 1);
+}
+
+#[tokio::test]
+async fn a_queue_that_overflows_leaves_no_gap_and_both_sides_hear_of_a_new_connection() {
+    let mut pair = Pair::connect(Weather::default()).await;
+    (0..20_000).for_each(|number| pair.low.send(IDS[1], Message::Recall(number)));
+    assert_eq!(pair.high.receive().await.1, Message::Recall(0));
+    pair.low.send(IDS[1], Message::Recall(20_000));
+    let mut next = 1;
+    while pair.connections() != (2, 2) {
+        if let Ok((_, message)) = timeout(RETRY, pair.high.receive()).await {
+            assert_eq!(message, Message::Recall(next));
+            next += 1;
+        }
+    }
 }
 
 #[tokio::test]
@@ -254,36 +376,81 @@ async fn a_flood_waits_for_its_own_credit_while_other_peers_get_through() {
     let mut node = Node::start(IDS[2], &[]).await;
     let quiet = Node::start(IDS[1], &[node.address]).await;
     let flooder = Node::start(IDS[0], &[quiet.address, node.address]).await;
-    tokio::join!(quiet.connected(4), flooder.connected(4));
-    (0..1000).for_each(|_| flooder.peers.send(IDS[2], Channel::Control, |out| out.push(0)));
+    tokio::join!(quiet.connected(2), flooder.connected(2));
+    (0..1000).for_each(|_| flooder.send(IDS[2], Message::Recall(0)));
     let mut unhandled = Vec::new();
     while unhandled.len() < 512 {
         unhandled.push(node.packets.recv().await);
     }
-    quiet.peers.send(IDS[2], Channel::Control, |out| out.push(1));
-    assert_eq!(node.receive().await, (IDS[1], vec![1]));
+    quiet.send(IDS[2], Message::Recall(1));
+    assert_eq!(node.receive().await, (IDS[1], Message::Recall(1)));
     assert!(node.packets.is_empty());
     drop(unhandled);
     for _ in 512..1000 {
-        assert_eq!(node.receive().await, (IDS[0], vec![0]));
+        assert_eq!(node.receive().await, (IDS[0], Message::Recall(0)));
     }
 }
 
 #[tokio::test]
-async fn an_idle_link_stays_and_a_silently_dead_one_is_replaced_at_the_heal() {
-    let (era, eras) = watch::channel(0);
-    let mut high = Node::start(IDS[1], &[]).await;
-    let low = Node::start(IDS[0], &[black_hole(high.address, eras).await]).await;
-    low.connected(2).await;
-    sleep(Duration::from_secs(3)).await;
-    assert_eq!((low.connections(), high.connections()), (2, 2));
+async fn a_vote_overtakes_parcels_that_the_peer_has_not_read() {
+    let Pair { low, mut high, .. } = Pair::connect(Weather::default()).await;
+    (0..30).for_each(|_| low.send(IDS[1], bulk(1 << 20)));
+    let _unhandled = high.packets.recv().await;
+    sleep(Duration::from_secs(1)).await;
+    low.send(IDS[1], Message::Recall(1));
+    assert_eq!(high.receive().await.1, Message::Recall(1));
+}
 
-    era.send_replace(1);
+#[tokio::test]
+async fn an_idle_link_stays_and_a_cut_one_carries_both_ways_within_a_second_of_the_heal() {
+    let mut pair = Pair::connect(Weather::default()).await;
     sleep(Duration::from_secs(3)).await;
-    era.send_replace(2);
-    let healed = Instant::now();
-    low.connected(4).await;
-    assert!(healed.elapsed() < Duration::from_secs(1));
-    low.peers.send(IDS[1], Channel::Control, |out| out.push(1));
-    assert_eq!(high.receive().await, (IDS[0], vec![1]));
+    assert_eq!(pair.connections(), (1, 1));
+
+    // With its window full of lost packets, a sender backs off for longer and longer.
+    for stuck in [IDS[0], IDS[1]] {
+        *pair.weather.lock() = CUT;
+        pair.low.send(stuck, bulk(6 << 20));
+        pair.high.send(stuck, bulk(6 << 20));
+        sleep(Duration::from_secs(5)).await;
+        *pair.weather.lock() = Weather::default();
+        let (healed, vote) = (Instant::now(), Message::Recall(stuck.0.into()));
+        let mut heard = [false; 2];
+        while heard != [true; 2] {
+            assert!(healed.elapsed() < Duration::from_secs(1));
+            for (me, node) in [&mut pair.low, &mut pair.high].into_iter().enumerate() {
+                node.send(IDS[1 - me], vote.clone());
+                while let Ok((_, _, message, _)) = node.packets.try_recv() {
+                    heard[me] |= message == vote;
+                }
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_link_whose_round_trip_jumps_to_six_seconds_is_kept_and_loses_nothing() {
+    let mut pair = Pair::connect(Weather::default()).await;
+    pair.weather.lock().delay = Duration::from_secs(3);
+    for size in 10_000..10_200 {
+        pair.low.send(IDS[1], bulk(size));
+        sleep(Duration::from_millis(100)).await;
+    }
+    for size in 10_000..10_200 {
+        assert!(pair.high.receive().await.1 == bulk(size));
+    }
+    assert_eq!(pair.connections(), (1, 1));
+}
+
+/// CUBIC alone would carry about 60 kB a second here, and take a minute.
+#[tokio::test]
+async fn a_long_path_that_loses_one_packet_in_fifty_carries_a_rush_in_a_few_round_trips() {
+    let mut pair = Pair::connect(Weather { delay: Duration::from_millis(100), loss: 0.02 }).await;
+    let start = Instant::now();
+    (0..40).for_each(|_| pair.low.send(IDS[1], bulk(100_000)));
+    for _ in 0..40 {
+        pair.high.receive().await;
+    }
+    assert!(start.elapsed() < Duration::from_secs(8), "it took {:?}", start.elapsed());
 }

@@ -1,5 +1,5 @@
 use std::fs;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 
 use crate::desk::{error_of, eventually};
 use crate::network::{Network, get};
@@ -17,6 +17,8 @@ fn each_mistake_gets_one_sentence_and_changes_nothing_on_disk() {
     ash.write("photos/cat.jpg", "the only copy");
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
     let taken = taken.local_addr().unwrap();
+    let taken_udp = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let taken_udp = taken_udp.local_addr().unwrap();
 
     let birch = "--key ../birch/validator.key --coin-share ../birch/coin.share";
     for (line, words) in [
@@ -29,7 +31,7 @@ fn each_mistake_gets_one_sentence_and_changes_nothing_on_disk() {
         ("validator --peers oak=localhost:1", "no validator named oak"),
         ("validator --config typo.toml", "line 2 of typo.toml is wrong: unknown field `data-dir`"),
         (&format!("validator --data-dir new --api-listen {taken}"), "free that port"),
-        (&format!("validator --data-dir new --peer-listen {taken}"), "free that port"),
+        (&format!("validator --data-dir new --peer-listen {taken_udp}"), "free that port"),
         (&format!("anchor --listen {taken}"), "free that port"),
         (
             "anchor --listen 127.0.0.1:0 --data-dir data",

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tidemark_lab::mesh::SPARE_SUBMITTERS;
 use tidemark_lab::workload::{DEFAULT_SEED, content_hash, submitter_key};
+use tidemark_node::PeerPort;
 use tidemark_types::api::{MAX_SUBMISSIONS, SubmitRequest};
-use tidemark_types::{Claim, Epoch, Genesis, Hash, ProjectId, Submission, SubmitterId};
+use tidemark_types::{
+    Claim, Epoch, Genesis, Hash, ProjectId, SecretKey, Submission, SubmitterId, ValidatorId,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
@@ -43,7 +46,7 @@ pub enum Attack {
     FreshForgers,
     /// One forgery on each new connection.
     PettyForgers,
-    /// Calls to the peer port, without a validator's key.
+    /// Whole handshakes at the peer port without a validator's key, each after a packet of junk.
     Strangers,
     /// A crowd of connections that ask once and then say nothing.
     Idle,
@@ -55,6 +58,7 @@ pub enum Attack {
 pub struct Target {
     pub api: SocketAddr,
     pub peer: SocketAddr,
+    pub validator: ValidatorId,
 }
 
 /// How many requests got each answer: a refusal's code, `accepted` or `closed`. Connections that
@@ -131,14 +135,22 @@ impl Attack {
             Self::SparseForgeries => vec![forgeries(1)],
             Self::FreshForgers => vec![whole(forgeries(MAX_SUBMISSIONS))],
             Self::PettyForgers => vec![whole(forgeries(1))],
-            Self::Strangers => vec![whole(forgeries(1)), b"\x16\x03\x01\x02\x00\x01".to_vec()],
+            Self::Strangers => {
+                vec![whole(forgeries(1)), [&b"\xc0\0\0\0\x01\x08"[..], &[1; 1200]].concat()]
+            }
             Self::Idle => vec![b"GET /livez HTTP/1.1\r\n\r\n".to_vec()],
             Self::Slow => vec![post(1_000_000, &[b' '; 60_000])],
         }
     }
 
     /// Attacks until the result is dropped. A crowd is shared out among the targets.
-    pub fn launch(self, payloads: Vec<Vec<u8>>, targets: &[Target], seen: &Answers) -> JoinSet<()> {
+    pub fn launch(
+        self,
+        genesis: &Genesis,
+        payloads: Vec<Vec<u8>>,
+        targets: &[Target],
+        seen: &Answers,
+    ) -> JoinSet<()> {
         let payloads: Vec<_> = payloads.into_iter().map(bytes::Bytes::from).collect();
         let (width, pause_ms) = match self {
             Self::None => (0, 0),
@@ -152,16 +164,25 @@ impl Attack {
             _ => (REQUESTS, 0),
         };
         let mut attackers = JoinSet::new();
-        for &Target { api, peer } in targets {
+        for &target in targets {
+            let api = target.api;
             let http = || reqwest::Client::builder().no_proxy().http2_prior_knowledge().build();
             let connections: Vec<_> = (0..CONNECTIONS).map(|_| http().unwrap()).collect();
+            let (key, socket) =
+                (SecretKey::from_seed([9; 32]), UdpSocket::bind("127.0.0.1:0").unwrap());
+            let junk = Arc::new(socket.try_clone().unwrap());
+            let stranger = Arc::new(PeerPort::new(genesis, &key, socket).unwrap());
             for nth in 0..width {
+                let (junk, stranger) = (junk.clone(), stranger.clone());
                 let (payload, seen) = (payloads[nth % payloads.len()].clone(), seen.clone());
                 let http = connections[nth % CONNECTIONS].clone();
                 attackers.spawn(async move {
                     loop {
                         let reply = match self {
-                            Self::Strangers => call(peer, &payload, &seen).await,
+                            Self::Strangers => {
+                                let _lost = junk.send_to(&payload, target.peer);
+                                intrude(&stranger, target, &seen).await
+                            }
                             Self::Huge
                             | Self::FreshForgers
                             | Self::PettyForgers
@@ -197,6 +218,20 @@ async fn call(to: SocketAddr, bytes: &[u8], seen: &Answers) -> Vec<u8> {
         let _reset = socket.read_to_end(&mut reply).await;
     }
     reply
+}
+
+/// Shakes hands at the peer port, and gives something back only if it is taken for a peer.
+async fn intrude(stranger: &PeerPort, target: Target, seen: &Answers) -> Vec<u8> {
+    let Ok(connection) = stranger.call(target.peer, target.validator).await else {
+        return Vec::new();
+    };
+    seen.count("connected");
+    if let Ok((mut control, _)) = connection.open_bi().await
+        && let Ok((mut bulk, _)) = connection.open_bi().await
+    {
+        let _closed = tokio::join!(control.write_u8(0), bulk.write_u8(0));
+    }
+    connection.read_datagram().await.map_or(Vec::new(), |_| b"a heartbeat came".to_vec())
 }
 
 async fn connect(to: SocketAddr) -> io::Result<TcpStream> {

@@ -15,7 +15,7 @@ use tidemark_lab::load::{self, Plan};
 use tidemark_lab::mesh::{Mesh, Network, Node, SPARE_SUBMITTERS, Setup};
 use tidemark_lab::record::{self, Conditions, Outcome, Record};
 use tidemark_lab::workload::{DEFAULT_SEED, Spec, Trace, Workload};
-use tidemark_types::{Epoch, SubmitterId};
+use tidemark_types::{Epoch, SubmitterId, ValidatorId};
 use tokio::runtime::Builder;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
@@ -163,7 +163,7 @@ async fn play(mesh: &Mesh, mut epoch: Epoch, rounds: &[Round]) -> Vec<Played> {
         sleep(Duration::from_millis(genesis.start_ms(epoch).saturating_sub(unix_ms()))).await;
         let _attackers = {
             let _entered = hostile.enter();
-            attack.launch(payloads, &targets[..aim], &answers)
+            attack.launch(genesis, payloads, &targets[..aim], &answers)
         };
         let newcomers = [1, 2].map(|host| {
             let (genesis, from) = (genesis.clone(), [127, 0, 0, host].into());
@@ -186,7 +186,7 @@ async fn play(mesh: &Mesh, mut epoch: Epoch, rounds: &[Round]) -> Vec<Played> {
 fn target(mesh: &Mesh, index: usize) -> Target {
     let config = fs::read_to_string(mesh.network.config(Node::Validator(index))).unwrap();
     let config: tidemark_node::Config = toml::from_str(&config).unwrap();
-    Target { api: config.api_listen, peer: config.peer_listen }
+    Target { api: config.api_listen, peer: config.peer_listen, validator: ValidatorId(index as u8) }
 }
 
 fn resident_mb(mesh: &Mesh) -> u64 {
