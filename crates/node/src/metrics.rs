@@ -72,8 +72,8 @@ metrics! {
     peer_sent_bytes: By<Counter>,
     /// Bytes of packets read from peers, by channel.
     peer_received_bytes: By<Counter>,
-    /// Packets dropped because a peer's queue was full, by channel.
-    peer_dropped_packets: By<Counter>,
+    /// Connections ended because too much was waiting for the peer, by channel.
+    peer_overflows: By<Counter>,
     /// Things that no honest validator does, by the peer that did them.
     peer_faults: By<Counter>,
     /// Times that a lane was found to have forked, by its validator.
@@ -102,7 +102,7 @@ metrics! {
 pub struct Traffic {
     pub sent: Counter,
     pub received: Counter,
-    pub dropped: Counter,
+    pub overflows: Counter,
 }
 
 impl Metrics {
@@ -110,7 +110,7 @@ impl Metrics {
         Traffic {
             sent: labelled(&self.peer_sent_bytes, "channel", channel),
             received: labelled(&self.peer_received_bytes, "channel", channel),
-            dropped: labelled(&self.peer_dropped_packets, "channel", channel),
+            overflows: labelled(&self.peer_overflows, "channel", channel),
         }
     }
 

@@ -1,14 +1,13 @@
 //! Between the protocol's packets and the links' bytes, in both directions.
 //!
-//! Each message crosses by itself, behind a copy of its packet's position. A link's bounds thus count
-//! messages, and nobody can pack a million small ones into what costs the credit of one.
+//! Each message crosses by itself. A link's bounds thus count messages, and nobody
+//! can pack a million small ones into what costs the credit of one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use borsh::BorshSerialize;
 use parking_lot::Mutex;
-use tidemark_protocol::{Channel, Envelope, Message, Packet, Serve};
+use tidemark_protocol::{Envelope, Message, Packet, Serve};
 use tidemark_types::{ValidatorId, decode};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_blocking;
@@ -25,8 +24,8 @@ const STEPS: usize = 64;
 pub fn deliver_to(handle: Handle, mender: Arc<Mender>) -> Deliver {
     Arc::new(move |arrival| match arrival {
         Arrival::Connected(peer) => handle.inbox.connected(peer),
-        Arrival::Packet { from, bytes, credit } => match decode(bytes) {
-            Ok((position, message)) => {
+        Arrival::Packet { from, position, bytes, credit } => match decode(bytes) {
+            Ok(message) => {
                 let packet = Packet { position, messages: vec![message] };
                 handle.report.metrics.submission_deliveries.inc_by(packet.deliveries() as u64);
                 mender.overhear(from, &packet);
@@ -89,9 +88,7 @@ fn post(peers: &Peers, Envelope { to, channel, packet }: &Envelope) {
         if matches!(message, Message::AskBatches(_)) {
             peers.expect_batches(*to);
         }
-        peers.send(*to, *channel, |out| {
-            (&packet.position, message).serialize(out).expect("writing to memory cannot fail");
-        });
+        peers.send(*to, *channel, packet.position, message.clone());
     }
 }
 
@@ -100,7 +97,7 @@ async fn serve_in_turn(serves: Arc<Serves>, peers: Arc<Peers>, history: Arc<Hist
     loop {
         serves.asked.notified().await;
         let round = std::mem::take(&mut *serves.waiting.lock());
-        for serve in round.into_values().filter(|serve| peers.has_room(serve.to, Channel::Bulk)) {
+        for serve in round.into_values().filter(|serve| peers.has_room_for_batches(serve.to)) {
             let (peers, history) = (peers.clone(), history.clone());
             let answer = move || post(&peers, &serve.answer(|epoch| history.bytes(epoch)));
             let _ = spawn_blocking(answer).await;

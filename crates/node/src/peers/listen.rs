@@ -15,15 +15,21 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tracing::debug;
 
-use super::link::HEARTBEAT;
-use super::tls::{Stream, Tls};
+use super::stripes::{self, Stripes};
+use super::tls::Tls;
 use super::{HANDSHAKE, RETRY};
 
 /// Room for every call of the largest mesh at once.
 const SLOTS: usize = 512;
 
 /// The links that wait to be called.
-pub type Callers = HashMap<(ValidatorId, Channel), mpsc::Sender<Stream>>;
+pub type Callers = HashMap<(ValidatorId, Channel), Caller>;
+
+/// Where a link's connections gather, under the number that the caller gave them all.
+pub struct Caller {
+    pub link: mpsc::Sender<Stripes>,
+    pub bundle: parking_lot::Mutex<(u64, Stripes)>,
+}
 
 pub async fn listen(listener: TcpListener, tls: Arc<Tls>, callers: Arc<Callers>) {
     let mut unproven: VecDeque<(IpAddr, AbortHandle)> = VecDeque::new();
@@ -61,10 +67,18 @@ fn evict(unproven: &mut VecDeque<(IpAddr, AbortHandle)>) {
 }
 
 async fn admit(socket: TcpStream, tls: &Tls, callers: &Callers) -> io::Result<()> {
-    socket.set_nodelay(true)?;
+    stripes::tune(&socket)?;
     let (peer, channel, mut stream) = tls.accept(socket).await?;
-    let link = callers.get(&(peer, channel)).ok_or(io::Error::other("it is for us to call"))?;
-    let mut first = HEARTBEAT;
-    stream.read_exact(&mut first).await?;
-    link.try_send(stream).map_err(|_| io::Error::other("it calls too often"))
+    let caller = callers.get(&(peer, channel)).ok_or(io::Error::other("it is for us to call"))?;
+    let number = stream.read_u64_le().await?;
+    let mut bundle = caller.bundle.lock();
+    if bundle.0 != number {
+        *bundle = (number, Vec::new());
+    }
+    bundle.1.push(stream);
+    if bundle.1.len() < stripes::count(channel) {
+        return Ok(());
+    }
+    let whole = std::mem::take(&mut bundle.1);
+    caller.link.try_send(whole).map_err(|_| io::Error::other("it calls too often"))
 }

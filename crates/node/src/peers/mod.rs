@@ -1,8 +1,8 @@
-//! Authenticated, encrypted links to the other validators. They carry bytes, and may lose them.
+//! Authenticated, encrypted links to the other validators. 
 //!
 //! Each pair of validators has a connection for each [`Channel`], so votes never queue behind
-//! parcels. Each link has its own queue out and its own credit in: a peer that reads slowly loses
-//! its own packets, and one that floods waits for its own turn.
+//! parcels. Each link has its own queue out and its own credit in: a peer that reads too slowly loses
+//! its own connection, and one that floods waits for its own turn.
 
 mod dial;
 #[cfg(fuzzing)]
@@ -10,16 +10,19 @@ pub mod fuzzing;
 mod link;
 mod listen;
 mod oversize;
+mod pipe;
 mod queue;
+mod stripes;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod wire;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_protocol::Channel;
+use tidemark_protocol::{Channel, Message, SignedPosition};
 use tidemark_types::{Genesis, SecretKey, ValidatorId};
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -28,6 +31,7 @@ use tokio::time::Instant;
 use self::dial::Dialer;
 use self::link::{Link, Source, State};
 use self::oversize::Oversize;
+use self::pipe::Pipe;
 use self::tls::Tls;
 use crate::metrics::Metrics;
 
@@ -42,21 +46,8 @@ const MAX_PACKET: usize = 8 << 20;
 /// For how long a peer that was asked for batches may begin a [larger one](oversize).
 const BATCHES_WITHIN: Duration = Duration::from_secs(120);
 
-/// What a link may hold, in bytes.
-#[derive(Clone, Copy)]
-struct Bounds {
-    queue: usize,
-    credit: usize,
-}
-
-impl Bounds {
-    fn of(channel: Channel) -> Self {
-        match channel {
-            Channel::Control => Self { queue: 1 << 20, credit: 256 << 10 },
-            Channel::Bulk => Self { queue: 4 << 20, credit: 2 << 20 },
-        }
-    }
-}
+/// A peer is served more batches only while less than this waits for it.
+const ROOM_FOR_BATCHES: usize = 4 << 20;
 
 fn name(channel: Channel) -> &'static str {
     match channel {
@@ -69,8 +60,8 @@ fn name(channel: Channel) -> &'static str {
 pub enum Arrival<'a> {
     /// A connection to the peer is new, so packets in either direction may have been lost.
     Connected(ValidatorId),
-    /// A packet came. Its link reads only so far ahead of the credit that has been dropped.
-    Packet { from: ValidatorId, bytes: &'a [u8], credit: OwnedSemaphorePermit },
+    /// A message came, in its usual encoding and not yet decoded. Its link reads only so far ahead of the credit that has been dropped.
+    Packet { from: ValidatorId, position: Option<SignedPosition>, bytes: &'a [u8], credit: OwnedSemaphorePermit },
 }
 
 /// Takes arrivals, without waiting.
@@ -101,11 +92,11 @@ impl Peers {
                 Source::Dial(Dialer { tls, address, peer, channel, warned: false.into() })
             } else {
                 let (sender, calls) = mpsc::channel(1);
-                callers.insert((peer, channel), sender);
+                callers.insert((peer, channel), listen::Caller { link: sender, bundle: Default::default() });
                 Source::Accept(calls)
             };
             let traffic = metrics.traffic(name(channel));
-            let link = Arc::new(Link::new(peer, Bounds::of(channel), oversize.clone(), traffic));
+            let link = Arc::new(Link::new(peer, Pipe::new(peer, channel, oversize.clone(), traffic)));
             tokio::spawn(link.clone().run(source, deliver.clone(), origin));
             link
         };
@@ -117,26 +108,24 @@ impl Peers {
         Self { links }
     }
 
-    /// Has `packet` write itself into a peer's queue, unless the peer is unreachable or too far
-    /// behind in its reading.
-    pub fn send(&self, to: ValidatorId, channel: Channel, packet: impl FnOnce(&mut Vec<u8>)) {
-        match self.link(to, channel) {
-            Some(link) if link.queue.has_room() => link.queue.push(packet),
-            Some(link) => _ = link.traffic.dropped.inc(),
-            None => {}
+    /// Queues a message for a peer that is connected. It arrives after all that were sent before it
+    /// on its channel, or else the connection ends.
+    pub fn send(&self, to: ValidatorId, channel: Channel, position: Option<SignedPosition>, message: Message) {
+        if let Some(link) = self.link(to, channel) {
+            link.pipe.queue.push((position, message));
         }
     }
 
     /// Lets a peer send packets as large as a batch, for a while.
     pub fn expect_batches(&self, from: ValidatorId) {
         if let Some([_, bulk]) = self.links.get(&from) {
-            *bulk.batches_until.lock() = Instant::now() + BATCHES_WITHIN;
+            *bulk.pipe.batches_until.lock() = Instant::now() + BATCHES_WITHIN;
         }
     }
 
-    /// Whether [`send`](Self::send) would queue a packet now.
-    pub fn has_room(&self, to: ValidatorId, channel: Channel) -> bool {
-        self.link(to, channel).is_some_and(|link| link.queue.has_room())
+    /// Whether the peer is connected, and has read most of what it was sent.
+    pub fn has_room_for_batches(&self, to: ValidatorId) -> bool {
+        self.link(to, Channel::Bulk).is_some_and(|link| link.pipe.queue.bytes() < ROOM_FOR_BATCHES)
     }
 
     fn link(&self, to: ValidatorId, channel: Channel) -> Option<&Link> {

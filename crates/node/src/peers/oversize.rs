@@ -7,7 +7,7 @@
 use std::io;
 
 use borsh::BorshDeserialize;
-use tidemark_protocol::{Message, SignedPosition};
+use tidemark_protocol::Message;
 use tidemark_types::{Genesis, SignedHeader, encode};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -36,7 +36,7 @@ impl Oversize {
 
 /// Where an answer's last batch begins, and its header. All before it are small.
 fn last_batch(start: &[u8]) -> Option<(usize, SignedHeader)> {
-    let empty = encode(&(None::<SignedPosition>, Message::Batches(Vec::new())));
+    let empty = encode(&Message::Batches(Vec::new()));
     let rest = &mut start.strip_prefix(&empty[..empty.len() - size_of::<u32>()])?;
     let number = |rest: &mut &[u8]| u32::deserialize(rest).ok().map(|number| number as usize);
     for _ in 1..number(rest)? {

@@ -1,45 +1,94 @@
 //! What waits to be written to one peer on one channel.
+//!
+//! A message waits as it is, sharing its parcels with the other peers' queues, and is encoded only
+//! when the connection has room for it.
+
+use std::collections::VecDeque;
 
 use parking_lot::Mutex;
+use tidemark_protocol::{Message, SignedPosition};
 use tokio::sync::Notify;
 
-/// Framed packets, end to end. It is bounded in bytes, and never makes its sender wait.
+use super::MAX_PACKET;
+use super::wire::SUBMISSION;
+
+/// About what a waiting message, or a parcel apart from its submissions, takes in memory.
+const OVERHEAD: usize = 256;
+
+/// A message, and the position that its sender's journal had reached.
+pub type Entry = (Option<SignedPosition>, Message);
+
+/// It never makes its sender wait, and never loses one message while keeping later ones: when it
+/// is full it [overflows](Self::overflowed), and takes nothing more until it is cleared.
 pub struct Queue {
     limit: usize,
-    bytes: Mutex<Vec<u8>>,
+    state: Mutex<State>,
     filled: Notify,
+    overflow: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    entries: VecDeque<(Entry, usize)>,
+    bytes: usize,
+    overflowed: bool,
 }
 
 impl Queue {
-    /// A queue that is full at `limit` bytes. As many again may be in the hands of its writer.
+    /// A queue that is full at `limit` bytes.
     pub fn new(limit: usize) -> Self {
-        Self { limit, bytes: Mutex::default(), filled: Notify::new() }
+        Self { limit, state: Mutex::default(), filled: Notify::new(), overflow: Notify::new() }
     }
 
-    pub fn has_room(&self) -> bool {
-        self.bytes.lock().len() < self.limit
+    /// About how much is waiting.
+    pub fn bytes(&self) -> usize {
+        self.state.lock().bytes
     }
 
-    /// Adds the packet that `write` appends, of any size, to a queue that [has room](Self::has_room).
-    pub fn push(&self, write: impl FnOnce(&mut Vec<u8>)) {
-        let mut bytes = self.bytes.lock();
-        let start = bytes.len();
-        bytes.extend(0u32.to_le_bytes());
-        write(&mut bytes);
-        let (length, packet) = bytes[start..].split_first_chunk_mut().expect("it was just added");
-        *length = u32::try_from(packet.len()).expect("no batch comes near 4 GiB").to_le_bytes();
-        self.filled.notify_one();
+    pub fn push(&self, entry: Entry) {
+        let weight = weight(&entry.1);
+        let mut state = self.state.lock();
+        if state.overflowed || state.bytes >= self.limit {
+            state.overflowed = true;
+            self.overflow.notify_one();
+        } else {
+            state.bytes += weight;
+            state.entries.push_back((entry, weight));
+            self.filled.notify_one();
+        }
     }
 
-    /// Waits for packets, and exchanges them all for an empty buffer, which is used for the next.
-    pub async fn swap(&self, empty: &mut Vec<u8>) {
-        while empty.is_empty() {
+    pub fn pop(&self) -> Option<Entry> {
+        let mut state = self.state.lock();
+        let (entry, weight) = state.entries.pop_front()?;
+        state.bytes -= weight;
+        Some(entry)
+    }
+
+    /// Resolves once something is waiting.
+    pub async fn filled(&self) {
+        while self.state.lock().entries.is_empty() {
             self.filled.notified().await;
-            std::mem::swap(&mut *self.bytes.lock(), empty);
+        }
+    }
+
+    /// Resolves once a message has found the queue full. The connection must then end.
+    pub async fn overflowed(&self) {
+        while !self.state.lock().overflowed {
+            self.overflow.notified().await;
         }
     }
 
     pub fn clear(&self) {
-        *self.bytes.lock() = Vec::new();
+        *self.state.lock() = State::default();
     }
+}
+
+/// One huge batch must not overflow a queue by itself, so it counts only as the largest usual packet.
+fn weight(message: &Message) -> usize {
+    let bytes = match message.parcels() {
+        [] => borsh::object_length(message).expect("no message comes near the largest number"),
+        parcels => parcels.iter().map(|it| OVERHEAD + it.submissions.len() * SUBMISSION).sum(),
+    };
+    OVERHEAD + bytes.min(MAX_PACKET)
 }

@@ -27,7 +27,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use super::{CHANNELS, name};
 
 /// The version of the framing and of the packets. Raise it with any change to either.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// What DER puts before the 32 bytes of an Ed25519 public key, and of a secret one (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -92,7 +92,7 @@ impl Tls {
         peer: ValidatorId,
         channel: Channel,
     ) -> io::Result<Stream> {
-        socket.set_nodelay(true)?;
+        super::stripes::tune(&socket)?;
         let server = ServerName::from(socket.peer_addr()?.ip());
         let stream = self.connectors[channel as usize].connect(server, socket).await?;
         if self.other_side(stream.get_ref().1)? != (peer, channel) {

@@ -1,0 +1,150 @@
+//! One channel to one peer: writing its queue to a stream of bytes, and reading the peer's.
+//!
+//! All peers share one thread. Reading and writing each give it up after every [`TURN`] of work,
+//! which includes the decoding of what is delivered, so a busy peer delays the others by that much.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use bytes::{Buf, BytesMut};
+use parking_lot::Mutex;
+use tidemark_protocol::Channel;
+use tidemark_types::ValidatorId;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Semaphore;
+use tokio::task::yield_now;
+use tokio::time::Instant;
+
+use super::oversize::Oversize;
+use super::queue::Queue;
+use super::wire::{Decoder, Encoder, HEAD, Malformed, PACKED, PLAIN, POSITION};
+use super::{Arrival, Deliver, MAX_PACKET};
+use crate::metrics::Traffic;
+
+/// The bytes that are read or written in one turn on the thread.
+const TURN: usize = 64 << 10;
+/// What a frame counts as in a turn, besides its length.
+const FRAME_WORK: usize = 1 << 10;
+/// The least room that a read is given.
+const READ: usize = 16 << 10;
+/// A buffer that has grown past this gives the memory back.
+const KEPT: usize = 2 * TURN;
+/// The most messages that a channel's credit covers, however small they are.
+const MESSAGES: usize = 512;
+
+/// The only way that reading or writing ends.
+pub type Failure = io::Result<Infallible>;
+
+pub struct Pipe {
+    pub queue: Queue,
+    pub traffic: Traffic,
+    /// Until when the peer may begin a packet as large as a batch.
+    pub batches_until: Mutex<Instant>,
+    peer: ValidatorId,
+    oversize: Arc<Oversize>,
+    /// The bytes that may yet be delivered before the validator has handled earlier ones.
+    credit: Arc<Semaphore>,
+    full_credit: usize,
+}
+
+impl Pipe {
+    pub fn new(
+        peer: ValidatorId,
+        channel: Channel,
+        oversize: Arc<Oversize>,
+        traffic: Traffic,
+    ) -> Self {
+        let (queue, full_credit) = match channel {
+            Channel::Control => (Queue::new(4 << 20), 256 << 10),
+            Channel::Bulk => (Queue::new(64 << 20), 2 << 20),
+        };
+        let (credit, batches_until) = (Arc::new(Semaphore::new(full_credit)), Instant::now().into());
+        Self { queue, traffic, batches_until, peer, oversize, credit, full_credit }
+    }
+
+    /// Writes what is queued, and all that fits in a turn at once, so that it shares packets.
+    pub async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Failure {
+        let (mut encoder, mut bytes) = (Encoder::default(), Vec::new());
+        loop {
+            self.queue.filled().await;
+            while bytes.len() < TURN
+                && let Some((position, message)) = self.queue.pop()
+            {
+                encoder.push(&position, &message, &mut bytes);
+            }
+            writer.write_all(&bytes).await?;
+            writer.flush().await?;
+            self.traffic.sent.inc_by(bytes.len() as u64);
+            if bytes.len() >= TURN {
+                yield_now().await;
+            }
+            bytes.clear();
+            bytes.shrink_to(KEPT);
+        }
+    }
+
+    /// Delivers the peer's messages, as fast as the validator handles them.
+    pub async fn read(&self, mut reader: impl AsyncRead + Unpin, deliver: &Deliver) -> Failure {
+        let (mut decoder, mut buffer, mut work) = (Decoder::default(), BytesMut::new(), 0);
+        loop {
+            fill(&mut reader, &mut buffer, HEAD).await?;
+            let (length, kind) = (buffer.get_u32_le() as usize, buffer.get_u8());
+            let mut _oversize_turn = None;
+            if length > MAX_PACKET {
+                if kind != PLAIN || Instant::now() >= *self.batches_until.lock() {
+                    return Err(io::Error::other("it sent too large a packet"));
+                }
+                fill(&mut reader, &mut buffer, MAX_PACKET).await?;
+                _oversize_turn = Some(self.oversize.admit(&buffer, length).await?);
+            }
+            fill(&mut reader, &mut buffer, length).await?;
+            self.traffic.received.inc_by((HEAD + length) as u64);
+
+            let body = &buffer[..length];
+            match kind {
+                POSITION => decoder.set_position(body)?,
+                PLAIN => self.hand_over(body, &decoder, deliver).await,
+                PACKED => self.hand_over(&decoder.unpack(body)?, &decoder, deliver).await,
+                _ => return Err(Malformed.into()),
+            }
+            buffer.advance(length);
+            if length > KEPT {
+                buffer = BytesMut::from(&buffer[..]);
+            }
+            work += FRAME_WORK + length;
+            if work >= TURN {
+                work = 0;
+                yield_now().await;
+            }
+        }
+    }
+
+    async fn hand_over(&self, bytes: &[u8], decoder: &Decoder, deliver: &Deliver) {
+        let cost = bytes.len().clamp(self.full_credit / MESSAGES, self.full_credit) as u32;
+        let credit = self.credit.clone().acquire_many_owned(cost).await;
+        let credit = credit.expect("credit is never closed");
+        deliver(Arrival::Packet { from: self.peer, position: decoder.position(), bytes, credit });
+    }
+}
+
+/// Reads until `buffer` holds `length` bytes. It grows with what arrives, not with what is claimed.
+async fn fill(
+    reader: &mut (impl AsyncRead + Unpin),
+    buffer: &mut BytesMut,
+    length: usize,
+) -> io::Result<()> {
+    while buffer.len() < length {
+        buffer.reserve(READ);
+        if reader.read_buf(buffer).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(())
+}
+
+impl From<Malformed> for io::Error {
+    fn from(_: Malformed) -> Self {
+        Self::other("it sent a malformed frame")
+    }
+}
