@@ -18,7 +18,7 @@ pub struct Config {
     pub coin_share: PathBuf,
     /// The folder for the journal and the archive.
     pub data_dir: PathBuf,
-    /// Where to listen for peers.
+    /// The UDP address on which to call peers and be called by them.
     pub peer_listen: SocketAddr,
     /// Where to listen for clients.
     pub api_listen: SocketAddr,

@@ -68,12 +68,18 @@ metrics! {
     quorum_size: Gauge,
     /// Copies of submissions received from peers, repairs and repeats included.
     submission_deliveries: Counter,
-    /// Bytes of packets written to peers, by channel.
+    /// Bytes of messages written to peers, by channel.
     peer_sent_bytes: By<Counter>,
-    /// Bytes of packets read from peers, by channel.
+    /// Bytes of messages read from peers, by channel.
     peer_received_bytes: By<Counter>,
-    /// Connections ended because too much was waiting for the peer, by channel.
+    /// Connections ended because too much was waiting to be sent, by peer.
     peer_overflows: By<Counter>,
+    /// About how much is waiting to be sent, by peer.
+    peer_backlog_bytes: By<Gauge>,
+    /// UDP packets sent, by peer.
+    peer_sent_packets: By<Counter>,
+    /// UDP packets that were lost on their way, by peer.
+    peer_lost_packets: By<Counter>,
     /// Things that no honest validator does, by the peer that did them.
     peer_faults: By<Counter>,
     /// Times that a lane was found to have forked, by its validator.
@@ -102,7 +108,6 @@ metrics! {
 pub struct Traffic {
     pub sent: Counter,
     pub received: Counter,
-    pub overflows: Counter,
 }
 
 impl Metrics {
@@ -110,7 +115,6 @@ impl Metrics {
         Traffic {
             sent: labelled(&self.peer_sent_bytes, "channel", channel),
             received: labelled(&self.peer_received_bytes, "channel", channel),
-            overflows: labelled(&self.peer_overflows, "channel", channel),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Starting a validator's threads, and stopping them.
 
-use std::net::SocketAddr;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
 use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
@@ -10,8 +11,7 @@ use anyhow::{Result, anyhow, ensure};
 use tidemark_client::Server;
 use tidemark_protocol::{Machine, Record, Setup, Validator};
 use tidemark_types::FinalBatch;
-use tokio::net::TcpListener;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tracing::info;
@@ -77,8 +77,8 @@ pub fn run_machine<M: Machine>(
     let Identity { genesis, me, key, .. } = &identity;
     let addresses = identity.addresses(config)?;
     let anchor_log = Server::at(&config.anchor)?;
-    let peer_port = listen(&network, config.peer_listen, "peer_listen")?;
-    let api_port = listen(&clients, config.api_listen, "api_listen")?;
+    let peer_port = listen(UdpSocket::bind, config.peer_listen, "peer_listen")?;
+    let api_port = clients.block_on(async { listen(tidemark_http::listen, config.api_listen, "api_listen") })?;
     let (folder, history) = disk::open(&config.data_dir, genesis, key.public())?;
     info!(validator = %me, genesis = %genesis.hash(), next = %history.next(), "starting");
 
@@ -88,10 +88,10 @@ pub fn run_machine<M: Machine>(
         tokio::spawn(anchoring::fill(anchor_log, history.clone(), report.clone()));
         let mender = Arc::<Mender>::default();
         let deliver = deliver_to(handle.clone(), mender.clone());
-        let peers = Peers::start(genesis, key, &addresses, peer_port, deliver, &report.metrics);
+        let peers = Peers::start(genesis, key, &addresses, peer_port, deliver, &report.metrics)?;
         let outbox = Outbox::start(peers, history);
-        (outbox.clone(), mender.run(*me, handle.clone(), outbox))
-    });
+        io::Result::Ok((outbox.clone(), mender.run(*me, handle.clone(), outbox)))
+    })?;
     let (serving, stop_serving) = oneshot::channel::<()>();
     let stop_serving = async { _ = stop_serving.await };
     let api = clients.spawn(api::serve(api_port, handle.clone(), threads, stop_serving));
@@ -125,9 +125,8 @@ pub fn run_machine<M: Machine>(
     outcome
 }
 
-fn listen(runtime: &Runtime, address: SocketAddr, setting: &str) -> Result<TcpListener> {
-    let _entered = runtime.enter();
-    tidemark_http::listen(address).map_err(|error| {
+fn listen<S>(bind: fn(SocketAddr) -> io::Result<S>, address: SocketAddr, setting: &str) -> Result<S> {
+    bind(address).map_err(|error| {
         anyhow!("cannot listen on {address} ({error}): free that port, or change `{setting}`")
     })
 }

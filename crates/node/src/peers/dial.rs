@@ -5,26 +5,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
-use tidemark_protocol::Channel;
+use quinn::Connection;
 use tidemark_types::ValidatorId;
-use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::lookup_host;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{debug, warn};
 
-use super::stripes::{self, Stripes};
-use super::tls::{Stream, Tls};
+use super::quic::{Port, Session};
 use super::{HANDSHAKE, RETRY};
 
-/// Enough for a handshake's two round trips between any two places on Earth.
-const BRIEF: Duration = Duration::from_millis(800);
+/// Enough for a handshake's one round trip between any two places on Earth.
+const BRIEF: Duration = Duration::from_millis(500);
 
 pub struct Dialer {
-    pub tls: Arc<Tls>,
+    pub port: Arc<Port>,
     pub address: String,
     pub peer: ValidatorId,
-    pub channel: Channel,
     /// Whether the operator has been told that something else answers at this address.
     pub warned: AtomicBool,
 }
@@ -32,30 +28,28 @@ pub struct Dialer {
 impl Dialer {
     /// A call made into a partition backs off for many seconds, so brief calls are needed to notice
     /// a heal at once; on a very slow path only a patient one can succeed. The two race.
-    pub async fn dial(&self) -> Stripes {
+    pub async fn dial(&self) -> Session {
         loop {
-            let mut stripes = tokio::select! {
-                stripes = self.persist(HANDSHAKE) => stripes,
-                stripes = async { sleep(BRIEF).await; self.persist(BRIEF).await } => stripes,
+            let connection = tokio::select! {
+                connection = self.persist(HANDSHAKE) => connection,
+                connection = async { sleep(RETRY).await; self.persist(BRIEF).await } => connection,
             };
-            // Only the winner speaks, and the other side adopts a connection only once it has.
-            let bundle: u64 = rand::random();
-            let speeches: Vec<_> = stripes.iter_mut().map(|stream| speak(stream, bundle)).collect();
-            if try_join_all(speeches).await.is_ok() {
+            // Only the winner opens its streams, and the other side adopts a connection only then.
+            if let Ok(Ok(session)) = timeout(HANDSHAKE, Session::open(connection)).await {
                 self.warned.store(false, Ordering::Relaxed);
-                return stripes;
+                return session;
             }
             sleep(RETRY).await;
         }
     }
 
-    async fn persist(&self, patience: Duration) -> Stripes {
+    async fn persist(&self, patience: Duration) -> Connection {
         let Self { address, peer, .. } = self;
         let mut attempt = 0;
         loop {
             let next = Instant::now() + RETRY;
             match self.call(attempt, patience).await {
-                Ok(stripes) => return stripes,
+                Ok(connection) => return connection,
                 Err(error)
                     if error.kind() == io::ErrorKind::InvalidData
                         && !self.warned.swap(true, Ordering::Relaxed) =>
@@ -69,19 +63,15 @@ impl Dialer {
         }
     }
 
-    /// Looks the host up afresh, and takes its addresses in turn.
-    async fn call(&self, attempt: usize, patience: Duration) -> io::Result<Stripes> {
-        let found: Vec<_> = lookup_host(&self.address).await?.collect();
-        let turn = attempt.checked_rem(found.len()).ok_or(io::ErrorKind::NotFound)?;
-        let call = |_| async {
-            self.tls.connect(TcpStream::connect(found[turn]).await?, self.peer, self.channel).await
-        };
-        timeout(patience, try_join_all((0..stripes::count(self.channel)).map(call))).await?
+    /// Looks the host up afresh, and takes in turn those of its addresses that our port can reach.
+    async fn call(&self, attempt: usize, patience: Duration) -> io::Result<Connection> {
+        let has_ipv6 = self.port.endpoint.local_addr()?.is_ipv6();
+        let found = lookup_host(&self.address).await?;
+        let found: Vec<_> = found.filter(|address| has_ipv6 || address.is_ipv4()).collect();
+        let turn = attempt.checked_rem(found.len()).ok_or(io::Error::new(
+            io::ErrorKind::InvalidData,
+            "it has only IPv6 addresses, and `peer_listen` is an IPv4 one",
+        ))?;
+        timeout(patience, self.port.call(found[turn], self.peer)).await?
     }
-}
-
-/// Tells the other side which connections belong together.
-async fn speak(stream: &mut Stream, bundle: u64) -> io::Result<()> {
-    stream.write_u64_le(bundle).await?;
-    stream.flush().await
 }

@@ -1,25 +1,24 @@
-//! One channel to one peer, through whatever connections come and go.
+//! The link to one peer, through whatever connections come and go.
 //!
 //! A connection that falls silent is kept while a new one is sought, and whichever speaks first
 //! wins: so a dead one is replaced as soon as the network heals, and a slow one is never given up.
 
+use std::future::pending;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
+use bytes::Bytes;
+use quinn::Connection;
 use tidemark_types::ValidatorId;
-use tokio::io::duplex;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until};
 use tracing::debug;
 
 use super::dial::Dialer;
-use super::pipe::Pipe;
-use super::stripes::{self, Stripes};
+use super::health::{BEAT, Gauges, Health};
+use super::pipe::{Failure, Pipe};
+use super::quic::Session;
 use super::{Arrival, Deliver, RETRY};
-
-/// Three beats: more than a sound connection is ever quiet for.
-pub const SILENCE: Duration = Duration::from_millis(1200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum State {
@@ -30,70 +29,98 @@ pub enum State {
 
 pub struct Link {
     pub peer: ValidatorId,
-    pub pipe: Pipe,
+    /// By channel.
+    pub pipes: [Pipe; 2],
     pub state: watch::Sender<State>,
+    pub gauges: Gauges,
 }
 
 /// Where a link's connections come from. Of two validators, the lower calls the higher.
 pub enum Source {
     Dial(Dialer),
-    Accept(mpsc::Receiver<Stripes>),
+    Accept(mpsc::Receiver<Session>),
 }
 
 impl Link {
-    pub fn new(peer: ValidatorId, pipe: Pipe) -> Self {
-        Self { peer, pipe, state: watch::Sender::new(State::Down) }
-    }
-
     /// Keeps the link up for ever. All links beat together from `origin`, to share their wake-ups.
     pub async fn run(self: Arc<Self>, mut source: Source, deliver: Deliver, origin: Instant) {
-        let mut stripes = self.next(&mut source).await;
+        let mut session = self.next(&mut source).await;
         loop {
             // A peer that reconnects is sent everything again, so it may not do so at will.
             let earliest = Instant::now() + RETRY;
-            self.pipe.queue.clear();
-            self.state.send_replace(State::Live);
+            self.start_afresh(State::Live);
             deliver(Arrival::Connected(self.peer));
 
             let carry = async {
-                let (near, far) = duplex(256 << 10);
-                let (reader, writer) = tokio::io::split(near);
-                let Err(error) = tokio::select! {
-                    failed = self.pipe.read(reader, &deliver) => failed,
-                    failed = self.pipe.write(writer) => failed,
-                    failed = stripes::carry(stripes, far, &self.state, origin) => failed,
-                    () = self.pipe.queue.overflowed() => {
-                        self.pipe.traffic.overflows.inc();
-                        Err(io::Error::other("its queue overflowed"))
-                    }
-                };
+                let Err(error) = self.carry(session, &deliver, origin).await;
                 debug!(peer = %self.peer, %error, "lost a connection");
-                self.state.send_replace(State::Down);
-                self.pipe.queue.clear();
-                std::future::pending().await
+                self.start_afresh(State::Down);
+                pending().await
             };
-            stripes = tokio::select! {
+            session = tokio::select! {
                 never = carry => never,
                 fresh = async { sleep_until(earliest).await; self.next(&mut source).await } => fresh,
             };
         }
     }
 
-    async fn next(&self, source: &mut Source) -> Stripes {
+    fn start_afresh(&self, state: State) {
+        self.pipes.iter().for_each(|pipe| pipe.queue.clear());
+        self.state.send_replace(state);
+    }
+
+    async fn next(&self, source: &mut Source) -> Session {
         let dialer = match source {
             Source::Dial(dialer) => dialer,
             Source::Accept(calls) => match calls.recv().await {
-                Some(stripes) => return stripes,
-                None => std::future::pending().await,
+                Some(session) => return session,
+                None => pending().await,
             },
         };
         let mut state = self.state.subscribe();
         loop {
             let _ = state.wait_for(|&state| state != State::Live).await;
             tokio::select! {
-                stripes = dialer.dial() => return stripes,
+                session = dialer.dial() => return session,
                 _ = state.wait_for(|&state| state == State::Live) => {}
             }
+        }
+    }
+
+    /// Carries both channels until anything fails. Dropping the session then closes the connection.
+    async fn carry(&self, session: Session, deliver: &Deliver, origin: Instant) -> Failure {
+        let [control, bulk] = &self.pipes;
+        let [(control_out, control_in), (bulk_out, bulk_in)] = session.streams;
+        tokio::select! {
+            biased;
+            failed = control.write(control_out) => failed,
+            failed = control.read(control_in, deliver) => failed,
+            failed = bulk.write(bulk_out) => failed,
+            failed = bulk.read(bulk_in, deliver) => failed,
+            failed = self.watch(&session.connection, origin) => failed,
+        }
+    }
+
+    async fn watch(&self, connection: &Connection, origin: Instant) -> Failure {
+        let mut beats = interval_at(origin, BEAT);
+        beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let (mut health, mut frames_sent) = (Health::new(&self.gauges), 0);
+        loop {
+            beats.tick().await;
+            if self.pipes.iter().any(|pipe| pipe.queue.has_overflowed()) {
+                self.gauges.overflows.inc();
+                return Err(io::Error::other("too much was waiting for it"));
+            }
+            let stats = connection.stats();
+            if std::mem::replace(&mut frames_sent, stats.frame_tx.stream) == frames_sent {
+                // Unlike a stream, a datagram gets through to a peer that is too busy to read.
+                connection.send_datagram(Bytes::from_static(&[0])).map_err(io::Error::other)?;
+            }
+            let written = self.pipes.iter().map(Pipe::take_written).sum();
+            let queued = self.pipes.iter().map(|pipe| pipe.queue.bytes() as u64).sum();
+            health.observe(stats, written, queued);
+            let state = if health.is_silent() { State::Silent } else { State::Live };
+            self.state.send_if_modified(|old| std::mem::replace(old, state) != state);
         }
     }
 }

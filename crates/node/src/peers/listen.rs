@@ -6,52 +6,46 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use tidemark_protocol::Channel;
+use quinn::Connecting;
 use tidemark_types::ValidatorId;
-use tokio::io::AsyncReadExt;
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tracing::debug;
 
-use super::stripes::{self, Stripes};
-use super::tls::Tls;
-use super::{HANDSHAKE, RETRY};
+use super::HANDSHAKE;
+use super::quic::{Port, Session};
 
-/// Room for every call of the largest mesh at once.
-const SLOTS: usize = 512;
+/// Room for every call of the largest mesh at once, twice over.
+pub const SLOTS: usize = 512;
 
 /// The links that wait to be called.
-pub type Callers = HashMap<(ValidatorId, Channel), Caller>;
+pub type Callers = HashMap<ValidatorId, mpsc::Sender<Session>>;
 
-/// Where a link's connections gather, under the number that the caller gave them all.
-pub struct Caller {
-    pub link: mpsc::Sender<Stripes>,
-    pub bundle: parking_lot::Mutex<(u64, Stripes)>,
-}
-
-pub async fn listen(listener: TcpListener, tls: Arc<Tls>, callers: Arc<Callers>) {
+pub async fn listen(port: Arc<Port>, callers: Arc<Callers>) {
     let mut unproven: VecDeque<(IpAddr, AbortHandle)> = VecDeque::new();
-    loop {
-        let Ok((socket, from)) = listener.accept().await else {
-            // Most likely out of descriptors, which passes as connections end.
-            sleep(RETRY).await;
-            continue;
-        };
+    while let Some(call) = port.endpoint.accept().await {
+        // A flood of callers gets one turn for each turn of the peers.
+        tokio::task::yield_now().await;
         unproven.retain(|(_, task)| !task.is_finished());
+        // Anyone can forge a packet's address. When slots run short, a caller must first show that it
+        // can hear us there, which costs us no memory and no signature.
+        if unproven.len() >= SLOTS / 2 && !call.remote_address_validated() {
+            let _ = call.retry();
+            continue;
+        }
         if unproven.len() == SLOTS {
             evict(&mut unproven);
         }
-        let (tls, callers) = (tls.clone(), callers.clone());
+        let from = call.remote_address();
+        let Ok(call) = call.accept() else { continue };
+        let (port, callers) = (port.clone(), callers.clone());
         let task = tokio::spawn(async move {
-            if let Ok(Err(error)) = timeout(HANDSHAKE, admit(socket, &tls, &callers)).await {
+            if let Ok(Err(error)) = timeout(HANDSHAKE, admit(call, &port, &callers)).await {
                 debug!(%from, %error, "turned a caller away");
             }
         });
         unproven.push_back((from.ip(), task.abort_handle()));
-        // A flood of callers gets one turn for each turn of the peers.
-        tokio::task::yield_now().await;
     }
 }
 
@@ -66,19 +60,9 @@ fn evict(unproven: &mut VecDeque<(IpAddr, AbortHandle)>) {
     }
 }
 
-async fn admit(socket: TcpStream, tls: &Tls, callers: &Callers) -> io::Result<()> {
-    stripes::tune(&socket)?;
-    let (peer, channel, mut stream) = tls.accept(socket).await?;
-    let caller = callers.get(&(peer, channel)).ok_or(io::Error::other("it is for us to call"))?;
-    let number = stream.read_u64_le().await?;
-    let mut bundle = caller.bundle.lock();
-    if bundle.0 != number {
-        *bundle = (number, Vec::new());
-    }
-    bundle.1.push(stream);
-    if bundle.1.len() < stripes::count(channel) {
-        return Ok(());
-    }
-    let whole = std::mem::take(&mut bundle.1);
-    caller.link.try_send(whole).map_err(|_| io::Error::other("it calls too often"))
+async fn admit(call: Connecting, port: &Port, callers: &Callers) -> io::Result<()> {
+    let (peer, connection) = port.answer(call).await?;
+    let link = callers.get(&peer).ok_or(io::Error::other("it is for us to call"))?;
+    let session = Session::accept(connection).await?;
+    link.try_send(session).map_err(|_| io::Error::other("it calls too often"))
 }

@@ -1,38 +1,53 @@
-//! Authenticated, encrypted links to the other validators. 
+//! Authenticated, encrypted links to the other validators.
 //!
-//! Each pair of validators has a connection for each [`Channel`], so votes never queue behind
-//! parcels. Each link has its own queue out and its own credit in: a peer that reads too slowly loses
-//! its own connection, and one that floods waits for its own turn.
+//! Each pair of validators shares one QUIC connection, with a stream for each [`Channel`]. The
+//! protocol relies on these properties:
+//!
+//! - While a connection lasts, each channel delivers every message, in order. Messages are lost only
+//!   with a connection, and both sides hear of the next one as [`Arrival::Connected`].
+//! - Votes never wait behind parcels, in a queue or for a lost packet.
+//! - A slow connection is never given up. A dead one is replaced within a second of a heal.
+//! - Each link has its own queue out and its own credit in. A peer that reads too slowly loses its
+//!   own connection, and one that floods waits for its own turn.
+//!
+//! From the top down: a [`link`] keeps a connection to one peer, which it gets from [`dial`] or
+//! [`listen`] and watches through [`health`]. For each channel it has a [`pipe`], which turns the
+//! messages in a [`queue`] into the bytes of [`wire`], and back. [`quic`], [`tls`] and [`congestion`]
+//! set up the library underneath.
 
+mod congestion;
 mod dial;
 #[cfg(fuzzing)]
 pub mod fuzzing;
+mod health;
 mod link;
 mod listen;
 mod oversize;
 mod pipe;
 mod queue;
-mod stripes;
+mod quic;
 #[cfg(test)]
 mod tests;
 mod tls;
 mod wire;
 
 use std::collections::BTreeMap;
+use std::io;
+use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_protocol::{Channel, Message, SignedPosition};
 use tidemark_types::{Genesis, SecretKey, ValidatorId};
-use tokio::net::TcpListener;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::Instant;
 
 use self::dial::Dialer;
+use self::health::Gauges;
 use self::link::{Link, Source, State};
 use self::oversize::Oversize;
 use self::pipe::Pipe;
-use self::tls::Tls;
+use self::quic::Port;
 use crate::metrics::Metrics;
 
 const CHANNELS: [Channel; 2] = [Channel::Control, Channel::Bulk];
@@ -69,67 +84,68 @@ pub type Deliver = Arc<dyn Fn(Arrival) + Send + Sync>;
 
 /// The links to all peers.
 pub struct Peers {
-    links: BTreeMap<ValidatorId, [Arc<Link>; 2]>,
+    links: BTreeMap<ValidatorId, Arc<Link>>,
 }
 
 impl Peers {
-    /// Starts a link's task for each peer and channel on the current runtime, and ends with it.
+    /// Starts a link's task for each peer on the current runtime, and ends with it.
     pub fn start(
         genesis: &Genesis,
         key: &SecretKey,
         addresses: &BTreeMap<ValidatorId, String>,
-        listener: TcpListener,
+        socket: UdpSocket,
         deliver: Deliver,
         metrics: &Metrics,
-    ) -> Self {
+    ) -> io::Result<Self> {
         let me = genesis.validator_with(&key.public()).expect("the key was checked");
-        let (tls, origin) = (Arc::new(Tls::new(genesis, key)), Instant::now());
+        let (port, origin) = (Arc::new(Port::new(genesis, key, socket)?), Instant::now());
         let oversize = Arc::new(Oversize::new(genesis));
-        let mut callers = listen::Callers::new();
-        let mut start = |peer, address: &String, channel| {
+        let (mut links, mut callers) = (BTreeMap::new(), listen::Callers::new());
+        for (&peer, address) in addresses {
             let source = if me < peer {
-                let (tls, address) = (tls.clone(), address.clone());
-                Source::Dial(Dialer { tls, address, peer, channel, warned: false.into() })
+                let (port, address) = (port.clone(), address.clone());
+                Source::Dial(Dialer { port, address, peer, warned: false.into() })
             } else {
                 let (sender, calls) = mpsc::channel(1);
-                callers.insert((peer, channel), listen::Caller { link: sender, bundle: Default::default() });
+                callers.insert(peer, sender);
                 Source::Accept(calls)
             };
-            let traffic = metrics.traffic(name(channel));
-            let link = Arc::new(Link::new(peer, Pipe::new(peer, channel, oversize.clone(), traffic)));
+            let pipe = |channel| Pipe::new(peer, channel, oversize.clone(), metrics.traffic(name(channel)));
+            let link = Arc::new(Link {
+                peer,
+                pipes: CHANNELS.map(pipe),
+                state: watch::Sender::new(State::Down),
+                gauges: Gauges::new(metrics, &genesis.charter().validators[peer.index()].name),
+            });
             tokio::spawn(link.clone().run(source, deliver.clone(), origin));
-            link
-        };
-        let links = addresses
-            .iter()
-            .map(|(&peer, address)| (peer, CHANNELS.map(|channel| start(peer, address, channel))))
-            .collect();
-        tokio::spawn(listen::listen(listener, tls, Arc::new(callers)));
-        Self { links }
+            links.insert(peer, link);
+        }
+        tokio::spawn(listen::listen(port, Arc::new(callers)));
+        Ok(Self { links })
     }
 
     /// Queues a message for a peer that is connected. It arrives after all that were sent before it
     /// on its channel, or else the connection ends.
     pub fn send(&self, to: ValidatorId, channel: Channel, position: Option<SignedPosition>, message: Message) {
-        if let Some(link) = self.link(to, channel) {
-            link.pipe.queue.push((position, message));
+        if let Some(pipe) = self.pipe(to, channel) {
+            pipe.queue.push((position, message));
         }
     }
 
     /// Lets a peer send packets as large as a batch, for a while.
     pub fn expect_batches(&self, from: ValidatorId) {
-        if let Some([_, bulk]) = self.links.get(&from) {
-            *bulk.pipe.batches_until.lock() = Instant::now() + BATCHES_WITHIN;
+        if let Some(link) = self.links.get(&from) {
+            *link.pipes[Channel::Bulk as usize].batches_until.lock() = Instant::now() + BATCHES_WITHIN;
         }
     }
 
     /// Whether the peer is connected, and has read most of what it was sent.
     pub fn has_room_for_batches(&self, to: ValidatorId) -> bool {
-        self.link(to, Channel::Bulk).is_some_and(|link| link.pipe.queue.bytes() < ROOM_FOR_BATCHES)
+        self.pipe(to, Channel::Bulk).is_some_and(|pipe| pipe.queue.bytes() < ROOM_FOR_BATCHES)
     }
 
-    fn link(&self, to: ValidatorId, channel: Channel) -> Option<&Link> {
-        let link = &self.links.get(&to)?[channel as usize];
-        (*link.state.borrow() != State::Down).then_some(link)
+    fn pipe(&self, to: ValidatorId, channel: Channel) -> Option<&Pipe> {
+        let link = self.links.get(&to)?;
+        (*link.state.borrow() != State::Down).then_some(&link.pipes[channel as usize])
     }
 }

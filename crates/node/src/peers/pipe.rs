@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
@@ -38,10 +39,11 @@ pub type Failure = io::Result<Infallible>;
 
 pub struct Pipe {
     pub queue: Queue,
-    pub traffic: Traffic,
     /// Until when the peer may begin a packet as large as a batch.
     pub batches_until: Mutex<Instant>,
     peer: ValidatorId,
+    traffic: Traffic,
+    written: AtomicU64,
     oversize: Arc<Oversize>,
     /// The bytes that may yet be delivered before the validator has handled earlier ones.
     credit: Arc<Semaphore>,
@@ -60,7 +62,12 @@ impl Pipe {
             Channel::Bulk => (Queue::new(64 << 20), 2 << 20),
         };
         let (credit, batches_until) = (Arc::new(Semaphore::new(full_credit)), Instant::now().into());
-        Self { queue, traffic, batches_until, peer, oversize, credit, full_credit }
+        Self { queue, traffic, written: 0.into(), batches_until, peer, oversize, credit, full_credit }
+    }
+
+    /// How many bytes have left the queue since this was last asked.
+    pub fn take_written(&self) -> u64 {
+        self.written.swap(0, Ordering::Relaxed)
     }
 
     /// Writes what is queued, and all that fits in a turn at once, so that it shares packets.
@@ -73,8 +80,8 @@ impl Pipe {
             {
                 encoder.push(&position, &message, &mut bytes);
             }
+            self.written.fetch_add(bytes.len() as u64, Ordering::Relaxed);
             writer.write_all(&bytes).await?;
-            writer.flush().await?;
             self.traffic.sent.inc_by(bytes.len() as u64);
             if bytes.len() >= TURN {
                 yield_now().await;

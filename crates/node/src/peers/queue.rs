@@ -19,12 +19,11 @@ const OVERHEAD: usize = 256;
 pub type Entry = (Option<SignedPosition>, Message);
 
 /// It never makes its sender wait, and never loses one message while keeping later ones: when it
-/// is full it [overflows](Self::overflowed), and takes nothing more until it is cleared.
+/// is full it [overflows](Self::has_overflowed), and takes nothing more until it is cleared.
 pub struct Queue {
     limit: usize,
     state: Mutex<State>,
     filled: Notify,
-    overflow: Notify,
 }
 
 #[derive(Default)]
@@ -37,7 +36,7 @@ struct State {
 impl Queue {
     /// A queue that is full at `limit` bytes.
     pub fn new(limit: usize) -> Self {
-        Self { limit, state: Mutex::default(), filled: Notify::new(), overflow: Notify::new() }
+        Self { limit, state: Mutex::default(), filled: Notify::new() }
     }
 
     /// About how much is waiting.
@@ -50,7 +49,6 @@ impl Queue {
         let mut state = self.state.lock();
         if state.overflowed || state.bytes >= self.limit {
             state.overflowed = true;
-            self.overflow.notify_one();
         } else {
             state.bytes += weight;
             state.entries.push_back((entry, weight));
@@ -72,11 +70,9 @@ impl Queue {
         }
     }
 
-    /// Resolves once a message has found the queue full. The connection must then end.
-    pub async fn overflowed(&self) {
-        while !self.state.lock().overflowed {
-            self.overflow.notified().await;
-        }
+    /// Whether a message has found the queue full. The connection must then end.
+    pub fn has_overflowed(&self) -> bool {
+        self.state.lock().overflowed
     }
 
     pub fn clear(&self) {

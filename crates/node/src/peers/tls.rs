@@ -1,30 +1,23 @@
 //! TLS 1.3 with raw public keys (RFC 7250): each side proves a key of the genesis, and there are
 //! no certificates to issue or to expire.
 //!
-//! The application protocol names the format's version, the genesis and the channel, so two sides
-//! that differ on any of them never finish a handshake.
+//! The application protocol names the format's version and the genesis, so two sides that differ on
+//! either never finish a handshake.
 
-use std::io;
 use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{aws_lc_rs, verify_tls13_signature_with_raw_key};
+use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
     ServerConfig, SignatureScheme,
 };
-use tidemark_protocol::Channel;
 use tidemark_types::{Genesis, SecretKey, ValidatorId};
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
-
-use super::{CHANNELS, name};
 
 /// The version of the framing and of the packets. Raise it with any change to either.
 const FORMAT: u32 = 2;
@@ -33,15 +26,11 @@ const FORMAT: u32 = 2;
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-pub type Stream = TlsStream<TcpStream>;
-
 /// Both sides of the handshake, for one validator.
 pub struct Tls {
     members: Arc<Members>,
-    /// By channel.
-    protocols: [Vec<u8>; 2],
-    connectors: [TlsConnector; 2],
-    acceptor: TlsAcceptor,
+    identity: Arc<CertifiedKey>,
+    protocol: Vec<u8>,
 }
 
 impl Tls {
@@ -57,69 +46,45 @@ impl Tls {
             .iter()
             .map(|member| [PUBLIC_PREFIX, &member.key.0].concat());
         let members = Arc::new(Members(keys.collect()));
-        let protocols = CHANNELS.map(|channel| {
-            format!("tidemark/{FORMAT}/{}/{}", genesis.hash(), name(channel)).into_bytes()
-        });
-        let provider = Arc::new(aws_lc_rs::default_provider());
-        let versions = [&rustls::version::TLS13];
+        let protocol = format!("tidemark/{FORMAT}/{}", genesis.hash()).into_bytes();
+        Self { members, identity, protocol }
+    }
 
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&versions)
+    /// The side that is called.
+    pub fn server(&self) -> ServerConfig {
+        let identity = AlwaysResolvesServerRawPublicKeys::new(self.identity.clone());
+        let mut server = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
-            .with_client_cert_verifier(members.clone())
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity.clone())));
-        server.alpn_protocols = protocols.to_vec();
+            .with_client_cert_verifier(self.members.clone())
+            .with_cert_resolver(Arc::new(identity));
+        server.alpn_protocols = vec![self.protocol.clone()];
         server.send_tls13_tickets = 0;
+        server
+    }
 
-        let mut client = ClientConfig::builder_with_provider(provider)
-            .with_protocol_versions(&versions)
+    /// The side that calls.
+    pub fn client(&self) -> ClientConfig {
+        let identity = AlwaysResolvesClientRawPublicKeys::new(self.identity.clone());
+        let mut client = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(members.clone())
-            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity)));
+            .with_custom_certificate_verifier(self.members.clone())
+            .with_client_cert_resolver(Arc::new(identity));
+        client.alpn_protocols = vec![self.protocol.clone()];
         client.resumption = Resumption::disabled();
-        let connectors = protocols.clone().map(|protocol| {
-            client.alpn_protocols = vec![protocol];
-            Arc::new(client.clone()).into()
-        });
-        Self { members, protocols, connectors, acceptor: Arc::new(server).into() }
+        client
     }
 
-    /// Shakes hands as the side that called, and insists that it is `peer` who answered.
-    pub async fn connect(
-        &self,
-        socket: TcpStream,
-        peer: ValidatorId,
-        channel: Channel,
-    ) -> io::Result<Stream> {
-        super::stripes::tune(&socket)?;
-        let server = ServerName::from(socket.peer_addr()?.ip());
-        let stream = self.connectors[channel as usize].connect(server, socket).await?;
-        if self.other_side(stream.get_ref().1)? != (peer, channel) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "another validator answered"));
-        }
-        Ok(stream.into())
+    /// The validator whose key the other side of a handshake has proved.
+    pub fn validator_with(&self, key: &CertificateDer) -> Option<ValidatorId> {
+        self.members.find(key).ok()
     }
+}
 
-    /// Shakes hands as the side that was called, and says who called for what.
-    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
-        &self,
-        socket: S,
-    ) -> io::Result<(ValidatorId, Channel, TlsStream<S>)> {
-        let stream = self.acceptor.accept(socket).await?;
-        let (peer, channel) = self.other_side(stream.get_ref().1)?;
-        Ok((peer, channel, stream.into()))
-    }
-
-    fn other_side(&self, session: &CommonState) -> io::Result<(ValidatorId, Channel)> {
-        let key = session.peer_certificates().and_then(<[_]>::first);
-        let peer = key.and_then(|key| self.members.find(key).ok());
-        let agreed = |&channel: &Channel| {
-            session.alpn_protocol() == Some(self.protocols[channel as usize].as_slice())
-        };
-        let unnamed = || io::Error::new(io::ErrorKind::InvalidData, "no channel was named");
-        peer.zip(CHANNELS.into_iter().find(agreed)).ok_or_else(unnamed)
-    }
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(aws_lc_rs::default_provider())
 }
 
 /// The validators' keys as TLS presents them, in the order of the genesis.

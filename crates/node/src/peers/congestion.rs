@@ -1,0 +1,84 @@
+//! How much may be on its way to one peer.
+//!
+//! CUBIC takes every lost packet for a sign of a full link, and slows down. But a long path also
+//! loses packets at random, and at 0.5% CUBIC settles at about 1 Mbit/s, less than a busy lane needs.
+//! So the library's CUBIC is told of losses only while they exceed what a path with room to spare
+//! might lose. BBR's second version draws the same kind of line.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::Instant;
+
+use quinn::congestion::{Controller, ControllerFactory, CubicConfig};
+use quinn_proto::RttEstimator;
+
+/// One lost byte is forgiven for this many that arrive.
+const DELIVERED_PER_LOST: u64 = 20;
+/// How far losses may run ahead of that by chance: about ten packets.
+const CHANCE: u64 = 14_000;
+/// A window grows only while it is full, so a rush would meet a small one and wait several round
+/// trips for it to open. This one holds the busiest lane's last moment of an epoch.
+const INITIAL_WINDOW: u64 = 512 << 10;
+
+/// Makes the controller of each new connection.
+pub struct Factory;
+
+impl ControllerFactory for Factory {
+    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
+        Box::new(LossTolerant { cubic: cubic(now, mtu), mtu, unforgiven: 0 })
+    }
+}
+
+fn cubic(now: Instant, mtu: u16) -> Box<dyn Controller> {
+    let mut config = CubicConfig::default();
+    config.initial_window(std::env::var("WINDOW").map_or(INITIAL_WINDOW, |w| w.parse().unwrap()));
+    Arc::new(config).build(now, mtu)
+}
+
+struct LossTolerant {
+    cubic: Box<dyn Controller>,
+    mtu: u16,
+    /// Lost bytes that deliveries have not yet made up for.
+    unforgiven: u64,
+}
+
+impl Controller for LossTolerant {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, idle: bool, rtt: &RttEstimator) {
+        self.unforgiven = self.unforgiven.saturating_sub(bytes / DELIVERED_PER_LOST);
+        self.cubic.on_ack(now, sent, bytes, idle, rtt);
+    }
+
+    fn on_congestion_event(&mut self, now: Instant, sent: Instant, outage: bool, lost: u64) {
+        self.unforgiven += lost;
+        // With nothing lost, it is a router that has marked our packets to say that it is full.
+        let marked = lost == 0;
+        if outage {
+            // An outage says nothing of how much the path carries, so start as a new connection would.
+            (self.cubic, self.unforgiven) = (cubic(now, self.mtu), 0);
+        } else if marked || self.unforgiven > CHANCE {
+            self.unforgiven = 0;
+            self.cubic.on_congestion_event(now, sent, false, lost);
+        }
+    }
+
+    fn on_mtu_update(&mut self, mtu: u16) {
+        self.mtu = mtu;
+        self.cubic.on_mtu_update(mtu);
+    }
+
+    fn window(&self) -> u64 {
+        self.cubic.window()
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.cubic.initial_window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(Self { cubic: self.cubic.clone_box(), ..*self })
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

@@ -1,0 +1,153 @@
+//! Watching a connection: whether it still carries both ways, and whether it keeps up.
+
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use quinn::ConnectionStats;
+use tokio::time::Instant;
+use tracing::warn;
+
+use crate::metrics::{Metrics, labelled};
+
+/// How often a connection is looked at. A heartbeat goes out if nothing else did since the last look.
+pub const BEAT: Duration = Duration::from_millis(400);
+/// Three beats. With a round trip added, it is more than a sound connection is ever quiet for.
+const SILENCE: Duration = Duration::from_millis(1200);
+/// A link that keeps up has less than this waiting at some moment in every [`BEHIND_FOR`].
+const SMALL_BACKLOG: u64 = 64 << 10;
+const BEHIND_FOR: Duration = Duration::from_secs(10);
+const BETWEEN_WARNINGS: Duration = Duration::from_secs(60);
+
+/// What the operator is told about the link to one peer.
+pub struct Gauges {
+    name: String,
+    backlog: Gauge,
+    sent_packets: Counter,
+    lost_packets: Counter,
+    pub overflows: Counter,
+}
+
+impl Gauges {
+    pub fn new(metrics: &Metrics, name: &str) -> Self {
+        Self {
+            name: name.to_owned(),
+            backlog: labelled(&metrics.peer_backlog_bytes, "peer", name),
+            sent_packets: labelled(&metrics.peer_sent_packets, "peer", name),
+            lost_packets: labelled(&metrics.peer_lost_packets, "peer", name),
+            overflows: labelled(&metrics.peer_overflows, "peer", name),
+        }
+    }
+}
+
+/// What has been seen of one connection, beat by beat.
+pub struct Health<'a> {
+    gauges: &'a Gauges,
+    last: ConnectionStats,
+    /// When the peer's messages or heartbeats last came, and when it last acknowledged ours.
+    heard: Instant,
+    acknowledged: Instant,
+    /// About how much QUIC has taken from the queues and not yet sent. It does not say.
+    unsent: u64,
+    kept_up: Instant,
+    warned: Option<Instant>,
+}
+
+impl<'a> Health<'a> {
+    pub fn new(gauges: &'a Gauges) -> Self {
+        let (now, last) = (Instant::now(), ConnectionStats::default());
+        Self { gauges, last, heard: now, acknowledged: now, unsent: 0, kept_up: now, warned: None }
+    }
+
+    /// Takes in a beat in which `written` bytes left the queues, and `queued` are still there.
+    pub fn observe(&mut self, stats: ConnectionStats, written: u64, queued: u64) {
+        let (now, last) = (Instant::now(), std::mem::replace(&mut self.last, stats));
+        let grew = |count: fn(&ConnectionStats) -> u64| count(&stats).saturating_sub(count(&last));
+        if grew(|stats| stats.frame_rx.stream + stats.frame_rx.datagram) > 0 {
+            self.heard = now;
+        }
+        if grew(|stats| stats.frame_rx.acks) > 0 {
+            self.acknowledged = now;
+        }
+        let sent = grew(|stats| stats.udp_tx.bytes);
+        let to_send = self.unsent + written + grew(|stats| stats.path.lost_bytes);
+        self.unsent = to_send.saturating_sub(sent);
+
+        let backlog = queued + self.unsent;
+        self.gauges.backlog.set(backlog as i64);
+        self.gauges.sent_packets.inc_by(grew(|stats| stats.path.sent_packets));
+        self.gauges.lost_packets.inc_by(grew(|stats| stats.path.lost_packets));
+        // A silent peer is not slow but unreachable, which is reported elsewhere.
+        if backlog < SMALL_BACKLOG || self.is_silent() {
+            self.kept_up = now;
+        }
+        if self.is_behind() && self.warned.is_none_or(|at| now - at >= BETWEEN_WARNINGS) {
+            self.warned = Some(now);
+            warn!(
+                peer = self.gauges.name,
+                backlog_bytes = backlog,
+                sent_kbit_s = 8 * sent / BEAT.as_millis() as u64,
+                round_trip_ms = stats.path.rtt.as_millis() as u64,
+                lost_percent = 100 * stats.path.lost_packets / stats.path.sent_packets.max(1),
+                "the link to a peer cannot keep up with what we send"
+            );
+        }
+    }
+
+    /// Whether either direction has stopped. After an outage one direction can be left waiting out a
+    /// long back-off while the other speaks again, so both must show life.
+    pub fn is_silent(&self) -> bool {
+        self.heard.min(self.acknowledged).elapsed() >= SILENCE + self.last.path.rtt
+    }
+
+    fn is_behind(&self) -> bool {
+        self.kept_up.elapsed() >= BEHIND_FOR
+    }
+}
+
+impl Drop for Health<'_> {
+    fn drop(&mut self) {
+        self.gauges.backlog.set(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    /// Plays beats in which the peer is heard, and this much is written and sent.
+    async fn play(health: &mut Health<'_>, time: Duration, written: u64, sent: u64) {
+        for _ in 0..time.div_duration_f32(BEAT) as u32 {
+            advance(BEAT).await;
+            let mut stats = health.last;
+            stats.frame_rx.stream += 1;
+            stats.frame_rx.acks += u64::from(sent > 0);
+            stats.udp_tx.bytes += sent;
+            health.observe(stats, written, 0);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_that_sends_less_than_it_is_given_is_reported_but_not_for_one_rush() {
+        let gauges = Gauges::new(&Metrics::default(), "far away");
+        let mut health = Health::new(&gauges);
+        play(&mut health, BEAT, 1_000_000, 100_000).await;
+        assert_eq!(gauges.backlog.get(), 900_000);
+        play(&mut health, 2 * BEHIND_FOR, 0, 100_000).await;
+        assert_eq!((gauges.backlog.get(), health.warned), (0, None));
+        play(&mut health, 2 * BEHIND_FOR, 120_000, 100_000).await;
+        assert!(health.warned.is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_speaks_but_acknowledges_nothing_counts_as_silent() {
+        let gauges = Gauges::new(&Metrics::default(), "deaf");
+        let mut health = Health::new(&gauges);
+        play(&mut health, 2 * SILENCE, 0, 1).await;
+        assert!(!health.is_silent());
+        play(&mut health, 2 * SILENCE, 0, 0).await;
+        assert!(health.is_silent());
+    }
+}

@@ -1,0 +1,160 @@
+//! QUIC connections between validators: one for each pair, with a stream for each channel.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::{
+    AckFrequencyConfig, ClientConfig, Connecting, Connection, Endpoint, EndpointConfig,
+    RecvStream, SendStream, ServerConfig, TokioRuntime, TransportConfig,
+};
+use rustls::pki_types::CertificateDer;
+use socket2::SockRef;
+use tidemark_types::{Genesis, SecretKey, ValidatorId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::congestion;
+use super::tls::Tls;
+
+/// How far a peer may send on one channel beyond what we have read. It allows 100 Mbit/s across the world.
+const STREAM_WINDOW: u32 = 4 << 20;
+/// What we ask for as the socket's buffers. A stock kernel grants a tenth of it, which also works.
+const SOCKET_BUFFER: usize = 4 << 20;
+/// A connection ends when nothing at all has come on it for this long.
+const IDLE: Duration = Duration::from_secs(30);
+/// Calls that may wait for [`listen`](super::listen) to look at them, and the bytes that each may hold.
+const WAITING_CALLS: usize = 1024;
+const WAITING_BYTES: u64 = 16 << 10;
+/// Acknowledgements wait for this many packets, or this long, for a packet to ride on. Each that
+/// goes alone wakes both machines.
+const ACK_AFTER_PACKETS: u32 = 16;
+const ACK_AFTER: Duration = Duration::from_millis(50);
+
+/// One validator's UDP port, on which it both calls and is called.
+pub struct Port {
+    pub endpoint: Endpoint,
+    tls: Tls,
+}
+
+/// A connection on which both sides have proved their keys, and which the caller has chosen to use.
+pub struct Session {
+    pub connection: Connection,
+    /// By channel.
+    pub streams: [(SendStream, RecvStream); 2],
+}
+
+impl Port {
+    /// Starts to serve `socket` on the current runtime.
+    pub fn new(genesis: &Genesis, key: &SecretKey, socket: UdpSocket) -> io::Result<Self> {
+        let _ = SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER);
+        let _ = SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER);
+        let tls = Tls::new(genesis, key);
+        let crypto = QuicServerConfig::try_from(tls.server()).expect("it is TLS 1.3");
+        let mut server = ServerConfig::with_crypto(Arc::new(crypto));
+        server.transport_config(transport(2)).migration(false);
+        server.max_incoming(WAITING_CALLS).incoming_buffer_size(WAITING_BYTES);
+        let (config, runtime) = (EndpointConfig::default(), Arc::new(TokioRuntime));
+        let mut endpoint = Endpoint::new(config, Some(server), socket, runtime)?;
+
+        let crypto = QuicClientConfig::try_from(tls.client()).expect("it is TLS 1.3");
+        let mut client = ClientConfig::new(Arc::new(crypto));
+        client.transport_config(transport(0));
+        endpoint.set_default_client_config(client);
+        Ok(Self { endpoint, tls })
+    }
+
+    /// Shakes hands as the side that calls, and insists that it is `peer` who answers. The error is
+    /// `InvalidData` if something answered that has another key, genesis or version.
+    pub async fn call(&self, address: SocketAddr, peer: ValidatorId) -> io::Result<Connection> {
+        let call = self.endpoint.connect(address, "tidemark").map_err(io::Error::other)?;
+        let mismatch = |error| io::Error::new(io::ErrorKind::InvalidData, error);
+        let connection = call.await.map_err(|error| match error {
+            _ if is_from_tls(&error) => mismatch(error.to_string()),
+            _ => error.into(),
+        })?;
+        if self.other_side(&connection)? != peer {
+            return Err(mismatch("another validator answered".into()));
+        }
+        Ok(connection)
+    }
+
+    /// Shakes hands as the side that was called, and says who called.
+    pub async fn answer(&self, call: Connecting) -> io::Result<(ValidatorId, Connection)> {
+        let connection = call.await?;
+        Ok((self.other_side(&connection)?, connection))
+    }
+
+    fn other_side(&self, connection: &Connection) -> io::Result<ValidatorId> {
+        let keys = connection.peer_identity();
+        let keys = keys.and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
+        let peer = keys.and_then(|keys| self.tls.validator_with(keys.first()?));
+        peer.ok_or(io::Error::other("it showed no validator's key"))
+    }
+}
+
+impl Session {
+    /// Chooses a connection that we called. The other side learns of a stream from its first byte.
+    pub async fn open(connection: Connection) -> io::Result<Self> {
+        let mut streams = [connection.open_bi().await?, connection.open_bi().await?];
+        for (writer, _) in &mut streams {
+            writer.write_u8(0).await?;
+        }
+        Self::new(connection, streams)
+    }
+
+    /// Waits until the caller has chosen this connection.
+    pub async fn accept(connection: Connection) -> io::Result<Self> {
+        let mut streams = [connection.accept_bi().await?, connection.accept_bi().await?];
+        for (_, reader) in &mut streams {
+            reader.read_u8().await?;
+        }
+        Self::new(connection, streams)
+    }
+
+    fn new(connection: Connection, streams: [(SendStream, RecvStream); 2]) -> io::Result<Self> {
+        let [(control, _), _] = &streams;
+        // Votes take their place in the next packet, however many parcels are waiting.
+        control.set_priority(1)?;
+        Ok(Self { connection, streams })
+    }
+}
+
+/// The settings of a connection on which the other side may open this many streams.
+fn transport(streams: u8) -> Arc<TransportConfig> {
+    let mut acks = AckFrequencyConfig::default();
+    acks.ack_eliciting_threshold(ACK_AFTER_PACKETS.into()).max_ack_delay(Some(ACK_AFTER));
+    let mut config = TransportConfig::default();
+    config
+        .congestion_controller_factory(Arc::new(congestion::Factory))
+        .ack_frequency_config(Some(acks))
+        .max_idle_timeout(Some(IDLE.try_into().expect("it is short enough")))
+        .max_concurrent_bidi_streams(streams.into())
+        .max_concurrent_uni_streams(0u8.into())
+        .stream_receive_window(STREAM_WINDOW.into())
+        // The channels share this, so parcels alone must not be able to fill it.
+        .send_window(3 * u64::from(STREAM_WINDOW))
+        // The only datagrams are heartbeats, which count by arriving and are never read.
+        .datagram_receive_buffer_size(Some(64))
+        .datagram_send_buffer_size(64);
+    match std::env::var("CONTROL").as_deref() {
+        Ok("bbr") => _ = config.congestion_controller_factory(Arc::new(quinn::congestion::BbrConfig::default())),
+        Ok("cubic") => _ = config.congestion_controller_factory(Arc::new(quinn::congestion::CubicConfig::default())),
+        _ => {}
+    }
+    if std::env::var("EAGER").is_ok() {
+        config.ack_frequency_config(None);
+    }
+    Arc::new(config)
+}
+
+/// QUIC reports TLS's alerts as the error codes from 0x100 to 0x1ff.
+fn is_from_tls(error: &quinn::ConnectionError) -> bool {
+    let code = match error {
+        quinn::ConnectionError::TransportError(ours) => ours.code,
+        quinn::ConnectionError::ConnectionClosed(theirs) => theirs.error_code,
+        _ => return false,
+    };
+    u64::from(code) >> 8 == 1
+}
