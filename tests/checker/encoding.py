@@ -40,7 +40,8 @@ STRUCTS = {
         "Bar": "lane:u8 until:u64",
         "ProjectResult": "project:u32 hash:Hash? backers:u32 submitters:u32",
         "Entry": "claim:Claim listing:Listing",
-        "AckedParcel": "header:ParcelHeader acks:Quorum",
+        "AckedParcel": "header:ParcelHeader acks:Acks",
+        "Acks": "signers:Set signatures:[Signature] checkers:Set",
         "ParcelHeader": "epoch:u64 lane:u8 height:u32 previous:Hash count:u32 root:Hash"
         " shown:Hash? closes:bool",
         "Offer": "batch:SignedHeader results:[ProjectResult]",

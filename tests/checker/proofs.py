@@ -107,25 +107,25 @@ class Genesis:
         tag = f"tidemark/v1/{name}".encode()
         return bytes([len(tag)]) + tag + self.hash + value
 
-    def ack(self, header: Json) -> bytes:
-        return self.message("ack", hashed("parcel-header", encode("ParcelHeader", header)))
+    def ack(self, header: Json, name: str = "ack") -> bytes:
+        return self.message(name, hashed("parcel-header", encode("ParcelHeader", header)))
 
     def signed(self, message: bytes, signer: int, signature: str) -> None:
         require(signer < self.size, "a signer is not in the genesis")
         sound = ed25519.verify(self.keys[signer], message, encode("Signature", signature))
         require(sound, f"validator {signer}'s signature fails")
 
-    def signed_by_quorum(self, message: bytes, quorum: Json) -> None:
+    def signed_by_quorum(self, message_of: Callable[[int], bytes], quorum: Json) -> None:
         signers, signatures = quorum["signers"], quorum["signatures"]
         require(signers == sorted(set(signers)), "signers are not strictly ascending")
         require(len(signatures) == len(signers) >= self.quorum, "too few signatures")
         for signer, signature in zip(signers, signatures, strict=True):
-            self.signed(message, signer, signature)
+            self.signed(message_of(signer), signer, signature)
 
     def final(self, batch: Json) -> Json:
         """The header of a final batch."""
         message = self.message("batch", bytes.fromhex(batch_hash(batch["header"])))
-        self.signed_by_quorum(message, batch["signatures"])
+        self.signed_by_quorum(lambda _: message, batch["signatures"])
         return batch["header"]
 
     def deadline(self, receipt: Json) -> int:
@@ -137,7 +137,12 @@ class Genesis:
             header = receipt["parcel"]["header"]
             value = encode("Submission", receipt["submission"])
             prove(value, receipt["index"], header["count"], receipt["path"], header["root"])
-            self.signed_by_quorum(self.ack(header), receipt["parcel"]["acks"])
+            acks = receipt["parcel"]["acks"]
+            checkers = set(acks["checkers"])
+            require(checkers <= set(acks["signers"]), "a checker is not a signer")
+            require(len(checkers) > self.faults, "too few checkers")
+            valid, stored = self.ack(header), self.ack(header, "stored")
+            self.signed_by_quorum(lambda signer: valid if signer in checkers else stored, acks)
         return int(header["epoch"])
 
     def fate(self, claim: Claim, proofs: list[Json]) -> str:

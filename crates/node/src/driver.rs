@@ -120,6 +120,9 @@ impl<M: Machine> Driver<'_, '_, M> {
         for peer in turn.connected.iter() {
             self.machine.handle(now, Input::Connected(peer));
         }
+        for peer in turn.malformed.iter() {
+            self.machine.handle(now, Input::Malformed(peer));
+        }
         for done in turn.done {
             self.machine.handle(now, Input::Done(done));
         }
@@ -156,7 +159,9 @@ struct Outlet<'a> {
 impl Sink for Outlet<'_> {
     type Attachment = StepNotes;
 
-    fn release(&mut self, Output { packets, replies, serves }: Output, mut steps: Vec<StepNotes>) {
+    fn release(&mut self, output: Output, mut steps: Vec<StepNotes>) {
+        let Output { packets, replies, serves, muted } = output;
+        self.handle.inbox.mute(muted);
         self.outbox.send(packets);
         serves.into_iter().for_each(|serve| self.outbox.serve(serve));
         self.clients.extend(steps.iter_mut().flat_map(|step| step.clients.drain(..)));

@@ -36,6 +36,8 @@ pub type Answer = Box<dyn FnOnce() + Send>;
 #[derive(Default)]
 pub struct Turn {
     pub connected: ValidatorSet,
+    /// The peers that sent something that could not be decoded.
+    pub malformed: ValidatorSet,
     pub packets: Vec<(ValidatorId, Packet, OwnedSemaphorePermit)>,
     pub done: Vec<Done>,
     pub calls: Vec<Call>,
@@ -55,6 +57,8 @@ struct State {
     queued: usize,
     /// When the driver will next take a turn unprompted, while it sleeps.
     deadline: Option<Instant>,
+    /// The peers whose packets the protocol is ignoring.
+    muted: ValidatorSet,
     pending: bool,
     closed: bool,
 }
@@ -66,6 +70,19 @@ impl Inbox {
 
     pub fn packet(&self, from: ValidatorId, packet: Packet, credit: OwnedSemaphorePermit) {
         self.put(|state| state.turn.packets.push((from, packet, credit)));
+    }
+
+    pub fn malformed(&self, peer: ValidatorId) {
+        self.put(|state| state.turn.malformed.insert(peer));
+    }
+
+    pub fn mute(&self, muted: ValidatorSet) {
+        self.state.lock().muted = muted;
+    }
+
+    /// Whether a peer's packets would be ignored, and so are not worth decoding.
+    pub fn is_muted(&self, peer: ValidatorId) -> bool {
+        self.state.lock().muted.contains(peer)
     }
 
     pub fn done(&self, done: Done) {

@@ -66,6 +66,14 @@ metrics! {
     peer_reachable: By<Gauge>,
     /// How many peers those are.
     peers_reachable: Gauge,
+    /// 1 for each peer that is being ignored, for having sent what no honest validator sends.
+    peer_muted: By<Gauge>,
+    /// The usual round trip to each peer, queues included.
+    peer_round_trip_seconds: By<Seconds>,
+    /// How many submissions of this validator's lane each peer is not known to hold yet.
+    peer_backlog_submissions: By<Gauge>,
+    /// The number of the validator from which each lane is being received. It is usually the lane's own.
+    lane_source: By<Gauge>,
     /// How many validators make a quorum.
     quorum_size: Gauge,
     /// Copies of submissions received from peers, repairs and repeats included.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_protocol::{Envelope, Message, Packet, Serve};
-use tidemark_types::{ValidatorId, decode};
+use tidemark_types::ValidatorId;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_blocking;
 
@@ -24,15 +24,18 @@ const STEPS: usize = 64;
 pub fn deliver_to(handle: Handle, mender: Arc<Mender>) -> Deliver {
     Arc::new(move |arrival| match arrival {
         Arrival::Connected(peer) => handle.inbox.connected(peer),
-        Arrival::Packet { from, position, bytes, credit } => match decode(bytes) {
-            Ok(message) => {
-                let packet = Packet { position, messages: vec![message] };
-                handle.report.metrics.submission_deliveries.inc_by(packet.deliveries() as u64);
-                mender.overhear(from, &packet);
-                handle.inbox.packet(from, packet, credit);
+        Arrival::Packet { from, .. } if handle.inbox.is_muted(from) => {}
+        Arrival::Packet { from, position, bytes, credit } => {
+            match Message::decode(handle.genesis(), bytes) {
+                Ok(message) => {
+                    let packet = Packet { position, messages: vec![message] };
+                    handle.report.metrics.submission_deliveries.inc_by(packet.deliveries() as u64);
+                    mender.overhear(from, &packet);
+                    handle.inbox.packet(from, packet, credit);
+                }
+                Err(_) => handle.inbox.malformed(from),
             }
-            Err(_) => handle.report.fault(from, &"sent a malformed packet"),
-        },
+        }
     })
 }
 

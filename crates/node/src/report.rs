@@ -78,6 +78,13 @@ impl Report {
         }
         for peer in &status.peers {
             labelled(&metrics.peer_reachable, "peer", &peer.name).set(peer.reachable.into());
+            labelled(&metrics.peer_muted, "peer", &peer.name).set(peer.muted.into());
+            labelled(&metrics.peer_backlog_submissions, "peer", &peer.name)
+                .set(peer.backlog.into());
+            labelled(&metrics.lane_source, "lane", &peer.name).set(peer.lane_source.0.into());
+            if let Some(ms) = peer.round_trip_ms {
+                labelled(&metrics.peer_round_trip_seconds, "peer", &peer.name).set(ms as f64 / 1e3);
+            }
         }
         let reachable = status.peers.iter().filter(|peer| peer.reachable);
         metrics.peers_reachable.set(reachable.count() as i64);
@@ -100,6 +107,10 @@ impl Report {
             validator: peer.validator,
             name: self.name(peer.validator).into(),
             reachable: peer.reachable,
+            muted: peer.muted,
+            round_trip_ms: peer.round_trip_ms,
+            backlog: peer.backlog,
+            lane_source: peer.lane_source,
         };
         self.metrics.waiting_submissions.set(now.waiting as i64);
         self.metrics.clock_correction_seconds.set(now.clock_correction_ms as f64 / 1e3);
@@ -142,7 +153,7 @@ impl Report {
     }
 
     /// Counts a peer's fault. Only the 1st, 2nd, 4th, … is logged, or a liar could fill the log.
-    pub fn fault(&self, peer: ValidatorId, fault: &dyn std::fmt::Display) {
+    fn fault(&self, peer: ValidatorId, fault: &dyn std::fmt::Display) {
         let count = labelled(&self.metrics.peer_faults, "peer", self.name(peer)).inc() + 1;
         if count.is_power_of_two() {
             warn!(peer = self.name(peer), count, "a peer {fault}");

@@ -1,4 +1,7 @@
-//! What every part of a validator shares: who it is, what time it is, and what it has to say.
+//! What every part of a validator is handed: who it is, what time it is, and where its output goes.
+//!
+//! Nothing here steers the validator. Whatever it learns about the network belongs to
+//! [`Peers`](crate::peers::Peers), and is passed on in the open.
 
 use std::sync::Arc;
 
@@ -7,30 +10,28 @@ use tidemark_types::{
     Committee, Domain, Genesis, Limits, SecretKey, Signature, ValidatorId, ValidatorSet,
 };
 
-use crate::{Event, Fault, Job, Mark, Message, Record, Reply, Serve, Writes};
+use crate::event::{Event, Fault, Mark};
+use crate::job::{Job, Work};
+use crate::machine::{Reply, Serve, Writes};
+use crate::message::Message;
+use crate::record::Record;
 
 /// A validator's own waits, in milliseconds. None affects safety, and validators need not agree on them.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// How long a parcel fills.
+    /// How long submissions are collected for one parcel.
     pub fill_ms: u64,
-    /// The least time that a peer's parcel waits for others, to be checked and synced with them.
-    pub gather_ms: u64,
     /// How long to wait for the remaining lanes, once a quorum have closed.
     pub grace_ms: u64,
-    /// Between heartbeats.
+    /// The time between heartbeats.
     pub heartbeat_ms: u64,
-    /// How long a peer may be silent and still count as reachable.
+    /// How long a peer on a quick link may be silent and still count as reachable.
     pub silence_ms: u64,
-    /// The least time to wait for a peer before trying another way: over the longest round trip.
-    pub patience_ms: u64,
-    /// How long submissions may queue, here and at our peers, before the desk takes fewer.
-    pub queue_ms: u64,
-    /// How long an epoch may be stuck before all votes are sent again.
-    pub repeat_ms: u64,
+    /// How much longer than its round trip anything may take before it counts as slow.
+    pub slack_ms: u64,
     /// How long a request may wait for its receipts.
     pub request_ms: u64,
-    /// How far apart clocks may be before one counts as wrong.
+    /// How far ahead a client's clock may be.
     pub skew_ms: u64,
 }
 
@@ -38,13 +39,10 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             fill_ms: 40,
-            gather_ms: 3,
             grace_ms: 80,
             heartbeat_ms: 250,
             silence_ms: 1500,
-            patience_ms: 400,
-            queue_ms: 400,
-            repeat_ms: 1500,
+            slack_ms: 200,
             request_ms: 15_000,
             skew_ms: 2500,
         }
@@ -58,26 +56,22 @@ pub(crate) struct Context {
     pub tuning: Tuning,
     /// The steady time.
     pub now: u64,
-    /// The time of day, corrected if it is far from the peers'.
+    /// The time of day, by the [mesh's clock](crate::clock).
     pub unix_ms: u64,
-    /// How long our parcels have lately taken to gather a quorum of acks, at worst.
-    pub round_trip_ms: u64,
-    /// How long honest peers' parcels are waiting here for their checks.
-    pub backlog_ms: u64,
-    /// The peers that kept an agreement waiting for something that they claimed to hold.
-    pub unhelpful: ValidatorSet,
-    pub out: Outbox,
+    pub out: Effects,
 }
 
-/// The step being gathered.
+/// All that the next step will do.
 #[derive(Default)]
-pub(crate) struct Outbox {
+pub(crate) struct Effects {
     pub writes: Writes,
     pub messages: Vec<(ValidatorSet, Message)>,
     pub replies: Vec<Reply>,
     pub serves: Vec<Serve>,
     pub jobs: Vec<Job>,
     pub events: Vec<Event>,
+    /// The peers that have been blamed and are not muted yet.
+    pub blamed: ValidatorSet,
     pub wake_at: Option<u64>,
 }
 
@@ -90,22 +84,13 @@ impl Context {
         *self.genesis.limits()
     }
 
+    pub fn epoch_ms(&self) -> u64 {
+        self.genesis.charter().epoch_ms.into()
+    }
+
     /// Every validator but this one.
     pub fn peers(&self) -> ValidatorSet {
         self.committee().everyone() - ValidatorSet::of(self.me)
-    }
-
-    /// How long to wait for a peer before trying another way. Every other way sends something twice,
-    /// so a mesh that is slow from load would only get slower if this did not grow with it.
-    pub fn patience_ms(&self) -> u64 {
-        let least = self.tuning.patience_ms;
-        (self.round_trip_ms * 5 / 4 + self.backlog_ms).clamp(least, 8 * least)
-    }
-
-    /// How long a peer's parcel waits for others. Far apart, parcels of one beat come spread out,
-    /// and a few milliseconds are little beside the round trip.
-    pub fn gather_ms(&self) -> u64 {
-        (self.round_trip_ms / 32).min(self.tuning.fill_ms / 4).max(self.tuning.gather_ms)
     }
 
     pub fn sign(&self, domain: Domain, payload: &impl BorshSerialize) -> Signature {
@@ -116,12 +101,19 @@ impl Context {
         self.out.writes.records.push(record);
     }
 
+    /// Has a worker do something. The result comes back as an input.
+    pub fn start(&mut self, work: Work) {
+        self.out.jobs.push(Job::new(self.genesis.clone(), work));
+    }
+
     pub fn send(&mut self, to: ValidatorId, message: Message) {
         self.multicast(ValidatorSet::of(to), message);
     }
 
     pub fn multicast(&mut self, to: ValidatorSet, message: Message) {
-        self.out.messages.push((to & self.peers(), message));
+        if !to.is_empty() {
+            self.out.messages.push((to & self.peers(), message));
+        }
     }
 
     pub fn broadcast(&mut self, message: Message) {
@@ -139,7 +131,9 @@ impl Context {
         }
     }
 
+    /// Reports something that no honest validator does. The peer is muted before its next message.
     pub fn blame(&mut self, peer: ValidatorId, fault: Fault) {
+        self.out.blamed.insert(peer);
         self.report(Event::Fault(peer, fault));
     }
 
@@ -149,11 +143,6 @@ impl Context {
             self.out.wake_at = Some(self.out.wake_at.map_or(at, |earlier| earlier.min(at)));
         }
         at <= self.now
-    }
-
-    /// Asks for another step straight after this one.
-    pub fn wake_soon(&mut self) {
-        self.due(self.now + 1);
     }
 
     /// Whether a time of day has come. If not, asks for a step when it does.

@@ -58,9 +58,9 @@ impl Digest {
         (0..).map(ValidatorId).zip(&self.tips).filter_map(|(lane, tip)| Some((lane, (*tip)?)))
     }
 
-    /// Whether it reaches this height of a lane.
-    pub(crate) fn reaches(&self, lane: ValidatorId, height: Height) -> bool {
-        self.tips[lane.index()].is_some_and(|tip| tip.height >= height)
+    /// The height of the first parcel of a lane that it does not list.
+    pub(crate) fn height(&self, lane: ValidatorId) -> Height {
+        Height(self.tips[lane.index()].map_or(0, |tip| tip.height.0.saturating_add(1)))
     }
 }
 

@@ -58,6 +58,8 @@ pub enum Fault {
     ForgedParcel,
     #[error("sent a parcel that breaks its lane's rules")]
     InvalidParcel,
+    #[error("sent a message that is larger than its kind can be, or cannot be decoded")]
+    Malformed,
     #[error("sent an ack that does not verify")]
     BadAck,
     #[error("sent a digest that is malformed or not its owner's")]
@@ -79,6 +81,14 @@ pub enum Fault {
 /// A path that ordinary running seldom takes. Tests count these to prove that they got there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mark {
+    /// A parcel was lost on its way, and its owner's stream was rewound.
+    Rewound,
+    /// An owner's stream fell behind, and was paused while its lane was pulled from others.
+    StreamPaused,
+    /// A parcel that was held turned out to have a forged submission.
+    ForgeryFound,
+    /// Too few of the peers that were asked to check a parcel did so, and everyone was asked.
+    CheckersFailed,
     /// A missing parcel was pulled from a peer.
     Pulled,
     /// A parcel off the acked chain was fetched, because a digest lists it.

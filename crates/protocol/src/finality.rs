@@ -17,12 +17,10 @@ use crate::context::Context;
 use crate::epoch::OpenEpoch;
 use crate::job::Work;
 use crate::ledger::Ledger;
+use crate::peers::Peers;
 use crate::reduce::{self, Reduction};
 use crate::subset::Outcome;
 use crate::{Event, Fault, Mark, Message, Stage};
-
-/// The most gaps signed in one message.
-const RUN: usize = 2048;
 
 type Signatures = Arc<[(Hash, Signature)]>;
 
@@ -32,13 +30,11 @@ pub(crate) struct Finality {
     drafts: BTreeMap<Hash, Draft>,
     /// The outcome that was last reduced for the next epoch.
     reduced: Option<Outcome>,
-    /// The messages that carried our signatures, and when to send them again.
+    /// The messages that carried our signatures, and when they were last sent.
     sent: Vec<Signatures>,
-    repeat_at: u64,
+    sent_at: u64,
     /// Each peer's last few messages, which may be for batches that we have yet to compute.
     received: BTreeMap<ValidatorId, VecDeque<Signatures>>,
-    /// Peers that sent a bad signature since the last batch became final.
-    liars: ValidatorSet,
 }
 
 struct Draft {
@@ -48,7 +44,7 @@ struct Draft {
 
 impl Finality {
     /// Starts on whatever follows the ledger: a run of gaps, or the first open epoch once it is agreed.
-    pub fn advance(&mut self, cx: &mut Context, ledger: &Ledger, open: &mut OpenEpoch) {
+    pub fn advance(&mut self, cx: &mut Context, peers: &Peers, ledger: &Ledger, open: &OpenEpoch) {
         if ledger.next_epoch() < open.epoch {
             if self.drafts.is_empty() {
                 cx.mark(Mark::Gap);
@@ -61,8 +57,8 @@ impl Finality {
             cx.start(Work::Reduce(Box::new(reduction(cx, ledger, open, &outcome))));
             self.reduced = Some(outcome);
         }
-        if !self.sent.is_empty() && cx.due(self.repeat_at) {
-            self.repeat_at = cx.now + cx.tuning.repeat_ms;
+        if !self.sent.is_empty() && cx.due(self.sent_at + peers.silence_ms(cx)) {
+            self.sent_at = cx.now;
             self.repeat(cx, cx.peers());
         }
     }
@@ -94,7 +90,7 @@ impl Finality {
         let ours = Signatures::from(ours);
         cx.broadcast(Message::BatchSignatures(ours.clone()));
         self.sent.push(ours);
-        self.repeat_at = cx.now + cx.tuning.repeat_ms;
+        self.sent_at = cx.now;
         for (peer, messages) in self.received.clone() {
             messages.iter().for_each(|signatures| self.count(cx, peer, signatures));
         }
@@ -102,7 +98,7 @@ impl Finality {
 
     pub fn on_signatures(&mut self, cx: &mut Context, from: ValidatorId, signatures: Signatures) {
         let kept = self.received.entry(from).or_default();
-        if signatures.len() > RUN || kept.contains(&signatures) {
+        if signatures.len() > Message::MOST_SIGNATURES || kept.contains(&signatures) {
             return;
         }
         kept.push_back(signatures.clone());
@@ -121,7 +117,7 @@ impl Finality {
             .iter()
             .filter(|(hash, _)| self.drafts.get(hash).is_some_and(needs))
             .collect();
-        if useful.is_empty() || self.liars.contains(from) {
+        if useful.is_empty() || cx.out.blamed.contains(from) {
             return;
         }
         let key = cx.genesis.validator_key(from).expect("peers are members");
@@ -130,7 +126,7 @@ impl Finality {
             .iter()
             .for_each(|(hash, signature)| checks.push(key, Domain::Batch, hash, signature));
         if !checks.all_pass() {
-            self.liars.insert(from);
+            self.received.remove(&from);
             return cx.blame(from, Fault::BadBatchSignature);
         }
         for (hash, signature) in useful {
@@ -163,7 +159,6 @@ impl Finality {
             signatures.last().is_some_and(|(hash, _)| self.drafts.contains_key(hash))
         });
         self.reduced = None;
-        self.liars = ValidatorSet::EMPTY;
     }
 }
 
@@ -174,13 +169,13 @@ fn gaps(ledger: &Ledger) -> Vec<Batch> {
     };
     let first = gap(ledger.next_epoch(), ledger.previous());
     std::iter::successors(first, |batch| gap(batch.header.epoch.next(), batch.header.hash()))
-        .take(RUN)
+        .take(Message::MOST_SIGNATURES)
         .collect()
 }
 
 fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &Outcome) -> Reduction {
     let digest = |(_, hash): &(_, Hash)| {
-        open.digest(hash).expect("an outcome names only offered digests").clone()
+        open.digests.get(hash).expect("an outcome names only offered digests").clone()
     };
     let digests: Vec<_> = outcome.digests.iter().map(digest).collect();
     let tips = digests
@@ -190,7 +185,7 @@ fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &Outcome)
     let hints: Vec<_> = digests.iter().map(|signed| signed.digest.hint).collect();
     Reduction {
         ledger: ledger.clone(),
-        parcels: open.parcels_under(tips),
+        parcels: open.lanes.parcels_under(tips),
         order: outcome.next_order(ledger.schedule().into(), &hints, cx.committee()),
         digests,
     }

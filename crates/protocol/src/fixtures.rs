@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use tidemark_types::{
-    Certificate, Charter, Claim, Epoch, Genesis, Hash, Height, Limits, Member, Parcel,
+    Acks, Certificate, Charter, Claim, Epoch, Genesis, Hash, Height, Limits, Member, Parcel,
     ParcelHeader, ProjectId, Quorum, SecretKey, SubmitterId, ValidatorId, ValidatorSet, merkle,
 };
 
+use crate::check::Authentic;
 use crate::context::Context;
-use crate::lane::inbox::Verified;
+use crate::peers::Peers;
+use crate::{Echo, Heartbeat, Phase, Ping};
 
 pub const LIMITS: Limits = Limits {
     window: 3,
@@ -73,55 +75,65 @@ impl Network {
         let me = ValidatorId(self.validators.len() as u8 - 1);
         let (genesis, key) = (Arc::new(self.genesis.clone()), self.validators[me.index()].clone());
         let (tuning, out) = Default::default();
-        Context {
-            genesis,
-            me,
-            key,
-            tuning,
-            now: 0,
-            unix_ms: 0,
-            round_trip_ms: 0,
-            backlog_ms: 0,
-            unhelpful: ValidatorSet::EMPTY,
-            out,
-        }
+        Context { genesis, me, key, tuning, now: 0, unix_ms: 0, out }
     }
 
     /// A parcel of lane 0 in epoch 0, with these claims.
-    pub fn parcel(&self, after: Option<&Verified>, claims: &[Claim]) -> Verified {
+    pub fn parcel(&self, after: Option<&Authentic>, claims: &[Claim]) -> Authentic {
         let submissions: Vec<_> =
             claims.iter().map(|c| c.sign(&self.genesis, &submitter_key(c.submitter.0))).collect();
         let header = ParcelHeader {
             epoch: Epoch(0),
             lane: ValidatorId(0),
             height: after.map_or(Height(0), |parent| Height(parent.header().height.0 + 1)),
-            previous: after.map_or(Hash::ZERO, Verified::hash),
+            previous: after.map_or(Hash::ZERO, Authentic::hash),
             count: claims.len() as u32,
             root: merkle::Tree::new(&submissions).root(),
             shown: None,
             closes: false,
         };
         let signed = header.sign(&self.genesis, &self.validators[0]);
-        Verified::own(Arc::new(Parcel { signed, shown: None, submissions }))
+        Authentic::own(Arc::new(Parcel { signed, shown: None, submissions }))
     }
 
     /// A changed copy of a parcel, signed again.
-    pub fn edit(&self, parcel: &Verified, change: impl FnOnce(&mut Parcel)) -> Verified {
+    pub fn edit(&self, parcel: &Authentic, change: impl FnOnce(&mut Parcel)) -> Authentic {
         let mut parcel = Parcel::clone(parcel);
         change(&mut parcel);
         parcel.signed = parcel
             .signed
             .header
             .sign(&self.genesis, &self.validators[parcel.header().lane.index()]);
-        Verified::own(Arc::new(parcel))
+        Authentic::own(Arc::new(parcel))
     }
 
     /// The parcel, showing a certificate for `earlier` that nobody has signed.
-    pub fn showing(&self, parcel: &Verified, earlier: &Verified) -> Verified {
+    pub fn showing(&self, parcel: &Authentic, earlier: &Authentic) -> Authentic {
         self.edit(parcel, |parcel| {
-            let shown = Certificate { parcel: earlier.hash(), acks: no_signatures() };
+            let (signers, signatures, checkers) = Default::default();
+            let acks = Acks { signers, signatures, checkers };
+            let shown = Certificate { parcel: earlier.hash(), acks };
             (parcel.signed.header.shown, parcel.shown) = (Some(shown.hash()), Some(shown));
         })
+    }
+}
+
+/// Has the first peers send some heartbeats each, with these round trips. They have finalized epoch 0.
+pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u64], beats: usize) {
+    cx.now = cx.now.max(round_trips.iter().copied().max().unwrap_or(0));
+    for _ in 0..beats {
+        cx.now += cx.tuning.heartbeat_ms;
+        for (peer, round_trip) in cx.peers().iter().zip(round_trips) {
+            let echo = Some(Echo { stamp: cx.now - round_trip, held_ms: 0 });
+            let ping = Ping { stamp: 0, unix_ms: cx.unix_ms, echo };
+            let (phase, next_epoch) = (Phase::Serving, Epoch(1));
+            peers.on_heartbeat(
+                cx,
+                peer,
+                &Heartbeat { phase, next_epoch, ping, holdings: Vec::new() },
+            );
+        }
+        peers.tick(cx, 0);
     }
 }
 

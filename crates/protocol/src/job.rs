@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use tidemark_types::{Batch, FinalBatch, Genesis, Invalid, ValidatorId};
+use tidemark_types::{Batch, Checks, FinalBatch, Genesis, Invalid, Submission, ValidatorId};
 
-use crate::desk::{self, Waiter};
-use crate::lane::inbox::{self, Checked, Delivery, Track};
+use crate::check::{self, Checked, Task, Track};
 use crate::reduce::Reduction;
 
 /// Something to compute on another thread.
@@ -15,8 +14,9 @@ pub struct Job {
 }
 
 pub(crate) enum Work {
-    CheckSubmissions(Vec<Waiter>),
-    CheckParcels(Track, Vec<Delivery>),
+    /// Clients' submissions, under a number by which the desk knows them.
+    CheckSubmissions(u64, Vec<Submission>),
+    CheckParcels(Track, Vec<Task>),
     CheckBatches(ValidatorId, Vec<Vec<u8>>),
     Reduce(Box<Reduction>),
 }
@@ -25,24 +25,33 @@ pub(crate) enum Work {
 pub struct Done(pub(crate) Finding);
 
 pub(crate) enum Finding {
-    Submissions { genuine: Vec<Waiter>, forged: Vec<Waiter> },
+    /// Whether each submission is genuine.
+    Submissions(u64, Vec<bool>),
     Parcels(Track, Vec<Checked>),
     Batches(ValidatorId, Result<Vec<FinalBatch>, Invalid>),
-    Reduced { batch: Box<Batch>, forked: bool },
+    Reduced {
+        batch: Box<Batch>,
+        forked: bool,
+    },
 }
 
 impl Job {
+    pub(crate) fn new(genesis: Arc<Genesis>, work: Work) -> Self {
+        Self { genesis, work }
+    }
+
     /// Does the work.
     pub fn run(self) -> Done {
         let genesis = &self.genesis;
         Done(match self.work {
-            Work::CheckSubmissions(waiters) => {
-                let (genuine, forged) = desk::sift(genesis, waiters);
-                Finding::Submissions { genuine, forged }
+            Work::CheckSubmissions(number, submissions) => {
+                let mut checks = Checks::new(genesis);
+                for submission in &submissions {
+                    submission.check(genesis, &mut checks).expect("its submitter was looked up");
+                }
+                Finding::Submissions(number, checks.verdicts())
             }
-            Work::CheckParcels(track, deliveries) => {
-                Finding::Parcels(track, inbox::check(genesis, deliveries))
-            }
+            Work::CheckParcels(track, tasks) => Finding::Parcels(track, check::run(genesis, tasks)),
             Work::CheckBatches(peer, batches) => Finding::Batches(
                 peer,
                 batches.iter().map(|bytes| FinalBatch::from_untrusted(genesis, bytes)).collect(),
@@ -55,19 +64,13 @@ impl Job {
     }
 }
 
-impl crate::context::Context {
-    pub(crate) fn start(&mut self, work: Work) {
-        self.out.jobs.push(Job { genesis: self.genesis.clone(), work });
-    }
-}
-
 impl std::fmt::Debug for Job {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match &self.work {
-            Work::CheckSubmissions(waiters) => write!(f, "check {} submissions", waiters.len()),
-            Work::CheckParcels(_, deliveries) => {
-                write!(f, "check {} deliveries of parcels", deliveries.len())
+            Work::CheckSubmissions(_, submissions) => {
+                write!(f, "check {} submissions", submissions.len())
             }
+            Work::CheckParcels(_, tasks) => write!(f, "check {} sets of parcels", tasks.len()),
             Work::CheckBatches(peer, batches) => {
                 write!(f, "check {} batches from {peer}", batches.len())
             }
@@ -79,7 +82,7 @@ impl std::fmt::Debug for Job {
 impl std::fmt::Debug for Done {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(match self.0 {
-            Finding::Submissions { .. } => "submissions checked",
+            Finding::Submissions(..) => "submissions checked",
             Finding::Parcels(..) => "parcels checked",
             Finding::Batches(..) => "batches checked",
             Finding::Reduced { .. } => "reduced",

@@ -11,20 +11,25 @@
 //! |---|---|
 //! | `machine`, `validator` | inputs come in, and steps go out, held back until they are synced |
 //! | `desk` | a client's submission is checked, deduplicated and packed |
-//! | `lane` | parcels are checked, chained and repaired |
-//! | `epoch` | acks become receipts; the lane closes; the digest is sealed |
+//! | `check`, `check_queue`, `lane` | parcels are checked and chained |
+//! | `epoch` | lanes are streamed and repaired; acks become receipts; the digest is sealed |
 //! | [`subset`] | a quorum of digests is agreed |
 //! | `reduce` | their union becomes a batch |
 //! | `finality`, `ledger` | the batch is signed, and opens another epoch |
-//! | `evidence`, `peers`, `catch_up`, `recovery` | forks, silence, absence and lost disks are dealt with |
+//! | `peers`, `fetch`, `clock` | peers are timed, charged and judged; what is missing is asked for; the time is agreed |
+//! | `evidence`, `catch_up`, `recovery` | forks, absence and lost disks are dealt with |
 
 mod catch_up;
+mod check;
+mod check_queue;
+mod clock;
 mod context;
 mod desk;
 mod digest;
 mod epoch;
 mod event;
 mod evidence;
+mod fetch;
 mod finality;
 #[cfg(test)]
 mod fixtures;
@@ -34,6 +39,7 @@ mod ledger;
 mod machine;
 mod message;
 mod peers;
+mod position;
 mod record;
 mod recovery;
 mod reduce;
@@ -48,7 +54,9 @@ pub use machine::{
     Disk, Envelope, Input, Machine, Now, Output, PeerStatus, Reply, Request, Serve, Status, Step,
     Ticket, Unsynced, Writes,
 };
-pub use message::{Channel, Heartbeat, Message, Packet, Pull, Recalled};
+pub use message::{
+    Channel, Cursor, Echo, Heartbeat, Holding, Message, Packet, Ping, Pull, Push, Recalled,
+};
+pub use position::{Position, SignedPosition, Standing};
 pub use record::Record;
-pub use recovery::{Position, SignedPosition, Standing};
 pub use validator::{Setup, Validator};

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_types::{
     Claim, Epoch, Evidence, FinalBatch, Receipt, Refusal, Submission, Terms, ValidatorId,
+    ValidatorSet,
 };
 
 use crate::{Channel, Done, Event, Job, Message, Packet, Phase, Record};
@@ -47,6 +48,8 @@ pub struct Now {
 pub enum Input {
     /// A packet came from an authenticated peer.
     Packet(ValidatorId, Packet),
+    /// A peer sent bytes that [`Message::decode`] refuses.
+    Malformed(ValidatorId),
     /// A connection to a peer is new, so earlier packets may have been lost.
     Connected(ValidatorId),
     /// A client wants receipts. Every request gets exactly one [`Reply`].
@@ -123,7 +126,8 @@ impl Unsynced {
         if !only_records || (later.has_writes() && !self.has_writes()) {
             return Some(later);
         }
-        let Output { packets, replies, serves } = later.output;
+        let Output { packets, replies, serves, muted } = later.output;
+        self.output.muted = muted;
         self.writes.records.extend(later.writes.records);
         self.output.packets.extend(packets);
         self.output.replies.extend(replies);
@@ -171,6 +175,8 @@ pub struct Output {
     pub replies: Vec<Reply>,
     /// For peers that are behind, from the archive.
     pub serves: Vec<Serve>,
+    /// The peers whose packets will be ignored for now, and so need not be decoded.
+    pub muted: ValidatorSet,
 }
 
 /// An addressed packet.
@@ -253,8 +259,16 @@ pub struct PeerStatus {
     pub validator: ValidatorId,
     /// Whether it was heard from just now, and says that it hears us.
     pub reachable: bool,
+    /// Whether it has lately sent something that no honest validator sends, and is being ignored.
+    pub muted: bool,
+    /// The usual round trip to it, once that has been measured.
+    pub round_trip_ms: Option<u64>,
     /// The phase that it last reported.
     pub phase: Option<Phase>,
     /// The first epoch that it last reported as not final.
     pub next_epoch: Epoch,
+    /// How many submissions of our lane it is not known to hold yet.
+    pub backlog: u32,
+    /// Who is sending us its lane: the peer itself, unless its stream has fallen behind.
+    pub lane_source: ValidatorId,
 }

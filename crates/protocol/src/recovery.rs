@@ -12,46 +12,11 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tidemark_types::{Domain, Epoch, Signature, ValidatorId, ValidatorSet};
+use tidemark_types::{Domain, Epoch, ValidatorId, ValidatorSet};
 
 use crate::context::Context;
 use crate::ledger::Ledger;
-use crate::{Fault, Mark, Message, Phase, Recalled, Record};
-
-/// How far a validator's journal is synced.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-pub struct Position {
-    /// Counts its starts.
-    pub incarnation: u64,
-    /// Counts the steps that have bound it since the last.
-    pub step: u64,
-}
-
-/// A position that only its own validator needs to believe, and so the only one to check.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedPosition {
-    /// The position.
-    pub position: Position,
-    /// The validator's signature on it.
-    pub signature: Signature,
-}
-
-/// What a validator must know of itself at its next start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Standing {
-    /// Its position.
-    pub position: Position,
-    /// Where its archive ended. With one that ends sooner it has forgotten, which the highest epoch
-    /// here says outright.
-    pub next_epoch: Epoch,
-    /// It takes no part until its ledger has this many agreements.
-    pub sit_out: u64,
-    /// After a rescue, its lane stays empty in the epochs of this many first agreements.
-    pub silent: u64,
-}
+use crate::{Fault, Mark, Message, Phase, Position, Recalled, Record, SignedPosition, Standing};
 
 pub(crate) struct Recovery {
     standing: Standing,

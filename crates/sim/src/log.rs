@@ -88,7 +88,7 @@ impl fmt::Display for Brief<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for message in &self.0.messages {
             match message {
-                Message::Parcel(_) => write!(f, "Parcel"),
+                Message::Parcel(..) => write!(f, "Parcel"),
                 Message::Pulled(pull, _) => write!(f, "Pulled({pull:?})"),
                 Message::Ack(epoch, height, _) => write!(f, "Ack(e{epoch} h{height})"),
                 Message::Quorum(epoch, height, _) => write!(f, "Quorum(e{epoch} h{height})"),

@@ -3,6 +3,7 @@
 //! Everything here can be checked offline against a [`Genesis`]. The encoding is
 //! [Borsh](https://borsh.io); `docs/formats.md` spells out every byte.
 
+mod ack;
 pub mod api;
 mod batch;
 mod fate;
@@ -20,6 +21,7 @@ mod refusal;
 mod signature;
 mod submission;
 
+pub use ack::{Ack, Acks};
 pub use batch::{
     Bar, Batch, BatchHeader, Commitment, Entries, EntriesBuilder, Entry, FinalBatch, Listing, PAGE,
     Page, Paged, ProjectResult, RangeProof, Schedule, SignedHeader, Terms, Totals,

@@ -2,7 +2,7 @@
 
 use crate::merkle::Tree;
 use crate::{
-    Checks, Domain, Epoch, Genesis, Hash, Height, Invalid, Quorum, SecretKey, Signature,
+    Acks, Checks, Domain, Epoch, Genesis, Hash, Height, Invalid, Limits, SecretKey, Signature,
     Submission, ValidatorId, data,
 };
 
@@ -42,7 +42,7 @@ data! {
         /// The hash of the parcel's header.
         pub parcel: Hash,
         /// The acks.
-        pub acks: Quorum,
+        pub acks: Acks,
     }
 
     /// Submissions packed by one validator. Nothing about it has been checked.
@@ -122,6 +122,12 @@ impl Evidence {
     /// The epoch in which it did.
     pub fn epoch(&self) -> Epoch {
         self.first.header.epoch
+    }
+
+    /// The first epoch in which the lane may carry submissions again. The term counts from the
+    /// fork's own epoch, so old evidence cannot be used to bar a lane a second time.
+    pub fn bar_until(&self, limits: &Limits) -> Epoch {
+        self.epoch().plus(limits.bar_epochs)
     }
 
     /// Checks that this proves a fork.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    Claim, Domain, Entry, Epoch, Genesis, Hash, Invalid, ParcelHeader, Quorum, RangeProof,
-    SignedHeader, Submission, data, merkle,
+    Acks, Claim, Entry, Epoch, Genesis, Hash, Invalid, ParcelHeader, RangeProof, SignedHeader,
+    Submission, data, merkle,
 };
 
 data! {
@@ -12,8 +12,8 @@ data! {
     pub struct AckedParcel {
         /// The header.
         pub header: ParcelHeader,
-        /// Each says: this parcel is on my disk, and my digest for its epoch will list it.
-        pub acks: Quorum,
+        /// They say that the parcel is valid and on a quorum of disks, whose digests will list it.
+        pub acks: Acks,
     }
 
     /// Proof that a submission is listed, or will be, in the batch of [`Receipt::deadline`] or an earlier one.
@@ -45,7 +45,7 @@ data! {
 impl AckedParcel {
     /// Checks the acks.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
-        self.acks.verify(genesis, Domain::Ack, self.header.hash())
+        self.acks.verify(genesis, self.header.hash())
     }
 }
 

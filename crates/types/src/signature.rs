@@ -28,8 +28,11 @@ crate::hex::hex_bytes! {
 pub enum Domain {
     /// A submitter's claim.
     Submission,
-    /// A parcel header's hash. The lane's owner signs it as everyone else acks it.
+    /// The header's hash of a parcel that the signer has stored and knows to be valid. The lane's
+    /// owner signs its headers so.
     Ack,
+    /// The header's hash of a parcel that the signer has stored, without checking its submissions.
+    Stored,
     /// A digest's hash.
     Digest,
     /// A batch header's hash.
@@ -46,6 +49,7 @@ impl Domain {
         match self {
             Self::Submission => "tidemark/v1/submission",
             Self::Ack => "tidemark/v1/ack",
+            Self::Stored => "tidemark/v1/stored",
             Self::Digest => "tidemark/v1/digest",
             Self::Batch => "tidemark/v1/batch",
             Self::Position => "tidemark/v1/position",

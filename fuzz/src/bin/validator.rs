@@ -13,9 +13,9 @@ use tidemark_fuzz::mesh::Mesh;
 use tidemark_fuzz::network::{GENESIS, KEYS, submission};
 use tidemark_fuzz::{HEAP, sow};
 use tidemark_protocol::subset::Hint;
-use tidemark_protocol::{Digest, Input, Message, Packet, Pull, Tip};
+use tidemark_protocol::{Cursor, Digest, Input, Message, Packet, Pull, Push, Tip};
 use tidemark_types::{
-    Domain, Epoch, Hash, Height, Parcel, ParcelHeader, SecretKey, ValidatorId, ValidatorSet,
+    Ack, Epoch, Hash, Height, Parcel, ParcelHeader, SecretKey, ValidatorId, ValidatorSet,
     decode, encode, merkle,
 };
 
@@ -93,6 +93,8 @@ impl Liar {
                 let messages = vec![
                     Message::Pull(pull.clone()),
                     Message::Pulled(pull, self.forged.last().cloned().into_iter().collect()),
+                    Message::Pushed(Cursor { epoch, rewinds: 0, height: from }),
+                    Message::Rewind(Cursor { epoch, rewinds: 0, height: from }),
                     Message::AskAck(epoch, from),
                     Message::AskQuorum(epoch, from),
                     Message::AskDigest(epoch, hash.unwrap_or(Hash::ZERO)),
@@ -132,7 +134,7 @@ impl Liar {
                 let signed = header.sign(&GENESIS, &KEYS[LIAR.index()]);
                 let parcel = Arc::new(Parcel { signed, shown: None, submissions });
                 self.forged.push(parcel.clone());
-                self.say(to, Message::Parcel(parcel));
+                self.say(to, Message::Parcel(parcel, Push { rewinds: 0, check: to % 32 < 16 }));
             }
             Move::Digest { to, ahead, tips, clock } => {
                 let tip = |(lane, tip): (ValidatorId, Option<(u8, i8)>)| {
@@ -168,12 +170,14 @@ impl Liar {
     /// Whether the liar has the acks to give receipts for a parcel.
     fn can_certify(&self, parcel: &Parcel) -> bool {
         let header = parcel.header();
-        let acked = |key: &&SecretKey| {
-            let signature = key.sign(&GENESIS, Domain::Ack, &header.hash());
-            let ack = Message::Ack(header.epoch, header.height, signature);
+        let says = |key: &SecretKey, valid| {
+            let ack = Ack::sign(&GENESIS, key, header.hash(), valid);
+            let ack = Message::Ack(header.epoch, header.height, ack);
             self.mesh.packets.iter().any(|packet| packet.messages.contains(&ack))
         };
-        KEYS[..LIAR.index()].iter().filter(acked).count() + 1 >= GENESIS.committee().quorum()
+        let honest = &KEYS[..LIAR.index()];
+        let ackers = honest.iter().filter(|key| says(key, true) || says(key, false));
+        ackers.count() + 1 >= GENESIS.committee().quorum() && honest.iter().any(|key| says(key, true))
     }
 
     fn say(&mut self, to: u8, message: Message) {
@@ -184,7 +188,7 @@ impl Liar {
         let key = &KEYS[LIAR.index()];
         for message in &mut packet.messages {
             match message {
-                Message::Parcel(parcel) if parcel.header().lane == LIAR => {
+                Message::Parcel(parcel, _) if parcel.header().lane == LIAR => {
                     Arc::make_mut(parcel).signed = parcel.header().sign(&GENESIS, key);
                 }
                 Message::Digest(signed) if signed.digest.owner == LIAR => {

@@ -74,9 +74,16 @@ class ParcelHeader:
 
 
 @dataclass(frozen=True)
+class Acks(Quorum):
+    """The `checkers` say that a parcel is valid, and the other signers only that they stored it."""
+
+    checkers: ValidatorSet
+
+
+@dataclass(frozen=True)
 class AckedParcel:
     header: ParcelHeader
-    acks: Quorum
+    acks: Acks
 
 
 class Listing(StrEnum):

@@ -65,7 +65,12 @@ class Genesis:
         if isinstance(receipt, AckedReceipt):
             header = receipt.parcel.header
             _check_inclusion(receipt)
-            self._verify_quorum(receipt.parcel.acks, "ack", tagged("parcel-header", header))
+            acks = receipt.parcel.acks
+            checkers = set(acks.checkers)
+            if len(checkers) <= self.faults or not checkers <= set(acks.signers):
+                raise Invalid("too few validators say that the parcel is valid")
+            domains = ["ack" if signer in checkers else "stored" for signer in acks.signers]
+            self._verify_quorum(acks, domains, tagged("parcel-header", header))
         else:
             self.verify_header(receipt.batch)
             if _entry(receipt.batch.header, receipt.claim, receipt.proof) is None:
@@ -83,7 +88,8 @@ class Genesis:
                     verified.append(receipt.parcel)
 
     def verify_header(self, signed: SignedHeader) -> None:
-        self._verify_quorum(signed.signatures, "batch", tagged("batch-header", signed.header))
+        domains = ["batch"] * len(signed.signatures.signers)
+        self._verify_quorum(signed.signatures, domains, tagged("batch-header", signed.header))
 
     def verify_batch(self, batch: Batch) -> None:
         self.verify_header(batch.batch)
@@ -111,11 +117,15 @@ class Genesis:
                 return Fate.NO_CONSENSUS
         return Fate.PENDING
 
-    def _verify_quorum(self, quorum: Quorum, domain: str, signed: bytes) -> None:
-        members, message = self.charter.validators, self.message(domain, signed)
+    def _verify_quorum(self, quorum: Quorum, domains: list[str], signed: bytes) -> None:
+        """Checks that a quorum signed a hash, each signer in its own domain."""
+        members = self.charter.validators
         if not len(quorum.signatures) == len(set(quorum.signers)) >= len(members) - self.faults:
             raise Invalid("it is not signed by a quorum of validators")
-        for signer, signature in zip(quorum.signers, quorum.signatures, strict=True):
+        for signer, signature, domain in zip(
+            quorum.signers, quorum.signatures, domains, strict=True
+        ):
+            message = self.message(domain, signed)
             if signer >= len(members) or not is_valid(members[signer].key, message, signature):
                 raise Invalid("a signature does not verify against this genesis")
 

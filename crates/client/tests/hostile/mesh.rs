@@ -101,8 +101,9 @@ impl Network {
             shown: None,
             closes: false,
         };
-        let parcel =
-            Arc::new(AckedParcel { header, acks: self.quorum(Domain::Ack, header.hash()) });
+        let Quorum { signers, signatures } = self.quorum(Domain::Ack, header.hash());
+        let acks = tidemark_types::Acks { signers, signatures, checkers: signers };
+        let parcel = Arc::new(AckedParcel { header, acks });
         let receipt = |(index, &submission): (u32, _)| {
             let (path, parcel) = (tree.path(index as usize), parcel.clone());
             Receipt::Acked { submission, index, path, parcel }

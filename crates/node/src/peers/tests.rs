@@ -141,7 +141,10 @@ pub fn parcel(submissions: Vec<Submission>) -> Message {
         closes: false,
     };
     let signed = header.sign(&genesis(0), &keys()[0]);
-    Message::Parcel(Arc::new(Parcel { signed, shown: None, submissions }))
+    Message::Parcel(
+        Arc::new(Parcel { signed, shown: None, submissions }),
+        tidemark_protocol::Push::default(),
+    )
 }
 
 /// Calls as `key` would, expecting the highest validator to answer.

@@ -1,91 +1,144 @@
 //! Admission: how many submissions may wait at the desk before the rest are refused as busy.
 //!
-//! A submission costs every validator a signature check, and a refusal costs one validator very
-//! little. So the mesh stays quick under any load if each desk takes only what is acked promptly.
-//! How much that is depends on every machine and link, so it is measured, as TCP Vegas does: the
-//! window shrinks while our parcels take longer than distance explains, and otherwise grows back.
-
-use std::collections::VecDeque;
+//! A submission costs every validator some work, and a refusal costs one validator very little. So
+//! the mesh stays quick under any load if each desk takes only what gets its receipt promptly. How
+//! much that is depends on every machine and link, so it is measured, in *rounds* of under a second.
+//! The *goal* is the shortest wait for a receipt that has been seen, plus some slack.
+//!
+//! - The gate is open until even the quickest receipt has missed the goal in two rounds running, and
+//!   the queue is not shrinking. That spares a burst, which is better queued than refused.
+//! - It then lets as many wait as are answered in the goal's time. By Little's law, that keeps the
+//!   bottleneck busy and the wait at the goal. It opens again after a round that refused nobody.
+//! - If halving the number that wait does not shorten their wait, the wait is not a queue. The links
+//!   or disks have become slower, so the goal is raised to match.
 
 use crate::context::Context;
 
-/// For how long, in target delays, a queue may be a passing burst.
-const BURST_TARGETS: u64 = 4;
+/// The gate always lets this many wait: one full request.
+const NARROWEST: u64 = 256;
 
 #[derive(Default)]
 pub(super) struct Gate {
-    /// None until it is first adjusted.
-    window: Option<u64>,
-    /// For each of our parcels that awaits its acks, when the last of its submissions joined the line.
-    under_way: VecDeque<u64>,
-    /// Since when the delay has been over its target.
-    slow_since: Option<u64>,
-    adjusted_at: u64,
+    /// None while it is open.
+    limit: Option<u64>,
+    round: Round,
+    /// The mean wait in the last round.
+    wait_ms: u64,
+    /// None before the first round.
+    base: Option<Base>,
+    /// How many were waiting after the last round, if its quickest receipt missed the goal.
+    slow_queue: Option<usize>,
+    /// A round that missed the goal, with which later ones are compared.
+    before_cuts: Option<Load>,
+}
+
+/// The wait when nothing queues.
+#[derive(Clone, Copy)]
+struct Base {
+    now_ms: u64,
+    least_ms: u64,
+}
+
+/// The mean number that waited in a round, and their mean wait.
+#[derive(Clone, Copy)]
+struct Load {
+    waiting: u64,
+    wait_ms: u64,
+}
+
+#[derive(Default)]
+struct Round {
+    /// When its first receipt came.
+    began: Option<u64>,
+    /// The waits of every submission that got a receipt, added up.
+    total_ms: u64,
+    /// The same for those packed in our own lane, with their number and the quickest.
+    own_ms: u64,
+    own: u64,
+    quickest_ms: u64,
+    refused: bool,
 }
 
 impl Gate {
     /// Whether there is room for one more request.
-    pub fn admits(&self, cx: &Context, waiting: usize) -> bool {
-        (waiting as u64) < self.window.unwrap_or(widest(cx))
+    pub fn admits(&mut self, cx: &Context, waiting: usize) -> bool {
+        // However quick the mesh is, this bounds the desk's memory.
+        let widest = 2 * u64::from(cx.limits().lead_submissions).max(NARROWEST);
+        let admits = (waiting as u64) < self.limit.unwrap_or(widest).min(widest);
+        self.round.refused |= !admits;
+        admits
     }
 
-    pub fn on_packed(&mut self, in_line_since: u64) {
-        self.under_way.push_back(in_line_since);
+    /// How long receipts have lately taken.
+    pub fn wait_ms(&self) -> u64 {
+        self.wait_ms
     }
 
-    /// Parcels that this one has overtaken were held up by a cutoff or a loss, and not by load.
-    pub fn on_acked(&mut self, in_line_since: u64) {
-        while self.under_way.pop_front_if(|since| *since <= in_line_since).is_some() {}
-    }
-
-    /// Resizes the window, given the round trip to a quorum when nothing queues.
-    pub fn adjust(&mut self, cx: &Context, waiting: usize, distance_ms: u64) {
-        let elapsed = cx.now - self.adjusted_at;
-        if waiting == 0 {
-            self.under_way.clear();
+    /// Notes a receipt. Only those of our `own` lane show the queues, since others may be ready-made.
+    pub fn on_receipt(&mut self, cx: &Context, wait_ms: u64, own: bool) {
+        let round = &mut self.round;
+        round.began.get_or_insert(cx.now);
+        round.total_ms += wait_ms;
+        if own {
+            round.quickest_ms =
+                if round.own == 0 { wait_ms } else { round.quickest_ms.min(wait_ms) };
+            round.own_ms += wait_ms;
+            round.own += 1;
         }
-        if elapsed < cx.tuning.fill_ms {
+    }
+
+    /// Ends the round if it has lasted long enough. `backlog_ms` is the wait for our own workers.
+    pub fn adjust(&mut self, cx: &Context, waiting: usize, backlog_ms: u64) {
+        let slack_ms = cx.tuning.slack_ms;
+        // Under a limit, receipts may come in one bunch for each wait, so a round spans a whole wait.
+        let least_ms = self.limit.map_or(0, |_| self.wait_ms).max(2 * slack_ms);
+        let length_ms = self.round.began.map_or(0, |began| cx.now - began);
+        if self.round.own == 0 || length_ms < least_ms {
             return;
         }
-        self.adjusted_at = cx.now;
+        let next = Round { began: Some(cx.now), ..Round::default() };
+        let Round { total_ms, own_ms, own, quickest_ms, refused, .. } =
+            std::mem::replace(&mut self.round, next);
+        let load = Load { waiting: total_ms / length_ms, wait_ms: (own_ms / own).max(1) };
+        self.wait_ms = load.wait_ms;
 
-        // Liars that never ack put the real quorum further off than the nearest one.
-        let target = cx.tuning.queue_ms + distance_ms * 3 / 2;
-        let unacked_ms = self.under_way.front().map_or(0, |since| cx.now - since);
-        // A quorum may be quick while this validator falls behind.
-        let delay = unacked_ms.max(distance_ms + cx.backlog_ms);
-        // A change shows only after about one target, so more than half in that time would overshoot.
-        let error = delay.abs_diff(target).min(target);
-        let change = |window| window * error / target * elapsed.min(target) / (2 * target);
-
-        let mut window = self.window.unwrap_or(widest(cx));
-        if delay <= target {
-            self.slow_since = None;
-            window += change(window) + 1;
-        } else {
-            // A burst is better queued than refused and sent again, so at first the queue is only capped.
-            window = window.min(2 * waiting as u64);
-            if cx.now > *self.slow_since.get_or_insert(cx.now) + BURST_TARGETS * target {
-                window -= change(window);
-            }
+        let mut base = self.base.unwrap_or(Base { now_ms: quickest_ms, least_ms: quickest_ms });
+        base.now_ms = base.now_ms.min(load.wait_ms);
+        base.least_ms = base.least_ms.min(base.now_ms);
+        if refused {
+            // A base that was raised in error would otherwise last as long as the overload.
+            base.now_ms -= (base.now_ms - base.least_ms) / 16;
         }
-        self.window = Some(window.max(narrowest(cx)).min(widest(cx)));
+        let goal_ms = base.now_ms + slack_ms.max(base.now_ms / 2);
+
+        let is_slow = quickest_ms > goal_ms;
+        let earlier = std::mem::replace(&mut self.slow_queue, is_slow.then_some(waiting));
+        let is_standing = is_slow && earlier.is_some_and(|it| refused || waiting > it * 15 / 16);
+        let sheds = if self.limit.is_some() { refused } else { is_standing };
+        let mut limit = load.waiting * goal_ms / load.wait_ms;
+        if !sheds || load.wait_ms <= goal_ms {
+            self.before_cuts = None;
+        } else if let Some(before) = self.cut_in_vain(load).filter(|_| backlog_ms < slack_ms / 2) {
+            (base.now_ms, limit) = (load.wait_ms, 2 * before.waiting);
+        }
+        (self.base, self.limit) = (Some(base), sheds.then_some(limit.max(NARROWEST)));
     }
-}
 
-/// With every desk's, a second or two of the load that the genesis was made for. Refused clients come
-/// back, so with less their retries alone could keep the mesh slow, and the windows shut.
-fn narrowest(cx: &Context) -> u64 {
-    u64::from(cx.limits().lead_submissions / 32).max(1024)
-}
-
-/// What bounds a desk's memory, however quick the mesh.
-fn widest(cx: &Context) -> u64 {
-    4 * u64::from(cx.limits().lead_submissions)
+    /// The load before the cuts, if they have halved the number that wait and not shortened the wait.
+    fn cut_in_vain(&mut self, load: Load) -> Option<Load> {
+        let before = self.before_cuts.replace(load).filter(|it| load.waiting <= it.waiting)?;
+        if load.waiting > (before.waiting / 2).max(NARROWEST) {
+            self.before_cuts = Some(before);
+            return None;
+        }
+        self.before_cuts.take_if(|_| load.wait_ms > before.wait_ms * 7 / 8).map(|_| before)
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use tidemark_types::{Charter, Genesis, Limits};
 
     use super::*;
@@ -96,11 +149,11 @@ mod tests {
         cx: Context,
         gate: Gate,
         distance_ms: u64,
-        /// A further delay, which heartbeats do not show.
-        hidden_ms: u64,
         per_second: u64,
         /// When each parcel was packed and will be acked, and its size.
         parcels: VecDeque<(u64, u64, u64)>,
+        /// When the mesh will have checked all that it has been given.
+        free_at: u64,
     }
 
     impl Model {
@@ -109,37 +162,30 @@ mod tests {
             let limits = Limits::for_submitters(40_000);
             cx.genesis =
                 Genesis::new(Charter { limits, ..cx.genesis.charter().clone() }).unwrap().into();
-            Self {
-                cx,
-                gate: Gate::default(),
-                distance_ms,
-                hidden_ms: 0,
-                per_second,
-                parcels: VecDeque::new(),
-            }
+            let (gate, parcels) = Default::default();
+            Self { cx, gate, distance_ms, per_second, parcels, free_at: 0 }
         }
 
         /// Offers a load for a while. Gives how much was taken each second, and the longest wait.
         fn offer(&mut self, per_second: u64, seconds: u64) -> (u64, u64) {
-            let Self { cx, gate, parcels, distance_ms, .. } = self;
+            let Self { cx, gate, parcels, free_at, .. } = self;
             let (mut taken, mut longest) = (0, 0);
             for _ in 0..seconds * 25 {
                 cx.now += 40;
-                while let Some((packed, ..)) = parcels.pop_front_if(|parcel| parcel.1 <= cx.now) {
-                    gate.on_acked(packed);
+                while let Some((packed, _, size)) = parcels.pop_front_if(|it| it.1 <= cx.now) {
+                    (0..size).for_each(|_| gate.on_receipt(cx, cx.now - packed, true));
                     longest = longest.max(cx.now - packed);
                 }
                 let waiting = parcels.iter().map(|parcel| parcel.2 as usize).sum();
-                gate.adjust(cx, waiting, *distance_ms);
+                gate.adjust(cx, waiting, 0);
                 let fits = |more: &usize| gate.admits(cx, waiting + more);
                 let size = (0..per_second as usize / 25).take_while(fits).count() as u64;
-                if size > 0 {
-                    let soonest = cx.now + *distance_ms + self.hidden_ms;
-                    let turn = parcels.back().map_or(0, |last| last.1).max(soonest);
-                    parcels.push_back((cx.now, turn + size * 1000 / self.per_second, size));
-                    gate.on_packed(cx.now);
-                    taken += size;
+                // The mesh works through a large parcel bit by bit.
+                for part in (0..size).step_by(40).map(|start| (size - start).min(40)) {
+                    *free_at = (*free_at).max(1000 * cx.now) + part * 1_000_000 / self.per_second;
+                    parcels.push_back((cx.now, *free_at / 1000 + self.distance_ms, part));
                 }
+                taken += size;
             }
             (taken / seconds, longest)
         }
@@ -147,44 +193,54 @@ mod tests {
 
     #[test]
     fn five_times_too_much_is_shed_while_the_mesh_stays_busy_and_quick() {
-        let mut model = Model::new(200, 4000);
-        model.offer(20_000, 15);
-        let (taken, longest_ms) = model.offer(20_000, 30);
-        assert!(taken > 3600 && longest_ms < 1000, "{taken} a second, in up to {longest_ms} ms");
+        for capacity in [1000, 4000, 40_000] {
+            let mut model = Model::new(200, capacity);
+            model.offer(5 * capacity, 15);
+            let (taken, longest_ms) = model.offer(5 * capacity, 30);
+            assert!(
+                taken > capacity * 9 / 10 && longest_ms < 1000,
+                "{taken} of {capacity} a second, in up to {longest_ms} ms"
+            );
+        }
+    }
+
+    #[test]
+    fn a_little_too_much_costs_no_more_than_twice_the_slack() {
+        let mut model = Model::new(200, 2000);
+        model.offer(500, 2);
+        model.offer(2700, 10);
+        let (taken, longest_ms) = model.offer(2700, 60);
+        assert!(taken > 1900 && longest_ms <= 600, "{taken} a second, in up to {longest_ms} ms");
     }
 
     #[test]
     fn nothing_is_refused_soon_after_an_overload_has_ended() {
-        let mut model = Model::new(200, 4000);
-        model.offer(20_000, 30);
-        model.offer(3000, 2);
-        assert_eq!(model.offer(3000, 5).0, 3000);
+        for capacity in [1000, 4000] {
+            let mut model = Model::new(200, capacity);
+            model.offer(5 * capacity, 30);
+            model.offer(capacity * 3 / 4, 2);
+            assert_eq!(model.offer(capacity * 3 / 4, 5).0, capacity * 3 / 4);
+        }
     }
 
     #[test]
-    fn a_delay_that_refusing_does_not_cure_leaves_room_for_a_share_of_the_rated_load() {
-        let mut model = Model::new(200, 100_000);
-        model.hidden_ms = 1800;
-        assert_eq!(model.offer(400, 60).0, 400);
+    fn a_delay_that_refusing_does_not_cure_is_soon_taken_as_it_is() {
+        for (distance_ms, seconds) in [(500, 10), (2000, 20), (6000, 48)] {
+            let mut model = Model::new(200, 100_000);
+            model.offer(2500, 5);
+            model.distance_ms = distance_ms;
+            model.offer(2500, seconds);
+            assert_eq!(model.offer(2500, 60).0, 2500, "at {distance_ms} ms");
+        }
     }
 
     #[test]
     fn neither_distance_nor_a_burst_that_the_mesh_can_take_is_mistaken_for_overload() {
         assert_eq!(Model::new(2000, 10_000).offer(5000, 30).0, 5000);
+        assert_eq!(Model::new(2000, 100_000).offer(400, 60).0, 400);
         let mut model = Model::new(200, 6000);
         model.offer(1000, 5);
         assert_eq!(model.offer(20_000, 1).0, 20_000);
         assert_eq!(model.offer(1000, 5).0, 1000);
-    }
-
-    #[test]
-    fn a_parcel_that_later_ones_overtook_shuts_nobody_out() {
-        let Model { mut cx, mut gate, .. } = Model::new(200, 10_000);
-        gate.on_packed(0);
-        gate.on_packed(40);
-        gate.on_acked(40);
-        cx.now = 10_000;
-        gate.adjust(&cx, 1, 200);
-        assert!(gate.admits(&cx, 10_000));
     }
 }

@@ -1,8 +1,12 @@
 //! The front desk: from a client's request to its receipts.
 //!
-//! A submission is screened, passes the [gate], waits for the next beat, has its signature checked with
-//! all the others of that beat, and is then [routed](route): to a receipt that exists already, to a parcel
-//! that holds a copy, or into a new parcel. If the parcel that it waits on fails it, it is routed again.
+//! A submission is screened, passes the [gate], waits for the next beat, and has its signature
+//! checked with all the others of that beat. It is then [routed](route): to a receipt that exists
+//! already, to a parcel that holds a copy, or into a new parcel. There it waits for the parcel's
+//! certificate. If that fails to come, it is routed again at a later beat.
+//!
+//! Our lane is packed once a beat and at the cutoff, and at no other time. So nothing that a peer or a
+//! client does can use up the lane's parcels.
 
 mod crowds;
 mod gate;
@@ -12,47 +16,54 @@ mod route;
 use std::collections::BTreeMap;
 
 use tidemark_types::{
-    BusyReason, Checks, Epoch, Genesis, Refusal, RefusalCode, Submission, ValidatorSet,
+    BusyReason, Epoch, Height, Refusal, RefusalCode, Submission, ValidatorId, ValidatorSet,
 };
 
 use self::crowds::Crowds;
 use self::gate::Gate;
 use self::requests::{Requests, Slot};
 use crate::context::{Context, Metronome};
-use crate::epoch::OpenEpoch;
-use crate::epoch::acks::Verdict;
+use crate::epoch::{Certified, OpenEpoch};
+use crate::event::Mark;
 use crate::job::Work;
 use crate::ledger::Ledger;
-use crate::{Mark, Request};
+use crate::machine::Request;
+use crate::peers::Peers;
 
 /// The most submissions in one job, so that a burst is shared among the workers.
-const JOB_SUBMISSIONS: usize = 2048;
+const JOB_SUBMISSIONS: usize = 1024;
 
 /// A client's submission that has no answer yet.
-pub(crate) struct Waiter {
+#[derive(Clone, Copy)]
+struct Waiter {
     slot: Slot,
     submission: Submission,
     /// The steady time at which it came.
     since: u64,
-    /// When it came, or last stopped waiting for something other than its turn.
-    in_line_since: u64,
-    /// A parcel of ours was packed for it.
-    packed: bool,
     /// Its client sent it to this validator only.
     sole: bool,
+    /// It has waited for nothing but its turn, so its wait shows how long the queues are.
+    undelayed: bool,
     /// Another lane has failed it once, so it will rely on no lane but ours.
-    wary: bool,
+    own_lane_only: bool,
     /// It missed its quorum in the epochs before this.
     not_before: Epoch,
 }
 
+/// The submissions that wait for one parcel's certificate.
+struct Party {
+    since: u64,
+    /// Each with its place in the parcel.
+    waiters: Vec<(Waiter, u32)>,
+    /// They have been routed again too, and will take whichever receipt comes first.
+    hedged: bool,
+}
+
 /// What the desk works with.
-pub(crate) struct Floor<'a> {
+pub(crate) struct Workspace<'a> {
     pub epochs: &'a mut BTreeMap<Epoch, OpenEpoch>,
     pub ledger: &'a Ledger,
-    pub reachable: ValidatorSet,
-    /// The round trip to a quorum, when nothing queues.
-    pub distance_ms: u64,
+    pub peers: &'a mut Peers,
     /// The lanes that closed late in the last epoch.
     pub tardy: ValidatorSet,
     /// Our lane must stay empty in the open epochs before this one.
@@ -64,17 +75,20 @@ pub(crate) struct Desk {
     gate: Gate,
     requests: Requests,
     unchecked: Vec<Waiter>,
-    /// How many jobs are checking signatures.
-    checking: usize,
+    /// By the number of the job that is checking them.
+    checking: BTreeMap<u64, Vec<Waiter>>,
+    jobs: u64,
     /// Checked, and in no parcel yet.
     queue: Vec<Waiter>,
-    /// Whether to route the queue in this step.
-    stirred: bool,
+    parties: BTreeMap<(Epoch, ValidatorId, Height), Party>,
+    crowds: Crowds,
     metronome: Metronome,
-    lively_until: u64,
+    /// Whether the queue has yet to be routed for the last beat.
+    beat_pending: bool,
+    /// When somebody last waited here.
+    busy_at: Option<u64>,
     /// The last epoch that has ended with our lane open, and when it did.
     closing: Option<(Epoch, u64)>,
-    crowds: Crowds,
 }
 
 impl Desk {
@@ -84,9 +98,9 @@ impl Desk {
 
     /// Takes a request, or answers all of it with `refusal`.
     pub fn admit(&mut self, cx: &mut Context, request: Request, refusal: Option<Refusal>) {
-        let full = !self.gate.admits(cx, self.waiting());
+        let full = refusal.is_none() && !self.gate.admits(cx, self.requests.unanswered());
         let refusal =
-            refusal.or(full.then(|| BusyReason::TooManyWaiting.retry_after(cx.patience_ms())));
+            refusal.or(full.then(|| BusyReason::TooManyWaiting.retry_after(self.retry_ms(cx))));
         let slots = self.requests.open(cx, request.ticket, request.submissions.len());
         for (slot, submission) in slots.zip(request.submissions) {
             match screen(cx, &submission).or(refusal) {
@@ -95,125 +109,199 @@ impl Desk {
                     slot,
                     submission,
                     since: cx.now,
-                    in_line_since: cx.now,
-                    packed: false,
                     sole: request.sole,
-                    wary: false,
+                    undelayed: true,
+                    own_lane_only: false,
                     not_before: Epoch(0),
                 }),
             }
         }
     }
 
-    pub fn on_checked(&mut self, cx: &mut Context, genuine: Vec<Waiter>, forged: Vec<Waiter>) {
-        self.checking -= 1;
-        forged.into_iter().for_each(|waiter| {
-            self.requests.answer(cx, waiter.slot, Err(RefusalCode::BadSignature.into()))
-        });
-        self.queue.extend(genuine);
-        self.stirred = true;
-    }
-
-    /// Has submissions routed again in this step.
-    pub fn requeue(&mut self, cx: &Context, waiters: impl IntoIterator<Item = Waiter>) {
-        let again = |waiter| Waiter { in_line_since: cx.now, packed: false, ..waiter };
-        self.queue.extend(waiters.into_iter().map(again));
-        self.stirred = true;
+    pub fn on_checked(&mut self, cx: &mut Context, job: u64, genuine: Vec<bool>) {
+        for (waiter, genuine) in self.checking.remove(&job).into_iter().flatten().zip(genuine) {
+            if genuine {
+                self.queue.push(waiter);
+            } else {
+                self.requests.answer(cx, waiter.slot, Err(RefusalCode::BadSignature.into()));
+            }
+        }
     }
 
     /// Refuses everything that is waiting. A refusal means "not promised", never "not included".
-    pub fn refuse_all(
-        &mut self,
-        cx: &mut Context,
-        epochs: &mut BTreeMap<Epoch, OpenEpoch>,
-        refusal: Refusal,
-    ) {
-        if self.waiting() > 0 {
-            self.requests.refuse_all(cx, refusal);
-            self.unchecked.clear();
-            self.queue.clear();
-            epochs.values_mut().for_each(|open| open.dismiss().for_each(drop));
-        }
+    pub fn refuse_all(&mut self, cx: &mut Context, refusal: Refusal) {
+        self.requests.refuse_all(cx, refusal);
+        self.unchecked.clear();
+        self.queue.clear();
+        self.parties.clear();
     }
 
     /// Answers what can be answered, packs on the beat, and closes our lane at each cutoff.
-    pub fn advance(&mut self, cx: &mut Context, floor: &mut Floor) {
-        for open in floor.epochs.values_mut() {
-            self.crowds.observe(open.epoch, open.take_overlaps());
-            for (waiter, verdict) in open.settle(cx) {
-                match verdict {
-                    Verdict::Receipt(receipt) => {
-                        if waiter.packed {
-                            self.gate.on_acked(waiter.in_line_since);
-                        }
-                        self.requests.answer(cx, waiter.slot, Ok(receipt));
-                    }
-                    Verdict::Withheld => self.requeue(cx, [Waiter { wary: true, ..waiter }]),
-                    Verdict::Missed => {
-                        cx.mark(Mark::Repacked);
-                        self.requeue(cx, [Waiter { not_before: open.epoch.next(), ..waiter }]);
-                    }
-                }
+    pub fn advance(&mut self, cx: &mut Context, space: &mut Workspace, backlog_ms: u64) {
+        for open in space.epochs.values_mut() {
+            self.crowds.observe(open.epoch, open.lanes.take_overlaps());
+        }
+        self.settle(cx, space);
+        self.requests.expire(cx, self.retry_ms(cx));
+        self.gate.adjust(cx, self.requests.unanswered(), backlog_ms);
+
+        if let Some(ended) = space.ended(cx) {
+            if self.closing.is_none_or(|(noticed, _)| noticed != ended) {
+                self.closing = Some((ended, cx.now));
+                self.check(cx);
+            }
+            // What came before the cutoff gets into the closing parcel, unless checking it takes too long.
+            let give_up_at = self.closing.map_or(0, |(_, since)| since + 2 * cx.tuning.grace_ms);
+            if self.checking.is_empty() || cx.due(give_up_at) {
+                self.stop_borrowing(cx, space, ended);
+                self.route(cx, space, Some(ended));
+            } else {
+                return;
             }
         }
-        self.requests.expire(cx);
-        self.gate.adjust(cx, self.waiting(), floor.distance_ms);
 
-        // An idle desk lets the first request through at once; a busy one keeps to the beat.
-        if self.waiting() > 0 {
-            self.lively_until = cx.now + cx.patience_ms();
-        }
-        let (ended, lively) = (floor.ended(cx), cx.now < self.lively_until);
-        if let Some(epoch) =
-            ended.filter(|&epoch| self.closing.is_none_or(|(noticed, _)| noticed != epoch))
+        // An idle desk lets the first request through at once, and a busy one keeps to the beat.
+        self.busy_at = (self.waiting() > 0).then_some(cx.now).or(self.busy_at);
+        let beat_ms = beat_ms(cx, space.peers);
+        if self.busy_at.is_some_and(|at| cx.now < at + 8 * beat_ms)
+            && self.metronome.beats(cx, beat_ms)
         {
-            self.closing = Some((epoch, cx.now));
-            self.check(cx);
-        } else if ended.is_none() && lively && self.metronome.beats(cx, fill_ms(cx)) {
+            if std::mem::replace(&mut self.beat_pending, true) {
+                self.route(cx, space, None);
+            }
             self.check(cx);
         }
-
-        // What came before the cutoff gets into the closing parcel, unless checking it takes too long.
-        let close = ended.filter(|_| {
-            self.checking == 0
-                || self.closing.is_some_and(|(_, since)| cx.due(since + 2 * cx.tuning.grace_ms))
-        });
-        if std::mem::take(&mut self.stirred) && ended.is_none() || close.is_some() {
-            self.route(cx, floor, close);
+        if self.checking.is_empty() && std::mem::take(&mut self.beat_pending) {
+            self.route(cx, space, None);
         }
     }
 
     fn check(&mut self, cx: &mut Context) {
-        self.stirred |= self.unchecked.is_empty();
-        let mut unchecked = std::mem::take(&mut self.unchecked).into_iter().peekable();
-        while unchecked.peek().is_some() {
-            self.checking += 1;
-            cx.start(Work::CheckSubmissions(unchecked.by_ref().take(JOB_SUBMISSIONS).collect()));
+        for waiters in std::mem::take(&mut self.unchecked).chunks(JOB_SUBMISSIONS) {
+            self.jobs += 1;
+            let submissions = waiters.iter().map(|waiter| waiter.submission).collect();
+            cx.start(Work::CheckSubmissions(self.jobs, submissions));
+            self.checking.insert(self.jobs, waiters.to_vec());
         }
+    }
+
+    /// Gives the receipts of the parcels that have their certificates, and routes again the
+    /// submissions whose parcels may never have one.
+    fn settle(&mut self, cx: &mut Context, space: &mut Workspace) {
+        let patience_ms = self.patience_ms(cx, space.peers);
+        let mut parties = std::mem::take(&mut self.parties);
+        parties.retain(|&(epoch, lane, height), party| {
+            let open = space.epochs.get(&epoch);
+            if let Some(certified) = open.and_then(|open| open.certified(lane, height)) {
+                self.give_receipts(cx, certified, &party.waiters, lane == cx.me);
+                return false;
+            }
+            let Some(open) = open else {
+                self.hedge(party, |waiter| waiter);
+                return false;
+            };
+            if party.hedged {
+                return true;
+            }
+            if lane != cx.me {
+                if space.peers.is_muted(cx, lane) || cx.due(party.since + patience_ms) {
+                    // After the cutoff, an honest owner may have no certificate to give.
+                    if !open.has_ended(cx) {
+                        space.peers.suspect(cx, lane);
+                    }
+                    self.hedge(party, |waiter| Waiter { own_lane_only: true, ..waiter });
+                }
+            } else if is_doubtful(cx, space.peers, open, height, party.since) {
+                cx.mark(Mark::Repacked);
+                self.hedge(party, |waiter| Waiter { not_before: epoch.next(), ..waiter });
+            }
+            true
+        });
+        self.parties = parties;
+    }
+
+    fn give_receipts(
+        &mut self,
+        cx: &mut Context,
+        certified: &Certified,
+        waiters: &[(Waiter, u32)],
+        own_lane: bool,
+    ) {
+        for (waiter, index) in waiters {
+            if self.requests.awaits(waiter.slot) {
+                self.gate.on_receipt(cx, cx.now - waiter.since, own_lane && waiter.undelayed);
+                self.requests.answer(cx, waiter.slot, Ok(certified.receipt(*index)));
+            }
+        }
+    }
+
+    /// Has a party routed again, once, while it goes on waiting where it is.
+    fn hedge(&mut self, party: &mut Party, change: impl Fn(Waiter) -> Waiter) {
+        if !std::mem::replace(&mut party.hedged, true) {
+            let waiters = party.waiters.iter().map(|(waiter, _)| change(*waiter));
+            self.queue.extend(waiters.map(|waiter| Waiter { undelayed: false, ..waiter }));
+        }
+    }
+
+    /// A liar may have shown its copy of a submission to us alone. So at the cutoff, a submission that
+    /// no other validator was sent relies on another lane only if that copy is known to be certified.
+    fn stop_borrowing(&mut self, cx: &Context, space: &Workspace, ended: Epoch) {
+        for (&(epoch, lane, height), party) in &mut self.parties {
+            let Some(open) = space.epochs.get(&epoch).filter(|_| epoch <= ended) else { continue };
+            if lane != cx.me && !party.hedged && height >= open.lanes[lane].certified_height() {
+                let sole = party.waiters.iter().filter(|(it, _)| it.sole);
+                self.queue.extend(sole.map(|(it, _)| Waiter { own_lane_only: true, ..*it }));
+            }
+        }
+    }
+
+    /// How long to wait for another lane. Under load its receipts are as slow as ours.
+    fn patience_ms(&self, cx: &Context, peers: &Peers) -> u64 {
+        peers.patience_ms(cx).max(2 * self.gate.wait_ms())
+    }
+
+    /// How soon a client that is told `busy` may come back.
+    fn retry_ms(&self, cx: &Context) -> u64 {
+        self.gate.wait_ms().max(2 * cx.tuning.slack_ms)
     }
 }
 
-impl Floor<'_> {
+/// Whether one of our parcels may have missed its quorum, because peers sealed their digests without it.
+///
+/// Liars may neither ack nor say so. So it is enough that one digest lacks the parcel and its acks
+/// are overdue. That counts only once we have sealed too, since a liar can send its digest at any time.
+fn is_doubtful(
+    cx: &mut Context,
+    peers: &Peers,
+    open: &OpenEpoch,
+    height: Height,
+    since: u64,
+) -> bool {
+    let lacking = open.digests.lacking(cx.me, height);
+    let overdue_at = since + peers.distance_ms() + cx.tuning.grace_ms;
+    lacking > cx.committee().faults() || lacking > 0 && open.is_sealed() && cx.due(overdue_at)
+}
+
+impl Workspace<'_> {
     /// The open epochs in which our lane can take more.
-    fn packing(&self, cx: &Context) -> Vec<Epoch> {
-        self.epochs
-            .range(self.silent_before..)
-            .filter(|(_, open)| open.is_packing(cx))
-            .map(|(epoch, _)| *epoch)
-            .collect()
+    fn packing(&self, cx: &Context) -> impl DoubleEndedIterator<Item = &OpenEpoch> {
+        self.epochs.range(self.silent_before..).map(|(_, open)| open).filter(|it| it.is_packing(cx))
     }
 
     /// The last epoch that has ended with our lane still open.
     fn ended(&self, cx: &mut Context) -> Option<Epoch> {
-        self.packing(cx).into_iter().rfind(|epoch| self.epochs[epoch].has_ended(cx))
+        let open = self.epochs.range(self.silent_before..).map(|(_, open)| open);
+        open.rev().find(|open| open.is_packing(cx) && open.has_ended(cx)).map(|open| open.epoch)
     }
 }
 
-/// However long an epoch is, beats use only half of a lane's parcels.
-fn fill_ms(cx: &Context) -> u64 {
-    cx.tuning
-        .fill_ms
-        .max(2 * u64::from(cx.genesis.charter().epoch_ms) / u64::from(cx.limits().lane_parcels))
+/// The time between parcels. However long an epoch is, beats use only half of a lane's parcels. And
+/// however slow the links are, those of one round trip use only half of its lead.
+fn beat_ms(cx: &Context, peers: &Peers) -> u64 {
+    let limits = cx.limits();
+    let usual = cx.tuning.fill_ms.max(2 * cx.epoch_ms() / u64::from(limits.lane_parcels));
+    let needed = 2 * peers.distance_ms() / u64::from(limits.lead_parcels);
+    usual * needed.div_ceil(usual).next_power_of_two()
 }
 
 /// The refusal that a submission earns before its signature is looked at.
@@ -224,22 +312,9 @@ fn screen(cx: &Context, Submission { claim, .. }: &Submission) -> Option<Refusal
         Some(RefusalCode::UnknownSubmitter.into())
     } else if !genesis.has_project(claim.project) {
         Some(RefusalCode::UnknownProject.into())
-    } else if early_ms > cx.tuning.skew_ms.min(genesis.charter().epoch_ms.into()) {
+    } else if early_ms > cx.tuning.skew_ms.min(cx.epoch_ms()) {
         Some(RefusalCode::TooEarly.retry_after(early_ms))
     } else {
         None
     }
-}
-
-/// Parts the genuine from the forged.
-pub(crate) fn sift(genesis: &Genesis, waiters: Vec<Waiter>) -> (Vec<Waiter>, Vec<Waiter>) {
-    let mut checks = Checks::new(genesis);
-    for waiter in &waiters {
-        waiter
-            .submission
-            .check(genesis, &mut checks)
-            .expect("unknown submitters were screened out");
-    }
-    let mut verdicts = checks.verdicts().into_iter();
-    waiters.into_iter().partition(|_| verdicts.next() == Some(true))
 }

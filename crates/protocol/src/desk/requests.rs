@@ -57,15 +57,14 @@ impl Requests {
 
     /// Whether anyone still waits for this answer.
     pub fn awaits(&self, slot: Slot) -> bool {
-        self.open.contains_key(&slot.request)
+        self.open.get(&slot.request).is_some_and(|pending| pending.answers[slot.index].is_none())
     }
 
+    /// Gives a submission its answer, unless it has one.
     pub fn answer(&mut self, cx: &mut Context, slot: Slot, answer: Result<Receipt, Refusal>) {
         let Some(pending) = self.open.get_mut(&slot.request) else { return };
-        assert!(
-            pending.answers[slot.index].replace(answer).is_none(),
-            "a submission is answered once"
-        );
+        let place @ None = &mut pending.answers[slot.index] else { return };
+        *place = Some(answer);
         pending.unanswered -= 1;
         self.unanswered -= 1;
         if pending.unanswered == 0 {
@@ -75,9 +74,9 @@ impl Requests {
         }
     }
 
-    pub fn expire(&mut self, cx: &mut Context) {
+    pub fn expire(&mut self, cx: &mut Context, retry_ms: u64) {
         while self.open.first_key_value().is_some_and(|(_, oldest)| cx.due(oldest.deadline)) {
-            self.refuse_oldest(cx, BusyReason::WaitedTooLong.retry_after(cx.patience_ms()));
+            self.refuse_oldest(cx, BusyReason::WaitedTooLong.retry_after(retry_ms));
         }
     }
 

@@ -4,22 +4,32 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use tidemark_types::{
-    BusyReason, Claim, Epoch, Receipt, Refusal, RefusalCode, Submission, SubmitterId, ValidatorSet,
+    BusyReason, Claim, Epoch, Receipt, Refusal, RefusalCode, Submission, SubmitterId, ValidatorId,
+    ValidatorSet,
 };
 
-use super::gate::Gate;
-use super::{Desk, Floor, Waiter};
-use crate::Mark;
+use super::{Desk, Party, Waiter, Workspace};
 use crate::context::Context;
-use crate::epoch::OpenEpoch;
-use crate::epoch::parcels::Place;
+use crate::epoch::{OpenEpoch, Place};
+use crate::event::Mark;
 
 enum Route {
     Answer(Result<Receipt, Refusal>),
-    /// A verified copy is held. Packing another would let anyone fill our lane with replays.
+    /// A copy is held. Packing another would let anyone fill our lane with replays.
     Join(Epoch, Place),
     Pack(Epoch),
-    Defer,
+    /// The first lane of its submitter's crowd should be packing it.
+    Defer(Epoch, ValidatorId),
+}
+
+/// What is the same for every submission of one beat.
+struct Beat {
+    /// The open epochs in which our lane can take more.
+    packing: Vec<Epoch>,
+    /// The lanes that may be relied on.
+    trusted: ValidatorSet,
+    /// Whether our lane is being closed.
+    closing: bool,
 }
 
 /// The next parcel of our lane, and who will wait on it.
@@ -33,72 +43,72 @@ struct Draft {
 
 impl Desk {
     /// Routes the whole queue, and closes our lane in every epoch up to `close`.
-    pub(super) fn route(&mut self, cx: &mut Context, floor: &mut Floor, close: Option<Epoch>) {
+    pub(super) fn route(&mut self, cx: &mut Context, space: &mut Workspace, close: Option<Epoch>) {
         let closes = |epoch| close.is_some_and(|close| epoch <= close);
-        let packing = floor.packing(cx);
-        let mut to_pack: BTreeMap<Epoch, Vec<Waiter>> =
-            packing.iter().map(|&epoch| (epoch, Vec::new())).collect();
+        let beat = Beat {
+            packing: space.packing(cx).map(|open| open.epoch).collect(),
+            trusted: space.peers.reachable(cx) - space.peers.suspects(),
+            closing: close.is_some(),
+        };
+        let patience_ms = self.patience_ms(cx, space.peers);
+        let mut to_pack: BTreeMap<_, _> = beat.packing.iter().map(|&it| (it, Vec::new())).collect();
         for waiter in std::mem::take(&mut self.queue) {
             if !self.requests.awaits(waiter.slot) {
                 continue;
             }
-            match self.choose(cx, floor, &packing, &waiter, close.is_some()) {
+            match self.choose(cx, space, &beat, &waiter) {
                 Route::Answer(answer) => self.requests.answer(cx, waiter.slot, answer),
                 Route::Join(epoch, place) => {
-                    if place.lane != cx.me {
-                        cx.mark(Mark::Borrowed);
+                    let open = space.epochs.get_mut(&epoch).expect("it was found there");
+                    self.join(cx, open, place, waiter);
+                }
+                // What reached us before the cutoff is counted, whatever the other lane has done.
+                Route::Defer(epoch, _) if !closes(epoch) && cx.now < waiter.since + patience_ms => {
+                    cx.mark(Mark::Deferred);
+                    self.queue.push(Waiter { undelayed: false, ..waiter });
+                }
+                Route::Defer(epoch, first) => {
+                    if !closes(epoch) {
+                        self.crowds.pass_over(cx, waiter.submission.claim.submitter, first);
                     }
-                    floor
-                        .epochs
-                        .get_mut(&epoch)
-                        .expect("it was found there")
-                        .wait_at(cx, place, waiter);
-                    // Its receipt may be ready now.
-                    cx.wake_soon();
+                    to_pack.entry(epoch).or_default().push(waiter);
                 }
                 Route::Pack(epoch) => to_pack.entry(epoch).or_default().push(waiter),
-                Route::Defer => {
-                    cx.mark(Mark::Deferred);
-                    self.queue.push(Waiter { in_line_since: cx.now, ..waiter });
-                }
             }
         }
         for (epoch, waiters) in to_pack {
-            let open = floor.epochs.get_mut(&epoch).expect("only open epochs are packed");
+            let open = space.epochs.get_mut(&epoch).expect("only open epochs are packed");
             self.pack(cx, open, waiters, closes(epoch));
         }
     }
 
-    fn choose(
-        &self,
-        cx: &Context,
-        floor: &Floor,
-        packing: &[Epoch],
-        waiter: &Waiter,
-        closing: bool,
-    ) -> Route {
+    fn choose(&self, cx: &Context, space: &Workspace, beat: &Beat, waiter: &Waiter) -> Route {
         let claim = &waiter.submission.claim;
-        if let Some(receipt) = floor.ledger.receipt_for(claim) {
+        if let Some(receipt) = space.ledger.receipt_for(claim) {
             return Route::Answer(Ok(receipt));
         }
         let earliest = claim.epoch.max(waiter.not_before);
         let last = *claim.window(&cx.genesis).end();
-        let target = packing.iter().copied().find(|&epoch| epoch >= earliest);
+        let target = beat.packing.iter().copied().find(|&epoch| epoch >= earliest);
 
         // A client that comes to us alone, with what a slow lane holds, has given up on that lane.
         let lenders = match waiter {
-            Waiter { wary: true, .. } => ValidatorSet::EMPTY,
-            Waiter { sole: true, .. } => floor.reachable - floor.tardy,
-            _ => floor.reachable,
+            Waiter { own_lane_only: true, .. } => ValidatorSet::EMPTY,
+            Waiter { sole: true, .. } => beat.trusted - space.tardy,
+            _ => beat.trusted,
         };
         // A copy serves only if its deadline is no later than a new parcel's would be.
-        let copies = floor
-            .epochs
-            .range(earliest..)
-            .take_while(|(epoch, _)| target.is_none_or(|target| **epoch <= target));
-        for (&epoch, open) in copies {
-            let trusted = |place: &Place| place.lane == cx.me || lenders.contains(place.lane);
-            if let Some(place) = open.find(claim).filter(trusted) {
+        let copies = space.epochs.range(earliest..);
+        for (&epoch, open) in copies.take_while(|(epoch, _)| target.is_none_or(|it| **epoch <= it))
+        {
+            let serves = |place: &Place| {
+                let is_safe = !(beat.closing && waiter.sole)
+                    || place.height < open.lanes[place.lane].certified_height();
+                place.lane == cx.me
+                    || lenders.contains(place.lane) && is_safe
+                    || open.certified(place.lane, place.height).is_some()
+            };
+            if let Some(place) = open.lanes.find(&waiter.submission).filter(serves) {
                 return Route::Join(epoch, place);
             }
         }
@@ -110,18 +120,35 @@ impl Desk {
             let refusal = if expired {
                 RefusalCode::TooLate.into()
             } else {
-                BusyReason::LaneFull.retry_after(cx.patience_ms())
+                BusyReason::LaneFull.retry_after(self.retry_ms(cx))
             };
             return Route::Answer(Err(refusal));
         };
-        let present = floor.reachable | ValidatorSet::of(cx.me);
-        // The first lane's copy should come within one patience. Before the cutoff it gets a second.
-        let patience = cx.patience_ms() * if closing { 1 } else { 2 };
-        let patient = !waiter.sole && cx.now < waiter.since + patience;
-        if patient && self.crowds.defers(claim.submitter, claim.epoch, cx.me, present) {
-            Route::Defer
-        } else {
-            Route::Pack(target)
+        let present = lenders | ValidatorSet::of(cx.me);
+        match self.crowds.first(claim.submitter, claim.epoch, present) {
+            Some(first) if first != cx.me && !waiter.sole => Route::Defer(target, first),
+            _ => Route::Pack(target),
+        }
+    }
+
+    /// Has a submission wait for the certificate of the parcel that holds it.
+    fn join(&mut self, cx: &mut Context, open: &mut OpenEpoch, place: Place, waiter: Waiter) {
+        let Place { lane, height, index } = place;
+        if lane != cx.me {
+            cx.mark(Mark::Borrowed);
+        }
+        let waiter = Waiter { undelayed: false, ..waiter };
+        if let Some(certified) = open.certified(lane, height) {
+            return self.give_receipts(cx, certified, &[(waiter, index)], false);
+        }
+        open.seek_certificate(cx, lane, height);
+        let new = Party { since: cx.now, waiters: Vec::new(), hedged: false };
+        let party = self.parties.entry((open.epoch, lane, height)).or_insert(new);
+        party.waiters.push((waiter, index));
+        // The others have given up on this parcel already.
+        if party.hedged {
+            let not_before = if lane == cx.me { open.epoch.next() } else { waiter.not_before };
+            self.queue.push(Waiter { own_lane_only: true, not_before, ..waiter });
         }
     }
 
@@ -132,37 +159,38 @@ impl Desk {
         let mut room = if waiters.is_empty() { 0 } else { open.room(cx) };
         for waiter in waiters {
             if room > 0 && draft.submissions.len() == room as usize {
-                std::mem::take(&mut draft).pack(cx, open, &mut self.gate, false);
+                self.finish(cx, open, std::mem::take(&mut draft), false);
                 room = open.room(cx);
             }
-            let claim = waiter.submission.claim;
-            let lane = open.lane(cx.me);
+            let (claim, lane) = (waiter.submission.claim, &open.lanes[cx.me]);
+            let ours = open.lanes.find(&waiter.submission).filter(|place| place.lane == cx.me);
+            let used = draft.usage.get(&claim.submitter).copied().unwrap_or(0);
             if let Some(&index) = draft.places.get(&claim) {
                 draft.waiters.push((waiter, index));
-            } else if let Some(place) = open.find(&claim).filter(|place| place.lane == cx.me) {
-                open.wait_at(cx, place, waiter);
-            } else if draft.usage.get(&claim.submitter).copied().unwrap_or(0)
-                == lane.quota_left(claim.submitter)
-            {
-                self.requests.answer(
-                    cx,
-                    waiter.slot,
-                    Err(RefusalCode::OverQuota.retry_after(next_epoch_ms)),
-                );
+            } else if let Some(place) = ours {
+                self.join(cx, open, place, waiter);
+            } else if used == lane.quota_left(claim.submitter) {
+                let refusal = RefusalCode::OverQuota.retry_after(next_epoch_ms);
+                self.requests.answer(cx, waiter.slot, Err(refusal));
             } else if room > 0 {
                 draft.add(waiter);
             } else if lane.is_full() && !close {
-                self.requests.answer(
-                    cx,
-                    waiter.slot,
-                    Err(BusyReason::LaneFull.retry_after(next_epoch_ms)),
-                );
+                let refusal = BusyReason::LaneFull.retry_after(next_epoch_ms);
+                self.requests.answer(cx, waiter.slot, Err(refusal));
             } else {
                 self.queue.push(waiter);
             }
         }
         if close || !draft.submissions.is_empty() {
-            draft.pack(cx, open, &mut self.gate, close);
+            self.finish(cx, open, draft, close);
+        }
+    }
+
+    fn finish(&mut self, cx: &mut Context, open: &mut OpenEpoch, draft: Draft, closes: bool) {
+        let height = open.pack(cx, draft.submissions, closes);
+        if !draft.waiters.is_empty() {
+            let party = Party { since: cx.now, waiters: draft.waiters, hedged: false };
+            self.parties.insert((open.epoch, cx.me, height), party);
         }
     }
 }
@@ -174,19 +202,5 @@ impl Draft {
         self.places.insert(submission.claim, index);
         *self.usage.entry(submission.claim.submitter).or_default() += 1;
         self.waiters.push((waiter, index));
-    }
-
-    fn pack(self, cx: &mut Context, open: &mut OpenEpoch, gate: &mut Gate, closes: bool) {
-        if let Some(since) = self.waiters.iter().map(|(waiter, _)| waiter.in_line_since).max() {
-            gate.on_packed(since);
-        }
-        let height = open.pack(cx, self.submissions, closes);
-        for (waiter, index) in self.waiters {
-            open.wait_at(
-                cx,
-                Place { lane: cx.me, height, index },
-                Waiter { packed: true, ..waiter },
-            );
-        }
     }
 }

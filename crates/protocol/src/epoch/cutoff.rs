@@ -1,107 +1,84 @@
-//! The cutoff: closing our lane and sealing our digest, with no wait for a straggler and no
-//! dependence on any one clock.
+//! When to seal our digest: late enough to list every honest lane in full, and with no wait that a
+//! straggler or a liar can stretch.
 
-use std::sync::Arc;
+use tidemark_types::{Epoch, ValidatorSet};
 
-use tidemark_types::{Schedule, ValidatorSet};
-
-use super::OpenEpoch;
 use crate::context::Context;
-use crate::evidence::Dossier;
-use crate::subset::{Hint, patience_ms};
-use crate::{Digest, Event, Mark, Message, Stage};
+use crate::event::{Event, Mark, Stage};
+
+/// For how many graces more a lane that came in time may keep the digest waiting for our own checks.
+const GRACES_FOR_CHECKS: u64 = 3;
 
 #[derive(Default)]
 pub(super) struct Cutoff {
     /// When our own lane closed.
     closed_at: Option<u64>,
-    /// When a quorum of closed lanes were held in full.
-    quorum_at: Option<u64>,
-    /// The lanes still open when the grace that followed ran out, whether or not we waited for them.
+    /// When the grace for the remaining lanes ends. It is set once a quorum of lanes have closed.
+    deadline: Option<u64>,
+    /// The lanes still open when the grace ran out, whether or not we waited for them.
     tardy: ValidatorSet,
 }
 
-/// When to seal a digest, and what it carries besides its tips.
-pub(crate) struct Sealing<'a> {
-    /// The lanes worth the grace: those that are reachable, and were not tardy last time.
+/// How far the lanes have got.
+pub(super) struct Closings {
+    /// Those worth the grace: they are reachable, and were not tardy in the last epoch.
     pub expected: ValidatorSet,
-    pub dossier: &'a Dossier,
-    pub schedule: &'a Schedule,
-    pub hint: Hint,
+    /// Those whose closing parcel has come.
+    pub arrived: ValidatorSet,
+    /// Those that are held up to it.
+    pub held: ValidatorSet,
+    /// Those of which, besides, no parcel still waits for a check.
+    pub judged: ValidatorSet,
 }
 
-impl OpenEpoch {
-    /// Whether the epoch is over: by our clock, or by an honest validator's.
-    pub fn has_ended(&self, cx: &mut Context) -> bool {
-        cx.due_by_clock(cx.genesis.cutoff_ms(self.epoch))
-            || self.closed.len() > cx.committee().faults()
+impl Cutoff {
+    pub fn closed_at(&self) -> Option<u64> {
+        self.closed_at
     }
 
-    /// Whether our lane can take more in this epoch.
-    pub fn is_packing(&self, cx: &Context) -> bool {
-        !self.closed.contains(cx.me) && self.sealed.is_none()
-    }
-
-    /// Tells the subset whose picks are still worth waiting for.
-    pub fn be_patient(&mut self, cx: &mut Context, reachable: ValidatorSet, distance_ms: u64) {
-        let deadline = self.cutoff.closed_at.map(|closed_at| closed_at + patience_ms(distance_ms));
-        let is_over = deadline.is_some_and(|deadline| cx.due(deadline));
-        self.subset.wait_for(if is_over { ValidatorSet::EMPTY } else { reachable });
-    }
-
-    /// How long ago our lane closed, or zero if it is open.
-    pub fn since_close_ms(&self, cx: &Context) -> u64 {
-        self.cutoff.closed_at.map_or(0, |closed_at| cx.now - closed_at)
-    }
-
-    /// The lanes that were seen not to close within the grace.
     pub fn tardy(&self) -> ValidatorSet {
-        self.cutoff.tardy
+        self.tardy
     }
 
-    /// Seals the digest when its time has come. A `silent` lane counts as closed once the epoch ends.
-    pub fn seal_if_due(&mut self, cx: &mut Context, silent: bool, sealing: &Sealing) {
-        if !(self.closed.contains(cx.me) || silent && self.has_ended(cx)) {
-            return;
-        }
-        let closed_at = *self.cutoff.closed_at.get_or_insert_with(|| {
-            cx.report(Event::Stage(self.epoch, Stage::Closed));
+    /// Whether a quorum of lanes have closed, and ours has.
+    pub fn is_in_grace(&self) -> bool {
+        self.deadline.is_some()
+    }
+
+    /// Notes that our own lane is closed.
+    pub fn close(&mut self, cx: &mut Context, epoch: Epoch) {
+        self.closed_at.get_or_insert_with(|| {
+            cx.report(Event::Stage(epoch, Stage::Closed));
             cx.now
         });
-        if self.closed.len() >= cx.committee().quorum() {
-            let grace_end = *self.cutoff.quorum_at.get_or_insert(cx.now) + cx.tuning.grace_ms;
-            if cx.now <= grace_end {
-                self.cutoff.tardy = cx.committee().everyone() - self.closed;
-            }
-            if self.sealed.is_none()
-                && (sealing.expected.is_subset(self.closed) || cx.due(grace_end))
-            {
-                self.seal(cx, sealing);
-            }
-        } else if self.sealed.is_none()
-            && cx.due(closed_at + u64::from(cx.genesis.charter().epoch_ms) / 2)
-        {
-            // Sealing early is always safe, and after a rescue a quorum of lanes may never close.
-            cx.mark(Mark::SealedAlone);
-            self.seal(cx, sealing);
-        }
     }
 
-    fn seal(&mut self, cx: &mut Context, sealing: &Sealing) {
-        let digest = Digest {
-            epoch: self.epoch,
-            owner: cx.me,
-            tips: self.lanes.iter().map(|lane| lane.tip()).collect(),
-            clock: cx.genesis.epoch_at(cx.unix_ms),
-            hint: sealing.hint,
-            evidence: sealing.dossier.unpunished(self.epoch, sealing.schedule, &cx.limits()),
-        };
-        let signed = Arc::new(digest.sign(&cx.genesis, &cx.key));
-        // All that it lists is held, so this same step offers it to the subset and writes it down.
-        self.list(cx, cx.me, signed.clone());
-        cx.broadcast(Message::Digest(signed.clone()));
-        cx.report(Event::Stage(self.epoch, Stage::Sealed));
-        self.sealed = Some(signed);
-        self.repeat_at = Some(cx.now + cx.tuning.repeat_ms);
+    /// Whether it is time to seal. `distance_ms` is the round trip to a quorum.
+    pub fn is_due(&mut self, cx: &mut Context, lanes: &Closings, distance_ms: u64) -> bool {
+        let Some(closed_at) = self.closed_at else { return false };
+        if lanes.held.len() < cx.committee().quorum() {
+            // Sealing early is always safe, and after a rescue a quorum of lanes may never close.
+            let alone = cx.due(closed_at + cx.epoch_ms() / 2);
+            if alone {
+                cx.mark(Mark::SealedAlone);
+            }
+            return alone;
+        }
+        // Liars that close early make up a quorum with the nearest honest lanes. The farthest one
+        // still gets the time that its closing parcel needs to travel.
+        let grace_ms = cx.tuning.grace_ms;
+        let deadline = cx.now.max(closed_at + distance_ms * 3 / 4) + grace_ms;
+        let deadline = *self.deadline.get_or_insert(deadline);
+        self.note_arrivals(cx, lanes.arrived);
+        (lanes.expected.is_subset(lanes.arrived) || cx.due(deadline))
+            && (lanes.arrived.is_subset(lanes.judged)
+                || cx.due(deadline + GRACES_FOR_CHECKS * grace_ms))
+    }
+
+    /// Notes which lanes have closed in time. One that we did not wait for can earn its place back.
+    pub fn note_arrivals(&mut self, cx: &Context, arrived: ValidatorSet) {
+        if self.deadline.is_some_and(|deadline| cx.now <= deadline) {
+            self.tardy = cx.committee().everyone() - arrived;
+        }
     }
 }

@@ -1,19 +1,36 @@
 //! Digests on their way into the common subset.
 //!
 //! A digest is offered to the subset only when it and every parcel that it lists are on this disk,
-//! fetched if need be, forks included. So whatever is agreed can be had from an honest validator.
+//! forks included, and known to be valid. So whatever is agreed can be had from an honest validator.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_types::{Hash, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, Hash, Height, ValidatorId, ValidatorSet};
 
-use super::OpenEpoch;
+use super::lanes::Lanes;
 use crate::context::Context;
-use crate::{Fault, Message, Record, SignedDigest};
+use crate::digest::{SignedDigest, Tip};
+use crate::event::Fault;
+use crate::fetch::{Fetcher, Urgency};
+use crate::message::Message;
+use crate::peers::Peers;
+use crate::record::Record;
+use crate::subset::Subset;
+
+/// For each lane, the listed tips that we lack, and who should hold each.
+pub(super) type Missing = BTreeMap<ValidatorId, BTreeMap<Tip, ValidatorSet>>;
+
+#[derive(Default)]
+pub(crate) struct Digests {
+    known: BTreeMap<Hash, Known>,
+    /// The first digest that each peer sent as its own.
+    heard: BTreeMap<ValidatorId, Arc<SignedDigest>>,
+    fetcher: Fetcher<Hash>,
+}
 
 /// A genuine digest.
-pub(super) struct Listed {
+struct Known {
     signed: Arc<SignedDigest>,
     /// Those who sent it, and so should hold its parcels. The first may be a liar.
     sources: ValidatorSet,
@@ -29,101 +46,88 @@ enum State {
     Offered,
 }
 
-impl OpenEpoch {
+impl Digests {
+    pub fn get(&self, hash: &Hash) -> Option<&Arc<SignedDigest>> {
+        self.known.get(hash).map(|known| &known.signed)
+    }
+
+    /// The digests that peers have sent as their own.
+    pub fn heard(&self) -> impl ExactSizeIterator<Item = &SignedDigest> {
+        self.heard.values().map(AsRef::as_ref)
+    }
+
+    /// How many peers have sealed their digests without this parcel.
+    pub fn lacking(&self, lane: ValidatorId, height: Height) -> usize {
+        self.heard().filter(|signed| signed.digest.height(lane) <= height).count()
+    }
+
+    /// An owner may sign any number of digests. We keep its first, and those that we asked for.
     pub fn on_digest(&mut self, cx: &mut Context, from: ValidatorId, signed: Arc<SignedDigest>) {
         let hash = signed.digest.hash();
         let first = signed.digest.owner == from && !self.heard.contains_key(&from);
-        // An owner may sign any number of digests. We keep its first, and those that the subset needs.
-        if !first && !self.fetching.contains_key(&hash) {
+        if !(self.fetcher.admit(&hash, from) || first) {
             return;
         }
-        if !signed.is_genuine(&cx.genesis) {
+        if self.get(&hash) != Some(&signed) && !signed.is_genuine(&cx.genesis) {
             return cx.blame(from, Fault::BadDigest);
         }
         if first {
             self.heard.insert(from, signed.clone());
         }
-        self.fetching.remove(&hash);
-        self.list(cx, from, signed);
+        self.add(from, signed);
     }
 
-    pub(super) fn list(&mut self, cx: &Context, source: ValidatorId, signed: Arc<SignedDigest>) {
+    pub fn add(&mut self, source: ValidatorId, signed: Arc<SignedDigest>) {
         let hash = signed.digest.hash();
-        let new = Listed { signed, sources: ValidatorSet::EMPTY, state: State::New };
-        self.digests.entry(hash).or_insert(new).sources.insert(source);
-        self.stir(cx);
+        let new = Known { signed, sources: ValidatorSet::EMPTY, state: State::New };
+        self.known.entry(hash).or_insert(new).sources.insert(source);
     }
 
-    pub(super) fn restore_digest(&mut self, cx: &Context, signed: Arc<SignedDigest>) {
+    pub fn restore(&mut self, signed: Arc<SignedDigest>) {
         let sources = ValidatorSet::of(signed.digest.owner);
-        if sources.contains(cx.me) {
-            self.sealed.get_or_insert_with(|| signed.clone());
-        }
-        self.digests
-            .insert(signed.digest.hash(), Listed { signed, sources, state: State::Restored });
-        self.stir(cx);
+        self.known.insert(signed.digest.hash(), Known { signed, sources, state: State::Restored });
     }
 
-    pub fn digest(&self, hash: &Hash) -> Option<&Arc<SignedDigest>> {
-        self.digests.get(hash).map(|listed| &listed.signed)
-    }
-
-    pub(super) fn offer_digests(&mut self, cx: &mut Context) {
-        for (hash, listed) in
-            self.digests.iter_mut().filter(|(_, listed)| listed.state != State::Offered)
-        {
-            let digest = &listed.signed.digest;
-            if digest.listed().all(|(lane, tip)| self.lanes[lane.index()].holds(tip)) {
-                if listed.state == State::New {
-                    cx.write(Record::Digest(listed.signed.clone()));
+    /// Writes down and offers each digest of which all that it lists is now held.
+    pub fn offer(&mut self, cx: &mut Context, lanes: &Lanes, subset: &mut Subset) {
+        for (hash, known) in self.known.iter_mut().filter(|(_, it)| it.state != State::Offered) {
+            let digest = &known.signed.digest;
+            if digest.listed().all(|(lane, tip)| lanes[lane].holds(tip)) {
+                if known.state == State::New {
+                    cx.write(Record::Digest(known.signed.clone()));
                 }
-                listed.state = State::Offered;
-                self.subset.offer(digest.owner, *hash);
+                known.state = State::Offered;
+                subset.offer(digest.owner, *hash);
             }
         }
     }
 
-    /// Asks for the digests that the subset lacks, and the parcels that the digests lack.
-    pub(super) fn fetch(&mut self, cx: &mut Context, checking: ValidatorSet) {
-        let vouchers = self.subset.wanted();
-        for (hash, holders) in vouchers.iter().filter(|(hash, _)| !self.digests.contains_key(hash))
-        {
-            let rota = self.fetching.entry(*hash).or_default();
-            let ask = rota.urgently(cx, *holders, ValidatorSet::EMPTY);
-            cx.multicast(ask, Message::AskDigest(self.epoch, *hash));
+    /// Asks for those of the `wanted` digests that have not come, each from its holders.
+    pub fn fetch(
+        &mut self,
+        cx: &mut Context,
+        peers: &mut Peers,
+        epoch: Epoch,
+        wanted: &BTreeMap<Hash, ValidatorSet>,
+    ) {
+        for (&hash, &holders) in wanted.iter().filter(|(hash, _)| !self.known.contains_key(hash)) {
+            let ask = self.fetcher.want(cx, peers, hash, holders, Urgency::Urgent);
+            cx.multicast(ask, Message::AskDigest(epoch, hash));
         }
+    }
 
-        let mut missing = BTreeMap::<_, ValidatorSet>::new();
-        for (hash, listed) in
-            self.digests.iter().filter(|(_, listed)| listed.state != State::Offered)
-        {
-            let holders = listed.sources | vouchers.get(hash).copied().unwrap_or_default();
-            for (lane, tip) in listed
-                .signed
-                .digest
-                .listed()
-                .filter(|(lane, tip)| !self.lanes[lane.index()].holds(*tip))
-            {
-                let known = missing.entry((lane, tip)).or_default();
-                *known = *known | holders;
+    /// What keeps digests from being offered. Those who vouch for a `wanted` one hold its parcels too.
+    pub(super) fn missing(&self, lanes: &Lanes, wanted: &BTreeMap<Hash, ValidatorSet>) -> Missing {
+        let mut missing = Missing::new();
+        for (hash, known) in self.known.iter().filter(|(_, it)| it.state != State::Offered) {
+            let holders = known.sources | wanted.get(hash).copied().unwrap_or_default();
+            for (lane, tip) in known.signed.digest.listed() {
+                if !lanes[lane].holds(tip) {
+                    let all = missing.entry(lane).or_default().entry(tip).or_default();
+                    *all = *all | holders;
+                }
             }
         }
-        // Each digest lists another tip over the same gap, so a congested lane is left to its one stream.
-        let congested = self.progress.congested(cx, &self.lanes);
-        missing.retain(|(lane, _), _| !congested.contains(*lane));
-        for ((lane, tip), holders) in missing {
-            // It may be in the inbox already. A liar could keep its queue full, so that excuse expires.
-            let since = *self.missing_since.entry(tip.hash).or_insert(cx.now);
-            if !checking.contains(lane) || cx.due(since + cx.tuning.grace_ms + 2 * cx.backlog_ms) {
-                self.repair.want(
-                    cx,
-                    self.epoch,
-                    &self.lanes[lane.index()],
-                    (lane, Some(tip)),
-                    holders,
-                    checking,
-                );
-            }
-        }
+        missing
     }
 }

@@ -1,125 +1,267 @@
-//! One open epoch: its [`parcels`], the [`acks`] gathered for receipts, the [`cutoff`], and the
-//! [`digests`] that go into its common subset. All of it is dropped once its batch is final.
+//! One open epoch. All of it is dropped once its batch is final.
+//!
+//! [`OpenEpoch`] only passes things between these parts, each of which owns its state:
+//!
+//! | part | what it does |
+//! |---|---|
+//! | `lanes` | holds every lane's parcels |
+//! | `outflow` | pushes our own lane to each peer |
+//! | `intake` | takes in the peers' lanes, and has their signatures checked when that is needed |
+//! | `repair` | pulls what an owner has not delivered |
+//! | `acker` | gives our acks |
+//! | `certifier` | gathers the peers' acks into certificates, from which receipts are made |
+//! | `cutoff` | decides when our digest is sealed |
+//! | `digests` | offers digests to the [common subset](crate::subset) |
 
-pub mod acks;
+mod acker;
+mod certifier;
 mod cutoff;
 mod digests;
-pub mod parcels;
+mod intake;
+mod lanes;
+mod messages;
+mod outflow;
+mod repair;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_types::{Epoch, Hash, Height, Terms, ValidatorId, ValidatorSet};
+use tidemark_types::{
+    Certificate, Epoch, Height, Parcel, ParcelHeader, Submission, Terms, ValidatorId, ValidatorSet,
+    merkle,
+};
 
-use self::acks::Watch;
-use self::cutoff::Cutoff;
-pub(crate) use self::cutoff::Sealing;
-use self::digests::Listed;
-use self::parcels::Index;
+use self::acker::Acker;
+pub(crate) use self::certifier::Certified;
+use self::certifier::Certifier;
+use self::cutoff::{Closings, Cutoff};
+use self::digests::Digests;
+use self::intake::Intake;
+use self::lanes::Lanes;
+pub(crate) use self::lanes::Place;
+use self::outflow::Outflow;
+use self::repair::Repair;
+use crate::check::Authentic;
+use crate::check_queue::CheckQueue;
 use crate::context::Context;
-use crate::lane::Lane;
-use crate::lane::inbox::Verified;
-use crate::lane::progress::Progress;
-use crate::lane::repair::{Repair, Rota};
-use crate::subset::{Ballot, CoinKey, Subset};
-use crate::{Message, Record, SignedDigest};
+use crate::digest::Digest;
+use crate::event::{Event, Stage};
+use crate::evidence::EvidencePool;
+use crate::ledger::Ledger;
+use crate::machine::PeerStatus;
+use crate::message::{Holding, Message};
+use crate::peers::Peers;
+use crate::record::Record;
+use crate::subset::{CoinKey, Hint, Subset, patience_ms};
+
+/// A certificate costs every peer a quorum of signature checks. It is shown once it spares them
+/// those of this many submissions,
+const WORTH_SHOWING: u32 = 256;
+/// or of this many in a closing parcel, since what is left then is checked while everyone waits.
+const WORTH_SHOWING_AT_CLOSE: u32 = 32;
+
+/// The parts of a validator that all its open epochs use.
+pub(crate) struct Shared {
+    pub peers: Peers,
+    pub queue: CheckQueue,
+    pub evidence: EvidencePool,
+}
+
+/// What one epoch learned about the validators, for the next to use.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Lessons {
+    /// The lanes that closed too late to be worth waiting for.
+    pub tardy: ValidatorSet,
+    /// How long the epoch took, by which its favourite is judged.
+    pub hint: Hint,
+}
 
 pub(crate) struct OpenEpoch {
     pub epoch: Epoch,
-    lanes: Vec<Lane>,
-    /// The lanes whose chain is held up to its closing parcel.
-    closed: ValidatorSet,
-    index: Index,
-    /// Pushed parcels whose predecessors have yet to come, by lane.
-    early: Vec<BTreeMap<Height, Verified>>,
-    /// Peers that sent an invalid parcel or ack. Their pushes and acks go unread for the rest of the epoch.
-    muted: ValidatorSet,
-    /// How much each lane has pushed for checking, valid or not.
-    pushed: Vec<usize>,
+    pub lanes: Lanes,
+    outflow: Outflow,
+    intake: Intake,
     repair: Repair,
-    pub progress: Progress,
-
-    /// The parcels whose acks are being gathered, or have been.
-    watches: BTreeMap<(ValidatorId, Height), Watch>,
-    /// Those of them on which submissions wait.
-    awaited: BTreeSet<(ValidatorId, Height)>,
-
+    acker: Acker,
+    certifier: Certifier,
     cutoff: Cutoff,
-    /// This validator's digest. Once it is sealed, nothing new is acked.
-    sealed: Option<Arc<SignedDigest>>,
-    digests: BTreeMap<Hash, Listed>,
-    /// The first digest that each peer sent as its own.
-    heard: BTreeMap<ValidatorId, Arc<SignedDigest>>,
-    /// Digests that the subset needs, and that have not come.
-    fetching: BTreeMap<Hash, Rota>,
-    /// When each tip that a digest lists was first missed.
-    missing_since: BTreeMap<Hash, u64>,
-
+    pub digests: Digests,
     pub subset: Subset,
-    /// When to say everything again, from the first digest or ballot on.
-    repeat_at: Option<u64>,
+    /// When we sealed our digest, or last said everything again.
+    spoke_at: u64,
 }
 
 impl OpenEpoch {
     pub fn new(cx: &Context, terms: Terms, coin: Arc<CoinKey>) -> Self {
-        let members = cx.committee().members();
+        let epoch = terms.epoch;
         Self {
-            epoch: terms.epoch,
-            lanes: members
-                .clone()
-                .map(|lane| Lane::new(cx.limits(), terms.barred.contains(lane)))
-                .collect(),
-            closed: ValidatorSet::EMPTY,
-            index: Index::default(),
-            early: members.map(|_| BTreeMap::new()).collect(),
-            muted: ValidatorSet::EMPTY,
-            pushed: vec![0; cx.committee().size()],
-            repair: Repair::default(),
-            progress: Progress::default(),
-            watches: BTreeMap::new(),
-            awaited: BTreeSet::new(),
+            epoch,
+            lanes: Lanes::new(cx, terms),
+            outflow: Outflow::new(cx, epoch),
+            intake: Intake::new(cx, epoch),
+            repair: Repair::new(epoch),
+            acker: Acker::new(cx, epoch),
+            certifier: Certifier::new(epoch),
             cutoff: Cutoff::default(),
-            sealed: None,
-            digests: BTreeMap::new(),
-            heard: BTreeMap::new(),
-            fetching: BTreeMap::new(),
-            missing_since: BTreeMap::new(),
-            subset: Subset::new(cx.genesis.clone(), terms.epoch, cx.key.clone(), coin),
-            repeat_at: None,
+            digests: Digests::default(),
+            subset: Subset::new(cx.genesis.clone(), epoch, cx.key.clone(), coin),
+            spoke_at: 0,
         }
     }
 
     /// Replays one of this epoch's records. Replaying them in order rebuilds the same chains.
     pub fn restore(&mut self, cx: &Context, record: Record) {
         match record {
-            Record::Parcel(parcel) => self.restore_parcel(cx, Verified::own(parcel)),
-            Record::Digest(signed) => self.restore_digest(cx, signed),
-            Record::Note(_, note) => {
-                self.subset.restore(note);
-                self.stir(cx);
+            Record::Parcel(parcel) => {
+                let owner = parcel.header().lane;
+                self.lanes.restore(cx, Authentic::own(parcel));
+                self.acker.restore(owner, &self.lanes[owner]);
+                self.outflow.restore(self.packed(cx));
             }
+            Record::Digest(signed) => {
+                if signed.digest.owner == cx.me && !self.is_sealed() {
+                    self.acker.seal(signed.clone());
+                }
+                self.digests.restore(signed);
+            }
+            Record::Note(_, note) => self.subset.restore(note),
             Record::Evidence(_) | Record::Witnessed(..) | Record::Standing(_) | Record::Rescued => {
             }
         }
     }
 
-    pub fn lane(&self, lane: ValidatorId) -> &Lane {
-        &self.lanes[lane.index()]
+    /// Whether the epoch is over: by our clock, or by an honest validator's.
+    pub fn has_ended(&self, cx: &mut Context) -> bool {
+        cx.due_by_clock(cx.genesis.cutoff_ms(self.epoch))
+            || self.lanes.closed().len() > cx.committee().faults()
     }
 
-    pub fn on_ballot(&mut self, cx: &mut Context, from: ValidatorId, ballot: Ballot) {
-        self.stir(cx);
-        if let Err(fault) = self.subset.receive(from, ballot) {
-            cx.blame(from, fault);
+    pub fn is_sealed(&self) -> bool {
+        self.acker.sealed().is_some()
+    }
+
+    /// Whether our lane can take more in this epoch.
+    pub fn is_packing(&self, cx: &Context) -> bool {
+        !self.lanes.closed().contains(cx.me) && !self.is_sealed()
+    }
+
+    /// How far we stand by our own lane. After a rescue it may go on, with parcels that we packed on a
+    /// disk since lost, and have pulled for a peer's digest.
+    fn packed(&self, cx: &Context) -> Height {
+        let listed = self.acker.sealed().map(|signed| signed.digest.height(cx.me));
+        listed.unwrap_or(self.lanes[cx.me].next_height())
+    }
+
+    /// How many submissions the next parcel packed here may carry.
+    pub fn room(&self, cx: &Context) -> u32 {
+        self.lanes[cx.me].room(self.to_show(cx, WORTH_SHOWING).map(|shown| shown.parcel))
+    }
+
+    /// Packs the next parcel of this validator's lane, under the rules that its peers will apply.
+    pub fn pack(&mut self, cx: &mut Context, submissions: Vec<Submission>, closes: bool) -> Height {
+        let shown = self.to_show(cx, if closes { WORTH_SHOWING_AT_CLOSE } else { WORTH_SHOWING });
+        let header = ParcelHeader {
+            epoch: self.epoch,
+            lane: cx.me,
+            height: self.lanes[cx.me].next_height(),
+            previous: self.lanes[cx.me].previous(),
+            count: submissions.len() as u32,
+            root: merkle::Tree::new(&submissions).root(),
+            shown: shown.as_ref().map(Certificate::hash),
+            closes,
+        };
+        let signed = header.sign(&cx.genesis, &cx.key);
+        let parcel = Authentic::own(Arc::new(Parcel { signed, shown, submissions }));
+        self.certifier.seek(cx, &parcel);
+        self.lanes.hold(cx, parcel, true).expect("the packer keeps the lane's rules");
+        header.height
+    }
+
+    /// Our newest certificate, if the lane needs it to go on or it covers `enough` new submissions.
+    fn to_show(&self, cx: &Context, enough: u32) -> Option<Certificate> {
+        let (lane, (height, certificate)) = (&self.lanes[cx.me], self.certifier.latest(cx.me)?);
+        let covered = lane.submissions_between(lane.certified_height(), Height(height.0 + 1));
+        (covered >= enough || covered > 0 && lane.is_short_of_lead()).then_some(certificate)
+    }
+
+    /// A parcel's certificate, if we have it.
+    pub fn certified(&self, lane: ValidatorId, height: Height) -> Option<&Certified> {
+        self.certifier.certified(lane, height)
+    }
+
+    /// Starts on a certificate for a parcel of any lane's chain.
+    pub fn seek_certificate(&mut self, cx: &mut Context, lane: ValidatorId, height: Height) {
+        if let Some(parcel) = self.lanes[lane].at(height) {
+            self.certifier.seek(cx, parcel);
         }
     }
 
-    /// Takes the agreement as far as it can go. `checking` are the peers with parcels in the inbox.
-    pub fn agree(&mut self, cx: &mut Context, checking: ValidatorSet) {
-        let Some(repeat_at) = self.repeat_at else { return };
-        self.offer_digests(cx);
+    /// Moves our own lane on, and the checks of the others.
+    pub fn carry(&mut self, cx: &mut Context, shared: &mut Shared) {
+        let packed = self.packed(cx);
+        if packed > Height(0) {
+            if self.certifier.checkers().is_empty() {
+                self.certifier.choose_checkers(cx, &shared.peers);
+            }
+            self.certifier.replace_slow_checkers(cx, &mut shared.peers);
+            self.outflow.push(cx, &self.lanes[cx.me], packed, self.certifier.checkers());
+        }
+        // A closing parcel brings its lane's last certificate. The others are waited for only so long.
+        let is_late = self.cutoff.is_in_grace() || self.acker.is_sealing();
+        let urgent = if is_late { cx.peers() } else { self.lanes.closed() };
+        self.intake.queue_audits(cx, &self.lanes, &mut shared.queue, urgent);
+    }
+
+    /// Seals our digest when its time has come. A `silent` lane counts as closed once the epoch ends.
+    pub fn seal_if_due(
+        &mut self,
+        cx: &mut Context,
+        shared: &Shared,
+        (ledger, lessons): (&Ledger, Lessons),
+        silent: bool,
+    ) {
+        let (held, arrived) = (self.lanes.closed(), self.intake.closing(&self.lanes));
+        if self.is_packing(cx) && !(silent && self.has_ended(cx)) {
+            return;
+        }
+        self.cutoff.close(cx, self.epoch);
+        if self.is_sealed() {
+            return self.cutoff.note_arrivals(cx, arrived);
+        }
+        let judged = held.iter().filter(|lane| self.lanes[*lane].undecided().is_empty()).collect();
+        let expected = shared.peers.reachable(cx) - lessons.tardy;
+        let closings = Closings { expected, arrived, held, judged };
+        if !self.cutoff.is_due(cx, &closings, shared.peers.distance_ms())
+            || !self.acker.prepare_to_seal(cx, &self.lanes)
+        {
+            return;
+        }
+        let lanes = cx.committee().members().map(|owner| &self.lanes[owner]);
+        let digest = Digest {
+            epoch: self.epoch,
+            owner: cx.me,
+            tips: lanes.map(|lane| lane.tip_below(lane.valid_height())).collect(),
+            clock: cx.genesis.epoch_at(cx.unix_ms),
+            hint: lessons.hint,
+            evidence: shared.evidence.unpunished(self.epoch, ledger.schedule(), &cx.limits()),
+        };
+        let signed = Arc::new(digest.sign(&cx.genesis, &cx.key));
+        // All that it lists is held, so this same step offers it to the subset and writes it down.
+        self.digests.add(cx.me, signed.clone());
+        cx.broadcast(Message::Digest(signed.clone()));
+        cx.report(Event::Stage(self.epoch, Stage::Sealed));
+        self.acker.seal(signed);
+        self.spoke_at = cx.now;
+    }
+
+    /// Takes the agreement as far as it can go.
+    pub fn agree(&mut self, cx: &mut Context, peers: &mut Peers) {
+        // For a while after the cutoff, the pick of any reachable peer is worth waiting for.
+        let deadline = self.cutoff.closed_at().map(|at| at + patience_ms(peers.distance_ms()));
+        let is_over = deadline.is_some_and(|deadline| cx.due(deadline));
+        self.subset.wait_for(if is_over { ValidatorSet::EMPTY } else { peers.reachable(cx) });
+        self.digests.offer(cx, &self.lanes, &mut self.subset);
         let step = self.subset.step();
         step.notes.into_iter().for_each(|note| cx.write(Record::Note(self.epoch, note)));
         step.marks.into_iter().for_each(|mark| cx.mark(mark));
@@ -127,21 +269,26 @@ impl OpenEpoch {
         if let Some(ballot) = step.ballot {
             cx.broadcast(Message::Ballot(self.epoch, Box::new(ballot)));
         }
-        // Liars must not use the time before the cutoff to load us with forks for our pick to list.
-        if self.heard.len() > cx.committee().faults() || self.has_ended(cx) {
-            self.fetch(cx, checking);
-        }
 
-        // A liar can start an agreement early, so only one that we have sealed for counts as stuck.
-        if self.sealed.is_some() && cx.due(repeat_at) {
-            self.repeat_at = Some(cx.now + cx.tuning.repeat_ms);
+        // Until we have sealed, what we lack is most likely on its way, and liars must not use that
+        // time to load us with forks. They cannot put it off, since the honest lanes are a quorum.
+        if !self.is_sealed() {
+            return;
+        }
+        let wanted = self.subset.wanted();
+        self.digests.fetch(cx, peers, self.epoch, &wanted);
+        for (lane, tips) in self.digests.missing(&self.lanes, &wanted) {
+            self.repair.pull_listed(cx, peers, (&self.lanes, &self.intake), lane, tips);
+        }
+        if cx.due(self.spoke_at + peers.silence_ms(cx)) {
+            self.spoke_at = cx.now;
             self.repeat(cx, cx.peers());
         }
     }
 
-    /// Says everything again. This is how the agreement survives lost messages and restarts.
+    /// Says our digest and votes again. This is how the agreement survives lost messages and restarts.
     pub fn repeat(&self, cx: &mut Context, to: ValidatorSet) {
-        if let Some(digest) = &self.sealed {
+        if let Some(digest) = self.acker.sealed() {
             cx.multicast(to, Message::Digest(digest.clone()));
         }
         if let Some(ballot) = self.subset.repeat() {
@@ -149,7 +296,45 @@ impl OpenEpoch {
         }
     }
 
-    fn stir(&mut self, cx: &Context) {
-        self.repeat_at.get_or_insert(cx.now + cx.tuning.repeat_ms);
+    /// Once a heartbeat: looks for whatever has been lost or is overdue.
+    pub fn tick(&mut self, cx: &mut Context, Shared { peers, evidence, .. }: &mut Shared) {
+        let own = &self.lanes[cx.me];
+        if let Some(tip) = own.tip_below(own.next_height()) {
+            self.certifier.choose_checkers(cx, peers);
+            self.outflow.mark_ends(cx, peers.reachable(cx));
+            // After a restart nothing else asks for acks, and without them the lane runs out of lead.
+            self.seek_certificate(cx, cx.me, tip.height);
+        }
+        let wait_ms = peers.silence_ms(cx) + 2 * peers.patience_ms(cx);
+        self.intake.audit_overdue(cx, &self.lanes, wait_ms);
+        let wanted = cx.peers() - self.lanes.closed() - evidence.shunned(cx, self.epoch);
+        self.repair.pull_overdue(cx, peers, (&self.lanes, &self.intake), wanted);
+    }
+
+    /// What to tell each peer of this epoch in a heartbeat, if anything is held.
+    pub fn holdings(&self, cx: &Context) -> Option<Vec<Holding>> {
+        let members = cx.committee().members();
+        let valid: Vec<_> = members.clone().map(|lane| self.lanes[lane].valid_height()).collect();
+        let holding = |peer| Holding {
+            epoch: self.epoch,
+            valid: valid.clone(),
+            held: self.lanes[peer].next_height(),
+            acked: self.acker.acked(peer, &self.lanes[peer]),
+            paused: self.repair.stand_in(cx, peer).is_some(),
+        };
+        let is_started = |lane| self.lanes[lane].next_height() > Height(0);
+        members.clone().any(is_started).then(|| members.map(holding).collect())
+    }
+
+    /// Adds what this epoch knows of a peer's streams.
+    pub fn describe(&self, cx: &Context, peer: &mut PeerStatus) {
+        peer.backlog += self.outflow.backlog(&self.lanes[cx.me], peer.validator);
+        peer.lane_source = self.repair.stand_in(cx, peer.validator).unwrap_or(peer.lane_source);
+    }
+
+    /// What there is to learn from the epoch, now that it has become final.
+    pub fn lessons(&self, cx: &Context, peers: &Peers) -> Lessons {
+        let lag_ms = self.cutoff.closed_at().map_or(0, |closed_at| cx.now - closed_at);
+        Lessons { tardy: self.cutoff.tardy(), hint: self.subset.hint(lag_ms, peers.distance_ms()) }
     }
 }

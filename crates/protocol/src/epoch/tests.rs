@@ -1,15 +1,14 @@
 //! One validator's open epoch, among peers that lie.
 
-use tidemark_types::{Domain, Signature};
+use std::collections::BTreeMap;
+
+use tidemark_types::{Ack, Acks, Signature};
 
 use super::*;
-use crate::desk::{Desk, Floor};
-use crate::evidence::Dossier;
-use crate::fixtures::{Network, claim};
+use crate::desk::{Desk, Workspace};
+use crate::fixtures::{Network, claim, exchange_heartbeats};
 use crate::job::Finding;
-use crate::lane::inbox;
-use crate::ledger::Ledger;
-use crate::{Digest, Event, Fault, Mark, Pull, Request, Ticket, Tip};
+use crate::{Cursor, Fault, Mark, Pull, Push, Request, SignedDigest, Ticket, Tip};
 
 const LANE: ValidatorId = ValidatorId(0);
 const LIAR: ValidatorId = ValidatorId(1);
@@ -18,20 +17,107 @@ const HONEST: ValidatorId = ValidatorId(2);
 struct Scene {
     network: Network,
     cx: Context,
-    open: OpenEpoch,
+    shared: Shared,
+    epochs: BTreeMap<Epoch, OpenEpoch>,
+    desk: Desk,
+    ledger: Ledger,
 }
 
 impl Scene {
+    /// The last of so many validators, all reachable, with the lowest nearest.
     fn new(size: u8) -> Self {
         let network = Network::of(size);
-        let cx = network.context();
+        let mut cx = network.context();
+        cx.tuning.silence_ms = u32::MAX.into();
         let coin = CoinKey::new(&cx.genesis, cx.me, &network.coin_shares[cx.me.index()]).unwrap();
         let terms = Terms { epoch: Epoch(0), barred: ValidatorSet::EMPTY };
-        Self { open: OpenEpoch::new(&cx, terms, Arc::new(coin)), network, cx }
+        let epochs = BTreeMap::from([(Epoch(0), OpenEpoch::new(&cx, terms, Arc::new(coin)))]);
+        let mut peers = Peers::new(&cx, 0);
+        exchange_heartbeats(&mut cx, &mut peers, &Vec::from_iter(10..10 + u64::from(size)), 20);
+        let shared = Shared { peers, queue: CheckQueue::new(&cx, 2), evidence: Default::default() };
+        let ledger = Ledger::new(&cx.genesis);
+        Self { network, cx, shared, epochs, desk: Desk::default(), ledger }
+    }
+
+    fn open(&mut self) -> &mut OpenEpoch {
+        self.epochs.get_mut(&Epoch(0)).unwrap()
+    }
+
+    /// Lets time pass, and then steps until every job is done.
+    fn run(&mut self, ms: u64) {
+        let Self { cx, shared, epochs, desk, ledger, .. } = self;
+        cx.now += ms;
+        loop {
+            let (tardy, silent_before) = (ValidatorSet::EMPTY, Epoch(0));
+            let peers = &mut shared.peers;
+            desk.advance(cx, &mut Workspace { epochs, ledger, peers, tardy, silent_before }, 0);
+            let open = epochs.get_mut(&Epoch(0)).unwrap();
+            open.seal_if_due(cx, shared, (ledger, Lessons::default()), false);
+            open.carry(cx, shared);
+            open.agree(cx, &mut shared.peers);
+            shared.queue.dispatch(cx, 0);
+            let Some(job) = cx.out.jobs.pop() else { return };
+            match job.run().0 {
+                Finding::Submissions(job, genuine) => desk.on_checked(cx, job, genuine),
+                Finding::Parcels(track, results) => {
+                    shared.queue.finished(track, &results);
+                    for checked in results {
+                        let from = checked.task.from;
+                        let outcome = open.on_checked(cx, &mut shared.evidence, checked);
+                        outcome.unwrap_or_else(|fault| cx.blame(from, fault));
+                    }
+                }
+                _ => unreachable!("nothing else is started here"),
+            }
+        }
+    }
+
+    fn hear(&mut self, from: ValidatorId, message: Message) {
+        let open = self.epochs.get_mut(&Epoch(0)).unwrap();
+        let outcome = open.on_message(&mut self.cx, &mut self.shared, from, message);
+        outcome.unwrap_or_else(|fault| self.cx.blame(from, fault));
+    }
+
+    fn tick(&mut self, ms: u64) {
+        self.cx.now += ms;
+        self.epochs.get_mut(&Epoch(0)).unwrap().tick(&mut self.cx, &mut self.shared);
+        self.run(0);
+    }
+
+    /// Passes the cutoff, and waits until the digest is sealed for want of other lanes.
+    fn seal(&mut self) {
+        self.cx.unix_ms = 1000;
+        self.run(0);
+        self.run(500);
+        assert!(self.open().is_sealed());
+    }
+
+    /// What has been sent since the last look, of one kind, with each receiver.
+    fn sent<T: Clone>(&mut self, kind: impl Fn(Message) -> Option<T>) -> Vec<(ValidatorId, T)> {
+        let sent = self.cx.out.messages.drain(..).filter_map(|(to, it)| Some((to, kind(it)?)));
+        sent.flat_map(|(to, it)| to.iter().map(move |peer| (peer, it.clone()))).collect()
+    }
+
+    fn pulls(&mut self) -> BTreeMap<ValidatorId, Pull> {
+        let pulls = self.sent(|it| if let Message::Pull(pull) = it { Some(*pull) } else { None });
+        pulls.into_iter().collect()
+    }
+
+    /// Each ack's height, and whether it says "valid".
+    fn acks(&mut self) -> Vec<(u32, bool)> {
+        let ack =
+            |it| if let Message::Ack(_, at, ack) = it { Some((at.0, ack.valid)) } else { None };
+        self.sent(ack).into_iter().map(|(_, ack)| ack).collect()
+    }
+
+    /// The heights of the parcels that were pushed to one peer.
+    fn pushes(&mut self, to: ValidatorId) -> Vec<u32> {
+        let pushes = self.sent(|it| it.parcels().first().map(|parcel| parcel.header().height.0));
+        pushes.into_iter().filter(|(peer, _)| *peer == to).map(|(_, height)| height).collect()
     }
 
     /// Three parcels of lane 0. Each `content` gives another fork.
-    fn chain(&self, content: u8) -> [Verified; 3] {
+    fn chain(&self, content: u8) -> [Authentic; 3] {
         let mut last = None;
         [0, 1, 2].map(|submitter| {
             let parcel = self.network.parcel(last.as_ref(), &[claim(submitter, 0, content)]);
@@ -39,8 +125,32 @@ impl Scene {
         })
     }
 
+    fn push(&mut self, parcel: &Authentic, check: bool) {
+        self.hear(LANE, Message::Parcel(parcel.shared(), Push { rewinds: 0, check }));
+        self.run(20);
+    }
+
+    /// Packs the submissions of some parcels into our own lane.
+    fn pack(&mut self, parcels: &[Authentic]) {
+        let open = self.epochs.get_mut(&Epoch(0)).unwrap();
+        parcels.iter().for_each(|it| _ = open.pack(&mut self.cx, it.submissions.clone(), false));
+        self.run(0);
+    }
+
+    fn ack(&mut self, from: ValidatorId, height: u32, valid: bool) {
+        let me = self.cx.me;
+        let hash = self.open().lanes[me].at(Height(height)).unwrap().hash();
+        let ack = Ack::sign(&self.cx.genesis, &self.network.validators[from.index()], hash, valid);
+        self.hear(from, Message::Ack(Epoch(0), Height(height), ack));
+    }
+
+    fn submit(&mut self, parcel: &Authentic, sole: bool) {
+        let request = Request { ticket: Ticket(0), submissions: parcel.submissions.clone(), sole };
+        self.desk.admit(&mut self.cx, request, None);
+    }
+
     /// A peer's digest, which lists a parcel of lane 0 as being at this height.
-    fn digest(&self, owner: ValidatorId, height: u32, parcel: &Verified) -> Arc<SignedDigest> {
+    fn digest(&self, owner: ValidatorId, height: u32, parcel: &Authentic) -> Arc<SignedDigest> {
         let mut tips = vec![None; self.cx.committee().size()];
         tips[LANE.index()] = Some(Tip { height: Height(height), hash: parcel.hash() });
         let (epoch, hint) = (Epoch(0), Default::default());
@@ -48,192 +158,300 @@ impl Scene {
         Arc::new(digest.sign(&self.cx.genesis, &self.network.validators[owner.index()]))
     }
 
-    fn hear_digest(&mut self, owner: ValidatorId, height: u32, parcel: &Verified) {
-        let signed = self.digest(owner, height, parcel);
-        self.open.on_digest(&mut self.cx, owner, signed);
+    fn hear_digest(&mut self, owner: ValidatorId, height: u32, parcel: &Authentic) {
+        self.hear(owner, Message::Digest(self.digest(owner, height, parcel)));
     }
 
-    /// Steps, and steps again after one patience. Gives the pull that went to each peer.
-    fn pulls_within_patience(&mut self) -> BTreeMap<ValidatorId, Pull> {
-        self.open.agree(&mut self.cx, ValidatorSet::EMPTY);
-        self.cx.now += self.cx.tuning.patience_ms;
-        self.open.agree(&mut self.cx, ValidatorSet::EMPTY);
+    /// Has a peer say that it holds so many parcels of every lane but ours.
+    fn hear_holding(&mut self, from: ValidatorId, parcels: u32) {
+        let (epoch, valid) = (Epoch(0), vec![Height(parcels); self.cx.committee().size() - 1]);
+        let holding = Holding { epoch, valid, held: Height(0), acked: Height(0), paused: false };
+        self.epochs.get_mut(&epoch).unwrap().on_holding(&mut self.cx, from, holding);
+    }
+
+    /// The pull that goes to each peer, now or after one timeout.
+    fn pulls_within_a_timeout(&mut self) -> BTreeMap<ValidatorId, Pull> {
+        self.run(0);
+        self.run(self.shared.peers.timeout_ms(&self.cx, ValidatorId(self.cx.me.0 - 1)));
         self.pulls()
     }
 
-    fn pulls(&mut self) -> BTreeMap<ValidatorId, Pull> {
-        let mut pulls = BTreeMap::new();
-        for (to, message) in self.cx.out.messages.drain(..) {
-            if let Message::Pull(pull) = message {
-                pulls.extend(to.iter().map(|peer| (peer, *pull)));
-            }
-        }
-        pulls
+    /// Answers a pull with one parcel, as if no more would fit.
+    fn answer(&mut self, holder: ValidatorId, pull: Pull, parcel: &Authentic) {
+        let pull = Box::new(Pull { from: parcel.header().height, ..pull });
+        self.hear(holder, Message::Pulled(pull, vec![parcel.shared()]));
+        self.run(0);
     }
 
-    /// Answers a pull with one parcel, as if no more would fit.
-    fn answer(&mut self, holder: ValidatorId, pull: Pull, parcel: &Verified) {
-        let pull = Pull { from: parcel.header().height, ..pull };
-        let delivery = self.open.on_pulled(&self.cx, holder, pull, vec![parcel.shared()]);
-        for checked in inbox::check(&self.cx.genesis, delivery.into_iter().collect()) {
-            self.open.on_checked(&mut self.cx, &mut Dossier::default(), checked);
-        }
+    fn forged_after(&self, parent: &Authentic) -> Authentic {
+        self.network.edit(&self.network.parcel(Some(parent), &[claim(9, 0, 0)]), |parcel| {
+            parcel.submissions[0].claim.hash.0[0] ^= 1;
+            parcel.signed.header.root = parcel.tree().root();
+        })
+    }
+
+    fn has_marked(&self, mark: Mark) -> bool {
+        self.cx.out.events.contains(&Event::Mark(mark))
     }
 }
+
+// Streams.
+
+#[test]
+fn a_parcel_is_never_pushed_again_because_its_ack_is_slow() {
+    let mut scene = Scene::new(4);
+    scene.pack(&scene.chain(0));
+    (0..100).for_each(|_| scene.tick(250));
+    assert_eq!(scene.pushes(HONEST), [0, 1, 2]);
+}
+
+#[test]
+fn one_loss_rewinds_a_stream_once_however_many_parcels_show_it() {
+    let mut scene = Scene::new(4);
+    scene.pack(&scene.chain(0));
+    scene.pushes(HONEST);
+    for _ in 0..3 {
+        scene.hear(
+            HONEST,
+            Message::Rewind(Cursor { epoch: Epoch(0), rewinds: 0, height: Height(1) }),
+        );
+        scene.run(0);
+    }
+    assert_eq!(scene.pushes(HONEST), [1, 2]);
+}
+
+#[test]
+fn a_parcel_that_comes_out_of_turn_is_not_checked_and_has_the_stream_rewound() {
+    let mut scene = Scene::new(4);
+    let [.., orphan] = scene.chain(0);
+    scene.hear(LANE, Message::Parcel(orphan.shared(), Push::default()));
+    scene.cx.now += 100;
+    scene.shared.queue.dispatch(&mut scene.cx, 0);
+    assert!(scene.cx.out.jobs.is_empty());
+    let rewinds =
+        scene.sent(|it| if let Message::Rewind(to) = it { Some(to.height) } else { None });
+    assert_eq!(rewinds, [(LANE, Height(0))]);
+}
+
+#[test]
+fn a_liar_that_claims_to_be_ahead_moves_no_stream_and_has_nobody_else_asked() {
+    let mut scene = Scene::new(4);
+    scene.hear_holding(LIAR, u32::MAX);
+    (0..20).for_each(|_| scene.tick(250));
+    assert_eq!(Vec::from_iter(scene.pulls().into_keys()), [LIAR]);
+    assert!(!scene.has_marked(Mark::StreamPaused));
+}
+
+#[test]
+fn a_stream_that_stays_behind_honest_peers_is_paused_while_its_lane_is_pulled() {
+    let mut scene = Scene::new(4);
+    let (epoch, valid) = (Epoch(0), vec![Height(3)]);
+    let holding = Holding { epoch, valid, held: Height(0), acked: Height(0), paused: false };
+    let open = scene.epochs.get_mut(&epoch).unwrap();
+    [LIAR, HONEST]
+        .into_iter()
+        .for_each(|peer| open.on_holding(&mut scene.cx, peer, holding.clone()));
+    scene.tick(250);
+    assert!(scene.pulls().is_empty());
+    scene.tick(250);
+    assert!(scene.pulls().len() == 1 && scene.has_marked(Mark::StreamPaused));
+}
+
+#[test]
+fn a_validator_that_is_behind_on_every_stream_asks_for_no_copies() {
+    let mut scene = Scene::new(4);
+    scene.cx.peers().iter().for_each(|peer| scene.hear_holding(peer, 100));
+    (0..40).for_each(|_| scene.tick(250));
+    assert!(scene.pulls().is_empty());
+}
+
+// Checking signatures f + 1 times.
+
+#[test]
+fn a_validator_that_is_asked_to_check_a_parcel_vouches_for_those_before_it_too() {
+    let mut scene = Scene::new(4);
+    let [first, second, _] = scene.chain(0);
+    scene.push(&first, false);
+    assert_eq!(scene.acks(), [(0, false)]);
+    scene.push(&second, true);
+    assert_eq!(scene.acks(), [(1, false), (0, true), (1, true)]);
+}
+
+#[test]
+fn a_forged_parcel_that_was_stored_is_never_vouched_for_relayed_or_listed() {
+    let mut scene = Scene::new(4);
+    let [first, ..] = scene.chain(0);
+    let forged = scene.forged_after(&first);
+    let after = scene.network.parcel(Some(&forged), &[claim(3, 0, 0)]);
+    [&first, &forged, &after].into_iter().for_each(|parcel| scene.push(parcel, false));
+    let pull = Box::new(Pull { epoch: Epoch(0), lane: LANE, tip: None, from: Height(0) });
+    scene.hear(HONEST, Message::Pull(pull));
+    assert!(scene.pushes(HONEST).is_empty());
+
+    scene.seal();
+    assert_eq!(scene.acks(), [(0, true)]);
+    assert_eq!(scene.open().acker.sealed().unwrap().digest.height(LANE), Height(1));
+    assert!(scene.cx.out.events.contains(&Event::Fault(LANE, Fault::ForgedParcel)));
+}
+
+#[test]
+fn a_forged_copy_spares_no_check_and_stands_in_for_no_submission() {
+    let mut scene = Scene::new(4);
+    let [genuine, ..] = scene.chain(0);
+    let forged = scene.network.edit(&genuine, |parcel| {
+        parcel.submissions[0].signature.0[0] ^= 1;
+        parcel.signed.header.root = parcel.tree().root();
+    });
+    scene.push(&forged, false);
+    let lanes = &scene.open().lanes;
+    assert_eq!(lanes.to_check(forged.shared()).signatures, [0]);
+    assert!(lanes.find(&genuine.submissions[0]).is_none());
+}
+
+#[test]
+fn a_quorum_that_has_only_stored_a_parcel_is_no_certificate_and_is_asked_to_check() {
+    let mut scene = Scene::new(7);
+    scene.pack(&scene.chain(0)[..1]);
+    let me = scene.cx.me;
+    scene.cx.peers().iter().for_each(|peer| scene.ack(peer, 0, false));
+    scene.run(1000);
+    assert!(scene.open().certified(me, Height(0)).is_none());
+    assert_eq!(scene.sent(|it| matches!(it, Message::AskAck(..)).then_some(())).len(), 6);
+
+    [LIAR, HONEST].into_iter().for_each(|peer| scene.ack(peer, 0, true));
+    assert!(scene.open().certified(me, Height(0)).is_some());
+}
+
+#[test]
+fn a_forged_ack_is_blamed_on_its_sender_and_spoils_no_other() {
+    let mut scene = Scene::new(4);
+    scene.pack(&scene.chain(0)[..1]);
+    let (me, forged) = (scene.cx.me, Ack { valid: true, signature: Signature([1; 64]) });
+    scene.hear(LIAR, Message::Ack(Epoch(0), Height(0), forged));
+    [HONEST, LANE].into_iter().for_each(|peer| scene.ack(peer, 0, true));
+    assert_eq!(scene.cx.out.events, [Event::Fault(LIAR, Fault::BadAck)]);
+    assert!(scene.open().certified(me, Height(0)).is_some());
+}
+
+// Fetching what digests list.
 
 #[test]
 fn a_digest_that_lists_a_tip_at_a_false_height_does_not_keep_us_from_asking_its_real_holder() {
     let mut scene = Scene::new(4);
     let [.., tip] = scene.chain(0);
+    scene.seal();
     scene.hear_digest(LIAR, 0, &tip);
     scene.hear_digest(HONEST, 2, &tip);
-    assert!(scene.pulls_within_patience().contains_key(&HONEST));
+    assert!(scene.pulls_within_a_timeout().contains_key(&HONEST));
 }
 
 #[test]
 fn a_digest_that_a_liar_relayed_first_does_not_keep_us_from_asking_its_owner() {
     let mut scene = Scene::new(4);
     let [first, _, tip] = scene.chain(0);
+    scene.seal();
     scene.hear_digest(LANE, 0, &first);
-    scene.open.list(&scene.cx, LIAR, scene.digest(HONEST, 2, &tip));
+    let relayed = scene.digest(HONEST, 2, &tip);
+    scene.open().digests.add(LIAR, relayed);
     scene.hear_digest(HONEST, 2, &tip);
-    assert!(scene.pulls_within_patience().contains_key(&HONEST));
+    assert!(scene.pulls_within_a_timeout().contains_key(&HONEST));
 }
 
 #[test]
-fn nothing_is_fetched_for_a_digest_until_someone_honest_has_ended_the_epoch() {
+fn nothing_is_fetched_for_a_digest_until_we_have_sealed_our_own() {
     let mut scene = Scene::new(4);
     let [.., tip] = scene.chain(0);
     scene.hear_digest(LIAR, 2, &tip);
-    assert!(scene.pulls_within_patience().is_empty());
+    assert!(scene.pulls_within_a_timeout().is_empty());
 }
 
 #[test]
 fn a_long_fork_is_fetched_in_full_although_another_holder_supplied_its_middle() {
     let mut scene = Scene::new(4);
     let ([ours, ..], [first, middle, last]) = (scene.chain(0), scene.chain(1));
-    scene.open.restore_parcel(&scene.cx, ours);
+    scene.push(&ours, true);
+    scene.seal();
     scene.hear_digest(LIAR, 2, &last);
     scene.hear_digest(HONEST, 2, &last);
-    let pulls = scene.pulls_within_patience();
+    let pulls = scene.pulls_within_a_timeout();
 
-    scene.answer(HONEST, pulls[&HONEST], &first);
+    scene.answer(HONEST, pulls[&HONEST], &middle);
+    let pull = scene.pulls()[&HONEST];
+    scene.answer(HONEST, pull, &first);
     scene.answer(LIAR, pulls[&LIAR], &middle);
     for parcel in [&middle, &last] {
         let pull = scene.pulls()[&HONEST];
         assert_eq!(pull.from, parcel.header().height);
         scene.answer(HONEST, pull, parcel);
     }
-    assert!(scene.open.lane(LANE).has(&last.hash()));
+    assert!(scene.open().lanes[LANE].has(&last.hash()));
 }
 
 #[test]
-fn liars_that_list_a_parcel_and_withhold_it_cost_one_patience_between_them() {
+fn liars_that_list_a_parcel_and_withhold_it_cost_one_timeout_between_them() {
     let mut scene = Scene::new(10);
     let [.., tip] = scene.chain(0);
+    scene.seal();
     (0..9).for_each(|owner| scene.hear_digest(ValidatorId(owner), 2, &tip));
-    assert_eq!(scene.pulls_within_patience().len(), scene.cx.committee().faults() + 1);
-}
-
-/// Has these owners say that they have packed far more than we hold, at so many heartbeats.
-fn fall_behind(scene: &mut Scene, owners: &[ValidatorId], heartbeats: usize) {
-    for peer in scene.cx.peers().iter() {
-        let packed = if owners.contains(&peer) { 100 } else { 0 };
-        scene.open.progress.report(peer, vec![packed; 4]);
-    }
-    (0..heartbeats)
-        .for_each(|_| scene.open.progress.tick(&scene.cx, &scene.open.lanes, scene.cx.peers()));
+    assert!(scene.pulls_within_a_timeout().len() > scene.cx.committee().faults());
 }
 
 #[test]
-fn a_validator_that_is_far_behind_does_not_fetch_the_same_gap_for_every_digest() {
-    let mut scene = Scene::new(4);
-    let [_, lower, higher] = scene.chain(0);
-    scene.hear_digest(LIAR, 1, &lower);
-    scene.hear_digest(HONEST, 2, &higher);
-    fall_behind(&mut scene, &[LANE, HONEST], 3);
-    assert!(scene.pulls_within_patience().is_empty());
-
-    // One owner alone may be lying, so its word holds only for as long again.
-    fall_behind(&mut scene, &[LANE], 2);
-    assert!(scene.pulls_within_patience().is_empty());
-    fall_behind(&mut scene, &[LANE], 1);
-    assert!(scene.pulls_within_patience().contains_key(&HONEST));
+fn a_large_gap_is_pulled_once_and_not_for_every_digest() {
+    let mut scene = Scene::new(7);
+    let [.., tip] = scene.chain(0);
+    scene.seal();
+    (1..6).for_each(|owner| scene.hear_digest(ValidatorId(owner), 50 + u32::from(owner), &tip));
+    scene.run(0);
+    assert_eq!(scene.pulls().len(), 1);
 }
 
-/// When lane 0 is pulled, and from whom, over some seconds in which these peers are reachable.
-fn pulls_of_lane(scene: &mut Scene, reachable: ValidatorSet, seconds: u64) -> Vec<(u64, u8)> {
-    let (start, others) = (scene.cx.now, scene.cx.peers() - ValidatorSet::of(LANE));
-    let mut pulls = Vec::new();
-    while scene.cx.now < start + 1000 * seconds {
-        scene.open.pull_overdue(&mut scene.cx, &Dossier::default(), reachable, others);
-        pulls.extend(scene.pulls().into_keys().map(|peer| (scene.cx.now - start, peer.0)));
-        scene.cx.now += scene.cx.tuning.heartbeat_ms;
-    }
-    pulls
-}
-
-#[test]
-fn a_congested_lane_that_stands_still_is_pulled_seldom_and_from_its_owner_before_any_liar() {
-    let mut scene = Scene::new(4);
-    (0..2).for_each(|_| fall_behind(&mut scene, &[LANE, LIAR], 0));
-    let everyone = scene.cx.peers();
-    assert_eq!(pulls_of_lane(&mut scene, everyone, 6), [(500, 0), (1500, 0), (3250, 0), (5000, 0)]);
-}
-
-#[test]
-fn an_outage_that_began_in_congestion_does_not_put_off_the_first_pull_after_it() {
-    let mut scene = Scene::new(4);
-    (0..2).for_each(|_| fall_behind(&mut scene, &[LANE, LIAR], 0));
-    let everyone = scene.cx.peers();
-    pulls_of_lane(&mut scene, everyone, 5);
-    assert_eq!(pulls_of_lane(&mut scene, ValidatorSet::EMPTY, 3600), []);
-    assert_eq!(pulls_of_lane(&mut scene, everyone, 1), [(500, 0)]);
-}
-
-#[test]
-fn a_peer_that_forged_one_ack_cannot_spoil_the_next_quorum() {
-    let scene = Scene::new(4);
-    let parcels = scene.chain(0);
-    let Scene { network, mut cx, mut open } = scene;
-    for parcel in parcels {
-        let height = open.pack(&mut cx, parcel.submissions.clone(), false);
-        let hash = open.lane(cx.me).previous();
-        open.on_ack(&mut cx, LIAR, height, Signature([1; 64]));
-        let ack = network.validators[HONEST.index()].sign(&cx.genesis, Domain::Ack, &hash);
-        open.on_ack(&mut cx, HONEST, height, ack);
-    }
-    assert_eq!(cx.out.events, [Event::Fault(LIAR, Fault::BadAck)]);
-}
+// The desk.
 
 #[test]
 fn a_digest_sent_before_the_cutoff_does_not_make_us_give_up_on_slow_acks() {
     let mut scene = Scene::new(4);
     let [parcel, ..] = scene.chain(0);
     scene.hear_digest(LIAR, 0, &parcel);
-    let Scene { mut cx, open, .. } = scene;
-    let (mut epochs, ledger) = (BTreeMap::from([(Epoch(0), open)]), &Ledger::new(&cx.genesis));
-    let (reachable, tardy, silent_before) = (cx.peers(), ValidatorSet::EMPTY, Epoch(0));
-    let mut floor =
-        Floor { epochs: &mut epochs, ledger, reachable, distance_ms: 0, tardy, silent_before };
-
-    let (mut desk, submissions) = (Desk::default(), parcel.submissions.clone());
-    desk.admit(&mut cx, Request { ticket: Ticket(0), submissions, sole: true }, None);
-    cx.unix_ms = 500;
-    desk.advance(&mut cx, &mut floor);
-    if let Finding::Submissions { genuine, forged } = cx.out.jobs.remove(0).run().0 {
-        desk.on_checked(&mut cx, genuine, forged);
-    }
-    desk.advance(&mut cx, &mut floor);
-    cx.now += 10 * cx.tuning.patience_ms;
-    desk.advance(&mut cx, &mut floor);
-    assert!(!cx.out.events.contains(&Event::Mark(Mark::Repacked)));
+    scene.cx.unix_ms = 500;
+    scene.submit(&parcel, true);
+    scene.run(0);
+    scene.run(10_000);
+    assert!(scene.pushes(HONEST) == [0] && !scene.has_marked(Mark::Repacked));
 }
 
 #[test]
-fn a_lane_that_pushes_one_orphan_for_ever_costs_no_more_checks_than_a_full_lane() {
+fn a_lane_that_lends_bad_certificates_cannot_make_us_pack_off_the_beat() {
     let mut scene = Scene::new(4);
-    let [.., orphan] = scene.chain(0);
-    let mut push = || scene.open.on_push(&scene.cx, &Dossier::default(), LANE, orphan.shared());
-    assert!((0..1000).filter_map(|_| push()).count() < 20);
+    let chain = scene.chain(0);
+    chain.iter().for_each(|parcel| scene.push(parcel, true));
+    scene.cx.unix_ms = 500;
+    chain.iter().for_each(|parcel| scene.submit(parcel, true));
+    scene.run(0);
+    for height in 0..3 {
+        let (signers, signatures, checkers) = Default::default();
+        let acks = Acks { signers, signatures, checkers };
+        scene.hear(LANE, Message::Quorum(Epoch(0), Height(height), acks));
+        scene.shared.peers.mute(&scene.cx, LANE);
+        scene.run(1);
+    }
+    assert!(scene.pushes(HONEST).is_empty());
+    scene.cx.unix_ms = 900;
+    scene.run(400);
+    assert_eq!(scene.pushes(HONEST), [0]);
+}
+
+#[test]
+fn a_submission_that_waits_on_another_lane_at_the_cutoff_goes_into_our_closing_parcel() {
+    let mut scene = Scene::new(4);
+    let [parcel, ..] = scene.chain(0);
+    scene.push(&parcel, true);
+    scene.cx.unix_ms = 900;
+    scene.submit(&parcel, true);
+    scene.run(0);
+    assert!(scene.has_marked(Mark::Borrowed));
+    scene.cx.unix_ms = 1000;
+    scene.run(100);
+    let me = scene.cx.me;
+    assert_eq!(scene.open().lanes[me].at(Height(0)).unwrap().submissions, parcel.submissions);
 }

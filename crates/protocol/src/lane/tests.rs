@@ -2,8 +2,8 @@ use std::ops::Range;
 
 use tidemark_types::{Claim, Epoch, ProjectId, ValidatorId};
 
-use super::inbox::{self, Delivery, Unchecked};
 use super::*;
+use crate::check::{self, Purpose, Task, Unchecked};
 use crate::fixtures::{LIMITS, Network, claim};
 
 fn claims(submitters: Range<u32>) -> Vec<Claim> {
@@ -11,11 +11,11 @@ fn claims(submitters: Range<u32>) -> Vec<Claim> {
 }
 
 /// A lane that holds one parcel for each range of submitters, and those parcels.
-fn lane_of<const N: usize>(net: &Network, parcels: [Range<u32>; N]) -> (Lane, [Verified; N]) {
+fn lane_of<const N: usize>(net: &Network, parcels: [Range<u32>; N]) -> (Lane, [Authentic; N]) {
     let (mut lane, mut last) = (Lane::new(LIMITS, false), None);
     let parcels = parcels.map(|submitters| {
         let parcel = net.parcel(last.as_ref(), &claims(submitters));
-        lane.add(parcel.clone()).unwrap();
+        lane.add(parcel.clone(), true).unwrap();
         last.insert(parcel).clone()
     });
     (lane, parcels)
@@ -26,16 +26,16 @@ fn a_lane_stops_at_its_lead_in_parcels_until_it_shows_acks() {
     let net = Network::new();
     let (mut lane, [first, _, third]) = lane_of(&net, [0..1, 1..2, 2..3]);
     let fourth = net.parcel(Some(&third), &claims(3..4));
-    assert_eq!(lane.add(fourth.clone()), Err(Breach::Room));
-    assert_eq!(lane.add(net.showing(&fourth, &first)), Ok(()));
+    assert_eq!(lane.add(fourth.clone(), true), Err(Breach::Room));
+    assert_eq!(lane.add(net.showing(&fourth, &first), true), Ok(()));
 }
 
 #[test]
 fn a_lane_stops_at_its_lead_in_submissions() {
     let net = Network::new();
     let (mut lane, [first]) = lane_of(&net, [0..4; 1]);
-    assert_eq!(lane.add(net.parcel(Some(&first), &claims(4..7))), Err(Breach::Room));
-    assert_eq!(lane.add(net.parcel(Some(&first), &claims(4..6))), Ok(()));
+    assert_eq!(lane.add(net.parcel(Some(&first), &claims(4..7)), true), Err(Breach::Room));
+    assert_eq!(lane.add(net.parcel(Some(&first), &claims(4..6)), true), Ok(()));
 }
 
 #[test]
@@ -43,9 +43,9 @@ fn acks_for_the_other_side_of_a_fork_buy_no_lead() {
     let net = Network::new();
     let (mut lane, [acked]) = lane_of(&net, [0..1; 1]);
     let fork = net.parcel(None, &claims(1..2));
-    lane.add(fork.clone()).unwrap();
+    lane.add(fork.clone(), true).unwrap();
     assert_eq!(
-        lane.add(net.showing(&net.parcel(Some(&fork), &claims(2..3)), &acked)),
+        lane.add(net.showing(&net.parcel(Some(&fork), &claims(2..3)), &acked), true),
         Err(Breach::Shown)
     );
 }
@@ -57,31 +57,47 @@ fn a_fork_is_held_and_is_evidence_but_never_replaces_the_chain() {
     let fork = net.parcel(Some(&first), &claims(2..3));
     assert_eq!(lane.fit(&fork), Fit::Forks);
     assert_eq!(lane.contradiction(&fork).unwrap().verify(&net.genesis), Ok(()));
-    lane.add(fork.clone()).unwrap();
-    lane.add(net.parcel(Some(&fork), &claims(3..4))).unwrap();
-    assert_eq!(lane.tip().unwrap().hash, second.hash());
+    lane.add(fork.clone(), true).unwrap();
+    lane.add(net.parcel(Some(&fork), &claims(3..4)), true).unwrap();
+    assert_eq!(lane.previous(), second.hash());
 }
 
 #[test]
 fn a_submitters_quota_is_counted_along_each_chain_apart() {
     let net = Network::new();
     let (mut lane, [first, second]) = lane_of(&net, [0..1, 0..1]);
-    assert_eq!(lane.add(net.parcel(Some(&second), &[claim(0, 0, 2)])), Err(Breach::Quota));
+    assert_eq!(lane.add(net.parcel(Some(&second), &[claim(0, 0, 2)]), true), Err(Breach::Quota));
     let fork = net.parcel(Some(&first), &[claim(0, 0, 2)]);
-    assert_eq!(lane.add(fork.clone()), Ok(()));
-    assert_eq!(lane.add(net.parcel(Some(&fork), &[claim(0, 0, 3)])), Err(Breach::Quota));
+    assert_eq!(lane.add(fork.clone(), true), Ok(()));
+    assert_eq!(lane.add(net.parcel(Some(&fork), &[claim(0, 0, 3)]), true), Err(Breach::Quota));
 }
 
 #[test]
 fn a_barred_lane_can_only_close_and_nothing_follows_a_close() {
     let net = Network::new();
     let mut lane = Lane::new(LIMITS, true);
-    assert_eq!(lane.add(net.parcel(None, &claims(0..1))), Err(Breach::Room));
+    assert_eq!(lane.add(net.parcel(None, &claims(0..1)), true), Err(Breach::Room));
     let close =
         |after| net.edit(&net.parcel(after, &[]), |parcel| parcel.signed.header.closes = true);
     let closed = close(None);
-    assert_eq!(lane.add(closed.clone()), Ok(()));
-    assert_eq!(lane.add(close(Some(&closed))), Err(Breach::AfterClose));
+    assert_eq!(lane.add(closed.clone(), true), Ok(()));
+    assert_eq!(lane.add(close(Some(&closed)), true), Err(Breach::AfterClose));
+}
+
+#[test]
+fn a_certificate_makes_unchecked_parcels_valid_and_a_fork_is_only_as_valid_as_its_root() {
+    let (net, mut lane) = (Network::new(), Lane::new(LIMITS, false));
+    let first = net.parcel(None, &claims(0..1));
+    let second = net.parcel(Some(&first), &claims(1..2));
+    let fork = net.parcel(Some(&first), &claims(2..3));
+    let tip = |parcel: &Authentic| Tip { height: parcel.header().height, hash: parcel.hash() };
+    lane.add(first.clone(), false).unwrap();
+    lane.add(second.clone(), false).unwrap();
+    lane.add(fork.clone(), true).unwrap();
+    assert!(!lane.holds(tip(&first)) && !lane.holds(tip(&fork)));
+
+    lane.add(net.showing(&net.parcel(Some(&second), &claims(3..4)), &first), true).unwrap();
+    assert!(lane.holds(tip(&first)) && lane.holds(tip(&fork)) && !lane.holds(tip(&second)));
 }
 
 #[test]
@@ -101,16 +117,16 @@ fn one_bad_parcel_spoils_no_other_in_its_batch() {
         net.showing(&net.parcel(Some(&good), &claims(3..4)), &good),
     ];
     for bad in bad {
-        let deliver = |parcel: &Verified| Delivery {
+        let deliver = |parcel: &Authentic| Task {
             from: ValidatorId(0),
             epoch: Epoch(0),
-            pull: None,
+            purpose: Purpose::Push { in_full: true },
             parcels: vec![Unchecked {
                 parcel: parcel.shared(),
-                known: vec![false; parcel.submissions.len()],
+                signatures: (0..parcel.submissions.len() as u32).collect(),
             }],
         };
-        let checked = inbox::check(&net.genesis, vec![deliver(&bad), deliver(&good)]);
-        assert!(checked[0].parcels.is_err() && checked[1].parcels.is_ok(), "{:?}", *bad);
+        let checked = check::run(&net.genesis, vec![deliver(&bad), deliver(&good)]);
+        assert!(checked[0].passed.is_none() && checked[1].passed.is_some(), "{:?}", *bad);
     }
 }

@@ -15,8 +15,7 @@ use tidemark_types::{
 use self::count::{Contents, count};
 use self::sorted::SortedClaims;
 use crate::SignedDigest;
-use crate::evidence::bar_until;
-use crate::lane::inbox::Verified;
+use crate::check::Authentic;
 use crate::ledger::Ledger;
 use crate::subset::Order;
 
@@ -25,7 +24,7 @@ pub(crate) struct Reduction {
     pub ledger: Ledger,
     pub digests: Vec<Arc<SignedDigest>>,
     /// The union of what the digests list. One honest digest may be all that lists a receipted parcel.
-    pub parcels: Vec<Verified>,
+    pub parcels: Vec<Authentic>,
     pub order: Order,
 }
 
@@ -63,8 +62,10 @@ impl Reduction {
         let mut bars: BTreeMap<_, _> =
             before.bars.iter().map(|bar| (bar.lane, bar.until)).collect();
         for evidence in forks.iter().chain(digests().flat_map(|digest| &digest.evidence)) {
-            let until = bar_until(evidence, genesis.limits());
-            if bars.get(&evidence.lane()).is_none_or(|&served| until > served)
+            let until = evidence.bar_until(genesis.limits());
+            // A liar can sign two headers for any epoch, and its bar would be in every header until then.
+            if evidence.epoch() < after_last
+                && bars.get(&evidence.lane()).is_none_or(|&served| until > served)
                 && evidence.verify(genesis).is_ok()
             {
                 bars.insert(evidence.lane(), until);

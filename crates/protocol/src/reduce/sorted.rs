@@ -9,7 +9,7 @@ use std::ops::Range;
 use foldhash::HashSet;
 use tidemark_types::{Claim, Epoch, Hash, ProjectId, SubmitterId};
 
-use crate::lane::inbox::Verified;
+use crate::check::Authentic;
 
 /// The distinct claims of some parcels, in order.
 ///
@@ -70,8 +70,8 @@ impl SortedClaims {
 
     /// The claims of exactly these parcels. What is sorted here already is used, unless some of it
     /// came from a parcel that is not among them.
-    pub fn exactly(&self, parcels: &[Verified]) -> Self {
-        let wanted: HashSet<_> = parcels.iter().map(Verified::hash).collect();
+    pub fn exactly(&self, parcels: &[Authentic]) -> Self {
+        let wanted: HashSet<_> = parcels.iter().map(Authentic::hash).collect();
         if self.parcels.is_subset(&wanted) {
             self.with(parcels)
         } else {
@@ -80,7 +80,7 @@ impl SortedClaims {
     }
 
     /// These claims, and those of some more parcels.
-    pub fn with(&self, more: &[Verified]) -> Self {
+    pub fn with(&self, more: &[Authentic]) -> Self {
         let mut parcels = self.parcels.clone();
         let fresh = more.iter().filter(|parcel| parcels.insert(parcel.hash()));
         let claims = sort(fresh.flat_map(|parcel| &parcel.submissions).map(|s| &s.claim));

@@ -140,7 +140,7 @@ fn a_fork_bars_its_lane_from_the_epoch_opened_next_and_false_evidence_does_not()
 }
 
 /// The rules of the count as plainly as they can be written, with no thought for speed.
-fn plain_count(ledger: &Ledger, parcels: &[Verified]) -> (Vec<Entry>, Vec<ProjectResult>, Totals) {
+fn plain_count(ledger: &Ledger, parcels: &[Authentic]) -> (Vec<Entry>, Vec<ProjectResult>, Totals) {
     let claims: BTreeSet<_> =
         parcels.iter().flat_map(|p| &p.submissions).map(|s| s.claim).collect();
     let is_late = |claim: &Claim| claim.epoch < ledger.next_epoch();

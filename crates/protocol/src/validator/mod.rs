@@ -11,21 +11,25 @@ use tidemark_types::{
 };
 
 use crate::catch_up::CatchUp;
-use crate::context::{Context, Metronome, Outbox};
-use crate::desk::{Desk, Floor};
-use crate::epoch::{OpenEpoch, Sealing};
-use crate::evidence::Dossier;
+use crate::check_queue::CheckQueue;
+use crate::clock::Clock;
+use crate::context::{Context, Effects, Metronome};
+use crate::desk::{Desk, Workspace};
+use crate::epoch::{Lessons, OpenEpoch, Shared};
+use crate::evidence::EvidencePool;
 use crate::finality::Finality;
 use crate::job::Finding;
-use crate::lane::inbox::Inbox;
 use crate::ledger::Ledger;
 use crate::peers::Peers;
 use crate::recovery::{Recovery, Witness};
-use crate::subset::{CoinKey, Hint};
+use crate::subset::CoinKey;
 use crate::{
-    Channel, Envelope, Event, Heartbeat, Input, Machine, Mark, Message, Now, Output, Packet, Phase,
-    Record, Status, Step, Tuning, Unsynced,
+    Channel, Envelope, Event, Fault, Heartbeat, Input, Machine, Mark, Message, Now, Output, Packet,
+    Phase, Record, Status, Step, Tuning, Unsynced,
 };
+
+/// A wall clock that is further than this from the mesh's is reported as wrong.
+const WRONG_CLOCK_MS: u64 = 1000;
 
 /// What a validator is given at each start.
 pub struct Setup {
@@ -50,17 +54,16 @@ pub struct Validator {
     phase: Phase,
     recovery: Recovery,
     witness: Witness,
-    peers: Peers,
+    clock: Clock,
+    /// How wrong our wall clock was last reported to be.
+    clock_error_ms: i64,
     heartbeat: Metronome,
     desk: Desk,
-    inbox: Inbox,
-    dossier: Dossier,
+    shared: Shared,
     /// The `window` epochs in which anything is packed, acked or voted on. Nothing else can pile up.
     epochs: BTreeMap<Epoch, OpenEpoch>,
-    /// Our opinion of the last agreement, for our next digest.
-    hint: Hint,
-    /// The lanes that closed too late in the last epoch to be worth waiting for in this one.
-    tardy: ValidatorSet,
+    /// From the last epoch that became final.
+    lessons: Lessons,
     finality: Finality,
     catch_up: CatchUp,
     ledger: Ledger,
@@ -80,25 +83,14 @@ impl Validator {
         let me = genesis.validator_with(&key.public()).expect("the shell has checked the key");
         let mut ledger = Ledger::new(&genesis);
         recent.into_iter().for_each(|batch| ledger.push(batch));
-        let cx = Context {
-            genesis,
-            me,
-            key,
-            tuning,
-            now: 0,
-            unix_ms: 0,
-            round_trip_ms: 0,
-            backlog_ms: 0,
-            unhelpful: ValidatorSet::EMPTY,
-            out: Outbox::default(),
-        };
+        let cx = Context { genesis, me, key, tuning, now: 0, unix_ms: 0, out: Effects::default() };
 
-        let (mut witness, mut dossier) = (Witness::default(), Dossier::default());
+        let (mut witness, mut evidence) = (Witness::default(), EvidencePool::default());
         let (mut standing, mut rescued, mut open) = (None, false, Vec::new());
         for record in records {
             match record {
                 Record::Witnessed(peer, position) => witness.see(peer, position),
-                Record::Evidence(evidence) => _ = dossier.keep(*evidence),
+                Record::Evidence(fork) => _ = evidence.keep(*fork),
                 Record::Standing(latest) => (standing, rescued) = (Some(latest), false),
                 Record::Rescued => {
                     rescued = true;
@@ -116,14 +108,17 @@ impl Validator {
             phase: Phase::Starting,
             recovery,
             witness,
-            peers: Peers::new(&cx),
+            clock: Clock::default(),
+            clock_error_ms: 0,
             heartbeat: Metronome::default(),
             desk: Desk::default(),
-            inbox: Inbox::new(&cx, workers),
-            dossier,
+            shared: Shared {
+                peers: Peers::new(&cx, nonce),
+                queue: CheckQueue::new(&cx, workers),
+                evidence,
+            },
             epochs: BTreeMap::new(),
-            hint: Hint::default(),
-            tardy: ValidatorSet::EMPTY,
+            lessons: Lessons::default(),
             finality: Finality::default(),
             catch_up: CatchUp::default(),
             ledger,
@@ -148,22 +143,43 @@ impl Validator {
 
     fn set_time(&mut self, now: Now) {
         self.cx.now = now.steady_ms;
-        self.cx.unix_ms = now.unix_ms.saturating_add_signed(self.peers.correction_ms());
+        self.cx.unix_ms = self.clock.unix_ms(now);
+    }
+
+    /// Compares our clock with the peers', and reports a change in how wrong our wall clock is.
+    fn compare_clocks(&mut self, now: Now) {
+        let (cx, peers) = (&mut self.cx, &self.shared.peers);
+        self.clock.compare(now, cx.committee(), &peers.clocks(cx), peers.silence_ms(cx));
+        cx.unix_ms = self.clock.unix_ms(now);
+        let error_ms = self.clock.correction_ms(now);
+        let error_ms = if error_ms.unsigned_abs() > WRONG_CLOCK_MS { error_ms } else { 0 };
+        if error_ms.abs_diff(self.clock_error_ms) > WRONG_CLOCK_MS / 2 {
+            self.clock_error_ms = error_ms;
+            cx.report(Event::ClockCorrected(error_ms));
+        }
+    }
+
+    fn current_phase(&self) -> Phase {
+        match self.recovery.phase(&self.ledger) {
+            Phase::Serving if !self.clock.is_set() => Phase::Starting,
+            phase => phase,
+        }
     }
 
     fn is_serving(&self) -> bool {
-        self.phase == Phase::Serving && self.recovery.phase(&self.ledger) == Phase::Serving
+        self.phase == Phase::Serving && self.current_phase() == Phase::Serving
     }
 
     fn has_quorum(&self) -> bool {
-        self.peers.reachable(&self.cx).len() + usize::from(self.is_serving())
+        self.shared.peers.reachable(&self.cx).len() + usize::from(self.is_serving())
             >= self.cx.committee().quorum()
     }
 
     /// Why no client can have a receipt just now.
     fn refusal(&self) -> Option<Refusal> {
         // A validator that is starting and hears no quorum is held up by that, and by nothing of its own.
-        let hears_quorum = self.peers.heard(&self.cx).len() + 1 >= self.cx.committee().quorum();
+        let hears_quorum =
+            self.shared.peers.heard(&self.cx).len() + 1 >= self.cx.committee().quorum();
         let code = match self.is_serving() {
             true if self.has_quorum() => return None,
             false if hears_quorum => RefusalCode::Recovering,
@@ -172,16 +188,32 @@ impl Validator {
         Some(code.retry_after(2 * self.cx.tuning.heartbeat_ms))
     }
 
+    /// Mutes the peers that have just been blamed. This is the only verdict on a peer.
+    fn mute_blamed(&mut self) {
+        for peer in (std::mem::take(&mut self.cx.out.blamed) & self.cx.peers()).iter() {
+            self.shared.peers.mute(&self.cx, peer);
+            self.forget_queued(peer);
+        }
+    }
+
+    fn forget_queued(&mut self, peer: ValidatorId) {
+        self.shared.queue.clear(peer);
+        self.epochs.values_mut().for_each(|open| open.forget_queued(peer));
+    }
+
     fn on_done(&mut self, finding: Finding) {
         let serving = self.is_serving();
         let cx = &mut self.cx;
         match finding {
-            Finding::Submissions { genuine, forged } => self.desk.on_checked(cx, genuine, forged),
-            Finding::Parcels(track, deliveries) => {
-                self.inbox.finished(track, &deliveries);
-                for delivery in deliveries.into_iter().filter(|_| serving) {
-                    if let Some(open) = self.epochs.get_mut(&delivery.epoch) {
-                        open.on_checked(cx, &mut self.dossier, delivery);
+            Finding::Submissions(job, genuine) => self.desk.on_checked(cx, job, genuine),
+            Finding::Parcels(track, results) => {
+                self.shared.queue.finished(track, &results);
+                for checked in results.into_iter().filter(|_| serving) {
+                    let from = checked.task.from;
+                    if let Some(open) = self.epochs.get_mut(&checked.task.epoch)
+                        && let Err(fault) = open.on_checked(cx, &mut self.shared.evidence, checked)
+                    {
+                        cx.blame(from, fault);
                     }
                 }
             }
@@ -206,41 +238,30 @@ impl Validator {
         let batches = self.finality.take_final(&self.cx, &self.ledger);
         self.finalize(batches);
 
-        let cx = &mut self.cx;
-        self.inbox.dispatch(cx);
-        cx.backlog_ms = self.inbox.backlog_ms(cx);
-        let silent_before = self.recovery.silent_before(&self.ledger);
-        let reachable = self.peers.reachable(cx);
-        self.desk.advance(
-            cx,
-            &mut Floor {
-                epochs: &mut self.epochs,
-                ledger: &self.ledger,
-                reachable,
-                distance_ms: self.peers.distance_ms(),
-                tardy: self.tardy,
-                silent_before,
-            },
-        );
-
-        let sealing = Sealing {
-            expected: reachable - self.tardy,
-            dossier: &self.dossier,
-            schedule: self.ledger.schedule(),
-            hint: self.hint,
+        let (cx, shared) = (&mut self.cx, &mut self.shared);
+        let (silent_before, backlog_ms) =
+            (self.recovery.silent_before(&self.ledger), shared.queue.backlog_ms(cx));
+        let mut space = Workspace {
+            epochs: &mut self.epochs,
+            ledger: &self.ledger,
+            peers: &mut shared.peers,
+            tardy: self.lessons.tardy,
+            silent_before,
         };
-        let checking = self.inbox.pending();
+        self.desk.advance(cx, &mut space, backlog_ms);
+
         for open in self.epochs.values_mut() {
             // Gaps pass the order on unchanged, so the first open epoch's is settled.
             if open.epoch == self.ledger.first_open() {
                 open.subset.rank(&self.ledger.schedule().order);
             }
-            open.seal_if_due(cx, open.epoch < silent_before, &sealing);
-            open.be_patient(cx, reachable, self.peers.distance_ms());
-            open.agree(cx, checking);
+            open.seal_if_due(cx, shared, (&self.ledger, self.lessons), open.epoch < silent_before);
+            open.carry(cx, shared);
+            open.agree(cx, &mut shared.peers);
         }
-        let first = self.epochs.values_mut().next().expect("some epoch is always open");
-        self.finality.advance(cx, &self.ledger, first);
+        shared.queue.dispatch(cx, shared.peers.distance_ms());
+        let first = self.epochs.values().next().expect("some epoch is always open");
+        self.finality.advance(cx, &shared.peers, &self.ledger, first);
     }
 
     /// Takes batches as final: writes them, drops their epochs' state, and opens the next epochs.
@@ -250,10 +271,8 @@ impl Validator {
         }
         let cx = &mut self.cx;
         for batch in batches.into_iter().map(Arc::new) {
-            if let Some(mut done) = self.epochs.remove(&batch.epoch()) {
-                self.desk.requeue(cx, done.dismiss());
-                self.hint = done.subset.hint(done.since_close_ms(cx), self.peers.distance_ms());
-                self.tardy = done.tardy();
+            if let Some(done) = self.epochs.remove(&batch.epoch()) {
+                self.lessons = done.lessons(cx, &self.shared.peers);
             }
             if batch.header().schedule.bars.len() > self.ledger.schedule().bars.len() {
                 cx.mark(Mark::Barred);
@@ -264,36 +283,35 @@ impl Validator {
         self.finality.on_final(&self.ledger);
 
         self.witness.write_all(cx);
-        self.dossier.all().for_each(|evidence| cx.write(Record::Evidence(Box::new(evidence))));
+        self.shared
+            .evidence
+            .all()
+            .for_each(|evidence| cx.write(Record::Evidence(Box::new(evidence))));
         cx.out.writes.prune_below = Some(self.ledger.next_epoch());
         self.open_epochs();
     }
 
     /// Tells each peer how we stand, and chases whatever is overdue.
     fn beat(&mut self, now: Now) {
-        let cx = &mut self.cx;
-        let serving = self.phase == Phase::Serving;
-        let open = self.epochs.values().filter(|_| serving);
-        let lanes: Vec<_> = open.filter_map(|open| Some((open.epoch, open.heights()?))).collect();
+        self.compare_clocks(now);
+        let (cx, shared) = (&mut self.cx, &mut self.shared);
+        shared.peers.tick(cx, shared.queue.backlog_ms(cx));
+        self.recovery.ask(cx, shared.peers.heard(cx));
+        self.witness.write_moved(cx);
+
+        let mut holdings = Vec::new();
+        for open in self.epochs.values_mut().filter(|_| self.phase == Phase::Serving) {
+            open.tick(cx, shared);
+            holdings.extend(open.holdings(cx));
+        }
         for peer in cx.peers().iter() {
             let heartbeat = Heartbeat {
                 phase: self.phase,
                 next_epoch: self.ledger.next_epoch(),
-                lanes: lanes.clone(),
-                unix_ms: now.unix_ms,
-                your_lead_ms: self.peers.lead_ms(cx, peer),
+                ping: shared.peers.ping(cx, now, peer),
+                holdings: holdings.iter().map(|by_peer| by_peer[peer.index()].clone()).collect(),
             };
             cx.send(peer, Message::Heartbeat(Box::new(heartbeat)));
-        }
-        self.peers.tick(cx);
-        cx.round_trip_ms = cx.round_trip_ms.min(cx.patience_ms()) * 9 / 10;
-        self.recovery.ask(cx, self.peers.heard(cx));
-        self.witness.write_moved(cx);
-
-        let (reachable, checking) = (self.peers.reachable(cx), self.inbox.pending());
-        for open in self.epochs.values_mut().filter(|_| serving) {
-            open.pull_overdue(cx, &self.dossier, reachable, checking);
-            open.chase_tip(cx);
         }
     }
 
@@ -317,7 +335,7 @@ impl Validator {
             self.recovery.bind(cx, &self.ledger);
         }
 
-        let Outbox { writes, messages, replies, serves, jobs, events, wake_at } =
+        let Effects { writes, messages, replies, serves, jobs, events, wake_at, .. } =
             std::mem::take(&mut cx.out);
         let mut packets = BTreeMap::<(Channel, ValidatorId), Vec<Message>>::new();
         for (to, message) in messages {
@@ -331,8 +349,10 @@ impl Validator {
             channel,
             packet: Packet { position, messages },
         };
-        let output =
-            Output { packets: packets.into_iter().map(address).collect(), replies, serves };
+        let muted =
+            cx.peers().iter().filter(|peer| self.shared.peers.is_muted(cx, *peer)).collect();
+        let packets = packets.into_iter().map(address).collect();
+        let output = Output { packets, replies, serves, muted };
         let wake_at = wake_at.expect("a heartbeat is always to come");
         Step { jobs, events, wake_at, unsynced: Unsynced::new(writes, output) }
     }
@@ -343,12 +363,13 @@ impl Machine for Validator {
         self.set_time(now);
         match input {
             Input::Packet(from, packet) if self.cx.peers().contains(from) => {
-                self.on_packet(now, from, packet)
+                self.on_packet(from, packet)
             }
+            Input::Malformed(from) => self.cx.blame(from, Fault::Malformed),
             Input::Packet(..) => {}
             Input::Connected(peer) => {
                 self.recovery.ask(&mut self.cx, ValidatorSet::of(peer));
-                self.repeat(ValidatorSet::of(peer));
+                self.repeat_to(peer);
             }
             Input::Submit(request) => {
                 let refusal = self.refusal();
@@ -356,60 +377,68 @@ impl Machine for Validator {
             }
             Input::Done(done) => self.on_done(done.0),
         }
+        self.mute_blamed();
     }
 
     fn step(&mut self, now: Now) -> Step {
         self.set_time(now);
-        let phase = self.recovery.phase(&self.ledger);
+        if !self.clock.is_set() {
+            self.compare_clocks(now);
+        }
+        let phase = self.current_phase();
         let changed = std::mem::replace(&mut self.phase, phase) != phase;
         if changed {
             self.cx.report(Event::Phase(phase));
+            self.cx.peers().iter().for_each(|peer| self.forget_queued(peer));
             self.repeat(self.cx.peers());
         }
         if let Some(refusal) = self.refusal() {
-            self.desk.refuse_all(&mut self.cx, &mut self.epochs, refusal);
+            self.desk.refuse_all(&mut self.cx, refusal);
+        }
+        // This may set the clock, and all that follows must ask for its wake-ups by the new time.
+        let period_ms = self.cx.tuning.heartbeat_ms;
+        if self.heartbeat.beats(&mut self.cx, period_ms) || changed {
+            self.beat(now);
         }
         if phase == Phase::Serving {
             self.serve();
         }
         if self.recovery.has_started() {
-            let ahead = self.peers.past(&self.cx, self.ledger.next_epoch());
+            let (cx, peers) = (&mut self.cx, &mut self.shared.peers);
             let voting = phase == Phase::Serving
-                && self.peers.past(&self.cx, self.ledger.first_open().next()).is_empty();
-            self.catch_up.advance(&mut self.cx, &self.ledger, ahead, voting);
+                && peers.past(cx, self.ledger.first_open().next()).is_empty();
+            self.catch_up.advance(cx, peers, &self.ledger, voting);
         }
-        let period_ms = self.cx.tuning.heartbeat_ms;
-        if self.heartbeat.beats(&mut self.cx, period_ms) || changed {
-            self.beat(now);
-        }
+        self.mute_blamed();
         self.wrap_up()
     }
 
     fn status(&self, now: Now) -> Status {
-        let cx = &self.cx;
-        let clock_correction_ms = self.peers.correction_ms();
+        let (cx, peers) = (&self.cx, &self.shared.peers);
+        let peer_status = |peer| {
+            let mut status = peers.status(cx, peer);
+            self.epochs.values().for_each(|open| open.describe(cx, &mut status));
+            status
+        };
         Status {
             validator: cx.me,
             phase: self.phase,
             quorum: self.has_quorum(),
-            behind: self.peers.past(cx, self.ledger.next_epoch().next()).len()
-                > cx.committee().faults(),
+            behind: peers.past(cx, self.ledger.next_epoch().next()).len() > cx.committee().faults(),
             next_epoch: self.ledger.next_epoch(),
-            clock_epoch: cx
-                .genesis
-                .epoch_at(now.unix_ms.saturating_add_signed(clock_correction_ms)),
-            clock_correction_ms,
+            clock_epoch: cx.genesis.epoch_at(self.clock.unix_ms(now)),
+            clock_correction_ms: self.clock_error_ms,
             open: self.ledger.schedule().open.clone(),
             waiting: self.desk.waiting(),
-            peers: self.peers.statuses(cx),
+            peers: cx.peers().iter().map(peer_status).collect(),
         }
     }
 
     fn holds(&self, claim: &Claim) -> bool {
-        self.epochs.values().any(|open| open.find(claim).is_some())
+        self.epochs.values().any(|open| open.lanes.carries(claim))
     }
 
     fn evidence(&self) -> Vec<Evidence> {
-        self.dossier.all().collect()
+        self.shared.evidence.all().collect()
     }
 }

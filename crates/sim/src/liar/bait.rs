@@ -9,9 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidemark_protocol::Message;
-use tidemark_types::{
-    Claim, Epoch, Hash, ProjectId, Quorum, Submission, ValidatorId, ValidatorSet,
-};
+use tidemark_types::{Claim, Epoch, Hash, ProjectId, Submission, ValidatorId};
 
 use super::kit::{Kit, Letter, Mail};
 
@@ -67,8 +65,7 @@ pub(super) fn answer_with_bad_quorums(kit: &mut Kit, mail: &mut Mail) {
         let next_at = kit.bait.next_answer.entry(letter.peer).or_default();
         let delay_ms = next_at.saturating_sub(kit.now.steady_ms);
         *next_at = kit.now.steady_ms + delay_ms + GAP_MS;
-        let nobody = Quorum { signers: ValidatorSet::EMPTY, signatures: Vec::new() };
-        let message = Message::Quorum(epoch, height, nobody);
+        let message = Message::Quorum(epoch, height, super::noise::no_acks());
         kit.replies.push(Letter { message, delay_ms, ..letter });
     }
 }

@@ -44,7 +44,7 @@ pub(super) fn list_phantoms(kit: &mut Kit, mail: &mut Mail) {
     });
     for letter in mail {
         if let Message::Heartbeat(heartbeat) = &mut letter.message {
-            heartbeat.lanes.iter_mut().for_each(|(_, lanes)| lanes.fill(u32::MAX));
+            heartbeat.holdings.iter_mut().for_each(|holding| holding.valid.fill(Height(u32::MAX)));
         }
     }
 }

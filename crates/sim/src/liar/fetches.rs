@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_protocol::{Message, Tip};
+use tidemark_protocol::{Holding, Message, Push, Tip};
 use tidemark_types::{
     Certificate, Epoch, Hash, Height, Parcel, ParcelHeader, Submission, ValidatorId, ValidatorSet,
 };
@@ -36,7 +36,8 @@ pub(super) fn stall(kit: &mut Kit, mail: &mut Mail) {
 
         let targets = kit.targets(epoch);
         let holder = targets[kit.rank() * targets.len() / kit.accomplices().len()];
-        let message = Message::Parcel(Arc::new(lanes::pack(kit, close, None, Vec::new())));
+        let message =
+            Message::Parcel(Arc::new(lanes::pack(kit, close, None, Vec::new())), Push::default());
         let one_way_ms = kit.one_way_ms.get(&holder).copied().unwrap_or(0);
         let delay_ms = kit.left_ms(epoch).saturating_sub(one_way_ms + 20);
         kit.replies.push(Letter { peer: holder, message, delay_ms });
@@ -45,7 +46,7 @@ pub(super) fn stall(kit: &mut Kit, mail: &mut Mail) {
         let place = ParcelHeader { height: Height(5), previous: Hash([5; 32]), ..close };
         kit.tell(
             kit.honest(),
-            &Message::Parcel(Arc::new(lanes::pack(kit, place, None, Vec::new()))),
+            &Message::Parcel(Arc::new(lanes::pack(kit, place, None, Vec::new())), Push::default()),
         );
     }
 }
@@ -56,10 +57,16 @@ pub(super) fn claim_parcels(kit: &mut Kit, mail: &mut Mail) {
     for letter in mail.iter_mut().filter(|letter| letter.peer == victim) {
         let Message::Heartbeat(heartbeat) = &mut letter.message else { continue };
         let is_ours = |lane| lane % kit.accomplices().len() == kit.rank();
-        let claims = (0..kit.genesis.committee().size()).map(|lane| u32::from(is_ours(lane)));
-        heartbeat.lanes.truncate(1);
+        let claims = (0..kit.genesis.committee().size()).map(|lane| Height(is_ours(lane).into()));
+        heartbeat.holdings.truncate(1);
         let later = kit.schedule.open.iter().skip(1);
-        heartbeat.lanes.extend(later.map(|terms| (terms.epoch, claims.clone().collect())));
+        heartbeat.holdings.extend(later.map(|terms| Holding {
+            epoch: terms.epoch,
+            valid: claims.clone().collect(),
+            held: Height(0),
+            acked: Height(0),
+            paused: false,
+        }));
     }
 }
 
@@ -90,7 +97,7 @@ fn forge_chain(kit: &Kit, (epoch, lane): (Epoch, ValidatorId)) -> Vec<Arc<Parcel
     let count = kit.genesis.limits().parcel_submissions;
     let submissions: Vec<_> = (0..count).zip(kit.overheard.iter().cycle()).map(forge).collect();
     let next = |_| {
-        let shown = Certificate { parcel: place.previous, acks: noise::forged_quorum(kit) };
+        let shown = Certificate { parcel: place.previous, acks: noise::forged_acks(kit) };
         let parcel = lanes::pack(kit, place, Some(shown), submissions.clone());
         place = lanes::after(parcel.header());
         Arc::new(parcel)

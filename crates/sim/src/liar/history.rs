@@ -24,8 +24,9 @@ pub(super) fn misreport_clock(kit: &mut Kit, mail: &mut Mail) {
     for letter in mail {
         if let Message::Heartbeat(heartbeat) = &mut letter.message {
             let error_ms = error_ms(kit, kit.nearest_cutoff());
-            heartbeat.unix_ms = heartbeat.unix_ms.saturating_add_signed(error_ms);
-            heartbeat.your_lead_ms = Some(-error_ms);
+            heartbeat.ping.unix_ms = heartbeat.ping.unix_ms.saturating_add_signed(error_ms);
+            // A round trip of nothing makes the false clock's bounds as tight as can be.
+            heartbeat.ping.echo.iter_mut().for_each(|echo| echo.held_ms = u64::MAX);
         }
     }
 }
@@ -92,7 +93,7 @@ pub(super) type Requests = BTreeMap<ValidatorId, u64>;
 /// A validator that is behind asks again at a steady beat. The liars take those beats in turn, each
 /// with an answer to an earlier request, which lands just before the answers to the new one.
 pub(super) fn note_requests(kit: &mut Kit, mail: &mut Mail) {
-    let beat_ms = 2 * Tuning::default().patience_ms;
+    let beat_ms = 4 * Tuning::default().slack_ms;
     for letter in mail.extract_if(.., |letter| matches!(letter.message, Message::AskBatches(_))) {
         let one_way_ms = kit.one_way_ms.get(&letter.peer).copied().unwrap_or(0);
         let asked_ms = kit.now.unix_ms.saturating_sub(one_way_ms);

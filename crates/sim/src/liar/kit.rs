@@ -254,10 +254,10 @@ impl Kit {
             match &mut letter.message {
                 Message::Recalled(recalled) => recalled.positions = [None, self.position],
                 Message::Heartbeat(heartbeat) => {
-                    let one_way_ms = self.now.unix_ms.saturating_sub(heartbeat.unix_ms);
+                    let one_way_ms = self.now.unix_ms.saturating_sub(heartbeat.ping.unix_ms);
                     self.one_way_ms.insert(letter.peer, one_way_ms.min(self.epoch_ms()));
                 }
-                Message::Parcel(parcel) if honest.contains(letter.peer) => {
+                Message::Parcel(parcel, _) if honest.contains(letter.peer) => {
                     self.overheard.extend(parcel.submissions.first());
                     self.overheard.drain(..self.overheard.len().saturating_sub(OVERHEARD));
                 }

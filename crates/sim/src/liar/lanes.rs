@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_protocol::Message;
+use tidemark_protocol::{Message, Push};
 use tidemark_types::{
-    Certificate, Epoch, Hash, Height, Parcel, ParcelHeader, Quorum, Submission, ValidatorId,
-    ValidatorSet, merkle,
+    Certificate, Epoch, Hash, Height, Parcel, ParcelHeader, Submission, ValidatorId, ValidatorSet,
+    merkle,
 };
 
 use super::kit::{Kit, Letter, Mail};
@@ -66,7 +66,7 @@ pub(super) fn spoil(kit: &mut Kit, mail: &mut Mail) {
                 run(first, limits.lead_parcels as usize + 1)
             }
             7 => {
-                let acks = Quorum { signers: ValidatorSet::EMPTY, signatures: Vec::new() };
+                let acks = super::noise::no_acks();
                 let shown = Certificate { parcel: header.previous, acks };
                 vec![pack(kit, header, Some(shown), vec![newest])]
             }
@@ -88,7 +88,7 @@ pub(super) fn join_crowds(kit: &mut Kit, mail: &mut Mail) {
 
 fn pack_copies(kit: &mut Kit, mail: &mut Mail, is_time: impl Fn(&Kit, Epoch) -> bool) {
     for letter in mail {
-        if let Message::Parcel(parcel) = &letter.message
+        if let Message::Parcel(parcel, _) = &letter.message
             && kit.honest().contains(letter.peer)
             && !parcel.header().closes
             && is_time(kit, parcel.header().epoch)
@@ -101,7 +101,7 @@ fn pack_copies(kit: &mut Kit, mail: &mut Mail, is_time: impl Fn(&Kit, Epoch) -> 
 
 pub(super) fn show_few(kit: &mut Kit, mail: &mut Mail) {
     mail.retain(|letter| match &letter.message {
-        Message::Parcel(parcel) => !kit.dupes(parcel.header().epoch).contains(letter.peer),
+        Message::Parcel(parcel, _) => !kit.dupes(parcel.header().epoch).contains(letter.peer),
         Message::Pulled(..) => !kit.honest().contains(letter.peer),
         _ => true,
     });
@@ -112,7 +112,7 @@ pub(super) fn show_few(kit: &mut Kit, mail: &mut Mail) {
 pub(super) fn show_at_the_last_moment(kit: &mut Kit, mail: &mut Mail) {
     mail.retain_mut(|letter| match &letter.message {
         _ if !kit.honest().contains(letter.peer) => true,
-        Message::Parcel(parcel) => {
+        Message::Parcel(parcel, _) => {
             let epoch = parcel.header().epoch;
             let left_ms = kit.left_ms(epoch);
             if left_ms >= kit.epoch_ms() / ENDGAME {
@@ -143,14 +143,14 @@ pub(super) fn dump(kit: &mut Kit, mail: &mut Mail) {
     for letter in std::mem::take(mail) {
         let ending = |epoch| kit.left_ms(epoch) < kit.epoch_ms() / (4 * ENDGAME);
         match &letter.message {
-            Message::Parcel(real) if ending(real.header().epoch) => {
+            Message::Parcel(real, _) if ending(real.header().epoch) => {
                 let mut place = ParcelHeader { closes: false, ..*real.header() };
                 let stock = kit.stock.insert(place.epoch, None).flatten().unwrap_or_default();
                 let victim = kit.victim(place.epoch);
                 for some in stock.chunks(kit.genesis.limits().parcel_submissions as usize) {
                     let parcel = Arc::new(pack(kit, place, None, some.to_vec()));
                     place = after(parcel.header());
-                    mail.push(Letter::new(victim, Message::Parcel(parcel)));
+                    mail.push(Letter::new(victim, Message::Parcel(parcel, Push::default())));
                 }
             }
             Message::Pulled(..) => {}
@@ -176,10 +176,12 @@ fn replace_parcels(
     let mut made = BTreeMap::<Hash, Vec<Arc<Parcel>>>::new();
     for letter in std::mem::take(mail) {
         match &letter.message {
-            Message::Parcel(real) if victims(kit, real.header().epoch).contains(letter.peer) => {
+            Message::Parcel(real, push)
+                if victims(kit, real.header().epoch).contains(letter.peer) =>
+            {
                 let make = || stand_ins(kit, real).into_iter().map(Arc::new).collect();
                 let parcels = made.entry(real.header().hash()).or_insert_with(make);
-                let messages = parcels.iter().cloned().map(Message::Parcel);
+                let messages = parcels.iter().cloned().map(|parcel| Message::Parcel(parcel, *push));
                 mail.extend(messages.map(|message| Letter { message, ..letter }));
             }
             _ => mail.push(letter),

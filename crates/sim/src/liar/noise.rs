@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use tidemark_protocol::subset::{Ballot, Endorsed};
-use tidemark_protocol::{Message, Pull};
-use tidemark_types::{Domain, Epoch, Hash, Height, ParcelHeader, Quorum, Signature, ValidatorSet};
+use tidemark_protocol::{Message, Pull, Push};
+use tidemark_types::{
+    Ack, Acks, Domain, Epoch, Hash, Height, ParcelHeader, Quorum, Signature, ValidatorSet,
+};
 
 use super::kit::{Kit, Letter, Mail};
 use super::{ballots, digests, lanes};
@@ -14,7 +16,7 @@ pub(super) fn spoil_signatures(_: &mut Kit, mail: &mut Mail) {
     let spoil = |signature: &mut Signature| signature.0[40] ^= 1;
     for letter in mail {
         match &mut letter.message {
-            Message::Ack(_, _, signature) => spoil(signature),
+            Message::Ack(_, _, ack) => spoil(&mut ack.signature),
             Message::Quorum(_, _, acks) => acks.signatures.iter_mut().take(1).for_each(spoil),
             Message::Ballot(_, ballot) => ballots::spoil_endorsements(ballot),
             Message::BatchSignatures(signatures) => {
@@ -66,6 +68,15 @@ pub(super) fn forge_endorsements(kit: &mut Kit) {
     }
 }
 
+pub(super) fn no_acks() -> Acks {
+    Acks { signers: ValidatorSet::EMPTY, signatures: Vec::new(), checkers: ValidatorSet::EMPTY }
+}
+
+pub(super) fn forged_acks(kit: &Kit) -> Acks {
+    let Quorum { signers, signatures } = forged_quorum(kit);
+    Acks { signers, signatures, checkers: signers }
+}
+
 /// Well-formed signatures from everyone, which only the arithmetic shows to be false.
 pub(super) fn forged_quorum(kit: &Kit) -> Quorum {
     let signers = kit.genesis.committee().everyone();
@@ -115,14 +126,14 @@ fn volley(kit: &mut Kit) -> Vec<Message> {
     let pull = Pull { epoch: open, lane, tip: None, from: Height(0) };
     let signature = Signature(kit.dice.bytes());
     vec![
-        Message::Parcel(Arc::new(lanes::pack(kit, place, None, Vec::new()))),
+        Message::Parcel(Arc::new(lanes::pack(kit, place, None, Vec::new())), Push::default()),
         Message::Digest(Arc::new(digests::blank(kit, future).sign(&kit.genesis, &kit.key))),
         ballots::far_rounds(kit, last),
         ballots::far_rounds(kit, future),
         Message::BatchSignatures(vec![(hash, signature); 64].into()),
         Message::Pull(Box::new(pull)),
         Message::Pulled(Box::new(pull), Vec::new()),
-        Message::Ack(open, height, signature),
+        Message::Ack(open, height, Ack { valid: true, signature }),
         Message::AskAck(open, Height(0)),
         Message::AskQuorum(open, Height(0)),
         Message::AskDigest(open, hash),

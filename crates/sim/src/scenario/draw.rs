@@ -114,7 +114,7 @@ fn tuning(dice: &mut Dice) -> Tuning {
         fill_ms: dice.pick(&[1, usual.fill_ms, 200]),
         grace_ms: dice.pick(&[0, usual.grace_ms, usual.grace_ms, 400]),
         heartbeat_ms: dice.pick(&[usual.heartbeat_ms, 500, 500]),
-        patience_ms: dice.pick(&[100, usual.patience_ms]),
+        slack_ms: dice.pick(&[50, usual.slack_ms]),
         ..usual
     }
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use tidemark_lab::record::Batch;
 use tidemark_protocol::subset::Round;
 use tidemark_protocol::{Event, Message, Packet, Record, Writes};
-use tidemark_types::{Domain, Epoch, Hash, Height, Schedule, Signature, ValidatorId, ValidatorSet};
+use tidemark_types::{Ack, Epoch, Hash, Height, Schedule, Signature, ValidatorId, ValidatorSet};
 
 use self::ballots::Statement;
 use self::journal::Journal;
@@ -30,8 +30,8 @@ const LAST_LIKELY_ROUND: Round = 50;
 /// Something that a validator says about an epoch, and must never contradict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Word {
-    /// Its signature on a parcel, as the lane's owner or as an acker.
-    Parcel(ValidatorId, Height, Signature),
+    /// Its signature on a parcel, as the lane's owner or as an acker, and whether that says "valid".
+    Parcel(ValidatorId, Height, bool, Signature),
     Digest(Hash),
     Ballot(Statement),
 }
@@ -40,7 +40,9 @@ impl Word {
     /// The same for any two words that contradict each other.
     fn place(self) -> Self {
         match self {
-            Self::Parcel(lane, height, _) => Self::Parcel(lane, height, Signature([0; 64])),
+            Self::Parcel(lane, height, valid, _) => {
+                Self::Parcel(lane, height, valid, Signature([0; 64]))
+            }
             Self::Digest(_) => Self::Digest(Hash::ZERO),
             Self::Ballot(statement) => Self::Ballot(statement.place()),
         }
@@ -148,11 +150,16 @@ impl Watch {
         for message in &packet.messages {
             let mut says = |epoch, word| self.says(id, Journal(disk, epoch), word, log);
             match message {
-                Message::Parcel(parcel) => {
+                Message::Parcel(parcel, _) => {
                     let header = parcel.header();
-                    says(header.epoch, Word::Parcel(id, header.height, parcel.signed.signature));
+                    says(
+                        header.epoch,
+                        Word::Parcel(id, header.height, true, parcel.signed.signature),
+                    );
                 }
-                Message::Ack(epoch, height, ack) => says(*epoch, Word::Parcel(to, *height, *ack)),
+                Message::Ack(epoch, height, ack) => {
+                    says(*epoch, Word::Parcel(to, *height, ack.valid, ack.signature))
+                }
                 Message::Digest(signed) if signed.digest.owner == id => {
                     says(signed.digest.epoch, Word::Digest(signed.digest.hash()));
                     self.quorums.sealed(signed);
@@ -202,14 +209,15 @@ impl Watch {
 
     fn is_backed(&mut self, id: ValidatorId, journal: Journal, word: Word) -> bool {
         match word {
-            Word::Parcel(lane, height, signature) => {
+            Word::Parcel(lane, height, valid, signature) => {
                 let (genesis, key) = (&self.founding.genesis, &self.founding.keys[id.index()]);
                 // Signing is deterministic, which tells the sides of a fork apart.
                 let forked = self.parcels.is_forked(journal.1, lane, height);
-                let is_meant =
-                    |hash: &Hash| !forked || key.sign(genesis, Domain::Ack, hash) == signature;
+                let is_meant = |hash: &Hash| {
+                    !forked || Ack::sign(genesis, key, *hash, valid).signature == signature
+                };
                 let meant = journal.parcels_at(lane, height).find(is_meant);
-                meant.map(|hash| self.quorums.acked(id, hash)).is_some()
+                meant.map(|hash| self.quorums.acked(id, hash, valid)).is_some()
             }
             Word::Digest(hash) => journal.holds_digest(id, hash),
             Word::Ballot(statement) => journal.backs(id, statement),
@@ -218,7 +226,7 @@ impl Watch {
 
     /// Checks what can be checked only against the anchored batches.
     pub fn conclude(&self, batches: &[Batch], log: &mut Log) {
-        self.quorums.check_acks(&self.parcels, self.excused, batches, log);
+        self.quorums.check_acks(&self.founding.genesis, &self.parcels, self.excused, batches, log);
         self.quorums.check_signatures(batches, log);
     }
 }

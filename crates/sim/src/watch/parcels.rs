@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_types::{Epoch, Genesis, Hash, Height, Parcel, SubmitterId, ValidatorId};
+use tidemark_types::{
+    Checks, Epoch, Genesis, Hash, Height, Parcel, SubmitterId, ValidatorId, ValidatorSet,
+};
 
 /// Every parcel that an honest validator has stored.
 #[derive(Default)]
@@ -18,6 +20,21 @@ impl Parcels {
     pub fn chain(&self, end: Hash) -> impl Iterator<Item = &Parcel> {
         let parent = |child: &&Arc<Parcel>| self.by_hash.get(&child.header().previous);
         std::iter::successors(self.by_hash.get(&end), parent).map(AsRef::as_ref)
+    }
+
+    /// The parcels of these lanes that hold a forged submission, or follow one that does.
+    pub fn forged(&self, genesis: &Genesis, lanes: ValidatorSet) -> BTreeSet<Hash> {
+        let mut forged = BTreeSet::new();
+        let places = self.by_place.iter().filter(|((_, lane, _), _)| lanes.contains(*lane));
+        for hash in places.flat_map(|(_, hashes)| hashes) {
+            let (parcel, mut checks) = (&self.by_hash[hash], Checks::new(genesis));
+            let are_known =
+                parcel.submissions.iter().all(|it| it.check(genesis, &mut checks).is_ok());
+            if forged.contains(&parcel.header().previous) || !are_known || !checks.all_pass() {
+                forged.insert(*hash);
+            }
+        }
+        forged
     }
 
     pub fn is_forked(&self, epoch: Epoch, lane: ValidatorId, height: Height) -> bool {

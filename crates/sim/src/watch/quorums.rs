@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tidemark_lab::record::Batch;
 use tidemark_protocol::SignedDigest;
-use tidemark_types::{Claim, Committee, Epoch, Hash, Parcel, ValidatorId, ValidatorSet};
+use tidemark_types::{Claim, Committee, Epoch, Genesis, Hash, Parcel, ValidatorId, ValidatorSet};
 
 use super::parcels::Parcels;
 use crate::log::{Log, Rule};
@@ -14,8 +14,8 @@ use crate::log::{Log, Rule};
 pub(super) struct Quorums {
     committee: Committee,
     liars: ValidatorSet,
-    /// Who acked each parcel.
-    acks: BTreeMap<Hash, ValidatorSet>,
+    /// Who acked each parcel, and who of them said that it is valid.
+    acks: BTreeMap<Hash, (ValidatorSet, ValidatorSet)>,
     digests: BTreeMap<(ValidatorId, Epoch), Arc<SignedDigest>>,
     /// Who signed each batch, and an epoch no earlier than the batch's.
     signatures: BTreeMap<Hash, (ValidatorSet, Epoch)>,
@@ -27,8 +27,12 @@ impl Quorums {
         Self { committee, liars, acks, digests, signatures }
     }
 
-    pub fn acked(&mut self, acker: ValidatorId, parcel: Hash) {
-        self.acks.entry(parcel).or_default().insert(acker);
+    pub fn acked(&mut self, acker: ValidatorId, parcel: Hash, valid: bool) {
+        let (ackers, checkers) = self.acks.entry(parcel).or_default();
+        ackers.insert(acker);
+        if valid {
+            checkers.insert(acker);
+        }
     }
 
     pub fn sealed(&mut self, signed: &Arc<SignedDigest>) {
@@ -45,6 +49,7 @@ impl Quorums {
 
     pub fn check_acks(
         &self,
+        genesis: &Genesis,
         parcels: &Parcels,
         excused: ValidatorSet,
         batches: &[Batch],
@@ -61,9 +66,27 @@ impl Quorums {
             let ancestors = || parcels.chain(tip).map(|it| it.header().previous).collect();
             hash == tip || chains.entry(tip).or_insert_with(ancestors).contains(&hash)
         };
-        for (&hash, &ackers) in &self.acks {
+        let forged = parcels.forged(genesis, excused);
+        for signed in self.digests.values().filter(|it| !excused.contains(it.digest.owner)) {
+            if signed.digest.tips.iter().flatten().any(|tip| forged.contains(&tip.hash)) {
+                log.fail(Rule::ValidParcels, format_args!("{:?} lists a forgery", signed.digest));
+            }
+        }
+        let mut acked_in = BTreeMap::<_, ValidatorSet>::new();
+        for (&hash, &(ackers, checkers)) in &self.acks {
             let Some(parcel) = parcels.chain(hash).next() else { continue };
             let header = parcel.header();
+            let earlier = acked_in.entry((header.epoch, header.lane, header.height)).or_default();
+            if !((*earlier & ackers) - excused).is_empty() {
+                log.fail(Rule::OneVoice, format_args!("{ackers:?} ack a rival, {header:?}"));
+            }
+            *earlier = *earlier | ackers;
+            if forged.contains(&hash) {
+                if !checkers.is_subset(excused) {
+                    log.fail(Rule::ValidParcels, format_args!("{checkers:?} vouch for {header:?}"));
+                }
+                continue;
+            }
             for id in (ackers - excused).iter() {
                 let Some(signed) = self.digests.get(&(id, header.epoch)) else { continue };
                 let tip = signed.digest.tips[header.lane.index()];

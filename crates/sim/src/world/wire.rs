@@ -2,7 +2,7 @@
 
 use borsh::object_length;
 use tidemark_protocol::{Envelope, Input, Message, Packet};
-use tidemark_types::{decode, encode};
+use tidemark_types::{Genesis, encode};
 
 use super::host::Local;
 use super::network::{LARGEST_MESSAGE, Route, Transit};
@@ -19,9 +19,11 @@ impl World<'_> {
         if !self.network.connects(from, to) || !self.network.has_lasted(route, now) {
             return;
         }
+        let genesis = &self.founding.genesis;
+        let fits = |message: &Message| fits(genesis, message);
         if self.liars.contains(from) {
             // A liar can say only what decodes, and takes care to keep its connections.
-            let decodes = |message: &Message| decode::<Message>(&encode(message)).is_ok();
+            let decodes = |message: &Message| Message::decode(genesis, &encode(message)).is_ok();
             packet.messages.retain(|message| fits(message) && decodes(message));
         } else if !packet.messages.iter().all(fits) {
             self.log.fail(Rule::Bounded, format_args!("v{from} sends v{to} too large a message"));
@@ -66,8 +68,12 @@ impl World<'_> {
     }
 }
 
-fn fits(message: &Message) -> bool {
-    matches!(message, Message::Batches(_)) || length(message) <= LARGEST_MESSAGE
+fn fits(genesis: &Genesis, message: &Message) -> bool {
+    // Only the first byte says what kind of message it is, so the rest need not be written.
+    let mut kind = [0];
+    let _ = borsh::to_writer(&mut kind[..], message);
+    let most = Message::most_bytes(genesis, &kind).min(LARGEST_MESSAGE);
+    matches!(message, Message::Batches(_)) || length(message) <= most
 }
 
 /// On a real link each message has a frame of its own, with a copy of the position.

@@ -54,6 +54,14 @@ json! {
         pub name: String,
         /// Whether it has been heard from lately.
         pub reachable: bool,
+        /// Whether it is being ignored, for having sent something that no honest validator sends.
+        pub muted: bool,
+        /// The usual round trip to it, once that has been measured.
+        pub round_trip_ms: Option<u64>,
+        /// How many submissions of this validator's lane it is not known to hold yet.
+        pub backlog: u32,
+        /// Who is sending this validator the peer's lane: the peer itself, unless it has fallen behind.
+        pub lane_source: ValidatorId,
     }
 
     /// One final batch, in brief.

@@ -131,6 +131,11 @@ impl FinalBatch {
         bytes
     }
 
+    /// Reads just the epoch from the compact form, checking nothing.
+    pub fn epoch_of(mut bytes: &[u8]) -> Option<Epoch> {
+        Epoch::deserialize(&mut bytes).ok()
+    }
+
     /// Reads just the signed header and the results from the compact form, checking nothing.
     pub fn outline(mut bytes: &[u8]) -> Result<(SignedHeader, Vec<ProjectResult>), Invalid> {
         BorshDeserialize::deserialize(&mut bytes).map_err(|_| Invalid::Encoding)

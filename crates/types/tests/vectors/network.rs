@@ -58,6 +58,15 @@ pub fn genesis() -> Genesis {
     Genesis::new(charter).unwrap()
 }
 
+/// Acks by `signers`, of whom the `checkers` say "valid". Nothing sees to it that they are enough.
+pub fn acks(genesis: &Genesis, signers: &[u8], checkers: &[u8], parcel: Hash) -> Acks {
+    let set = |ids: &[u8]| ids.iter().copied().map(ValidatorId).collect();
+    let domain = |signer| if checkers.contains(signer) { Domain::Ack } else { Domain::Stored };
+    let signatures =
+        signers.iter().flat_map(|it| sign(genesis, &[*it], domain(it), parcel).signatures);
+    Acks { signers: set(signers), signatures: signatures.collect(), checkers: set(checkers) }
+}
+
 pub fn sign(genesis: &Genesis, signers: &[u8], domain: Domain, hash: Hash) -> Quorum {
     let keys = validators();
     let signers: ValidatorSet = signers.iter().copied().map(ValidatorId).collect();
@@ -85,7 +94,7 @@ impl Network {
             closes: false,
         };
         let parcel =
-            AckedParcel { header, acks: sign(&genesis, &[0, 2, 3], Domain::Ack, header.hash()) };
+            AckedParcel { header, acks: acks(&genesis, &[0, 2, 3], &[0, 2], header.hash()) };
 
         // Project 1 has a majority, in project 2 a conflict spoils one, and from 4 on each has a
         // lone submitter. Both lists fill two pages.

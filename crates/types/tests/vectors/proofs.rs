@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tidemark_types::merkle::Tree;
 use tidemark_types::*;
 
-use crate::network::{Network, claim, sign};
+use crate::network::{Network, acks, claim, sign};
 
 pub fn receipts(network: &Network) -> Vec<Value> {
     let Network { genesis, submissions, parcel, batches } = network;
@@ -20,13 +20,17 @@ pub fn receipts(network: &Network) -> Vec<Value> {
     let placed = |index, path| acked(submissions[2], index, path, parcel.clone());
     let of = |submission| acked(submission, 2, path(2), parcel.clone());
     let under = |header, acks| acked(submissions[2], 2, path(2), AckedParcel { header, acks });
-    let acks = |signers: &[u8], domain| sign(genesis, signers, domain, parcel.header.hash());
+    let hash = parcel.header.hash();
+    let set = |ids: &[u8]| ids.iter().copied().map(ValidatorId).collect();
+    let with = |acks| under(parcel.header, acks);
     let signed = |signers: &[u8], signatures: &[u8]| {
-        let signatures =
-            signatures.iter().flat_map(|&signer| acks(&[signer], Domain::Ack).signatures);
-        let signers = signers.iter().copied().map(ValidatorId).collect();
-        under(parcel.header, Quorum { signers, signatures: signatures.collect() })
+        with(Acks { signers: set(signers), ..acks(genesis, signatures, &[0, 2], hash) })
     };
+    // One of the three signers has said "valid", and these are listed as having said so.
+    let vouched = |checkers: &[u8]| {
+        with(Acks { checkers: set(checkers), ..acks(genesis, &[0, 2, 3], &[2], hash) })
+    };
+    let as_a_batch = sign(genesis, &[0, 2, 3], Domain::Batch, hash).signatures;
     let listed = |claim| Receipt::Listed {
         claim,
         proof: batches[0].prove_entry(&claim).unwrap(),
@@ -40,13 +44,16 @@ pub fn receipts(network: &Network) -> Vec<Value> {
         (true, "listed in a final batch", listed(claim(1, 0, "a"))),
         (false, "a proof of absence", listed(claim(1, 0, "b"))),
         (false, "one ack short", signed(&[0, 2], &[0, 2])),
+        (false, "one checker short", vouched(&[2])),
+        (false, "a checker that only stored", vouched(&[0, 2])),
+        (false, "a checker that did not sign", vouched(&[1, 2])),
         (false, "more signers than signatures", signed(&[0, 2, 3], &[0, 2])),
         (false, "one ack twice", signed(&[0, 2, 3], &[0, 2, 2])),
         (false, "a signer outside the genesis", signed(&[0, 2, 4], &[0, 2, 3])),
         (
             false,
             "signatures of another domain",
-            under(parcel.header, acks(&[0, 2, 3], Domain::Batch)),
+            with(Acks { signatures: as_a_batch, ..parcel.acks.clone() }),
         ),
         (
             false,

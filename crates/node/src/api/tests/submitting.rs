@@ -43,8 +43,9 @@ impl Fixture {
             shown: None,
             closes: false,
         };
-        let parcel =
-            Arc::new(AckedParcel { header, acks: self.quorum(Domain::Ack, header.hash()) });
+        let Quorum { signers, signatures } = self.quorum(Domain::Ack, header.hash());
+        let acks = tidemark_types::Acks { signers, signatures, checkers: signers };
+        let parcel = Arc::new(AckedParcel { header, acks });
         let receipt = |(submission, index)| {
             let path = tree.path(index as usize);
             Ok(Receipt::Acked { submission, index, path, parcel: parcel.clone() })

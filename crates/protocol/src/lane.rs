@@ -1,34 +1,38 @@
-//! Lanes: each submission crosses to each validator once.
+//! One lane of one epoch: the parcels that are held of it, and the rules that read their ancestors.
 //!
-//! A validator packs the submissions that it is given into a chain of parcels, its lane, and pushes
-//! each parcel to every peer. Nobody forwards. A parcel passes through the [`inbox`], where its
-//! signatures are checked, and then joins a [`Lane`], where the rules that read its ancestors are
-//! applied. Whoever misses one gets it by [`repair`].
+//! A validator packs the submissions that it is given into a chain of parcels, its lane. A peer
+//! [checks](crate::check) that each parcel is authentic, and then adds it here. A parcel is *valid*
+//! if neither it nor any before it holds a forged submission. A validator knows that either from
+//! checking the signatures itself, or from a certificate for a later parcel, since one of the f + 1
+//! who vouch in a certificate is honest.
 //!
-//! Validity reads only the genesis, the epoch's terms and the lane's earlier parcels. So it is the
-//! same everywhere, and an honest validator never refuses an honest parcel.
+//! The rules read only the genesis, the epoch's terms and the lane's earlier parcels. So they give
+//! the same answer everywhere, and an honest validator never refuses an honest parcel.
 
-pub mod inbox;
-pub mod progress;
-pub mod repair;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
 use foldhash::HashMap;
-use tidemark_types::{Evidence, Hash, Height, Limits, SubmitterId};
+use tidemark_types::{Evidence, Hash, Height, Limits, Parcel, SubmitterId};
 
-use self::inbox::Verified;
-use crate::Tip;
+use crate::check::Authentic;
+use crate::digest::Tip;
+use crate::message::Pull;
 
-/// The valid parcels that are held of one lane in one epoch.
 pub(crate) struct Lane {
     limits: Limits,
     barred: bool,
     held: BTreeMap<Hash, Link>,
     /// The one chain that this validator acks and lists: the first parcel that it got at each height.
     chain: Vec<Hash>,
+    /// How many of the chain's parcels are known to be valid.
+    valid: u32,
+    /// The first of the chain's parcels that was found to hold a forged submission.
+    forged: Option<Height>,
     /// Submissions by submitter, up to the end of the chain.
     usage: Usage,
     /// The same for the fork that last grew, so that a long fork is not counted afresh at each parcel.
@@ -38,7 +42,11 @@ pub(crate) struct Lane {
 type Usage = HashMap<SubmitterId, u32>;
 
 struct Link {
-    parcel: Verified,
+    parcel: Authentic,
+    /// Whether its own submissions have been checked here.
+    checked: bool,
+    /// It is valid once this many of the chain's parcels are. A parcel off the chain is always checked.
+    rests_on: u32,
     /// The chain up to and including this parcel.
     total: Extent,
     /// The chain up to the last parcel whose quorum of acks has been shown.
@@ -81,6 +89,8 @@ impl Lane {
             barred,
             held: BTreeMap::new(),
             chain: Vec::new(),
+            valid: 0,
+            forged: None,
             usage: Usage::default(),
             fork_usage: None,
         }
@@ -91,9 +101,34 @@ impl Lane {
         Height(self.chain.len() as u32)
     }
 
-    /// The end of the chain.
-    pub fn tip(&self) -> Option<Tip> {
-        self.end().map(|link| Tip { height: link.parcel.header().height, hash: link.parcel.hash() })
+    /// The height of the first parcel of the chain that is not known to be valid.
+    pub fn valid_height(&self) -> Height {
+        Height(self.valid)
+    }
+
+    /// The height of the first parcel of the chain that no certificate shown in it covers.
+    pub fn certified_height(&self) -> Height {
+        Height(self.end().map_or(0, |link| link.shown.parcels))
+    }
+
+    /// The heights of the chain's parcels that may yet turn out to be valid.
+    pub fn undecided(&self) -> Range<u32> {
+        self.valid..self.forged.unwrap_or(self.next_height()).0
+    }
+
+    /// The last parcel of the chain below a height.
+    pub fn tip_below(&self, height: Height) -> Option<Tip> {
+        let height = Height(height.0.checked_sub(1)?);
+        Some(Tip { height, hash: *self.chain.get(height.index())? })
+    }
+
+    /// How many submissions the chain has from one height up to another.
+    pub fn submissions_between(&self, from: Height, to: Height) -> u32 {
+        let below = |height: Height| {
+            let tip = self.tip_below(height.min(self.next_height()));
+            tip.map_or(0, |tip| self.held[&tip.hash].total.submissions)
+        };
+        below(to).saturating_sub(below(from))
     }
 
     /// What the chain's next parcel must name as the one before it.
@@ -109,23 +144,56 @@ impl Lane {
         self.held.contains_key(hash)
     }
 
-    /// Whether this parcel and all before it are held.
+    /// Whether this parcel and all before it are held, and known to be valid.
     pub fn holds(&self, tip: Tip) -> bool {
-        self.held.get(&tip.hash).is_some_and(|link| link.parcel.header().height == tip.height)
+        self.held.get(&tip.hash).is_some_and(|link| {
+            link.parcel.header().height == tip.height && link.rests_on <= self.valid
+        })
+    }
+
+    /// The chain's parcel at a height, if its submissions have yet to be checked.
+    pub fn unchecked_at(&self, height: Height) -> Option<&Authentic> {
+        let link = &self.held[self.chain.get(height.index())?];
+        (!link.checked).then_some(&link.parcel)
+    }
+
+    /// Notes whether the submissions of the chain's parcel at a height are all genuine.
+    pub fn judge(&mut self, height: Height, genuine: bool) {
+        if genuine {
+            self.held.entry(self.chain[height.index()]).and_modify(|link| link.checked = true);
+            self.extend_valid();
+        } else {
+            self.forged = Some(self.forged.map_or(height, |earlier| earlier.min(height)));
+        }
+    }
+
+    /// The answer to a peer's pull. Only what is valid is passed on, so a forgery is its sender's fault.
+    pub fn answer(&self, pull: &Pull) -> Vec<Arc<Parcel>> {
+        let tip = pull.tip.or(self.tip_below(self.valid_height())).filter(|tip| self.holds(*tip));
+        let ancestry = tip.into_iter().flat_map(|tip| self.ancestry(tip.hash));
+        let mut stretch: Vec<_> =
+            ancestry.take_while(|parcel| parcel.header().height >= pull.from).collect();
+        let mut answer = Vec::new();
+        while !Pull::is_full(&answer)
+            && let Some(parcel) = stretch.pop()
+        {
+            answer.push(parcel.shared());
+        }
+        answer
     }
 
     /// The chain's parcel at a height.
-    pub fn at(&self, height: Height) -> Option<&Verified> {
+    pub fn at(&self, height: Height) -> Option<&Authentic> {
         self.chain.get(height.index()).map(|hash| &self.held[hash].parcel)
     }
 
     /// A held parcel and those before it, last first.
-    pub fn ancestry(&self, hash: Hash) -> impl Iterator<Item = &Verified> {
+    pub fn ancestry(&self, hash: Hash) -> impl Iterator<Item = &Authentic> {
         let parcel = |hash: &Hash| self.held.get(hash).map(|link| &link.parcel);
         std::iter::successors(parcel(&hash), move |child| parcel(&child.header().previous))
     }
 
-    pub fn fit(&self, parcel: &Verified) -> Fit {
+    pub fn fit(&self, parcel: &Authentic) -> Fit {
         let previous = parcel.header().previous;
         if self.has(&parcel.hash()) {
             Fit::Held
@@ -139,13 +207,14 @@ impl Lane {
     }
 
     /// The evidence that a parcel makes together with the chain, if any.
-    pub fn contradiction(&self, parcel: &Verified) -> Option<Evidence> {
+    pub fn contradiction(&self, parcel: &Authentic) -> Option<Evidence> {
         let ours = self.at(parcel.header().height).filter(|ours| ours.hash() != parcel.hash())?;
         Some(Evidence { first: ours.signed, second: parcel.signed })
     }
 
-    /// Holds a parcel that [extends or forks](Fit) the lane, if it keeps the rules.
-    pub fn add(&mut self, parcel: Verified) -> Result<(), Breach> {
+    /// Holds a parcel that [extends or forks](Fit) the lane, if it keeps the rules. The caller says
+    /// whether its submissions have been `checked`, as those of a fork must have been.
+    pub fn add(&mut self, parcel: Authentic, checked: bool) -> Result<(), Breach> {
         let header = *parcel.header();
         let parent = self.held.get(&header.previous);
         let before = parent.map_or_else(Extent::default, |link| link.total);
@@ -164,10 +233,12 @@ impl Lane {
         }
 
         let hash = parcel.hash();
+        let mut rests_on = parent.map_or(0, |link| link.rests_on);
         let quota = self.limits.submitter_quota;
         if header.previous == self.previous() {
             charge(&mut self.usage, &parcel, quota)?;
             self.chain.push(hash);
+            rests_on += 1;
         } else {
             let cached = self.fork_usage.take().filter(|(end, _)| *end == header.previous);
             let mut usage =
@@ -177,7 +248,9 @@ impl Lane {
         }
         let total =
             Extent { parcels: before.parcels + 1, submissions: before.submissions + header.count };
-        self.held.insert(hash, Link { parcel, total, shown });
+        let checked = checked || header.count == 0;
+        self.held.insert(hash, Link { parcel, checked, rests_on, total, shown });
+        self.extend_valid();
         Ok(())
     }
 
@@ -194,9 +267,8 @@ impl Lane {
         self.room(self.chain.last().copied()) == 0
     }
 
-    /// Whether half of the lead is used. Showing acks costs every peer a quorum of signature
-    /// checks, so the packer puts it off until then.
-    pub fn should_show(&self) -> bool {
+    /// Whether half of the lead is used, so that the packer should show a newer certificate.
+    pub fn is_short_of_lead(&self) -> bool {
         self.end().is_some_and(|Link { total, shown, .. }| {
             total.parcels - shown.parcels >= self.limits.lead_parcels.div_ceil(2)
                 || total.submissions - shown.submissions >= self.limits.lead_submissions.div_ceil(2)
@@ -206,6 +278,13 @@ impl Lane {
     /// How many more of a submitter's submissions the chain may carry.
     pub fn quota_left(&self, submitter: SubmitterId) -> u32 {
         self.limits.submitter_quota - self.usage.get(&submitter).copied().unwrap_or(0)
+    }
+
+    fn extend_valid(&mut self) {
+        self.valid = self.valid.max(self.certified_height().0);
+        while self.chain.get(self.valid as usize).is_some_and(|hash| self.held[hash].checked) {
+            self.valid += 1;
+        }
     }
 
     fn end(&self) -> Option<&Link> {
@@ -247,7 +326,7 @@ impl Lane {
 }
 
 /// Counts a parcel against its submitters, or leaves the counts as they were.
-fn charge(usage: &mut Usage, parcel: &Verified, quota: u32) -> Result<(), Breach> {
+fn charge(usage: &mut Usage, parcel: &Authentic, quota: u32) -> Result<(), Breach> {
     let submitters = || parcel.submissions.iter().map(|submission| submission.claim.submitter);
     let mut over = false;
     for submitter in submitters() {

@@ -1,0 +1,112 @@
+//! The acks that we give, and the promise that they make.
+//!
+//! An ack says: this parcel and those before it are on my disk, and unless they hold a forgery, my
+//! digest will list them. So only one chain of each lane is acked. The digest is not sealed until
+//! every acked parcel is known to be valid or forged, and after that only what it lists is acked.
+
+use std::sync::Arc;
+
+use tidemark_types::{Ack, Epoch, Height, ValidatorId};
+
+use super::lanes::Lanes;
+use crate::context::Context;
+use crate::digest::SignedDigest;
+use crate::lane::Lane;
+use crate::message::Message;
+
+pub(super) struct Acker {
+    epoch: Epoch,
+    stage: Stage,
+    /// By lane.
+    given: Vec<Given>,
+}
+
+enum Stage {
+    Open,
+    /// The digest is due, so nothing more is acked that it would have to wait for.
+    Sealing,
+    Sealed(Arc<SignedDigest>),
+}
+
+/// How far one lane has been acked in any way, and how far as valid.
+#[derive(Clone, Copy, Default)]
+struct Given {
+    any: Height,
+    valid: Height,
+}
+
+impl Acker {
+    pub fn new(cx: &Context, epoch: Epoch) -> Self {
+        Self { epoch, stage: Stage::Open, given: vec![Given::default(); cx.committee().size()] }
+    }
+
+    /// After a restart, any parcel on the disk may have been acked.
+    pub fn restore(&mut self, owner: ValidatorId, lane: &Lane) {
+        self.given[owner.index()].any = lane.next_height();
+    }
+
+    /// Acks whatever of a lane has not been acked, or can now be acked as valid.
+    pub fn ack_news(&mut self, cx: &mut Context, owner: ValidatorId, lane: &Lane) {
+        let (given, limit) = (self.given[owner.index()], self.limit(owner, lane));
+        // A parcel under a certificate seldom needs our ack, and its owner will ask if it does.
+        let valid = given.valid.max(lane.certified_height()).0..limit.valid.0;
+        let stored = given.any.max(limit.valid).0..limit.any.0;
+        valid.chain(stored).for_each(|height| self.ack(cx, owner, lane, Height(height)));
+        self.given[owner.index()] = Given { any: given.any.max(limit.any), valid: limit.valid };
+    }
+
+    /// Acks one parcel, as strongly as we can.
+    pub fn ack(&self, cx: &mut Context, owner: ValidatorId, lane: &Lane, height: Height) {
+        let limit = self.limit(owner, lane);
+        if let Some(parcel) =
+            lane.at(height).filter(|it| height < limit.any && it.header().count > 0)
+        {
+            let ack = Ack::sign(&cx.genesis, &cx.key, parcel.hash(), height < limit.valid);
+            cx.send(owner, Message::Ack(self.epoch, height, ack));
+        }
+    }
+
+    /// How far a lane has been acked, and would be again.
+    pub fn acked(&self, owner: ValidatorId, lane: &Lane) -> Height {
+        self.given[owner.index()].any.min(self.limit(owner, lane).any)
+    }
+
+    /// Stops acking unchecked parcels, and says whether all that were acked have been judged.
+    pub fn prepare_to_seal(&mut self, cx: &Context, lanes: &Lanes) -> bool {
+        self.stage = Stage::Sealing;
+        cx.peers().iter().all(|owner| {
+            let undecided = lanes[owner].undecided();
+            undecided.is_empty() || undecided.start >= self.given[owner.index()].any.0
+        })
+    }
+
+    /// Whether the digest is due, or sealed.
+    pub fn is_sealing(&self) -> bool {
+        !matches!(self.stage, Stage::Open)
+    }
+
+    pub fn seal(&mut self, digest: Arc<SignedDigest>) {
+        self.stage = Stage::Sealed(digest);
+    }
+
+    /// Our own digest, once it is sealed.
+    pub fn sealed(&self) -> Option<&Arc<SignedDigest>> {
+        match &self.stage {
+            Stage::Sealed(digest) => Some(digest),
+            Stage::Open | Stage::Sealing => None,
+        }
+    }
+
+    /// How far a lane may be acked now.
+    fn limit(&self, owner: ValidatorId, lane: &Lane) -> Given {
+        let valid = lane.valid_height();
+        match &self.stage {
+            Stage::Open => Given { any: Height(lane.undecided().end).max(valid), valid },
+            Stage::Sealing => Given { any: valid, valid },
+            Stage::Sealed(signed) => {
+                let listed = signed.digest.height(owner);
+                Given { any: listed, valid: listed }
+            }
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! The acks that we gather. A quorum of them for one parcel, f + 1 saying "valid", is its
+//! *certificate*, and makes a receipt for each submission in it.
+//!
+//! The ackers and the owners of the agreed digests are both quorums, so they share an honest
+//! validator. One of the f + 1 is honest too, so the parcel holds no forgery, and that validator's
+//! digest lists it. The batch is the union of the agreed digests, so it has the submission.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidemark_types::merkle::Tree;
+use tidemark_types::{
+    Ack, AckedParcel, Acks, Certificate, Checks, Epoch, Height, Receipt, ValidatorId, ValidatorSet,
+};
+
+use crate::check::Authentic;
+use crate::context::Context;
+use crate::event::{Fault, Mark};
+use crate::lane::Lane;
+use crate::message::{Holding, Message};
+use crate::peers::Peers;
+
+/// How many more validators are asked to check a parcel than must.
+const SPARE_CHECKERS: usize = 2;
+
+pub(super) struct Certifier {
+    epoch: Epoch,
+    /// The peers that are asked to check our parcels.
+    checkers: ValidatorSet,
+    /// Parcels of our own lane that lack a certificate.
+    gathering: BTreeMap<Height, Gathering>,
+    /// Other lanes' parcels, whose owners have been asked for their certificates.
+    borrowing: BTreeSet<(ValidatorId, Height)>,
+    certified: BTreeMap<(ValidatorId, Height), Certified>,
+}
+
+struct Gathering {
+    /// They are checked only once there are enough, as one batch.
+    acks: BTreeMap<ValidatorId, Ack>,
+    /// Peers that hold a copy for a client of their own.
+    askers: ValidatorSet,
+    since: u64,
+    /// Whether everyone has been asked to check it.
+    widened: bool,
+}
+
+/// A parcel with its certificate.
+pub(crate) struct Certified {
+    parcel: Authentic,
+    acked: Arc<AckedParcel>,
+    tree: Tree,
+}
+
+impl Certified {
+    /// The receipt for the submission at one place in the parcel.
+    pub fn receipt(&self, index: u32) -> Receipt {
+        Receipt::Acked {
+            submission: self.parcel.submissions[index as usize],
+            index,
+            path: self.tree.path(index as usize),
+            parcel: self.acked.clone(),
+        }
+    }
+}
+
+impl Certifier {
+    pub fn new(epoch: Epoch) -> Self {
+        let (checkers, gathering, borrowing, certified) = Default::default();
+        Self { epoch, checkers, gathering, borrowing, certified }
+    }
+
+    pub fn certified(&self, lane: ValidatorId, height: Height) -> Option<&Certified> {
+        self.certified.get(&(lane, height))
+    }
+
+    /// The certificate of the highest parcel of our lane that has one, and that parcel's height.
+    pub fn latest(&self, me: ValidatorId) -> Option<(Height, Certificate)> {
+        let (_, Certified { parcel, acked, .. }) =
+            self.certified.range((me, Height(0))..=(me, Height(u32::MAX))).next_back()?;
+        let certificate = Certificate { parcel: parcel.hash(), acks: acked.acks.clone() };
+        Some((parcel.header().height, certificate))
+    }
+
+    pub fn checkers(&self) -> ValidatorSet {
+        self.checkers
+    }
+
+    /// Chooses the checkers, unless those already chosen are still fit for it.
+    ///
+    /// They are among the nearest quorum, so a receipt need not wait for them. Within that, each
+    /// lane starts somewhere else in each epoch, which spreads the work.
+    pub fn choose_checkers(&mut self, cx: &Context, peers: &Peers) {
+        let (committee, fit) = (cx.committee(), peers.reachable(cx) - peers.suspects());
+        let wanted = committee.faults() + SPARE_CHECKERS;
+        let is_sound = self.checkers.len() >= wanted && self.checkers.is_subset(fit);
+        if is_sound || self.checkers == cx.peers() {
+            return;
+        }
+        let mut nearest = Vec::from(fit);
+        nearest.sort_by_key(|peer| peers.round_trip_ms(*peer));
+        nearest.truncate(wanted.max(committee.quorum() - 1));
+        let size = committee.size() as u64;
+        let start = ValidatorId(((self.epoch.0 % size + u64::from(cx.me.0)) % size) as u8);
+        nearest.sort_by_key(|peer| (!self.checkers.contains(*peer), *peer <= start, *peer));
+        self.checkers = match nearest.get(..wanted) {
+            Some(chosen) => chosen.iter().copied().collect(),
+            None => cx.peers(),
+        };
+    }
+
+    /// Starts on a certificate for a parcel of any lane's chain, unless that has been done.
+    pub fn seek(&mut self, cx: &mut Context, parcel: &Authentic) {
+        let (lane, height) = (parcel.header().lane, parcel.header().height);
+        if parcel.header().count == 0 || self.certified.contains_key(&(lane, height)) {
+            return;
+        }
+        if lane == cx.me {
+            let ours = Ack { valid: true, signature: parcel.signed.signature };
+            self.gathering.entry(height).or_insert_with(|| Gathering {
+                acks: BTreeMap::from([(lane, ours)]),
+                askers: ValidatorSet::EMPTY,
+                since: cx.now,
+                widened: false,
+            });
+        } else if self.borrowing.insert((lane, height)) {
+            cx.send(lane, Message::AskQuorum(self.epoch, height));
+        }
+    }
+
+    /// Counts an ack for one of our own parcels.
+    pub fn on_ack(&mut self, cx: &mut Context, from: ValidatorId, parcel: &Authentic, ack: Ack) {
+        let height = parcel.header().height;
+        let Some(Gathering { acks, askers, .. }) = self.gathering.get_mut(&height) else { return };
+        if acks.get(&from).is_some_and(|earlier| earlier.valid || !ack.valid) {
+            return;
+        }
+        acks.insert(from, ack);
+        while let Some(quorum) = Acks::gather(&cx.genesis, acks) {
+            let mut checks = Checks::new(&cx.genesis);
+            quorum.check(&cx.genesis, parcel.hash(), &mut checks).expect("there are enough");
+            let verdicts = quorum.signers.iter().zip(checks.verdicts());
+            let forgers: ValidatorSet = verdicts.filter(|it| !it.1).map(|it| it.0).collect();
+            if forgers.is_empty() {
+                cx.multicast(*askers, Message::Quorum(self.epoch, height, quorum.clone()));
+                self.gathering.remove(&height);
+                return self.certify(parcel, quorum);
+            }
+            acks.retain(|signer, _| !forgers.contains(*signer));
+            forgers.iter().for_each(|forger| cx.blame(forger, Fault::BadAck));
+        }
+    }
+
+    /// Drops a muted peer's acks, so that they can spoil no further check.
+    pub fn forget_acks(&mut self, peer: ValidatorId) {
+        self.gathering.values_mut().for_each(|gathering| _ = gathering.acks.remove(&peer));
+    }
+
+    /// Asks again for the acks that a peer says it has sent, and that have not come.
+    pub fn on_holding(&self, cx: &mut Context, from: ValidatorId, holding: &Holding) {
+        let valid = holding.valid.get(cx.me.index()).copied().unwrap_or_default();
+        for (&height, gathering) in self.gathering.range(..holding.acked) {
+            let is_outdated = |ack: &Ack| gathering.widened && !ack.valid && height < valid;
+            if gathering.acks.get(&from).is_none_or(is_outdated) {
+                cx.send(from, Message::AskAck(self.epoch, height));
+            }
+        }
+    }
+
+    /// If a parcel is slow for want of checkers alone, asks everyone to check: that parcel, and all
+    /// the rest of this epoch's.
+    pub fn replace_slow_checkers(&mut self, cx: &mut Context, peers: &mut Peers) {
+        for (&height, Gathering { acks, since, widened, .. }) in &mut self.gathering {
+            let everyone = self.checkers == cx.peers();
+            if *widened
+                || acks.len() < cx.committee().quorum()
+                || !cx.due(*since + peers.patience_ms(cx))
+            {
+                continue;
+            }
+            let vouchers =
+                acks.iter().filter(|(_, ack)| ack.valid).map(|(peer, _)| *peer).collect();
+            if !everyone {
+                cx.mark(Mark::CheckersFailed);
+                (self.checkers - vouchers).iter().for_each(|peer| peers.suspect(cx, peer));
+            }
+            (self.checkers, *widened) = (cx.peers(), true);
+            cx.multicast(cx.peers() - vouchers, Message::AskAck(self.epoch, height));
+        }
+    }
+
+    pub fn on_ask_quorum(&mut self, cx: &mut Context, from: ValidatorId, parcel: &Authentic) {
+        let height = parcel.header().height;
+        self.seek(cx, parcel);
+        if let Some(Certified { acked, .. }) = self.certified(cx.me, height) {
+            cx.send(from, Message::Quorum(self.epoch, height, acked.acks.clone()));
+        } else if let Some(gathering) = self.gathering.get_mut(&height) {
+            gathering.askers.insert(from);
+        }
+    }
+
+    /// Takes the certificate that a lane's owner was asked for.
+    pub fn on_quorum(
+        &mut self,
+        cx: &mut Context,
+        (owner, lane): (ValidatorId, &Lane),
+        height: Height,
+        acks: Acks,
+    ) {
+        if let Some(parcel) = lane.at(height).filter(|_| self.borrowing.remove(&(owner, height))) {
+            match acks.verify(&cx.genesis, parcel.hash()) {
+                Ok(()) => self.certify(parcel, acks),
+                Err(_) => cx.blame(owner, Fault::BadAck),
+            }
+        }
+    }
+
+    fn certify(&mut self, parcel: &Authentic, acks: Acks) {
+        let header = *parcel.header();
+        let acked = Arc::new(AckedParcel { header, acks });
+        let certified = Certified { parcel: parcel.clone(), acked, tree: parcel.tree() };
+        self.certified.insert((header.lane, header.height), certified);
+    }
+}

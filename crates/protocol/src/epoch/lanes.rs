@@ -1,0 +1,175 @@
+//! Every lane of one epoch, and an index of the submissions in them.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use foldhash::HashMap;
+use tidemark_types::{
+    Claim, Hash, Height, Parcel, ParcelHeader, Submission, SubmitterId, Terms, ValidatorId,
+    ValidatorSet,
+};
+
+use crate::check::{Authentic, Unchecked};
+use crate::context::Context;
+use crate::evidence::EvidencePool;
+use crate::lane::{Breach, Fit, Lane};
+use crate::record::Record;
+
+/// Where a submission is, in an epoch's chains.
+#[derive(Clone, Copy)]
+pub(crate) struct Place {
+    pub lane: ValidatorId,
+    pub height: Height,
+    pub index: u32,
+}
+
+pub(crate) struct Lanes {
+    lanes: Vec<Lane>,
+    /// The lanes whose chain is held up to its closing parcel.
+    closed: ValidatorSet,
+    /// By a fingerprint of the claim. A collision costs no more than a second packing.
+    places: HashMap<u64, Place>,
+    /// Submitters of whom one submission has just turned up in two lanes.
+    overlaps: Vec<(SubmitterId, ValidatorSet)>,
+}
+
+impl std::ops::Index<ValidatorId> for Lanes {
+    type Output = Lane;
+
+    fn index(&self, lane: ValidatorId) -> &Lane {
+        &self.lanes[lane.index()]
+    }
+}
+
+impl Lanes {
+    pub fn new(cx: &Context, terms: Terms) -> Self {
+        let lane = |owner| Lane::new(cx.limits(), terms.barred.contains(owner));
+        Self {
+            lanes: cx.committee().members().map(lane).collect(),
+            closed: ValidatorSet::EMPTY,
+            places: HashMap::default(),
+            overlaps: Vec::new(),
+        }
+    }
+
+    pub fn closed(&self) -> ValidatorSet {
+        self.closed
+    }
+
+    /// How a parcel stands to its lane. If it proves a fork, the evidence is filed.
+    pub fn examine(
+        &self,
+        cx: &mut Context,
+        evidence: &mut EvidencePool,
+        parcel: &Authentic,
+    ) -> Fit {
+        let lane = &self[parcel.header().lane];
+        if let Some(fork) = lane.contradiction(parcel) {
+            evidence.file(cx, fork);
+        }
+        lane.fit(parcel)
+    }
+
+    /// Adds a parcel to its lane and to the journal, if it keeps the lane's rules.
+    pub fn hold(
+        &mut self,
+        cx: &mut Context,
+        parcel: Authentic,
+        checked: bool,
+    ) -> Result<(), Breach> {
+        let record = Record::Parcel(parcel.shared());
+        self.add(cx, parcel, checked)?;
+        cx.write(record);
+        Ok(())
+    }
+
+    /// Adds a parcel from the journal, which does not say whether a peer's parcel was checked.
+    pub fn restore(&mut self, cx: &Context, parcel: Authentic) {
+        let lane = parcel.header().lane;
+        // Ancestors are missing only if the journal was pruned and the archive then damaged. The
+        // validator sits such an epoch out, so whatever does not fit can be dropped.
+        if matches!(self[lane].fit(&parcel), Fit::Extends | Fit::Forks) {
+            self.add(cx, parcel, lane == cx.me).expect("the journal's parcels kept the rules");
+        }
+    }
+
+    pub fn judge(&mut self, header: &ParcelHeader, genuine: bool) {
+        self.lanes[header.lane.index()].judge(header.height, genuine);
+    }
+
+    /// Whether some chain carries this claim.
+    pub fn carries(&self, claim: &Claim) -> bool {
+        self.copy_of(claim).is_some()
+    }
+
+    /// Where a copy of a genuine submission is. A copy with another signature may be a forgery, so it
+    /// counts only once it is known to be valid.
+    pub fn find(&self, submission: &Submission) -> Option<Place> {
+        let (place, copy) = self.copy_of(&submission.claim)?;
+        (copy == submission || self.is_valid(place)).then_some(place)
+    }
+
+    /// A parcel with the signatures in it that need a check. Replays and other copies need none.
+    pub fn to_check(&self, parcel: std::sync::Arc<Parcel>) -> Unchecked {
+        let is_known = |submission: &Submission| {
+            let found = self.copy_of(&submission.claim);
+            found.is_some_and(|(place, copy)| copy == submission && self.is_valid(place))
+        };
+        let unknown = (0..).zip(&parcel.submissions).filter(|(_, it)| !is_known(it));
+        Unchecked { signatures: unknown.map(|(index, _)| index).collect(), parcel }
+    }
+
+    pub fn take_overlaps(&mut self) -> Vec<(SubmitterId, ValidatorSet)> {
+        std::mem::take(&mut self.overlaps)
+    }
+
+    /// Every parcel that these tips list, once.
+    pub fn parcels_under(&self, tips: impl Iterator<Item = (ValidatorId, Hash)>) -> Vec<Authentic> {
+        let mut union = BTreeMap::new();
+        for (lane, tip) in tips {
+            for parcel in self[lane].ancestry(tip) {
+                if union.insert(parcel.hash(), parcel.clone()).is_some() {
+                    break;
+                }
+            }
+        }
+        union.into_values().collect()
+    }
+
+    fn is_valid(&self, place: Place) -> bool {
+        place.height < self[place.lane].valid_height()
+    }
+
+    fn fingerprint(&self, claim: &Claim) -> u64 {
+        self.places.hasher().hash_one(claim)
+    }
+
+    fn copy_of(&self, claim: &Claim) -> Option<(Place, &Submission)> {
+        let place = *self.places.get(&self.fingerprint(claim))?;
+        let copy = &self[place.lane].at(place.height)?.submissions[place.index as usize];
+        (copy.claim == *claim).then_some((place, copy))
+    }
+
+    fn add(&mut self, cx: &Context, parcel: Authentic, checked: bool) -> Result<(), Breach> {
+        let ParcelHeader { lane, height, closes, .. } = *parcel.header();
+        self.lanes[lane.index()].add(parcel.clone(), checked)?;
+        if self[lane].previous() != parcel.hash() {
+            return Ok(());
+        }
+        if closes {
+            self.closed.insert(lane);
+        }
+        for (index, Submission { claim, .. }) in (0..).zip(&parcel.submissions) {
+            let place = Place { lane, height, index };
+            let known = self.places.entry(self.fingerprint(claim)).or_insert(place);
+            if known.lane != lane {
+                self.overlaps.push((claim.submitter, [known.lane, lane].into_iter().collect()));
+            }
+            // Acks for our own copy depend on no other lane's owner.
+            if lane == cx.me {
+                *known = place;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! Hands an open epoch's messages, and the results of its checks, to the parts that they are for.
+
+use tidemark_types::{Height, ValidatorId};
+
+use super::{OpenEpoch, Shared};
+use crate::check::{Checked, Purpose, Task};
+use crate::context::Context;
+use crate::event::{Fault, Mark};
+use crate::evidence::EvidencePool;
+use crate::message::{Cost, Holding, Message, Pull, Push};
+use crate::peers::Peers;
+
+impl OpenEpoch {
+    pub fn on_message(
+        &mut self,
+        cx: &mut Context,
+        Shared { peers, queue, evidence }: &mut Shared,
+        from: ValidatorId,
+        message: Message,
+    ) -> Result<(), Fault> {
+        let most = cx.limits().parcel_submissions as usize;
+        if message.parcels().iter().any(|parcel| parcel.submissions.len() > most) {
+            return Err(Fault::InvalidParcel);
+        }
+        let shunned = evidence.shunned(cx, self.epoch).contains(from);
+        let (own, theirs) = (&self.lanes[cx.me], &self.lanes[from]);
+        match message {
+            Message::Parcel(..) | Message::Pushed(_) | Message::AskAck(..) if shunned => {}
+            Message::Parcel(parcel, _) if parcel.header().lane != from => {
+                return Err(Fault::InvalidParcel);
+            }
+            Message::Parcel(parcel, push) => {
+                let check = push.check || self.is_ending(cx, peers);
+                self.intake.on_push(cx, &self.lanes, queue, parcel, Push { check, ..push });
+            }
+            Message::Pushed(cursor) => self.intake.on_pushed(cx, &self.lanes, from, cursor),
+            Message::Rewind(cursor) => self.outflow.on_rewind(cx, peers, own, from, cursor),
+            Message::Pull(pull) => self.on_pull(cx, peers, from, pull),
+            Message::Pulled(pull, parcels) if queue.has_room(cx, from) => {
+                let task = self.repair.on_pulled(&self.lanes, from, *pull, parcels)?;
+                task.into_iter().for_each(|task| queue.push(cx, task));
+            }
+            Message::Ack(_, height, ack) => {
+                self.outflow.on_ack(from, height);
+                if let Some(parcel) = own.at(height) {
+                    self.certifier.on_ack(cx, from, parcel, ack);
+                }
+            }
+            Message::AskAck(_, height) => {
+                self.intake.audit_below(from, Height(height.0.saturating_add(1)));
+                self.acker.ack(cx, from, theirs, height);
+            }
+            Message::AskQuorum(_, height) => {
+                if let Some(parcel) = own.at(height) {
+                    self.certifier.on_ask_quorum(cx, from, parcel);
+                }
+            }
+            Message::Quorum(_, height, acks) => {
+                self.certifier.on_quorum(cx, (from, theirs), height, acks)
+            }
+            Message::Digest(signed) => self.digests.on_digest(cx, from, signed),
+            Message::AskDigest(_, hash) => {
+                if let Some(signed) = self.digests.get(&hash) {
+                    cx.send(from, Message::Digest(signed.clone()));
+                }
+            }
+            Message::Ballot(_, ballot) => self.subset.receive(from, *ballot)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Whether a parcel that comes now is too late for a certificate to follow it before the cutoff.
+    fn is_ending(&self, cx: &Context, peers: &Peers) -> bool {
+        let ahead_ms = peers.distance_ms() / 2 + cx.tuning.fill_ms;
+        cx.unix_ms.saturating_add(ahead_ms) >= cx.genesis.cutoff_ms(self.epoch)
+            || self.lanes.closed().contains(cx.me)
+    }
+
+    fn on_pull(&self, cx: &mut Context, peers: &mut Peers, from: ValidatorId, pull: Box<Pull>) {
+        // The answer's size is known only once it has been put together, which is work as well.
+        if cx.committee().contains(pull.lane) && peers.charge(cx, from, Cost::Submissions(64)) {
+            let parcels = self.lanes[pull.lane].answer(&pull);
+            let size = parcels.iter().map(|parcel| 2 + u64::from(parcel.header().count)).sum();
+            if !parcels.is_empty() && peers.charge(cx, from, Cost::Submissions(size)) {
+                cx.send(from, Message::Pulled(pull, parcels));
+            }
+        }
+    }
+
+    pub fn on_holding(&mut self, cx: &mut Context, from: ValidatorId, mut holding: Holding) {
+        self.outflow.on_holding(&self.lanes[cx.me], from, &holding);
+        self.certifier.on_holding(cx, from, &holding);
+        holding.valid.truncate(cx.committee().size());
+        self.repair.on_report(from, holding.valid);
+    }
+
+    /// Takes in parcels that have been checked, and acks what that allows.
+    pub fn on_checked(
+        &mut self,
+        cx: &mut Context,
+        evidence: &mut EvidencePool,
+        Checked { task, passed }: Checked,
+    ) -> Result<(), Fault> {
+        let Task { from, purpose, parcels, .. } = task;
+        let (owner, outcome) = match (purpose, passed) {
+            (Purpose::Audit, passed) => {
+                parcels.iter().for_each(|it| self.lanes.judge(it.header(), passed.is_some()));
+                if passed.is_none() {
+                    cx.mark(Mark::ForgeryFound);
+                }
+                (from, passed.map(drop).ok_or(Fault::ForgedParcel))
+            }
+            (_, None) => return Err(Fault::ForgedParcel),
+            (Purpose::Push { in_full }, Some(passed)) => {
+                let add = |it| self.intake.on_checked(cx, &mut self.lanes, evidence, it, in_full);
+                (from, passed.into_iter().try_for_each(add))
+            }
+            (Purpose::Pull(pull), Some(passed)) => {
+                let lanes = (&mut self.lanes, &mut *evidence);
+                (pull.lane, self.repair.on_checked(cx, lanes, from, pull, passed))
+            }
+        };
+        if owner != cx.me && !evidence.shunned(cx, self.epoch).contains(owner) {
+            self.acker.ack_news(cx, owner, &self.lanes[owner]);
+        }
+        outcome
+    }
+
+    /// Notes that a peer's waiting tasks have been dropped.
+    pub fn forget_queued(&mut self, peer: ValidatorId) {
+        self.intake.forget_queued(peer);
+        self.certifier.forget_acks(peer);
+    }
+}

@@ -1,0 +1,115 @@
+//! Our own lane, on its way to each peer.
+//!
+//! For each peer there is a cursor: the next parcel to push. It may run one lead past what the peer
+//! says that it holds, and no further, so neither side's queue can overflow. Nothing is ever sent
+//! again because it is slow. A link delivers in order, so the peer sees for itself when something was
+//! lost: a later parcel comes without it, or the marker that we send when there is no later parcel.
+//! It then has the cursor rewound.
+
+use tidemark_types::{Epoch, Height, ValidatorId, ValidatorSet};
+
+use crate::context::Context;
+use crate::event::Mark;
+use crate::lane::Lane;
+use crate::message::{Cost, Cursor, Holding, Message, Push};
+use crate::peers::Peers;
+
+pub(super) struct Outflow {
+    epoch: Epoch,
+    /// By peer.
+    streams: Vec<Stream>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stream {
+    next: Height,
+    rewinds: u32,
+    /// How far the peer is known to hold the lane.
+    held: Height,
+    /// The peer is taking the lane from others.
+    paused: bool,
+    /// Whether a parcel was pushed since the last heartbeat.
+    flowing: bool,
+}
+
+impl Outflow {
+    pub fn new(cx: &Context, epoch: Epoch) -> Self {
+        Self { epoch, streams: vec![Stream::default(); cx.committee().size()] }
+    }
+
+    /// After a restart, takes all below `end` as pushed. Each peer will say what it lacks.
+    pub fn restore(&mut self, end: Height) {
+        self.streams.iter_mut().for_each(|stream| stream.next = end);
+    }
+
+    /// Pushes all below `end` that each peer has credit for, and asks the `checkers` to check it.
+    pub fn push(&mut self, cx: &mut Context, lane: &Lane, end: Height, checkers: ValidatorSet) {
+        let limits = cx.limits();
+        for peer in cx.peers().iter() {
+            let stream = &mut self.streams[peer.index()];
+            while stream.next < end
+                && (!stream.paused || lane.is_closed())
+                && stream.next.0 - stream.held.0 <= 2 * limits.lead_parcels
+                && lane.submissions_between(stream.held, stream.next) <= limits.lead_submissions
+                && let Some(parcel) = lane.at(stream.next)
+            {
+                let push = Push { rewinds: stream.rewinds, check: checkers.contains(peer) };
+                cx.send(peer, Message::Parcel(parcel.shared(), push));
+                stream.next.0 += 1;
+                stream.flowing = true;
+            }
+        }
+    }
+
+    /// Once a heartbeat: sends a marker behind the parcels of each stream that stands still.
+    pub fn mark_ends(&mut self, cx: &mut Context, reachable: ValidatorSet) {
+        for peer in reachable.iter() {
+            let stream = &mut self.streams[peer.index()];
+            if !std::mem::take(&mut stream.flowing) && stream.held < stream.next {
+                let Stream { rewinds, next: height, .. } = *stream;
+                cx.send(peer, Message::Pushed(Cursor { epoch: self.epoch, rewinds, height }));
+            }
+        }
+    }
+
+    pub fn on_holding(&mut self, lane: &Lane, from: ValidatorId, holding: &Holding) {
+        let stream = &mut self.streams[from.index()];
+        stream.held = holding.held.min(lane.next_height());
+        stream.next = stream.next.max(stream.held);
+        stream.paused = holding.paused;
+    }
+
+    /// An ack is credit too, and comes sooner than a heartbeat.
+    pub fn on_ack(&mut self, from: ValidatorId, height: Height) {
+        let stream = &mut self.streams[from.index()];
+        if (stream.held..stream.next).contains(&height) {
+            stream.held = Height(height.0 + 1);
+        }
+    }
+
+    /// The peer pays for all that is sent again, or a liar could drain our uplink this way.
+    pub fn on_rewind(
+        &mut self,
+        cx: &mut Context,
+        peers: &mut Peers,
+        lane: &Lane,
+        from: ValidatorId,
+        Cursor { rewinds, height, .. }: Cursor,
+    ) {
+        let stream = &mut self.streams[from.index()];
+        if rewinds != stream.rewinds || height >= stream.next {
+            return;
+        }
+        let again = lane.submissions_between(height, stream.next) + 2 * (stream.next.0 - height.0);
+        if peers.charge(cx, from, Cost::Submissions(again.into())) {
+            cx.mark(Mark::Rewound);
+            (stream.next, stream.held) = (height, stream.held.min(height));
+            stream.rewinds = rewinds.wrapping_add(1);
+        }
+    }
+
+    /// How many of the lane's submissions a peer is not known to hold.
+    pub fn backlog(&self, lane: &Lane, peer: ValidatorId) -> u32 {
+        lane.submissions_between(self.streams[peer.index()].held, lane.next_height())
+    }
+}

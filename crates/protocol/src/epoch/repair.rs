@@ -1,0 +1,244 @@
+//! Getting parcels from someone other than their owner, who may be down, cut off from us, or lying.
+//!
+//! A parcel is pulled for one of two reasons. An agreement needs it, because a digest lists it. Or
+//! peers have held it for a while, and pulling it now keeps it off the agreement's path. In that
+//! case the owner's stream is paused meanwhile, so that the lane has one source at a time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_types::{Epoch, Hash, Height, Parcel, ValidatorId, ValidatorSet};
+
+use super::intake::Intake;
+use super::lanes::Lanes;
+use crate::check::{Authentic, Purpose, Task};
+use crate::context::Context;
+use crate::digest::Tip;
+use crate::event::{Fault, Mark};
+use crate::evidence::EvidencePool;
+use crate::fetch::{Fetcher, Urgency};
+use crate::lane::{Fit, Lane};
+use crate::message::{Message, Pull};
+use crate::peers::Peers;
+
+/// A gap of up to this many parcels is cheap enough to pull once for each tip that is listed in it.
+const SMALL_GAP: u32 = 8;
+
+/// A lane, and a tip in it; or no tip, for whatever follows our chain. A hash at a false height is
+/// another target, or a liar could take every turn to be asked for it.
+type Target = (ValidatorId, Option<Tip>);
+
+/// For each peer, how far it said that it holds each lane.
+type Reports = BTreeMap<ValidatorId, Vec<Height>>;
+
+pub(super) struct Repair {
+    epoch: Epoch,
+    fetcher: Fetcher<Target>,
+    /// By target and holder.
+    transfers: BTreeMap<(Target, ValidatorId), Transfer>,
+    /// When each listed tip was first missed.
+    missed_at: BTreeMap<Target, u64>,
+    latest: Reports,
+    /// The reports as they were at `copied_at`, and one patience or more before that.
+    copied: Reports,
+    aged: Reports,
+    copied_at: u64,
+    /// By lane.
+    pauses: BTreeMap<ValidatorId, Pause>,
+}
+
+/// How far one holder has got with one target.
+#[derive(Default)]
+struct Transfer {
+    from: Height,
+    /// Its chain leaves ours, so it was asked to start further down.
+    went_back: bool,
+    /// The end of the fork that it has supplied. It may add to that one, and start no other.
+    fork: Option<Hash>,
+}
+
+#[derive(Default)]
+struct Pause {
+    until: u64,
+    /// How often the stream has been paused in this epoch. Each pause is twice as long as the last.
+    count: u32,
+    /// Who was last asked in the owner's place.
+    source: Option<ValidatorId>,
+}
+
+impl Repair {
+    pub fn new(epoch: Epoch) -> Self {
+        let (fetcher, transfers, missed_at, latest, copied, aged, pauses) = Default::default();
+        Self { epoch, fetcher, transfers, missed_at, latest, copied, aged, copied_at: 0, pauses }
+    }
+
+    pub fn on_report(&mut self, from: ValidatorId, valid: Vec<Height>) {
+        self.latest.insert(from, valid);
+    }
+
+    /// The peer from which a lane is being pulled while its owner's stream is paused.
+    pub fn stand_in(&self, cx: &Context, lane: ValidatorId) -> Option<ValidatorId> {
+        self.pauses.get(&lane).filter(|pause| cx.now < pause.until)?.source
+    }
+
+    /// Once a heartbeat: pulls those of the `wanted` lanes in which peers have stayed ahead of us.
+    pub fn pull_overdue(
+        &mut self,
+        cx: &mut Context,
+        peers: &mut Peers,
+        (lanes, intake): (&Lanes, &Intake),
+        wanted: ValidatorSet,
+    ) {
+        let (patience_ms, faults) = (peers.patience_ms(cx), cx.committee().faults());
+        if cx.now >= self.copied_at + patience_ms {
+            self.aged = std::mem::replace(&mut self.copied, self.latest.clone());
+            self.copied_at = cx.now;
+        }
+        let ahead = |reports: &Reports, lane: ValidatorId| -> ValidatorSet {
+            let received = intake.received(lanes, lane);
+            let is_ahead = |held: &Vec<Height>| held.get(lane.index()) > Some(&received);
+            let ahead = reports.iter().filter(|(peer, held)| **peer != lane && is_ahead(held));
+            ahead.map(|(peer, _)| *peer).collect()
+        };
+        // It takes an honest peer's word to find an owner's stream slow.
+        let reachable = peers.reachable(cx);
+        let is_slow = |lane: &ValidatorId| ahead(&self.aged, *lane).len() > faults;
+        let slow: ValidatorSet = (wanted & reachable).iter().filter(is_slow).collect();
+        // More than f slow streams mean that our own link is full, and copies would only fill it further.
+        let wanted = if slow.len() > faults { wanted - reachable } else { wanted };
+
+        for lane in wanted.iter() {
+            let pause = self.pauses.entry(lane).or_default();
+            if slow.contains(lane) && cx.now >= pause.until {
+                cx.mark(Mark::StreamPaused);
+                pause.count = (pause.count + 1).min(4);
+                pause.until = cx.now + (patience_ms << pause.count);
+            }
+            let holders = ahead(if cx.now < pause.until { &self.latest } else { &self.aged }, lane);
+            if holders.is_empty() {
+                self.fetcher.restart(&(lane, None));
+                continue;
+            }
+            let ask = self.fetcher.want(cx, peers, (lane, None), holders, Urgency::Background);
+            pause.source = ask.iter().next().or(pause.source);
+            self.ask(cx, &lanes[lane], (lane, None), ask);
+        }
+    }
+
+    /// Pulls the tips of one lane that digests list and that we lack, each from its holders.
+    pub fn pull_listed(
+        &mut self,
+        cx: &mut Context,
+        peers: &mut Peers,
+        (lanes, intake): (&Lanes, &Intake),
+        lane: ValidatorId,
+        tips: BTreeMap<Tip, ValidatorSet>,
+    ) {
+        // An honest owner is pushing them already, and a lying one need not be asked.
+        let others = |holders: ValidatorSet| holders - ValidatorSet::of(lane);
+        let (held, suspects) = (&lanes[lane], peers.suspects());
+        let best = tips.iter().filter(|(_, holders)| !others(**holders).is_empty());
+        let best =
+            best.max_by_key(|(tip, holders)| (!others(**holders).is_subset(suspects), **tip));
+        let best = best.map(|(tip, _)| *tip);
+
+        for (tip, holders) in tips.into_iter().filter(|(tip, _)| !held.has(&tip.hash)) {
+            let target = (lane, Some(tip));
+            let missed_at = *self.missed_at.entry(target).or_insert(cx.now);
+            // It may be waiting for a worker. And one answer may fill a large gap for every tip in it.
+            let is_queued = (held.next_height()..intake.received(lanes, lane))
+                .contains(&tip.height)
+                && !suspects.contains(lane);
+            let is_far = tip.height.0 > held.next_height().0 + SMALL_GAP && Some(tip) != best;
+            if (is_queued || is_far) && !cx.due(missed_at + peers.patience_ms(cx)) {
+                continue;
+            }
+            if is_queued {
+                peers.suspect(cx, lane);
+            }
+            let ask = self.fetcher.want(cx, peers, target, others(holders), Urgency::Urgent);
+            self.ask(cx, held, target, ask);
+        }
+    }
+
+    fn ask(&mut self, cx: &mut Context, held: &Lane, target: Target, holders: ValidatorSet) {
+        let (lane, tip) = target;
+        for holder in holders.iter() {
+            let transfer = self.transfers.entry((target, holder)).or_default();
+            if !transfer.went_back {
+                transfer.from =
+                    held.next_height().min(tip.map_or(Height(u32::MAX), |it| it.height));
+            }
+            let pull = Pull { epoch: self.epoch, lane, tip, from: transfer.from };
+            cx.send(holder, Message::Pull(Box::new(pull)));
+        }
+    }
+
+    /// What of an answer is to be checked, if it was asked for.
+    pub fn on_pulled(
+        &mut self,
+        lanes: &Lanes,
+        from: ValidatorId,
+        pull: Pull,
+        mut parcels: Vec<Arc<Parcel>>,
+    ) -> Result<Option<Task>, Fault> {
+        if !self.fetcher.admit(&(pull.lane, pull.tip), from) {
+            return Ok(None);
+        }
+        if !pull.is_answered_by(&parcels) {
+            return Err(Fault::InvalidParcel);
+        }
+        let end = Height(pull.from.0.saturating_add(parcels.len() as u32));
+        parcels.retain(|parcel| !lanes[pull.lane].has(&parcel.header().hash()));
+        let parcels = parcels.into_iter().map(|parcel| lanes.to_check(parcel)).collect();
+        let purpose = Purpose::Pull(Pull { from: end, ..pull });
+        Ok(Some(Task { from, epoch: self.epoch, purpose, parcels }))
+    }
+
+    /// Adds the parcels of an answer that has passed its checks, and asks for the rest of the target.
+    pub fn on_checked(
+        &mut self,
+        cx: &mut Context,
+        (lanes, evidence): (&mut Lanes, &mut EvidencePool),
+        holder: ValidatorId,
+        pull: Pull,
+        parcels: Vec<Authentic>,
+    ) -> Result<(), Fault> {
+        let target = (pull.lane, pull.tip);
+        let transfer = self.transfers.entry((target, holder)).or_default();
+        let mut next = Some(pull.from).filter(|end| *end > transfer.from && pull.tip.is_some());
+        for parcel in parcels {
+            let header = *parcel.header();
+            let follows =
+                |end| lanes[pull.lane].ancestry(header.previous).any(|it| it.hash() == end);
+            match lanes.examine(cx, evidence, &parcel) {
+                Fit::Held => continue,
+                Fit::Extends => cx.mark(Mark::Pulled),
+                Fit::Forks if pull.tip.is_some() && transfer.fork.is_none_or(follows) => {
+                    cx.mark(Mark::ForkFetched);
+                    transfer.fork = Some(parcel.hash());
+                }
+                // Only one side of a fork has certificates, so the other is no longer than the lead.
+                Fit::Orphan if !std::mem::replace(&mut transfer.went_back, true) => {
+                    let lead = cx.limits().lead_parcels + 1;
+                    next = Some(Height(header.height.0.saturating_sub(lead)));
+                    break;
+                }
+                Fit::Forks | Fit::Orphan => return Ok(()),
+            }
+            lanes.hold(cx, parcel, true).map_err(|_| Fault::InvalidParcel)?;
+        }
+
+        let is_done = pull.tip.is_some_and(|tip| lanes[pull.lane].has(&tip.hash));
+        match next.filter(|_| !is_done) {
+            Some(from) => {
+                transfer.from = from;
+                self.fetcher.follow_up(&target, holder);
+                cx.send(holder, Message::Pull(Box::new(Pull { from, ..pull })));
+            }
+            None if pull.tip.is_none() => self.fetcher.restart(&target),
+            None => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,237 @@
+//! The one way in which a validator gets something from whichever peer has it.
+//!
+//! Parcels, digests and batches are all fetched like this:
+//!
+//! 1. Ask one holder, and one that is not a [suspect](crate::peers) as soon as there is one.
+//! 2. If it has not delivered within its timeout it becomes a suspect, and more are asked.
+//!
+//! No peer can put off the asking of another, and every answer that was asked for is read, however
+//! late it comes. The fetcher only chooses whom to ask. Its caller sends the questions, and stops
+//! wanting a thing once it has it.
+
+use std::collections::BTreeMap;
+
+use tidemark_types::{ValidatorId, ValidatorSet};
+
+use crate::context::Context;
+use crate::peers::Peers;
+
+/// After this many timeouts in a row, the wait stops doubling.
+const MOST_DOUBLINGS: u32 = 2;
+
+/// How much is at stake, which decides how many copies are worth risking.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    /// An agreement waits for it. The nearest holder is asked, and after one timeout f + 1 are, of
+    /// whom one is honest.
+    Urgent,
+    /// It is large, and can wait. Holders take turns, and each timeout doubles the number asked.
+    Background,
+}
+
+pub(crate) struct Fetcher<K> {
+    wants: BTreeMap<K, Want>,
+    /// The peer that was last asked for anything.
+    last_asked: Option<ValidatorId>,
+}
+
+#[derive(Default)]
+struct Want {
+    /// Those who owe an answer. Nobody else's is read.
+    awaited: ValidatorSet,
+    /// Those asked since the last timeout, and when their time is up.
+    wave: ValidatorSet,
+    deadline: u64,
+    /// Those asked before that. They are asked again only when no other holder is left.
+    tried: ValidatorSet,
+    timeouts: u32,
+}
+
+impl<K> Default for Fetcher<K> {
+    fn default() -> Self {
+        Self { wants: BTreeMap::new(), last_asked: None }
+    }
+}
+
+impl<K: Ord> Fetcher<K> {
+    /// Says that something is still wanted, and gives the holders to ask for it now.
+    pub fn want(
+        &mut self,
+        cx: &mut Context,
+        peers: &mut Peers,
+        key: K,
+        holders: ValidatorSet,
+        urgency: Urgency,
+    ) -> ValidatorSet {
+        let holders = holders & peers.heard(cx);
+        let want = self.wants.entry(key).or_default();
+        if !(want.wave | want.tried).is_empty() && cx.due(want.deadline) {
+            want.time_out(cx, peers, holders);
+        }
+
+        let mut candidates = Vec::from(holders - want.wave - want.tried);
+        let (suspects, turn) = (peers.suspects(), self.last_asked.unwrap_or(cx.me));
+        candidates.sort_by_key(|&peer| {
+            let distance = peers.round_trip_ms(peer).filter(|_| urgency == Urgency::Urgent);
+            (suspects.contains(peer), distance.unwrap_or(u64::MAX), peer <= turn, peer)
+        });
+        let mut more = want.width(cx, urgency).saturating_sub(want.wave.len());
+        if want.wave.is_subset(suspects)
+            && candidates.first().is_some_and(|it| !suspects.contains(*it))
+        {
+            more = more.max(1);
+        }
+        candidates.truncate(more);
+
+        if let Some(&first) = candidates.first()
+            && want.wave.is_subset(suspects)
+        {
+            want.deadline = cx.now + want.wait_ms(peers.timeout_ms(cx, first), urgency);
+            cx.due(want.deadline);
+        }
+        self.last_asked = candidates.last().copied().or(self.last_asked);
+        let ask: ValidatorSet = candidates.into_iter().collect();
+        (want.wave, want.awaited) = (want.wave | ask, want.awaited | ask);
+        ask
+    }
+
+    /// Whether this answer was asked for. Each question admits one answer.
+    pub fn admit(&mut self, key: &K, from: ValidatorId) -> bool {
+        self.wants.get_mut(key).is_some_and(|want| {
+            let awaited = want.awaited.contains(from);
+            want.awaited.remove(from);
+            awaited
+        })
+    }
+
+    /// Notes that a holder is being asked for the rest of its answer. That buys it no time.
+    pub fn follow_up(&mut self, key: &K, holder: ValidatorId) {
+        if let Some(want) = self.wants.get_mut(key) {
+            want.awaited.insert(holder);
+        }
+    }
+
+    /// Starts afresh on something of which a part has come, so that another holder is asked for the
+    /// rest at once. Answers that are still owed will be read.
+    pub fn restart(&mut self, key: &K) {
+        if let Some(want) = self.wants.get_mut(key) {
+            *want = Want { awaited: want.awaited, ..Want::default() };
+        }
+    }
+
+    /// Stops waiting for a holder that has answered in good faith, and has not got it.
+    pub fn pass_over(&mut self, key: &K, holder: ValidatorId) {
+        if let Some(want) = self.wants.get_mut(key) {
+            want.wave.remove(holder);
+            want.tried.insert(holder);
+        }
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&K) -> bool) {
+        self.wants.retain(|key, _| keep(key));
+    }
+}
+
+impl Want {
+    fn time_out(&mut self, cx: &Context, peers: &mut Peers, holders: ValidatorSet) {
+        (self.wave & self.awaited).iter().for_each(|peer| peers.suspect(cx, peer));
+        self.timeouts = self.timeouts.saturating_add((!self.wave.is_empty()).into());
+        self.tried = self.tried | std::mem::take(&mut self.wave);
+        if holders.is_subset(self.tried) {
+            self.tried = ValidatorSet::EMPTY;
+        }
+    }
+
+    /// How many holders are asked at a time.
+    fn width(&self, cx: &Context, urgency: Urgency) -> usize {
+        let enough = cx.committee().faults() + 1;
+        match urgency {
+            Urgency::Urgent if self.timeouts > 0 => enough,
+            _ => 2usize.saturating_pow(self.timeouts).min(enough),
+        }
+    }
+
+    fn wait_ms(&self, timeout_ms: u64, urgency: Urgency) -> u64 {
+        let doublings = self.timeouts.saturating_add((urgency == Urgency::Background).into());
+        timeout_ms << doublings.min(MOST_DOUBLINGS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{Network, exchange_heartbeats};
+
+    struct Scene {
+        cx: Context,
+        peers: Peers,
+        fetcher: Fetcher<u8>,
+    }
+
+    impl Scene {
+        /// 24 peers, the lowest nearest.
+        fn new() -> Self {
+            let mut cx = Network::of(25).context();
+            let mut peers = Peers::new(&cx, 0);
+            cx.tuning.silence_ms = u32::MAX.into();
+            exchange_heartbeats(&mut cx, &mut peers, &Vec::from_iter(100..124), 40);
+            Self { cx, peers, fetcher: Fetcher::default() }
+        }
+
+        fn want(&mut self, key: u8, holders: u128, urgency: Urgency) -> u128 {
+            self.fetcher.want(&mut self.cx, &mut self.peers, key, ValidatorSet(holders), urgency).0
+        }
+    }
+
+    #[test]
+    fn what_an_agreement_waits_for_reaches_an_honest_holder_within_one_timeout() {
+        let mut scene = Scene::new();
+        assert_eq!(scene.want(0, 0xff_ffff, Urgency::Urgent), 1);
+        scene.cx.now += scene.peers.timeout_ms(&scene.cx, ValidatorId(0)) - 1;
+        assert!(scene.fetcher.admit(&0, ValidatorId(0)));
+        scene.fetcher.follow_up(&0, ValidatorId(0));
+        assert_eq!(scene.want(0, 0xff_ffff, Urgency::Urgent), 0);
+        scene.cx.now += 1;
+        assert_eq!(scene.want(0, 0xff_ffff, Urgency::Urgent).count_ones(), 9);
+    }
+
+    #[test]
+    fn a_holder_that_kept_us_waiting_once_delays_the_asking_of_nobody() {
+        let mut scene = Scene::new();
+        scene.want(0, 0b01, Urgency::Urgent);
+        scene.cx.now += 1000;
+        scene.want(0, 0b01, Urgency::Urgent);
+
+        assert_eq!(scene.want(1, 0b11, Urgency::Urgent), 0b10);
+        assert_eq!(scene.want(2, 0b01, Urgency::Urgent), 0b01);
+        assert_eq!(scene.want(2, 0b11, Urgency::Urgent), 0b10);
+    }
+
+    #[test]
+    fn a_late_answer_is_read_and_one_that_nobody_asked_for_is_not() {
+        let mut scene = Scene::new();
+        for _ in 0..2 {
+            scene.want(0, 0b111, Urgency::Background);
+            scene.cx.now += 5000;
+        }
+        let admitted = [0, 0, 3].map(|peer| scene.fetcher.admit(&0, ValidatorId(peer)));
+        assert_eq!(admitted, [true, false, false]);
+    }
+
+    #[test]
+    fn in_the_background_an_honest_holder_is_asked_by_the_fourth_try() {
+        let (mut scene, mut asked) = (Scene::new(), 0);
+        for _ in 0..4 {
+            asked |= scene.want(0, 0xff_ffff, Urgency::Background);
+            scene.cx.now += 5000;
+        }
+        assert!(asked.count_ones() > 8);
+    }
+
+    #[test]
+    fn a_holder_that_trickles_answers_does_not_keep_its_turn() {
+        let mut scene = Scene::new();
+        let turns = [0, 1, 2].map(|key| scene.want(key, 0b111, Urgency::Background));
+        assert_eq!(turns, [0b001, 0b010, 0b100]);
+    }
+}

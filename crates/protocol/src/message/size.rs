@@ -1,0 +1,194 @@
+//! The greatest size of each kind of message. A longer one is refused before it is decoded, since
+//! decoding can take many times the memory and time that reading did.
+
+use tidemark_types::{Genesis, decode};
+
+use super::{Message, Pull};
+use crate::event::Fault;
+use crate::subset::Ballot;
+
+/// More than a signature with a hash, or than any message's fields of fixed size, takes.
+const SMALL: usize = 128;
+/// What a submission takes.
+const SUBMISSION: usize = 112;
+/// No batch is shorter: its header holds three hashes, and is signed by three validators or more.
+const LEAST_BATCH: usize = 288;
+
+impl Message {
+    /// Decodes what a peer has sent, unless it is longer than any honest message of its kind.
+    pub fn decode(genesis: &Genesis, bytes: &[u8]) -> Result<Self, Fault> {
+        if bytes.len() > Self::most_bytes(genesis, bytes) {
+            return Err(Fault::Malformed);
+        }
+        decode(bytes).map_err(|_| Fault::Malformed)
+    }
+
+    /// The most bytes in an honest message that begins like this one. The first byte is its kind.
+    pub fn most_bytes(genesis: &Genesis, start: &[u8]) -> usize {
+        let (limits, size) = (genesis.limits(), genesis.committee().size());
+        let (window, signatures) = (limits.window as usize, SMALL + 64 * size);
+        let parcel = 2 * SMALL + signatures;
+        let submissions = limits.parcel_submissions as usize;
+        match start {
+            // Heartbeat.
+            [0, ..] => SMALL + window * (32 + 4 * size),
+            // Parcel.
+            [1, ..] => SMALL + parcel + submissions * SUBMISSION,
+            // Pulled.
+            [5, ..] => {
+                let submissions = Pull::MOST_SUBMISSIONS + submissions;
+                SMALL + Pull::MOST_PARCELS * parcel + submissions * SUBMISSION
+            }
+            // Quorum.
+            [9, ..] => signatures,
+            // Digest: for each lane a tip, and evidence of two signed headers.
+            [10, ..] => 2 * SMALL + size * 4 * SMALL,
+            // Ballot.
+            [12, ..] => SMALL + Ballot::most_bytes(genesis.committee()),
+            // BatchSignatures.
+            [13, ..] => SMALL + Self::MOST_SIGNATURES * 96,
+            // Batches. Their own signed headers bound their length. Here only their number is checked.
+            [15, a, b, c, d, ..] => {
+                let count = u32::from_le_bytes([*a, *b, *c, *d]) as usize;
+                if count <= 1 + start.len() / LEAST_BATCH { usize::MAX } else { 0 }
+            }
+            // Recalled: two positions, and a signed batch header with an order, handicaps and bars.
+            [17, ..] => 5 * SMALL + window * 32 + size * 24 + signatures,
+            _ => SMALL,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidemark_types::*;
+
+    use super::*;
+    use crate::fixtures::{Network, claim};
+    use crate::*;
+
+    /// The least packet limit that a transport may have.
+    const PACKET: usize = 8 << 20;
+
+    /// The largest honest message of each kind but ballots, which have a test of their own, and batches.
+    fn largest(network: &Network) -> Vec<Message> {
+        let (genesis, limits) = (&network.genesis, network.genesis.limits());
+        let (everyone, size) = (genesis.committee().everyone(), genesis.committee().size());
+        let (epoch, height, hash, signature) =
+            (Epoch(0), Height(0), Hash::ZERO, Signature([0; 64]));
+        let signatures = vec![signature; size];
+        let acks = Acks { signers: everyone, signatures: signatures.clone(), checkers: everyone };
+        let one = network.parcel(None, &[claim(0, 0, 0)]);
+        let header = ParcelHeader { shown: Some(hash), ..*one.header() };
+        let signed = SignedParcelHeader { header, signature };
+        let parcel = |count| {
+            let shown = Some(Certificate { parcel: hash, acks: acks.clone() });
+            Arc::new(Parcel { signed, shown, submissions: vec![one.submissions[0]; count] })
+        };
+        let full = parcel(limits.parcel_submissions as usize);
+        let mut answer =
+            vec![parcel(Pull::MOST_SUBMISSIONS / Pull::MOST_PARCELS); Pull::MOST_PARCELS - 1];
+        answer.push(full.clone());
+
+        let tip = Some(Tip { height, hash });
+        let pull = Box::new(Pull { epoch, lane: ValidatorId(0), tip, from: height });
+        let cursor = Cursor { epoch, rewinds: 0, height };
+        let holding =
+            Holding { epoch, valid: vec![height; size], held: height, acked: height, paused: true };
+        let heartbeat = Heartbeat {
+            phase: Phase::Serving,
+            next_epoch: epoch,
+            ping: Ping { stamp: 0, unix_ms: 0, echo: Some(Echo { stamp: 0, held_ms: 0 }) },
+            holdings: vec![holding; limits.window as usize],
+        };
+        let digest = Digest {
+            epoch,
+            owner: ValidatorId(0),
+            tips: vec![tip; size],
+            clock: epoch,
+            hint: Default::default(),
+            evidence: vec![Evidence { first: signed, second: signed }; size],
+        };
+        let bars = everyone.iter().map(|lane| Bar { lane, until: epoch }).collect();
+        let batch =
+            crate::reduce::gap(epoch, hash, Schedule { bars, ..Schedule::at_genesis(genesis) });
+        let recalled = Recalled {
+            nonce: 0,
+            positions: [Some(SignedPosition { position: Position::default(), signature }); 2],
+            latest: Some(batch.with_signatures(Quorum { signers: everyone, signatures }).signed),
+            forgotten: false,
+        };
+        vec![
+            Message::Heartbeat(Box::new(heartbeat)),
+            Message::Parcel(full, Push::default()),
+            Message::Pushed(cursor),
+            Message::Rewind(cursor),
+            Message::Pull(pull.clone()),
+            Message::Pulled(pull, answer),
+            Message::Ack(epoch, height, Ack { valid: true, signature }),
+            Message::AskAck(epoch, height),
+            Message::AskQuorum(epoch, height),
+            Message::Quorum(epoch, height, acks),
+            Message::Digest(Arc::new(SignedDigest { digest, signature })),
+            Message::AskDigest(epoch, hash),
+            Message::BatchSignatures(vec![(hash, signature); Message::MOST_SIGNATURES].into()),
+            Message::AskBatches(epoch),
+            Message::Recall(0),
+            Message::Recalled(Box::new(recalled)),
+        ]
+    }
+
+    #[test]
+    fn the_largest_honest_messages_are_decoded_and_fit_a_packet_and_far_larger_ones_are_refused() {
+        for size in [4, 100] {
+            let mut network = Network::of(size);
+            let (most, charter) = (Limits::LARGEST_PARCEL, network.genesis.charter().clone());
+            let limits = Limits {
+                window: 8,
+                parcel_submissions: most,
+                lead_submissions: most,
+                lane_submissions: most,
+                ..charter.limits
+            };
+            network.genesis = Genesis::new(Charter { limits, ..charter }).unwrap();
+            for message in largest(&network) {
+                let bytes = encode(&message);
+                let most = Message::most_bytes(&network.genesis, &bytes);
+                assert!(most < PACKET && most <= 3 * bytes.len() + SMALL, "kind {}", bytes[0]);
+                assert!(
+                    Message::decode(&network.genesis, &bytes) == Ok(message),
+                    "kind {}",
+                    bytes[0]
+                );
+            }
+            let ballot = encode(&Message::Ballot(Epoch(0), Box::default()));
+            let most = Message::most_bytes(&network.genesis, &ballot);
+            assert!((Ballot::most_bytes(network.genesis.committee())..PACKET).contains(&most));
+        }
+    }
+
+    #[test]
+    fn a_packet_cannot_decode_to_millions_of_empty_things() {
+        let genesis = Network::new().genesis;
+        let holding = Holding {
+            epoch: Epoch(0),
+            valid: Vec::new(),
+            held: Height(0),
+            acked: Height(0),
+            paused: false,
+        };
+        let ping = Ping { stamp: 0, unix_ms: 0, echo: None };
+        let holdings = vec![holding; 1000];
+        let heartbeat = Heartbeat { phase: Phase::Serving, next_epoch: Epoch(0), ping, holdings };
+        for message in
+            [Message::Heartbeat(Box::new(heartbeat)), Message::Batches(vec![Vec::new(); 1000])]
+        {
+            assert_eq!(Message::decode(&genesis, &encode(&message)), Err(Fault::Malformed));
+        }
+        assert!(
+            Message::decode(&genesis, &encode(&Message::Batches(vec![vec![0; 300]; 1000]))).is_ok()
+        );
+    }
+}

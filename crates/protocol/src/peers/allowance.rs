@@ -1,0 +1,61 @@
+//! What one peer may make us spend. An honest peer stays far below it.
+
+use crate::context::Context;
+use crate::message::Cost;
+
+/// A peer has an allowance of each. Liars can make an honest peer fetch a great deal, and that must
+/// not cost it its votes.
+#[derive(Default)]
+pub(super) struct Allowance {
+    work: Bucket,
+    parcels: Bucket,
+    batches: Bucket,
+}
+
+impl Allowance {
+    /// Charges for something before it is done, and says whether it may be done.
+    pub fn charge(&mut self, cx: &Context, cost: Cost) -> bool {
+        match cost {
+            // A twentieth of the voting thread, so f liars together cannot take half of it.
+            Cost::Micros(micros) => self.work.take(cx.now, micros, 100_000, 2000),
+            // One full lane an epoch. Nobody honest needs as much from a single holder.
+            Cost::Submissions(count) => {
+                let lane = u64::from(cx.limits().lane_submissions).max(100_000);
+                self.parcels.take(cx.now, count, lane, cx.epoch_ms())
+            }
+            // Two answers a second. Whoever catches up asks all its peers in turn.
+            Cost::Batches => self.batches.take(cx.now, 1, 8, 4000),
+        }
+    }
+}
+
+/// A token bucket, kept as the time at which it will be full again, in microseconds.
+#[derive(Default)]
+struct Bucket {
+    full_at: u64,
+}
+
+impl Bucket {
+    /// The bucket holds `size`, and refills in `refill_ms`. It may be overdrawn once, so that nothing
+    /// is too large ever to be afforded.
+    fn take(&mut self, now_ms: u64, amount: u64, size: u64, refill_ms: u64) -> bool {
+        let (now, refill) = (1000 * now_ms, 1000 * refill_ms);
+        let allowed = self.full_at < now + refill;
+        if allowed {
+            self.full_at = self.full_at.max(now) + (amount * refill).div_ceil(size);
+        }
+        allowed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bucket_allows_one_burst_and_then_its_rate() {
+        let mut bucket = Bucket::default();
+        let mut taken_at = |now| (0..1000).filter(|_| bucket.take(now, 1, 100, 1000)).count();
+        assert_eq!([0, 0, 100, 60_000].map(&mut taken_at), [100, 0, 10, 100]);
+    }
+}

@@ -1,0 +1,252 @@
+//! All that a validator knows and holds against each peer, in one place.
+//!
+//! - **How far it is.** Heartbeats echo each other, which measures each [`round_trip`]. Every timeout
+//!   follows from those.
+//! - **What it has cost.** Each message is charged to its sender's [`allowance`] before it is read.
+//! - **The verdict on it.** A peer that sends what no honest validator can have sent is *muted*:
+//!   nothing of its is read for a while, and it counts as unreachable.
+//! - **Whether it is a suspect.** Being slow proves nothing, so a peer that keeps us waiting is only
+//!   asked last. The suspects are the last f to have done so, since no more than that can be lying.
+
+mod allowance;
+mod round_trip;
+
+use std::collections::VecDeque;
+
+use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
+
+use self::allowance::Allowance;
+use self::round_trip::RoundTrip;
+use crate::clock::{Reading, difference};
+use crate::context::Context;
+use crate::event::Phase;
+use crate::machine::{Now, PeerStatus};
+use crate::message::{Cost, Echo, Heartbeat, Ping};
+
+/// For how many epochs a peer is muted.
+const MUTED_EPOCHS: u64 = 5;
+
+pub(crate) struct Peers {
+    /// By validator. Our own entry is never heard from.
+    peers: Vec<Peer>,
+    /// Added to the steady time in our pings, so that an echo from before a restart matches nothing.
+    stamp_base: u64,
+    /// Oldest first.
+    suspects: VecDeque<ValidatorId>,
+    /// The usual and the longest round trip to the nearest quorum, as of the last heartbeat.
+    quorum_usual_ms: u64,
+    quorum_longest_ms: u64,
+    /// How long parcels were waiting for our own workers, as of the last heartbeat.
+    backlog_ms: u64,
+}
+
+#[derive(Default)]
+struct Peer {
+    last: Option<LastHeartbeat>,
+    round_trip: Option<RoundTrip>,
+    allowance: Allowance,
+    muted_until: u64,
+}
+
+#[derive(Clone, Copy)]
+struct LastHeartbeat {
+    at: u64,
+    stamp: u64,
+    phase: Phase,
+    next_epoch: Epoch,
+    /// None if the peer does not hear us.
+    clock: Option<Reading>,
+}
+
+impl Peers {
+    pub fn new(cx: &Context, nonce: u64) -> Self {
+        Self {
+            peers: cx.committee().members().map(|_| Peer::default()).collect(),
+            stamp_base: nonce.wrapping_mul(0x9e37_79b9_7f4a_7c15),
+            suspects: VecDeque::new(),
+            quorum_usual_ms: 0,
+            quorum_longest_ms: 0,
+            backlog_ms: 0,
+        }
+    }
+
+    /// The ping for our next heartbeat to a peer.
+    pub fn ping(&self, cx: &Context, now: Now, peer: ValidatorId) -> Ping {
+        let echo = |last: LastHeartbeat| Echo { stamp: last.stamp, held_ms: cx.now - last.at };
+        Ping {
+            stamp: self.stamp_base.wrapping_add(cx.now),
+            unix_ms: now.unix_ms,
+            echo: self.fresh(cx, peer).map(echo),
+        }
+    }
+
+    /// Notes a heartbeat, and says whether its sender has just begun to serve.
+    pub fn on_heartbeat(&mut self, cx: &Context, from: ValidatorId, heartbeat: &Heartbeat) -> bool {
+        let Heartbeat { phase, next_epoch, ping, .. } = *heartbeat;
+        let round_trip_ms = ping.echo.and_then(|echo| {
+            let elapsed = cx.now.checked_sub(echo.stamp.wrapping_sub(self.stamp_base))?;
+            Some(elapsed.saturating_sub(echo.held_ms))
+        });
+        // The peer read its clock before now, and no more than one round trip before.
+        let least = difference(ping.unix_ms, cx.now);
+        let clock =
+            round_trip_ms.map(|ms| Reading { least, most: least.saturating_add_unsigned(ms) });
+
+        let peer = &mut self.peers[from.index()];
+        if let Some(sample_ms) = round_trip_ms {
+            peer.round_trip.get_or_insert(RoundTrip::new(sample_ms)).update(sample_ms);
+        }
+        let last = LastHeartbeat { at: cx.now, stamp: ping.stamp, phase, next_epoch, clock };
+        let before = peer.last.replace(last);
+        phase == Phase::Serving && before.is_none_or(|before| before.phase != Phase::Serving)
+    }
+
+    /// Once a heartbeat: takes stock of the distance to a quorum, and of our own backlog.
+    pub fn tick(&mut self, cx: &Context, backlog_ms: u64) {
+        let reachable = self.reachable(cx);
+        // While the honest are reachable, liars can move this only between two of their round trips.
+        let to_quorum = |measure: fn(RoundTrip) -> u64| {
+            let estimates = reachable.iter().filter_map(|peer| self.peers[peer.index()].round_trip);
+            let mut times: Vec<_> = estimates.map(measure).chain([0]).collect();
+            times.sort_unstable();
+            times.get(cx.committee().quorum() - 1).copied()
+        };
+        if let Some(times) = to_quorum(RoundTrip::usual_ms).zip(to_quorum(RoundTrip::longest_ms)) {
+            (self.quorum_usual_ms, self.quorum_longest_ms) = times;
+        }
+        self.backlog_ms = backlog_ms;
+    }
+
+    /// The usual round trip to one peer.
+    pub fn round_trip_ms(&self, peer: ValidatorId) -> Option<u64> {
+        self.peers[peer.index()].round_trip.map(RoundTrip::usual_ms)
+    }
+
+    /// The usual round trip to the nearest quorum.
+    pub fn distance_ms(&self) -> u64 {
+        self.quorum_usual_ms
+    }
+
+    /// How long something that needs a quorum's answers may take before it counts as slow.
+    pub fn patience_ms(&self, cx: &Context) -> u64 {
+        self.quorum_longest_ms + self.backlog_ms + cx.tuning.slack_ms
+    }
+
+    /// How long to wait for one peer. A liar chooses its own round trip, so a quorum's caps this.
+    pub fn timeout_ms(&self, cx: &Context, peer: ValidatorId) -> u64 {
+        let own = self.peers[peer.index()].round_trip.map_or(u64::MAX, RoundTrip::longest_ms);
+        own.min(self.quorum_longest_ms * 3 / 2) + self.backlog_ms + cx.tuning.slack_ms
+    }
+
+    /// How long a silence means trouble. On a slow link, one lost packet holds up all that follow it
+    /// for more than a round trip.
+    pub fn silence_ms(&self, cx: &Context) -> u64 {
+        cx.tuning.silence_ms.max(2 * self.quorum_usual_ms)
+    }
+
+    /// Charges a peer for something before it is done, and says whether it may be done.
+    pub fn charge(&mut self, cx: &Context, peer: ValidatorId, cost: Cost) -> bool {
+        !self.is_muted(cx, peer) && self.peers[peer.index()].allowance.charge(cx, cost)
+    }
+
+    pub fn mute(&mut self, cx: &Context, peer: ValidatorId) {
+        let peer = &mut self.peers[peer.index()];
+        (peer.muted_until, peer.last) = (cx.now + MUTED_EPOCHS * cx.epoch_ms(), None);
+    }
+
+    pub fn is_muted(&self, cx: &Context, peer: ValidatorId) -> bool {
+        cx.now < self.peers[peer.index()].muted_until
+    }
+
+    /// Notes that a peer kept us waiting for something that it should have had.
+    pub fn suspect(&mut self, cx: &Context, peer: ValidatorId) {
+        self.suspects.retain(|suspect| *suspect != peer);
+        self.suspects.push_back(peer);
+        if self.suspects.len() > cx.committee().faults() {
+            self.suspects.pop_front();
+        }
+    }
+
+    pub fn suspects(&self) -> ValidatorSet {
+        self.suspects.iter().copied().collect()
+    }
+
+    /// The peers that we hear.
+    pub fn heard(&self, cx: &Context) -> ValidatorSet {
+        self.select(cx, |_| true)
+    }
+
+    /// The peers that we hear, that hear us, and that serve.
+    pub fn reachable(&self, cx: &Context) -> ValidatorSet {
+        self.select(cx, |last| last.phase == Phase::Serving && last.clock.is_some())
+    }
+
+    /// The peers at which this epoch is final.
+    pub fn past(&self, cx: &Context, epoch: Epoch) -> ValidatorSet {
+        self.select(cx, |last| last.next_epoch > epoch)
+    }
+
+    /// A fresh reading of each wall clock for which there is one.
+    pub fn clocks(&self, cx: &Context) -> Vec<Reading> {
+        cx.peers().iter().filter_map(|peer| self.fresh(cx, peer)?.clock).collect()
+    }
+
+    /// How a peer looks, apart from its lanes.
+    pub fn status(&self, cx: &Context, validator: ValidatorId) -> PeerStatus {
+        let last = self.peers[validator.index()].last;
+        PeerStatus {
+            validator,
+            reachable: self.fresh(cx, validator).is_some_and(|last| last.clock.is_some()),
+            muted: self.is_muted(cx, validator),
+            round_trip_ms: self.round_trip_ms(validator),
+            phase: last.map(|last| last.phase),
+            next_epoch: last.map_or(Epoch(0), |last| last.next_epoch),
+            backlog: 0,
+            lane_source: validator,
+        }
+    }
+
+    fn select(&self, cx: &Context, wanted: impl Fn(LastHeartbeat) -> bool) -> ValidatorSet {
+        cx.peers().iter().filter(|peer| self.fresh(cx, *peer).is_some_and(&wanted)).collect()
+    }
+
+    fn fresh(&self, cx: &Context, peer: ValidatorId) -> Option<LastHeartbeat> {
+        self.peers[peer.index()].last.filter(|last| cx.now < last.at + self.silence_ms(cx))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{Network, exchange_heartbeats};
+
+    #[test]
+    fn a_liar_can_stretch_neither_the_distance_to_a_quorum_nor_the_wait_for_itself() {
+        let cx = &mut Network::new().context();
+        let peers = &mut Peers::new(cx, 0);
+        exchange_heartbeats(cx, peers, &[100, 200, 50_000], 100);
+        assert_eq!(peers.distance_ms(), 200);
+        assert!(peers.timeout_ms(cx, ValidatorId(2)) <= 300 + cx.tuning.slack_ms);
+    }
+
+    #[test]
+    fn on_slow_links_no_timeout_is_below_the_round_trip_and_a_stall_is_not_silence() {
+        let cx = &mut Network::new().context();
+        let peers = &mut Peers::new(cx, 0);
+        exchange_heartbeats(cx, peers, &[6000; 3], 100);
+        assert!(peers.patience_ms(cx) > 6000 && peers.timeout_ms(cx, ValidatorId(0)) > 6000);
+        cx.now += 7000;
+        assert_eq!(peers.reachable(cx), cx.peers());
+    }
+
+    #[test]
+    fn a_muted_peer_is_unreachable_and_can_afford_nothing_until_its_term_is_over() {
+        let (cx, liar) = (&mut Network::new().context(), ValidatorId(0));
+        let peers = &mut Peers::new(cx, 0);
+        exchange_heartbeats(cx, peers, &[100; 3], 4);
+        peers.mute(cx, liar);
+        assert!(!peers.heard(cx).contains(liar) && !peers.charge(cx, liar, Cost::Micros(1)));
+        cx.now += MUTED_EPOCHS * cx.epoch_ms();
+        assert!(peers.charge(cx, liar, Cost::Micros(1)));
+    }
+}

@@ -1,0 +1,93 @@
+//! Acks: a validator's signed word that it has saved a parcel.
+//!
+//! Checking the submitters' signatures is most of a validator's work, and it is enough that one
+//! honest validator does it. So an ack says whether its signer has, and a set of acks counts only if
+//! it is a quorum in which f + 1 have.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Checks, Domain, Genesis, Hash, Invalid, SecretKey, Signature, ValidatorId, ValidatorSet, data,
+};
+
+/// One validator's ack. It says: this parcel and those before it are on my disk, and unless they
+/// hold a forged submission, my digest for their epoch will list them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ack {
+    /// Whether it also says that they hold no forged submission.
+    pub valid: bool,
+    /// The signature on the hash of the parcel's header.
+    pub signature: Signature,
+}
+
+impl Ack {
+    /// Acks the parcel whose header has this hash.
+    pub fn sign(genesis: &Genesis, key: &SecretKey, parcel: Hash, valid: bool) -> Self {
+        Self { valid, signature: key.sign(genesis, domain(valid), &parcel) }
+    }
+}
+
+fn domain(valid: bool) -> Domain {
+    if valid { Domain::Ack } else { Domain::Stored }
+}
+
+data! {
+    /// Acks for one parcel by n − f validators or more, of whom f + 1 or more say that it is valid.
+    pub struct Acks {
+        /// Who signed.
+        pub signers: ValidatorSet,
+        /// Their signatures, in ascending order of signer.
+        pub signatures: Vec<Signature>,
+        /// The signers who say that the parcel is valid. The others say only that they have stored it.
+        pub checkers: ValidatorSet,
+    }
+}
+
+impl Acks {
+    /// Chooses just enough of `acks`, if there are enough.
+    pub fn gather(genesis: &Genesis, acks: &BTreeMap<ValidatorId, Ack>) -> Option<Self> {
+        let committee = genesis.committee();
+        let saying = |valid| acks.iter().filter(move |(_, ack)| ack.valid == valid);
+        if acks.len() < committee.quorum() || saying(true).count() <= committee.faults() {
+            return None;
+        }
+        let chosen = saying(true).chain(saying(false)).take(committee.quorum());
+        let signers: ValidatorSet = chosen.map(|(signer, _)| *signer).collect();
+        Some(Self {
+            signers,
+            signatures: signers.iter().map(|signer| acks[&signer].signature).collect(),
+            checkers: signers.iter().filter(|signer| acks[signer].valid).collect(),
+        })
+    }
+
+    /// Adds the signatures to `checks`. Fails if they would be too few even if all were genuine.
+    pub fn check(
+        &self,
+        genesis: &Genesis,
+        parcel: Hash,
+        checks: &mut Checks,
+    ) -> Result<(), Invalid> {
+        let committee = genesis.committee();
+        if self.signers.len() < committee.quorum()
+            || self.signers.len() != self.signatures.len()
+            || self.checkers.len() <= committee.faults()
+            || !self.checkers.is_subset(self.signers)
+        {
+            return Err(Invalid::Quorum);
+        }
+        for (signer, signature) in self.signers.iter().zip(&self.signatures) {
+            let key = genesis.validator_key(signer).ok_or(Invalid::Signature)?;
+            checks.push(key, domain(self.checkers.contains(signer)), &parcel, signature);
+        }
+        Ok(())
+    }
+
+    /// Checks that these are enough acks for the parcel whose header has this hash.
+    pub fn verify(&self, genesis: &Genesis, parcel: Hash) -> Result<(), Invalid> {
+        let mut checks = Checks::new(genesis);
+        self.check(genesis, parcel, &mut checks)?;
+        checks.all_pass().then_some(()).ok_or(Invalid::Signature)
+    }
+}
