@@ -64,6 +64,22 @@ struct Votes {
     toss: Toss,
 }
 
+/// What we take from a round.
+struct RoundEnd {
+    estimate: bool,
+    /// Whether our view was the coin alone, which decides.
+    is_win: bool,
+}
+
+impl RoundEnd {
+    fn new(view: View, coin: bool) -> Self {
+        match view {
+            View::Only(value) => Self { estimate: value, is_win: value == coin },
+            View::Both => Self { estimate: coin, is_win: false },
+        }
+    }
+}
+
 impl Agreement {
     pub fn new(coin: Coin) -> Self {
         Self {
@@ -152,14 +168,9 @@ impl Agreement {
             if self.is_resting {
                 return;
             }
-            let Some((view, coin)) = self.play_round(voice) else { return };
-            // Step 4.
-            let estimate = match view {
-                View::Only(value) => value,
-                View::Both => coin,
-            };
-            if view == View::Only(coin) {
-                self.decide(coin, voice);
+            let Some(RoundEnd { estimate, is_win }) = self.play_round(voice) else { return };
+            if is_win {
+                self.decide(estimate, voice);
                 // Step 6.
                 self.is_resting = mem::replace(&mut self.has_won_a_round, true);
             }
@@ -189,8 +200,8 @@ impl Agreement {
         }
     }
 
-    /// Steps 2 and 3: the current round's view and coin, once we have both.
-    fn play_round(&mut self, voice: &mut Voice) -> Option<(View, bool)> {
+    /// Steps 2 to 4: how the current round ends, once it has.
+    fn play_round(&mut self, voice: &mut Voice) -> Option<RoundEnd> {
         let (round, me, quorum) = (self.round, voice.me, voice.committee.quorum());
         let accepted = [false, true].map(|value| self.is_accepted(round, value, quorum));
         if !self.votes(round).auxs.has(me) {
@@ -198,15 +209,19 @@ impl Agreement {
         }
         let view = view_of(&self.votes(round).auxs, accepted, quorum)?;
         if let Some(coin) = fixed_coin(round) {
-            return Some((view, coin));
+            return Some(RoundEnd::new(view, coin));
         }
         if !self.votes(round).confs.has(me) {
             self.say(Vote::Conf(round, view), voice);
             self.say(Vote::Coin(round, self.coin.share(round)), voice);
         }
         let view = view_of(&self.votes(round).confs, accepted, quorum)?;
+        // Checking a coin takes milliseconds, and this one could only tell us what we know.
+        if let (View::Only(estimate), Some(_)) = (view, self.decision) {
+            return Some(RoundEnd { estimate, is_win: false });
+        }
         let toss = &mut self.rounds[usize::from(round)].toss;
-        Some((view, self.coin.reveal(round, toss, voice)?))
+        Some(RoundEnd::new(view, self.coin.reveal(round, toss, voice)?))
     }
 
     /// The value for our AUX, if it was not settled on entering the round.

@@ -69,25 +69,28 @@ impl Ballot {
     }
 
     /// An upper estimate of the microseconds that receiving this ballot can cost the voting
-    /// thread. It includes coin shares, though they are checked later or not at all.
+    /// thread.
+    ///
+    /// Coin shares are only filed, and one check is charged for all of them. Each coin that we need
+    /// is checked once, whoever sends what. A bad share costs a quorum of checks more, but its
+    /// sender is then blamed, and cannot do it again in that epoch.
     pub fn cost_us(&self) -> u64 {
         const STEP_US: usize = 30;
         const SIGNATURE_US: usize = 50;
         const BATCHED_SIGNATURE_US: usize = 20;
-        /// A check of the share alone, and one of a combination that it spoiled.
-        const COIN_SHARE_US: usize = 3000;
+        const COIN_CHECK_US: usize = 5000;
         /// Hashes and votes are only filed, at least this many in a microsecond.
         const FILED_PER_US: usize = 4;
 
-        let is_share = |vote: &&Vote| matches!(vote, Vote::Coin(..));
-        let shares = self.votes.keys().filter(is_share).count();
+        let has_shares = self.votes.keys().any(|vote| matches!(vote, Vote::Coin(..)));
         let votes: usize = self.votes.values().map(|subjects| 1 + subjects.len()).sum();
         let picked: usize = self.picks.values().map(|pick| 1 + pick.0.len()).sum();
         let filed = votes + picked + self.echoes.len() + self.readies.len() + self.nevers.len();
         let batched = self.endorsed.as_ref().map_or(0, |it| it.quorum.signatures.len());
         let checks = usize::from(self.endorsement.is_some()) + usize::from(self.endorsed.is_some());
         let signatures_us = checks * SIGNATURE_US + batched * BATCHED_SIGNATURE_US;
-        (STEP_US + filed / FILED_PER_US + signatures_us + shares * COIN_SHARE_US) as u64
+        (STEP_US + filed / FILED_PER_US + signatures_us + usize::from(has_shares) * COIN_CHECK_US)
+            as u64
     }
 
     pub(super) fn unless_empty(self) -> Option<Self> {

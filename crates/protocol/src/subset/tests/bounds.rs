@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use tidemark_types::{Committee, Domain, Epoch, Hash, Quorum, ValidatorId, ValidatorSet, encode};
 
 use super::Founders;
-use crate::Fault;
 use crate::subset::ballot::{MOST_PICKS, ROUNDS};
 use crate::subset::{Ballot, Endorsed, Endorsement, Note, Pick, Round, Subset, View, Vote};
+use crate::{Fault, Mark};
 
 /// With one honest validator down, the liars return every vote but DONE to the others. So each
 /// agreement is decided, and none gathers the quorum of DONEs that would stop it.
@@ -16,17 +16,15 @@ struct Spin<'a> {
     epoch: Epoch,
     liars: ValidatorSet,
     honest: BTreeMap<ValidatorId, Subset>,
-    /// The coins that the liars name when they make their shares. Only the right epoch's are good.
-    shares_epoch: Epoch,
-    faults: Vec<(ValidatorId, Fault)>,
+    marks: Vec<Mark>,
 }
 
 impl<'a> Spin<'a> {
     fn new(founders: &'a Founders, epoch: Epoch) -> Self {
         let committee = founders.genesis.committee();
         let liars = committee.members().skip(committee.quorum()).collect();
-        let (honest, faults) = Default::default();
-        let mut spin = Self { founders, epoch, liars, honest, shares_epoch: epoch, faults };
+        let (honest, marks) = Default::default();
+        let mut spin = Self { founders, epoch, liars, honest, marks };
         committee.members().take(committee.quorum() - 1).for_each(|id| spin.start(id));
         spin
     }
@@ -46,7 +44,7 @@ impl<'a> Spin<'a> {
             for subject in subjects.iter() {
                 if let Vote::Conf(round, _) = vote {
                     let key = &self.founders.coins[liar.index()];
-                    let share = key.share(self.shares_epoch, subject, round);
+                    let share = key.share(self.epoch, subject, round);
                     reply.cast(subject, Vote::Coin(round, share));
                 }
                 if !matches!(vote, Vote::Done(_) | Vote::Coin(..)) {
@@ -73,7 +71,7 @@ impl<'a> Spin<'a> {
                     subset.receive(from, ballot.clone()).unwrap();
                 }
                 let step = subset.step();
-                self.faults.extend(step.faults);
+                self.marks.extend(step.marks);
                 mail.extend(step.ballot.map(|ballot| (*id, ballot)));
             }
         }
@@ -94,7 +92,7 @@ fn liars_cannot_keep_a_decided_agreement_playing_rounds() {
             spin.settle();
             // Nothing splits the votes here, so each value's second round is its last.
             assert!(spin.last_round() <= 4, "round {} of {epoch}", spin.last_round());
-            assert_eq!(spin.faults, []);
+            assert!(!spin.marks.contains(&Mark::RealCoin));
 
             // The liars leave and the missing validator returns. It needs the others' old votes.
             spin.liars = ValidatorSet::EMPTY;
@@ -108,10 +106,26 @@ fn liars_cannot_keep_a_decided_agreement_playing_rounds() {
 
 #[test]
 fn a_bad_coin_share_is_blamed_on_its_sender_once() {
-    let founders = Founders::new(4);
-    let mut spin = Spin { shares_epoch: Epoch(1), ..Spin::new(&founders, Epoch(0)) };
-    spin.settle();
-    assert_eq!(spin.faults, [(ValidatorId(3), Fault::BadCoinShare); 2]);
+    let (founders, round, both) = (Founders::new(4), 2, ValidatorSet(0b11));
+    let mut subset = founders.subset(ValidatorId(0), Epoch(0));
+    subset.restore(Note::Said(Box::new(casting(Vote::Bval(round, true), both))));
+    let mut faults = Vec::new();
+    for (peer, epoch) in [(3, Epoch(1)), (2, Epoch(0)), (1, Epoch(0))] {
+        let votes =
+            [Vote::Bval(round, true), Vote::Aux(round, true), Vote::Conf(round, View::Only(true))];
+        let mut ballot =
+            Ballot { votes: votes.map(|vote| (vote, both)).into(), ..Ballot::default() };
+        for subject in both.iter() {
+            ballot.cast(
+                subject,
+                Vote::Coin(round, founders.coins[peer].share(epoch, subject, round)),
+            );
+        }
+        subset.receive(ValidatorId(peer as u8), ballot).unwrap();
+        faults.extend(subset.step().faults);
+    }
+    assert_eq!(faults, [(ValidatorId(3), Fault::BadCoinShare)]);
+    assert!(subset.repeat().unwrap().votes.keys().any(|vote| vote.round() == Some(round + 1)));
 }
 
 /// A ballot with everything in it that is allowed, which is more than any one validator can say.
@@ -180,7 +194,7 @@ fn a_vote_that_no_honest_validator_casts_is_a_fault() {
 }
 
 #[test]
-fn a_ballot_is_charged_for_each_signature_and_coin_share_in_it() {
+fn a_ballot_is_charged_for_its_signatures_and_coin_shares() {
     let Ballot { endorsed, .. } = fullest_ballot(&Founders::new(25));
     assert!(Ballot::default().cost_us() < 50);
     assert!(Ballot { endorsed, ..Ballot::default() }.cost_us() > 25 * 10);
