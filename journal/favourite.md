@@ -58,6 +58,28 @@ slow. They also need no threshold that is right under every load, and have no ba
 upward, since it is held against what *others* did. The fair lag only saves a sound mesh from trying everyone.
 The price is four bytes a validator in each header.
 
+## Last, one round trip less
+
+An honest favourite's worst plan was now to be fed a digest, and a parcel that it lists, which nobody else had: two
+round trips to fetch, one after the other. Sending every digest with the pick would save one, for 400 KB an epoch at
+25 validators and 26 MB at 100. So the favourite sends only those that list more than its own. Any other digest
+needs no parcels that are not being fetched already, so it too costs one round trip.
+
+| median; in the first 25 epochs; worst | liars in every region | liars 0 to 7 | liars in the best places |
+|---|---|---|---|
+| two round trips | 998; 1,277; 2,613 | 966; 1,369; 2,813 | 1,214; 2,083; 2,854 |
+| **one** | 820; 1,017; 3,070 | 788; 915; 2,631 | 952; 1,076; 3,596 |
+| two, and every digest sealed 300 ms late | 1,298; 2,404; 3,070 | 1,266; 2,415; 2,834 | 1,907; 2,493; 3,469 |
+| **one**, and every digest sealed 300 ms late | 1,062; 1,317; 3,070 | 1,088; 1,317; 2,664 | 1,252; 1,376; 2,940 |
+
+**The limit of 3 s is missed**: by 2 epochs of the 900 in the second row, both with a lying favourite. Such an epoch
+is the patience and then nine steps or more, and ten more each time that liars keep the vote split through a real coin,
+which they can do half the time at best. So the test limits how many epochs are slow, and not the slowest. The median is
+missed by 2 ms if the liars hold the best places and also cost the lanes 300 ms.
+
+With nothing wrong the lag is 467 and 469 in turn, where it was 469. With eight crashed it is 666 and 674, where it was 666.
+But after a favourite has crashed, the third epoch took up to 828 where it took 758, as two successors are tried.
+
 ## Wrong guesses
 
 - *The order is the problem.* It was the smaller half.
@@ -65,5 +87,7 @@ The price is four bytes a validator in each header.
   only moved the moment at which they let the value be accepted.
 - *A favourite should prefer digests that others are known to hold.* Not built. Learning that takes a step in every
   epoch, and eight liars with a few dupes can vouch for anything.
+- *A decided validator should toss its coins like any other.* Liars could then hurry all 25 agreements on to a real
+  coin in every epoch, and a spoiled one costs 4 ms for each share. Its view already gives its estimate, so it does not look.
 - *Liars' distances can be ignored.* They can make honest ones anything between the ninth and the seventeenth
   nearest peer, and do so to suit themselves. That is why a handicap is a lag, and not an excess over the fair lag.

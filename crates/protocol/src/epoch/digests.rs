@@ -10,13 +10,13 @@ use tidemark_types::{Epoch, Hash, Height, ValidatorId, ValidatorSet};
 
 use super::lanes::Lanes;
 use crate::context::Context;
-use crate::digest::{SignedDigest, Tip};
+use crate::digest::{Digest, SignedDigest, Tip};
 use crate::event::Fault;
 use crate::fetch::{Fetcher, Urgency};
 use crate::message::Message;
 use crate::peers::Peers;
 use crate::record::Record;
-use crate::subset::Subset;
+use crate::subset::{Pick, Subset};
 
 /// For each lane, the listed tips that we lack, and who should hold each.
 pub(super) type Missing = BTreeMap<ValidatorId, BTreeMap<Tip, ValidatorSet>>;
@@ -27,6 +27,8 @@ pub(crate) struct Digests {
     /// The first digest that each peer sent as its own.
     heard: BTreeMap<ValidatorId, Arc<SignedDigest>>,
     fetcher: Fetcher<Hash>,
+    /// How many digests we have taken from the favourite without asking for them.
+    passed_on: usize,
 }
 
 /// A genuine digest.
@@ -61,12 +63,23 @@ impl Digests {
         self.heard().filter(|signed| signed.digest.height(lane) <= height).count()
     }
 
-    /// An owner may sign any number of digests. We keep its first, and those that we asked for.
-    pub fn on_digest(&mut self, cx: &mut Context, from: ValidatorId, signed: Arc<SignedDigest>) {
+    /// An owner may sign any number of digests. We keep its first, those that we asked for, and as
+    /// many as a pick can list of those that the favourite [passes on](Self::pass_on).
+    pub fn on_digest(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorId,
+        signed: Arc<SignedDigest>,
+        favourite: Option<ValidatorId>,
+    ) {
         let hash = signed.digest.hash();
         let first = signed.digest.owner == from && !self.heard.contains_key(&from);
         if !(self.fetcher.admit(&hash, from) || first) {
-            return;
+            let is_own = signed.digest.owner == from;
+            if is_own || favourite != Some(from) || self.passed_on == cx.committee().size() {
+                return;
+            }
+            self.passed_on += 1;
         }
         if self.get(&hash) != Some(&signed) && !signed.is_genuine(&cx.genesis) {
             return cx.blame(from, Fault::BadDigest);
@@ -75,6 +88,20 @@ impl Digests {
             self.heard.insert(from, signed.clone());
         }
         self.add(from, signed);
+    }
+
+    /// As the favourite, sends ahead of our pick those of its digests that list more than our `own`.
+    ///
+    /// A liar may have shown such a digest, and the parcels in it, to us alone. Our peers would then
+    /// need one round trip to fetch the digest and another for the parcels. This saves the first,
+    /// and sends nothing when all is well.
+    pub fn pass_on(&self, cx: &mut Context, pick: &Pick, own: Option<&Digest>) {
+        let is_new = |(lane, tip): (_, Tip)| own.is_none_or(|own| own.height(lane) <= tip.height);
+        for signed in pick.0.values().filter_map(|hash| self.get(hash)) {
+            if signed.digest.listed().any(is_new) {
+                cx.broadcast(Message::Digest(signed.clone()));
+            }
+        }
     }
 
     pub fn add(&mut self, source: ValidatorId, signed: Arc<SignedDigest>) {

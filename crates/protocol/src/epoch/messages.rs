@@ -58,7 +58,9 @@ impl OpenEpoch {
             Message::Quorum(_, height, acks) => {
                 self.certifier.on_quorum(cx, (from, theirs), height, acks)
             }
-            Message::Digest(signed) => self.digests.on_digest(cx, from, signed),
+            Message::Digest(signed) => {
+                self.digests.on_digest(cx, from, signed, self.subset.favourite())
+            }
             Message::AskDigest(_, hash) => {
                 if let Some(signed) = self.digests.get(&hash) {
                     cx.send(from, Message::Digest(signed.clone()));

@@ -267,6 +267,11 @@ impl OpenEpoch {
         step.marks.into_iter().for_each(|mark| cx.mark(mark));
         step.faults.into_iter().for_each(|(peer, fault)| cx.blame(peer, fault));
         if let Some(ballot) = step.ballot {
+            if let Some(pick) = ballot.picks.get(&cx.me)
+                && self.subset.favourite() == Some(cx.me)
+            {
+                self.digests.pass_on(cx, pick, self.acker.sealed().map(|own| &own.digest));
+            }
             cx.broadcast(Message::Ballot(self.epoch, Box::new(ballot)));
         }
 

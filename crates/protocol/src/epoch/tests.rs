@@ -406,6 +406,38 @@ fn a_large_gap_is_pulled_once_and_not_for_every_digest() {
     assert_eq!(scene.pulls().len(), 1);
 }
 
+#[test]
+fn the_favourite_passes_on_only_the_digests_that_list_more_than_its_own() {
+    let mut scene = Scene::new(4);
+    let (me, [first, second, _]) = (scene.cx.me, scene.chain(0));
+    scene.open().subset.rank(&[me, LANE, LIAR, HONEST]);
+    scene.push(&first, true);
+    scene.seal();
+    scene.push(&second, true);
+    scene.hear_digest(HONEST, 0, &first);
+    scene.hear_digest(LIAR, 1, &second);
+    scene.run(0);
+    let passed_on = scene.sent(|it| match it {
+        Message::Digest(signed) if signed.digest.owner != me => Some(signed.digest.owner),
+        _ => None,
+    });
+    assert_eq!(passed_on, [LANE, LIAR, HONEST].map(|peer| (peer, LIAR)));
+}
+
+#[test]
+fn a_few_digests_are_taken_unasked_from_the_favourite_and_none_from_anyone_else() {
+    let mut scene = Scene::new(4);
+    let (me, [first, ..]) = (scene.cx.me, scene.chain(0));
+    scene.open().subset.rank(&[HONEST, LANE, LIAR, me]);
+    let mut is_taken = |from, height| {
+        let signed = scene.digest(LIAR, height, &first);
+        scene.hear(from, Message::Digest(signed.clone()));
+        scene.open().digests.get(&signed.digest.hash()).is_some()
+    };
+    assert!(!is_taken(LANE, 0));
+    assert_eq!((0..10).filter(|height| is_taken(HONEST, *height)).count(), 4);
+}
+
 // The desk.
 
 #[test]

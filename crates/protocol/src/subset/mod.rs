@@ -126,6 +126,11 @@ impl Subset {
         }
     }
 
+    /// The first in the order, once that is known.
+    pub fn favourite(&self) -> Option<ValidatorId> {
+        self.order.first().copied()
+    }
+
     /// Puts off voting against these validators' picks, until a later call leaves them out. The
     /// caller names the peers that it can reach until [`patience_ms`] after its lane closed, and
     /// nobody from then on. Liars can hurry other picks along, but they can't hurry a clock.
@@ -199,7 +204,7 @@ impl Subset {
     /// a step later, so work on its batch may begin. That batch must not be signed until
     /// [`outcome`](Self::outcome) returns the same.
     pub fn likely_outcome(&self) -> Option<Outcome> {
-        let pick = self.candidates[self.order.first()?.index()].held()?;
+        let pick = self.candidates[self.favourite()?.index()].held()?;
         Some(Outcome { digests: pick.digests(), skipped: ValidatorSet::EMPTY })
     }
 
@@ -208,7 +213,7 @@ impl Subset {
     pub fn hint(&self, lag_ms: u64, distance_ms: u64) -> Hint {
         let [lag_ms, distance_ms] =
             [lag_ms, distance_ms].map(|ms| u32::try_from(ms).unwrap_or(u32::MAX));
-        Hint { favourite: self.order.first().copied(), lag_ms, distance_ms }
+        Hint { favourite: self.favourite(), lag_ms, distance_ms }
     }
 
     fn count(&mut self, from: ValidatorId, ballot: &Ballot) -> Result<(), Fault> {

@@ -26,11 +26,6 @@ pub trait Network {
     fn overhear(&mut self, _now: Time, _from: ValidatorId, _: &Event) -> Vec<Lie> {
         Vec::new()
     }
-
-    /// How many round trips it takes to fetch this digest and the parcels that it lists.
-    fn fetch_trips(&self, _digest: Hash) -> u64 {
-        1
-    }
 }
 
 /// A message that liars have made to arrive at a time of their choice.
@@ -273,8 +268,7 @@ impl<'a, N: Network> Mesh<'a, N> {
         for (holder, owner) in Vec::from_iter(self.nodes.iter().filter_map(answer)) {
             let there = self.network.delay(now, me, holder);
             if let Some((there, back)) = there.zip(self.network.delay(now, holder, me)) {
-                let wait = self.network.fetch_trips(hash) * (there + back);
-                self.schedule(now + wait, index, Event::Digest(owner, hash));
+                self.schedule(now + there + back, index, Event::Digest(owner, hash));
             }
         }
     }

@@ -129,7 +129,7 @@ fn check(liars: [u8; 8]) {
              worst {worst} ms, {slow} epochs over 2 s"
         );
         // How slow the slowest epoch is depends on the coins. How many are slow depends on the order.
-        assert!(median <= 1250 && slow < 25);
+        assert!(median <= 1000 && slow <= 12);
     });
 }
 

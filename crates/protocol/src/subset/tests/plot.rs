@@ -21,7 +21,7 @@ pub struct Plan {
     pub at: Time,
     /// Who is shown the pick, and is given the digests. An honest favourite always is.
     pub confidants: ValidatorSet,
-    /// Whether the others must fetch those digests, and then the parcels that they list.
+    /// Whether the others must spend a round trip on fetching those digests, or what they list.
     pub is_secret: bool,
     /// To whom they vouch for the favourite's pick, and how long after it is made.
     pub backing: (ValidatorSet, Time),
@@ -258,10 +258,5 @@ impl Network for Plot<'_> {
             _ => {}
         }
         std::mem::take(&mut self.lies)
-    }
-
-    fn fetch_trips(&self, digest: Hash) -> u64 {
-        let is_ours = self.liars.iter().any(|liar| Self::digest(liar, true) == digest);
-        if is_ours { 2 } else { 1 }
     }
 }
