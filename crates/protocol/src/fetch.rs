@@ -39,9 +39,10 @@ pub(crate) struct Fetcher<K> {
 struct Want {
     /// Those who owe an answer. Nobody else's is read.
     awaited: ValidatorSet,
-    /// Those asked since the last timeout, and when their time is up.
+    /// Those asked since the last timeout.
     wave: ValidatorSet,
-    deadline: u64,
+    /// The one whose timeout ends the wave, and when it was asked.
+    pacer: Option<(ValidatorId, u64)>,
     /// Those asked before that. They are asked again only when no other holder is left.
     tried: ValidatorSet,
     timeouts: u32,
@@ -65,7 +66,7 @@ impl<K: Ord> Fetcher<K> {
     ) -> ValidatorSet {
         let holders = holders & peers.heard(cx);
         let want = self.wants.entry(key).or_default();
-        if !(want.wave | want.tried).is_empty() && cx.due(want.deadline) {
+        if want.is_overdue(cx, peers, urgency) {
             want.time_out(cx, peers, holders);
         }
 
@@ -86,8 +87,8 @@ impl<K: Ord> Fetcher<K> {
         if let Some(&first) = candidates.first()
             && want.wave.is_subset(suspects)
         {
-            want.deadline = cx.now + want.wait_ms(peers.timeout_ms(cx, first), urgency);
-            cx.due(want.deadline);
+            want.pacer = Some((first, cx.now));
+            want.is_overdue(cx, peers, urgency);
         }
         self.last_asked = candidates.last().copied().or(self.last_asked);
         let ask: ValidatorSet = candidates.into_iter().collect();
@@ -135,10 +136,10 @@ impl<K: Ord> Fetcher<K> {
 impl Want {
     fn time_out(&mut self, cx: &Context, peers: &mut Peers, holders: ValidatorSet) {
         (self.wave & self.awaited).iter().for_each(|peer| peers.suspect(cx, peer));
-        self.timeouts = self.timeouts.saturating_add((!self.wave.is_empty()).into());
+        self.timeouts = self.timeouts.saturating_add(1);
         self.tried = self.tried | std::mem::take(&mut self.wave);
         if holders.is_subset(self.tried) {
-            self.tried = ValidatorSet::EMPTY;
+            (self.tried, self.pacer) = (ValidatorSet::EMPTY, None);
         }
     }
 
@@ -151,9 +152,13 @@ impl Want {
         }
     }
 
-    fn wait_ms(&self, timeout_ms: u64, urgency: Urgency) -> u64 {
+    /// Whether the wave's time is up. If not, asks for a step when it will be. The timeout is read
+    /// afresh each time, so a question asked during an outage does not outwait its end.
+    fn is_overdue(&self, cx: &mut Context, peers: &Peers, urgency: Urgency) -> bool {
         let doublings = self.timeouts.saturating_add((urgency == Urgency::Background).into());
-        timeout_ms << doublings.min(MOST_DOUBLINGS)
+        self.pacer.is_some_and(|(peer, asked_at)| {
+            cx.due(asked_at + (peers.timeout_ms(cx, peer) << doublings.min(MOST_DOUBLINGS)))
+        })
     }
 }
 

@@ -13,6 +13,11 @@ impl RoundTrip {
     }
 
     pub fn update(&mut self, sample_ms: u64) {
+        // When a slow spell ends, no timeout should go on waiting as if it had not.
+        if 16 * sample_ms < self.smoothed {
+            (self.smoothed, self.variation) = (self.smoothed / 2, self.variation / 2);
+            return;
+        }
         self.variation = (3 * self.variation + self.smoothed.abs_diff(8 * sample_ms)) / 4;
         self.smoothed = (7 * self.smoothed + 8 * sample_ms) / 8;
     }
@@ -38,5 +43,7 @@ mod tests {
         assert!(estimate.longest_ms() > 6000 && estimate.usual_ms() < 1000);
         (0..60).for_each(|_| estimate.update(6000));
         assert!(estimate.usual_ms() > 5950 && estimate.longest_ms() < 6100);
+        (0..8).for_each(|_| estimate.update(200));
+        assert!(estimate.longest_ms() < 800);
     }
 }
