@@ -85,6 +85,8 @@ pub enum Mark {
     Rewound,
     /// An owner's stream fell behind, and was paused while its lane was pulled from others.
     StreamPaused,
+    /// Some of a lane was not acked, because too much of it had no certificate so near the cutoff.
+    TailHeldBack,
     /// A parcel that was held turned out to have a forged submission.
     ForgeryFound,
     /// Too few of the peers that were asked to check a parcel did so, and everyone was asked.

@@ -29,6 +29,8 @@ pub(crate) struct Lane {
     held: BTreeMap<Hash, Link>,
     /// The one chain that this validator acks and lists: the first parcel that it got at each height.
     chain: Vec<Hash>,
+    /// How many of the chain's parcels we are willing to ack and list. The rest are only held.
+    accepted: u32,
     /// How many of the chain's parcels are known to be valid.
     valid: u32,
     /// The first of the chain's parcels that was found to hold a forged submission.
@@ -89,6 +91,7 @@ impl Lane {
             barred,
             held: BTreeMap::new(),
             chain: Vec::new(),
+            accepted: 0,
             valid: 0,
             forged: None,
             usage: Usage::default(),
@@ -101,9 +104,9 @@ impl Lane {
         Height(self.chain.len() as u32)
     }
 
-    /// The height of the first parcel of the chain that is not known to be valid.
+    /// The height of the first parcel of the chain that is not both accepted and known to be valid.
     pub fn valid_height(&self) -> Height {
-        Height(self.valid)
+        Height(self.valid.min(self.accepted))
     }
 
     /// The height of the first parcel of the chain that no certificate shown in it covers.
@@ -111,9 +114,26 @@ impl Lane {
         Height(self.end().map_or(0, |link| link.shown.parcels))
     }
 
-    /// The heights of the chain's parcels that may yet turn out to be valid.
+    /// The heights of the accepted parcels that may yet turn out to be valid.
     pub fn undecided(&self) -> Range<u32> {
-        self.valid..self.forged.unwrap_or(self.next_height()).0
+        self.valid..self.forged.map_or(self.accepted, |forged| forged.0.min(self.accepted))
+    }
+
+    /// How many submissions the chain has beyond its last certificate.
+    pub fn tail(&self) -> u64 {
+        self.submissions_between(self.certified_height(), self.next_height()).into()
+    }
+
+    /// Accepts the chain up to so many submissions beyond its last certificate, and says whether that
+    /// is all of it. What has been accepted stays so.
+    pub fn accept(&mut self, tail: u64) -> bool {
+        let certified = self.certified_height();
+        while self.accepted < self.next_height().0
+            && u64::from(self.submissions_between(certified, Height(self.accepted + 1))) <= tail
+        {
+            self.accepted += 1;
+        }
+        self.accepted == self.next_height().0
     }
 
     /// The last parcel of the chain below a height.
@@ -144,10 +164,10 @@ impl Lane {
         self.held.contains_key(hash)
     }
 
-    /// Whether this parcel and all before it are held, and known to be valid.
+    /// Whether this parcel and all before it are held, accepted, and known to be valid.
     pub fn holds(&self, tip: Tip) -> bool {
         self.held.get(&tip.hash).is_some_and(|link| {
-            link.parcel.header().height == tip.height && link.rests_on <= self.valid
+            link.parcel.header().height == tip.height && link.rests_on <= self.valid_height().0
         })
     }
 

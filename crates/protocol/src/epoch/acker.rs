@@ -45,9 +45,13 @@ impl Acker {
         self.given[owner.index()].any = lane.next_height();
     }
 
-    /// Acks whatever of a lane has not been acked, or can now be acked as valid.
-    pub fn ack_news(&mut self, cx: &mut Context, owner: ValidatorId, lane: &Lane) {
-        let (given, limit) = (self.given[owner.index()], self.limit(owner, lane));
+    /// Acks whatever of a lane has not been acked, or can now be acked as valid. While the lane is
+    /// being `audited`, the weaker kind of ack is not worth its signature.
+    pub fn ack_news(&mut self, cx: &mut Context, owner: ValidatorId, lane: &Lane, audited: bool) {
+        let (given, mut limit) = (self.given[owner.index()], self.limit(owner, lane));
+        if audited {
+            limit.any = limit.valid;
+        }
         // A parcel under a certificate seldom needs our ack, and its owner will ask if it does.
         let valid = given.valid.max(lane.certified_height()).0..limit.valid.0;
         let stored = given.any.max(limit.valid).0..limit.any.0;
@@ -56,11 +60,13 @@ impl Acker {
     }
 
     /// Acks one parcel, as strongly as we can.
-    pub fn ack(&self, cx: &mut Context, owner: ValidatorId, lane: &Lane, height: Height) {
+    pub fn ack(&mut self, cx: &mut Context, owner: ValidatorId, lane: &Lane, height: Height) {
         let limit = self.limit(owner, lane);
         if let Some(parcel) =
             lane.at(height).filter(|it| height < limit.any && it.header().count > 0)
         {
+            let given = &mut self.given[owner.index()].any;
+            *given = Height(given.0.max(height.0 + 1));
             let ack = Ack::sign(&cx.genesis, &cx.key, parcel.hash(), height < limit.valid);
             cx.send(owner, Message::Ack(self.epoch, height, ack));
         }

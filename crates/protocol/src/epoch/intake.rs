@@ -55,7 +55,7 @@ impl Intake {
         self.closing | lanes.closed()
     }
 
-    /// Queues a parcel that its owner pushed, if it is the next.
+    /// Queues a parcel that its owner pushed, if it is the next. `tail` is the lane's allowance.
     pub fn on_push(
         &mut self,
         cx: &mut Context,
@@ -63,6 +63,7 @@ impl Intake {
         queue: &mut CheckQueue,
         parcel: Arc<Parcel>,
         Push { rewinds, check }: Push,
+        tail: u64,
     ) {
         let header = *parcel.header();
         let (from, expected) = (header.lane, self.received(lanes, header.lane));
@@ -75,16 +76,24 @@ impl Intake {
         if header.height < expected && !is_rival || !queue.has_room(cx, from) {
             return;
         }
+        // A checker vouches for a parcel and for all before it. But the work is done only for what is
+        // accepted, so a parcel that may not be is first held, and then audited.
+        let in_full = check
+            && expected == lanes[from].next_height()
+            && lanes[from].tail() + u64::from(header.count) <= tail;
         if !is_rival {
+            if check {
+                self.audit_below(from, Height(expected.0 + 1));
+            }
             self.inflows[from.index()].queued = Height(expected.0 + 1);
             self.closing = self.closing | header.closes.then_some(from).into_iter().collect();
         }
-        let parcel = if check {
+        let parcel = if in_full {
             lanes.to_check(parcel)
         } else {
             Unchecked { parcel, signatures: Vec::new() }
         };
-        let purpose = Purpose::Push { in_full: check };
+        let purpose = Purpose::Push { in_full };
         queue.push(cx, Task { from, epoch: self.epoch, purpose, parcels: vec![parcel] });
     }
 
@@ -98,7 +107,7 @@ impl Intake {
 
     /// Adds a pushed parcel that has been found authentic.
     pub fn on_checked(
-        &mut self,
+        &self,
         cx: &mut Context,
         lanes: &mut Lanes,
         evidence: &mut EvidencePool,
@@ -108,13 +117,7 @@ impl Intake {
         let (lane, height) = (parcel.header().lane, parcel.header().height);
         match lanes.examine(cx, evidence, &parcel) {
             Fit::Held => Ok(()),
-            Fit::Extends => {
-                // A checker vouches for a parcel and for all before it.
-                if in_full {
-                    self.audit_below(lane, height);
-                }
-                lanes.hold(cx, parcel, in_full).map_err(|_| Fault::InvalidParcel)
-            }
+            Fit::Extends => lanes.hold(cx, parcel, in_full).map_err(|_| Fault::InvalidParcel),
             // Those before it were dropped from the queue, and will be pushed again.
             Fit::Orphan if height > lanes[lane].next_height() => Ok(()),
             // Its owner has signed two different chains.
@@ -133,6 +136,11 @@ impl Intake {
     pub fn audit_below(&mut self, lane: ValidatorId, height: Height) {
         let inflow = &mut self.inflows[lane.index()];
         inflow.to_audit = inflow.to_audit.max(height);
+    }
+
+    /// Whether a lane's first undecided parcel is to be audited, so that an ack of it can wait.
+    pub fn is_auditing(&self, lanes: &Lanes, lane: ValidatorId) -> bool {
+        lanes[lane].undecided().start < self.inflows[lane.index()].to_audit.0
     }
 
     /// Has the parcels audited that have waited `wait_ms` or more for a certificate.

@@ -90,7 +90,13 @@ impl Lanes {
         // validator sits such an epoch out, so whatever does not fit can be dropped.
         if matches!(self[lane].fit(&parcel), Fit::Extends | Fit::Forks) {
             self.add(cx, parcel, lane == cx.me).expect("the journal's parcels kept the rules");
+            // Any of it may have been acked.
+            self.accept(lane, u64::MAX);
         }
+    }
+
+    pub fn accept(&mut self, lane: ValidatorId, tail: u64) -> bool {
+        self.lanes[lane.index()].accept(tail)
     }
 
     pub fn judge(&mut self, header: &ParcelHeader, genuine: bool) {

@@ -6,7 +6,6 @@ use super::{OpenEpoch, Shared};
 use crate::check::{Checked, Purpose, Task};
 use crate::context::Context;
 use crate::event::{Fault, Mark};
-use crate::evidence::EvidencePool;
 use crate::message::{Cost, Holding, Message, Pull, Push};
 use crate::peers::Peers;
 
@@ -14,7 +13,7 @@ impl OpenEpoch {
     pub fn on_message(
         &mut self,
         cx: &mut Context,
-        Shared { peers, queue, evidence }: &mut Shared,
+        Shared { peers, queue, evidence, tails }: &mut Shared,
         from: ValidatorId,
         message: Message,
     ) -> Result<(), Fault> {
@@ -31,7 +30,8 @@ impl OpenEpoch {
             }
             Message::Parcel(parcel, push) => {
                 let check = push.check || self.is_ending(cx, peers);
-                self.intake.on_push(cx, &self.lanes, queue, parcel, Push { check, ..push });
+                let tail = tails.allowance(cx, self.epoch, from, peers.distance_ms());
+                self.intake.on_push(cx, &self.lanes, queue, parcel, Push { check, ..push }, tail);
             }
             Message::Pushed(cursor) => self.intake.on_pushed(cx, &self.lanes, from, cursor),
             Message::Rewind(cursor) => self.outflow.on_rewind(cx, peers, own, from, cursor),
@@ -101,7 +101,7 @@ impl OpenEpoch {
     pub fn on_checked(
         &mut self,
         cx: &mut Context,
-        evidence: &mut EvidencePool,
+        Shared { peers, evidence, tails, .. }: &mut Shared,
         Checked { task, passed }: Checked,
     ) -> Result<(), Fault> {
         let Task { from, purpose, parcels, .. } = task;
@@ -123,8 +123,12 @@ impl OpenEpoch {
                 (pull.lane, self.repair.on_checked(cx, lanes, from, pull, passed))
             }
         };
+        if !self.lanes.accept(owner, tails.allowance(cx, self.epoch, owner, peers.distance_ms())) {
+            cx.mark(Mark::TailHeldBack);
+        }
         if owner != cx.me && !evidence.shunned(cx, self.epoch).contains(owner) {
-            self.acker.ack_news(cx, owner, &self.lanes[owner]);
+            let audited = self.intake.is_auditing(&self.lanes, owner);
+            self.acker.ack_news(cx, owner, &self.lanes[owner], audited);
         }
         outcome
     }

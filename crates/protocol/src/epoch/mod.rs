@@ -8,6 +8,7 @@
 //! | `outflow` | pushes our own lane to each peer |
 //! | `intake` | takes in the peers' lanes, and has their signatures checked when that is needed |
 //! | `repair` | pulls what an owner has not delivered |
+//! | `tails` | limits how much of a lane is accepted without a certificate |
 //! | `acker` | gives our acks |
 //! | `certifier` | gathers the peers' acks into certificates, from which receipts are made |
 //! | `cutoff` | decides when our digest is sealed |
@@ -22,6 +23,7 @@ mod lanes;
 mod messages;
 mod outflow;
 mod repair;
+mod tails;
 #[cfg(test)]
 mod tests;
 
@@ -42,6 +44,7 @@ use self::lanes::Lanes;
 pub(crate) use self::lanes::Place;
 use self::outflow::Outflow;
 use self::repair::Repair;
+pub(crate) use self::tails::Tails;
 use crate::check::Authentic;
 use crate::check_queue::CheckQueue;
 use crate::context::Context;
@@ -66,6 +69,7 @@ pub(crate) struct Shared {
     pub peers: Peers,
     pub queue: CheckQueue,
     pub evidence: EvidencePool,
+    pub tails: Tails,
 }
 
 /// What one epoch learned about the validators, for the next to use.
@@ -175,6 +179,7 @@ impl OpenEpoch {
         let parcel = Authentic::own(Arc::new(Parcel { signed, shown, submissions }));
         self.certifier.seek(cx, &parcel);
         self.lanes.hold(cx, parcel, true).expect("the packer keeps the lane's rules");
+        self.lanes.accept(cx.me, u64::MAX);
         header.height
     }
 
@@ -206,6 +211,16 @@ impl OpenEpoch {
             }
             self.certifier.replace_slow_checkers(cx, &mut shared.peers);
             self.outflow.push(cx, &self.lanes[cx.me], packed, self.certifier.checkers());
+        }
+        // Our digest is sealed, so accepting more promises nothing, and only lets us offer others'.
+        // A tail far beyond our allowance is a liar's, and a pick is quicker without its digest.
+        if let Some(closed_at) = self.cutoff.closed_at().filter(|_| self.is_sealed()) {
+            let Shared { peers, tails, .. } = shared;
+            let is_overdue = cx.due(closed_at + 2 * peers.patience_ms(cx));
+            for lane in cx.committee().members() {
+                let tail = 2 * tails.allowance(cx, self.epoch, lane, peers.distance_ms());
+                self.lanes.accept(lane, if is_overdue { u64::MAX } else { tail });
+            }
         }
         // A closing parcel brings its lane's last certificate. The others are waited for only so long.
         let is_late = self.cutoff.is_in_grace() || self.acker.is_sealing();
@@ -338,7 +353,11 @@ impl OpenEpoch {
     }
 
     /// What there is to learn from the epoch, now that it has become final.
-    pub fn lessons(&self, cx: &Context, peers: &Peers) -> Lessons {
+    pub fn conclude(&self, cx: &Context, Shared { peers, tails, .. }: &mut Shared) -> Lessons {
+        if let Some(ours) = self.acker.sealed() {
+            let heard: Vec<_> = self.digests.heard().map(|signed| &signed.digest).collect();
+            tails.learn(cx, &ours.digest, &self.lanes, &heard);
+        }
         let lag_ms = self.cutoff.closed_at().map_or(0, |closed_at| cx.now - closed_at);
         Lessons { tardy: self.cutoff.tardy(), hint: self.subset.hint(lag_ms, peers.distance_ms()) }
     }

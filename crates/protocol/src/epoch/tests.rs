@@ -34,7 +34,12 @@ impl Scene {
         let epochs = BTreeMap::from([(Epoch(0), OpenEpoch::new(&cx, terms, Arc::new(coin)))]);
         let mut peers = Peers::new(&cx, 0);
         exchange_heartbeats(&mut cx, &mut peers, &Vec::from_iter(10..10 + u64::from(size)), 20);
-        let shared = Shared { peers, queue: CheckQueue::new(&cx, 2), evidence: Default::default() };
+        let shared = Shared {
+            peers,
+            queue: CheckQueue::new(&cx, 2),
+            evidence: Default::default(),
+            tails: Tails::new(&cx),
+        };
         let ledger = Ledger::new(&cx.genesis);
         Self { network, cx, shared, epochs, desk: Desk::default(), ledger }
     }
@@ -63,7 +68,7 @@ impl Scene {
                     shared.queue.finished(track, &results);
                     for checked in results {
                         let from = checked.task.from;
-                        let outcome = open.on_checked(cx, &mut shared.evidence, checked);
+                        let outcome = open.on_checked(cx, shared, checked);
                         outcome.unwrap_or_else(|fault| cx.blame(from, fault));
                     }
                 }
@@ -274,7 +279,7 @@ fn a_validator_that_is_asked_to_check_a_parcel_vouches_for_those_before_it_too()
     scene.push(&first, false);
     assert_eq!(scene.acks(), [(0, false)]);
     scene.push(&second, true);
-    assert_eq!(scene.acks(), [(1, false), (0, true), (1, true)]);
+    assert_eq!(scene.acks(), [(0, true), (1, true)]);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use crate::check_queue::CheckQueue;
 use crate::clock::Clock;
 use crate::context::{Context, Effects, Metronome};
 use crate::desk::{Desk, Workspace};
-use crate::epoch::{Lessons, OpenEpoch, Shared};
+use crate::epoch::{Lessons, OpenEpoch, Shared, Tails};
 use crate::evidence::EvidencePool;
 use crate::finality::Finality;
 use crate::job::Finding;
@@ -116,6 +116,7 @@ impl Validator {
                 peers: Peers::new(&cx, nonce),
                 queue: CheckQueue::new(&cx, workers),
                 evidence,
+                tails: Tails::new(&cx),
             },
             epochs: BTreeMap::new(),
             lessons: Lessons::default(),
@@ -211,7 +212,7 @@ impl Validator {
                 for checked in results.into_iter().filter(|_| serving) {
                     let from = checked.task.from;
                     if let Some(open) = self.epochs.get_mut(&checked.task.epoch)
-                        && let Err(fault) = open.on_checked(cx, &mut self.shared.evidence, checked)
+                        && let Err(fault) = open.on_checked(cx, &mut self.shared, checked)
                     {
                         cx.blame(from, fault);
                     }
@@ -272,7 +273,7 @@ impl Validator {
         let cx = &mut self.cx;
         for batch in batches.into_iter().map(Arc::new) {
             if let Some(done) = self.epochs.remove(&batch.epoch()) {
-                self.lessons = done.lessons(cx, &self.shared.peers);
+                self.lessons = done.conclude(cx, &mut self.shared);
             }
             if batch.header().schedule.bars.len() > self.ledger.schedule().bars.len() {
                 cx.mark(Mark::Barred);
@@ -296,6 +297,7 @@ impl Validator {
         self.compare_clocks(now);
         let (cx, shared) = (&mut self.cx, &mut self.shared);
         shared.peers.tick(cx, shared.queue.backlog_ms(cx));
+        shared.tails.measure(cx, self.epochs.values().map(|open| &open.lanes));
         self.recovery.ask(cx, shared.peers.heard(cx));
         self.witness.write_moved(cx);
 
