@@ -80,6 +80,10 @@ missed by 2 ms if the liars hold the best places and also cost the lanes 300 ms.
 With nothing wrong the lag is 467 and 469 in turn, where it was 469. With eight crashed it is 666 and 674, where it was 666.
 But after a favourite has crashed, the third epoch took up to 828 where it took 758, as two successors are tried.
 
+In the whole simulator, with load and costs, 30 epochs of the review's two attacks gave a median and worst of 671 / 680
+for the pick shown to nine, and 566 / 584 for the false hints. Eight silent liars gave 632 / 638. A liar was still the
+favourite in about half of the epochs of both attacks, which the rule allows for as long as those epochs are fast.
+
 ## Wrong guesses
 
 - *The order is the problem.* It was the smaller half.
