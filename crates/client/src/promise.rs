@@ -5,20 +5,23 @@ use tidemark_types::{Epoch, Fate, FateProof, Receipt};
 
 use crate::{Client, Error};
 
-/// What the anchor log's batches say of a receipt.
+/// What the final batches say of a receipt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "verdict", rename_all = "snake_case")]
 pub enum Verdict {
-    /// An anchored batch lists the submission, by the receipt's deadline.
+    /// A final batch lists the submission, by the receipt's deadline.
     Kept {
         /// That batch's epoch.
         epoch: Epoch,
         /// How it lists it.
         fate: Fate,
+        /// The anchor log has that batch. If the log cannot be reached this is false, and the
+        /// verdict rests on the quorum's signatures alone.
+        anchored: bool,
     },
     /// The batches that would tell are not all anchored yet.
     Pending,
-    /// Every batch up to the deadline is anchored, and none lists the submission.
+    /// Every batch up to the deadline is final, and none lists the submission.
     Broken {
         /// With the receipt, these prove it to anyone.
         proofs: Vec<FateProof>,
@@ -27,22 +30,27 @@ pub enum Verdict {
 
 impl Client {
     /// Verifies a receipt, fetches proofs from any validator, and checks them against the anchor
-    /// log's headers.
+    /// log's headers if it can be reached.
     pub async fn check_promise(&self, receipt: &Receipt) -> Result<Verdict, Error> {
         self.verify(receipt).await?;
         let conclusive = self.first_answer(self.shuffled_validators(), |server| async move {
             self.conclude(receipt, self.fate_at(server, receipt.claim()).await?.proofs)
         });
-        let Some((verdict, proofs)) = conclusive.await? else { return Ok(Verdict::Pending) };
+        let Some((mut verdict, proofs)) = conclusive.await? else { return Ok(Verdict::Pending) };
         for FateProof { batch, .. } in proofs {
             let epoch = batch.header.epoch;
-            let Some(anchored) = self.anchor().header(epoch).await? else {
-                return Ok(Verdict::Pending);
+            let anchored = match self.anchor().header(epoch).await {
+                Err(Error::Unreachable { .. }) => return Ok(verdict),
+                reply => reply?,
             };
+            let Some(anchored) = anchored else { return Ok(Verdict::Pending) };
             anchored.verify(self.genesis())?;
             if anchored.batch.header != batch.header {
                 return Err(Error::Rival(epoch));
             }
+        }
+        if let Verdict::Kept { anchored, .. } = &mut verdict {
+            *anchored = true;
         }
         Ok(verdict)
     }
@@ -58,7 +66,7 @@ impl Client {
             let verdict = match Fate::verify(self.genesis(), receipt.claim(), proofs)? {
                 Fate::Pending if epoch < receipt.deadline() => continue,
                 Fate::Pending | Fate::Absent => Verdict::Broken { proofs: proofs.to_vec() },
-                fate => Verdict::Kept { epoch, fate },
+                fate => Verdict::Kept { epoch, fate, anchored: false },
             };
             return Ok(Some((verdict, proofs.to_vec())));
         }

@@ -33,3 +33,11 @@ pub fn write(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, serde_json::to_string_pretty(value)? + "\n")
 }
+
+/// Like [`write_json`], but fails if the file exists.
+pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let json = serde_json::to_string_pretty(value)? + "\n";
+    std::fs::File::create_new(path)
+        .and_then(|mut file| file.write_all(json.as_bytes()))
+        .with_context(|| format!("cannot create {}", path.display()))
+}

@@ -1,12 +1,14 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Error, Result, ensure};
+use futures_util::future::join_all;
+use tidemark_client::{Client, Failure};
 use tidemark_types::files::read_key;
 use tidemark_types::{Epoch, Hash, ProjectId};
 
 use crate::mesh::Mesh;
-use crate::output::{Output, read, write_json};
+use crate::output::{Output, create_json, read};
 use crate::verify;
 
 /// Sign a content hash, and get a receipt for it from any validator.
@@ -23,7 +25,7 @@ pub struct Submit {
     /// The epoch of the snapshot [default: the one in progress].
     #[arg(long, value_name = "N")]
     epoch: Option<Epoch>,
-    /// Keep the receipt in this file, for `tidemark verify`.
+    /// Keep the receipt in this new file, for `tidemark verify`.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Then wait for the anchored batch, and say what became of the submission.
@@ -38,7 +40,7 @@ pub struct Submit {
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 struct Content {
-    /// The content's SHA-256, as hex or as a raw CID.
+    /// The content's SHA-256, as hex or as an IPFS CID.
     #[arg(long)]
     hash: Option<Hash>,
     /// The content itself, to be hashed.
@@ -48,6 +50,9 @@ struct Content {
 
 impl Submit {
     pub async fn run(self) -> Result<ExitCode> {
+        if let Some(out) = &self.out {
+            ensure!(!out.exists(), "{} exists, and may hold an earlier receipt", out.display());
+        }
         let hash = match self.content.file {
             Some(file) => Hash::of(&read(&file)?),
             None => self.content.hash.expect("the group requires one of the two"),
@@ -56,17 +61,30 @@ impl Submit {
         let submitter = client.submitter(read_key(&self.key)?)?;
         let epoch = self.epoch.unwrap_or(client.current_epoch());
         let submission = submitter.sign(self.project, epoch, hash);
-        let receipt = submitter.submit(&[submission]).await.remove(0)?;
+        let receipt = match submitter.submit(&[submission]).await.remove(0) {
+Err(Failure::Unanswered) => return Err(why_unanswered(&client).await),
+answer => answer?,
+};
 
         // Printed first, so that a file that cannot be written does not lose it.
         self.output.show(&receipt, verify::promise(&receipt))?;
         if let Some(out) = &self.out {
-            write_json(out, &receipt)?;
+            create_json(out, &receipt)?;
         }
         if self.wait {
             verify::judge(&client, &receipt, true, &self.output).await
         } else {
             Ok(ExitCode::SUCCESS)
         }
+    }
+}
+
+/// Calls each validator once more, to say what went wrong: an untrusted certificate, for example.
+async fn why_unanswered(client: &Client) -> Error {
+    let validators = client.genesis().committee().members();
+    let statuses = join_all(validators.map(|validator| client.validator(validator).status())).await;
+    match statuses.into_iter().find_map(Result::err) {
+        Some(cause) => Error::new(cause).context(Failure::Unanswered),
+        None => Failure::Unanswered.into(),
     }
 }

@@ -123,7 +123,15 @@ pub async fn judge(
     }
     let deadline = receipt.deadline();
     let (code, text) = match verdict {
-        Verdict::Kept { epoch, fate } => (
+        Verdict::Kept { epoch, fate, anchored: false } => (
+            ExitCode::SUCCESS,
+            format!(
+                "Kept: the batch that a quorum signed for epoch {epoch} lists the submission. {}\n\
+                 The anchor log could not be reached, so this does not show that it is anchored.",
+                explain(fate)
+            ),
+        ),
+        Verdict::Kept { epoch, fate, anchored: true } => (
             ExitCode::SUCCESS,
             format!(
                 "Kept: the anchored batch of epoch {epoch} lists the submission. {}",
@@ -139,7 +147,7 @@ pub async fn judge(
         Verdict::Broken { .. } => (
             ExitCode::FAILURE,
             format!(
-                "BROKEN: no anchored batch up to epoch {deadline} lists the submission. --json prints the proofs."
+                "BROKEN: no final batch up to epoch {deadline} lists the submission. --json prints the proofs."
             ),
         ),
     };

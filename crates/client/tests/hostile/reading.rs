@@ -186,7 +186,7 @@ async fn verdict(
 
 #[tokio::test]
 async fn a_promise_is_kept_by_a_listing_up_to_its_deadline_and_broken_by_a_later_one() {
-    let kept = |epoch, fate| Verdict::Kept { epoch: Epoch(epoch), fate };
+    let kept = |epoch, fate| Verdict::Kept { epoch: Epoch(epoch), fate, anchored: true };
     assert_eq!(verdict(2, ON_TIME, ON_TIME).await.unwrap(), kept(1, Fate::Backed));
     assert_eq!(verdict(2, LATE, LATE).await.unwrap(), kept(2, Fate::Late));
     assert!(matches!(verdict(1, LATE, LATE).await, Ok(Verdict::Broken { .. })));

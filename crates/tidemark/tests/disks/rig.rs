@@ -70,7 +70,7 @@ impl Rig {
 
     pub async fn expect_kept(&self, receipt: &Receipt) {
         let kept = async || {
-            matches!(self.client.check_promise(receipt).await, Ok(Verdict::Kept { .. }))
+            matches!(self.client.check_promise(receipt).await, Ok(Verdict::Kept { anchored: true, .. }))
                 .then_some(())
         };
         until("the promise to be kept", kept).await;

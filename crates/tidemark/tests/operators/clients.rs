@@ -31,6 +31,9 @@ fn a_snapshotter_submits_reads_and_verifies_and_a_doctored_copy_fails() {
     }
 
     let refusal = |line: &str| error_of(&mut desk.command(&format!("submit --hash {HEX} {line}")));
+    let kept = desk.read("receipt.json");
+    assert!(refusal("--key 1.key --project 8 --out receipt.json").contains("exists"));
+    assert_eq!(desk.read("receipt.json"), kept);
     assert!(refusal("--key 1.key --project 10").contains("no such project"));
     assert!(
         refusal("--key ../ash/validator.key --project 1")
@@ -54,8 +57,24 @@ fn a_promise_is_pending_until_the_anchor_log_has_its_batch() {
         desk.read("mesh.json").replace(&network.ports.anchor().to_string(), &elsewhere.to_string()),
     );
     let _anchor = network.spawn(desk, "anchor");
-    eventually("it is kept", || desk.attempt("verify receipt.json").status.success());
+    let verdict = || desk.attempt("verify receipt.json").stdout;
+    eventually("it is kept", || verdict().starts_with(b"Kept: the anchored batch"));
     assert_eq!(desk.attempt("verify receipt.json --mesh empty.json").status.code(), Some(3));
+}
+
+#[test]
+fn a_receipt_is_verified_with_the_anchor_log_down_and_a_failed_submit_says_why() {
+    let network = Network::founded();
+    let (desk, mut processes) = (&network.outsider, network.start());
+    terminate(&mut processes[0]);
+    let submit = format!("submit --key 0.key --project 0 --hash {HEX}");
+    desk.run(&format!("{submit} --out receipt.json"));
+    let printed = desk.run("verify receipt.json --wait");
+    assert!(printed.starts_with("Kept") && printed.contains("could not be reached"), "{printed}");
+
+    drop(processes);
+    let error = error_of(&mut desk.command(&submit));
+    assert!(error.contains("Connection refused"), "{error}");
 }
 
 #[test]
