@@ -27,6 +27,7 @@ from tidemark import (
     Claim,
     Client,
     Fate,
+    Invalid,
     Refused,
     Submission,
     Submitter,
@@ -189,6 +190,14 @@ def test_the_asyncio_client_submits_waits_and_follows(devnet: Path) -> None:
                 assert (await anext(batches)).epoch == receipt.deadline
 
     asyncio.run(snapshot())
+
+
+def test_one_url_and_the_networks_hash_are_enough(client: Client) -> None:
+    connected = Client.connect(client.validators[0], client.genesis.hash.hex())
+    assert sorted(connected.validators) == sorted(client.validators)
+    assert connected.result(0, 0).project == 0
+    with pytest.raises(Invalid):
+        Client.connect(client.validators[0], A)
 
 
 def test_one_connection_serves_every_request(

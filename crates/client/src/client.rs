@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use quick_cache::sync::Cache;
+use tidemark_types::api::Addresses;
 use tidemark_types::{Epoch, Genesis, Hash, Invalid, Receipt, SignedHeader, ValidatorId};
 
 use crate::{Directory, Error, Server};
@@ -40,6 +41,18 @@ impl Client {
     /// A client with default options, for the genesis that the directory names.
     pub fn open(directory: &Directory) -> Result<Self, Error> {
         Self::new(Arc::new(directory.read_genesis()?), directory, Options::default())
+    }
+
+    /// A client with default options, given one validator's URL and the hash of the network's
+    /// genesis. It fetches the genesis, and the other servers' URLs, from that validator.
+    pub async fn connect(url: &str, network: Hash) -> Result<Self, Error> {
+        let server = Server::at(url)?;
+        let genesis = Genesis::new(server.get_json("genesis").await?).ok();
+        let genesis = genesis.filter(|genesis| genesis.hash() == network);
+        let genesis = genesis.ok_or_else(|| Error::OtherNetwork(url.to_owned()))?;
+        let Addresses { validators, anchor } = server.get_json("directory").await?;
+        let directory = Directory { genesis: Default::default(), validators, anchor };
+        Self::new(Arc::new(genesis), &directory, Options::default())
     }
 
     /// A client for a genesis that has already been read.

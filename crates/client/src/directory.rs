@@ -2,6 +2,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tidemark_types::api::Addresses;
 use tidemark_types::{Genesis, files};
 
 use crate::Error;
@@ -37,6 +38,12 @@ impl Directory {
     /// Reads and checks the genesis.
     pub fn read_genesis(&self) -> Result<Genesis, Error> {
         Ok(files::read_genesis(&self.genesis)?)
+    }
+}
+
+impl From<Directory> for Addresses {
+    fn from(Directory { validators, anchor, .. }: Directory) -> Self {
+        Self { validators, anchor }
     }
 }
 

@@ -16,6 +16,8 @@ pub enum Error {
     ValidatorCount { listed: usize, expected: usize },
     #[error("{0:?} is not an http:// or https:// URL")]
     Url(String),
+    #[error("{0} does not serve the network with that hash")]
+    OtherNetwork(String),
     #[error("the key {0} is not in this genesis's registry of submitters")]
     Unregistered(PublicKey),
     #[error("no answer from {url}: {reason}")]

@@ -62,6 +62,7 @@ impl Args {
         for index in 0..self.hosts.len() {
             let others = hosts.clone().filter(|&(peer, _)| peer != index);
             let addresses = Addresses {
+                publishes_directory: false,
                 peer_listen: listen(peer_port(index)),
                 api_listen: listen(api_port(index)),
                 peers: others.map(|(i, host)| (i, format!("{host}:{}", peer_port(i)))).collect(),

@@ -24,6 +24,9 @@ pub struct Config {
     pub api_listen: SocketAddr,
     /// The anchor log's URL.
     pub anchor: String,
+    /// A `mesh.json` whose URLs to publish, so that a client need know only this validator's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub directory: Option<PathBuf>,
     /// The most threads that check signatures. By default, one for each core, up to four.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub threads: Option<usize>,
@@ -42,6 +45,7 @@ impl Default for Config {
             peer_listen: ([0, 0, 0, 0], 7400).into(),
             api_listen: ([127, 0, 0, 1], 7401).into(),
             anchor: "http://127.0.0.1:7402".into(),
+            directory: None,
             threads: None,
             peers: BTreeMap::new(),
         }

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use tidemark_client::Server;
+use tidemark_client::{Directory, Server};
 use tidemark_protocol::{Machine, Record, Setup, Validator};
 use tidemark_types::FinalBatch;
 use tokio::runtime::Builder;
@@ -73,6 +73,7 @@ pub fn run_machine<M: Machine>(
         clients.worker_threads(threads.div_ceil(2)).thread_name("api").enable_all().build()?;
 
     // All that can be refused comes before the first write.
+    let published = config.directory.as_deref().map(Directory::load).transpose()?.map(Into::into);
     let identity = Identity::read(config)?;
     let Identity { genesis, me, key, .. } = &identity;
     let addresses = identity.addresses(config)?;
@@ -95,7 +96,7 @@ pub fn run_machine<M: Machine>(
     })?;
     let (serving, stop_serving) = oneshot::channel::<()>();
     let stop_serving = async { _ = stop_serving.await };
-    let api = clients.spawn(api::serve(api_port, handle.clone(), threads, stop_serving));
+    let api = clients.spawn(api::serve(api_port, handle.clone(), published, threads, stop_serving));
 
     let outcome = thread::scope(|scope| {
         let (driving, driver_ended) = oneshot::channel::<()>();

@@ -28,7 +28,7 @@ pub struct Batch {
 
 impl Batch {
     pub async fn run(self) -> Result<()> {
-        let client = self.mesh.client()?;
+        let client = self.mesh.client().await?;
         let first = match self.epoch {
             Some(epoch) => client.batch(epoch).await?,
             None => client.latest().await?,

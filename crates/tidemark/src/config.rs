@@ -34,6 +34,9 @@ pub struct ValidatorFlags {
     /// The anchor log [default: http://127.0.0.1:7402].
     #[arg(long, env = "TIDEMARK_ANCHOR", value_name = "URL")]
     anchor: Option<String>,
+    /// A mesh.json whose URLs to publish, so that a client need know only this validator's.
+    #[arg(long, env = "TIDEMARK_DIRECTORY", value_name = "FILE")]
+    directory: Option<PathBuf>,
     /// The most threads that check signatures [default: one a core, up to 4].
     #[arg(long, env = "TIDEMARK_THREADS", value_name = "N")]
     threads: Option<usize>,
@@ -54,6 +57,7 @@ impl ValidatorFlags {
             peer_listen: self.peer_listen.unwrap_or(file.peer_listen),
             api_listen: self.api_listen.unwrap_or(file.api_listen),
             anchor: self.anchor.unwrap_or(file.anchor),
+            directory: self.directory.or(file.directory.map(|path| home.join(path))),
             threads: self.threads.or(file.threads),
             ..file
         })

@@ -2,24 +2,39 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tidemark_client::{Client, Directory};
+use tidemark_types::Hash;
 
 #[derive(clap::Args)]
 pub struct Mesh {
-    /// The file that names the genesis, the validators' URLs and the anchor log's.
-    #[arg(long, env = "TIDEMARK_MESH", value_name = "FILE", default_value = "mesh.json")]
+    /// The file that names the genesis, the validators' URLs and the anchor log's. Or one
+    /// validator's URL, together with --network.
+    #[arg(long, env = "TIDEMARK_MESH", value_name = "FILE|URL", default_value = "mesh.json")]
     mesh: PathBuf,
+    /// The hash of the network's genesis, as `tidemark genesis` prints it.
+    #[arg(long, env = "TIDEMARK_NETWORK", value_name = "HASH")]
+    network: Option<Hash>,
 }
 
 impl Mesh {
-    pub fn client(&self) -> Result<Client> {
+    pub async fn client(&self) -> Result<Client> {
+        if let Some(url) = self.mesh.to_str().filter(|mesh| mesh.contains("://")) {
+            let advice = "a URL proves nothing by itself: add --network, with the genesis's hash";
+            return Ok(Client::connect(url, self.network.context(advice)?).await?);
+        }
         ensure!(
             self.mesh.exists(),
             "there is no {}: name a mesh with --mesh or TIDEMARK_MESH, such as devnet/mesh.json",
             self.mesh.display()
         );
-        Ok(Client::open(&Directory::load(&self.mesh)?)?)
+        let client = Client::open(&Directory::load(&self.mesh)?)?;
+        ensure!(
+            self.network.is_none_or(|network| network == client.genesis().hash()),
+            "{} is for another network",
+            self.mesh.display()
+        );
+        Ok(client)
     }
 }
 

@@ -37,7 +37,7 @@ impl<T> From<Result<T>> for Answer<T> {
 
 impl Status {
     pub async fn run(self) -> Result<ExitCode> {
-        let client = self.mesh.client()?;
+        let client = self.mesh.client().await?;
         let (genesis, epoch) = (client.genesis(), client.current_epoch());
         let asked = genesis.committee().members().map(|id| validator(&client, id));
         let (validators, anchor) = join(join_all(asked), anchor(&client)).await;

@@ -57,14 +57,14 @@ impl Submit {
             Some(file) => Hash::of(&read(&file)?),
             None => self.content.hash.expect("the group requires one of the two"),
         };
-        let client = self.mesh.client()?;
+        let client = self.mesh.client().await?;
         let submitter = client.submitter(read_key(&self.key)?)?;
         let epoch = self.epoch.unwrap_or(client.current_epoch());
         let submission = submitter.sign(self.project, epoch, hash);
         let receipt = match submitter.submit(&[submission]).await.remove(0) {
-Err(Failure::Unanswered) => return Err(why_unanswered(&client).await),
-answer => answer?,
-};
+            Err(Failure::Unanswered) => return Err(why_unanswered(&client).await),
+            answer => answer?,
+        };
 
         // Printed first, so that a file that cannot be written does not lose it.
         self.output.show(&receipt, verify::promise(&receipt))?;

@@ -57,7 +57,7 @@ impl Verify {
         let proves = if let Some(genesis) = &self.offline {
             check(&read_genesis(genesis)?)?
         } else {
-            let client = self.mesh.client()?;
+            let client = self.mesh.client().await?;
             let proves = check(client.genesis())?;
             if let Document::Receipt(receipt) = &document {
                 return judge(&client, receipt, self.wait, &self.output).await;

@@ -1,6 +1,7 @@
 """The client for asyncio. Every answer is verified."""
 
 import asyncio
+import contextlib
 import json
 import random
 import time
@@ -17,6 +18,7 @@ from .hashes import parse_hash
 from .keys import SecretKey
 from .shapes import (
     Batch,
+    Charter,
     Claim,
     Fate,
     FateProof,
@@ -44,6 +46,12 @@ class _FateReply:
 
 
 @dataclass(frozen=True)
+class _Addresses:
+    validators: list[str]
+    anchor: str
+
+
+@dataclass(frozen=True)
 class _ResultReply:
     batch: SignedHeader
     proof: list[Page[ProjectResult]]
@@ -67,10 +75,22 @@ class AsyncClient:
         validators = random.sample(mesh["validators"], len(mesh["validators"]))
         return cls(genesis, validators, mesh["anchor"])
 
+    @classmethod
+    async def connect(cls, url: str, network: bytes | str) -> Self:
+        """Starts from one validator's URL and the hash of the network's genesis."""
+        expected = parse_hash(network if isinstance(network, str) else network.hex())
+        url = url.rstrip("/")
+        async with contextlib.aclosing(Http()) as http, asyncio.timeout(60):
+            genesis = Genesis(load(Charter, await http.fetch(f"{url}/v1/genesis")))
+            if genesis.hash != expected:
+                raise Invalid(f"{url} does not serve the network with that hash")
+            mesh = load(_Addresses, await http.fetch(f"{url}/v1/directory"))
+        return cls(genesis, random.sample(mesh.validators, len(mesh.validators)), mesh.anchor)
+
     async def close(self) -> None:
         """Closes its connections."""
         await self._failover.close()
-        await self._http.close()
+        await self._http.aclose()
 
     async def __aenter__(self) -> Self:
         return self

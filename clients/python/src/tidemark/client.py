@@ -4,6 +4,7 @@ import asyncio
 import threading
 import weakref
 from collections.abc import AsyncIterator, Coroutine, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -31,6 +32,14 @@ class Client:
     def open(cls, path: str | Path) -> Self:
         """Reads a `mesh.json`, and prefers a random validator to spread the load."""
         described = AsyncClient.open(path)
+        return cls(described.genesis, described.validators, described.anchor)
+
+    @classmethod
+    def connect(cls, url: str, network: bytes | str) -> Self:
+        """Starts from one validator's URL and the hash of the network's genesis."""
+        # The calling thread may be running an event loop already, as a notebook's does.
+        with ThreadPoolExecutor(1) as thread:
+            described = thread.submit(asyncio.run, AsyncClient.connect(url, network)).result()
         return cls(described.genesis, described.validators, described.anchor)
 
     def close(self) -> None:

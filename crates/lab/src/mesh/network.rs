@@ -65,6 +65,8 @@ pub struct Addresses {
     pub peers: Vec<(usize, String)>,
     /// The anchor log's `host:port`.
     pub anchor: String,
+    /// Whether it will find the directory file beside its folder, and is to publish it.
+    pub publishes_directory: bool,
 }
 
 /// A network whose secrets are all in one folder, which is good for experiments only.
@@ -152,6 +154,7 @@ impl Network {
             peer_listen: addresses.peer_listen,
             api_listen: addresses.api_listen,
             anchor: url(&addresses.anchor),
+            directory: addresses.publishes_directory.then(|| "../mesh.json".into()),
             peers: addresses.peers.into_iter().map(named).collect(),
             ..Default::default()
         };

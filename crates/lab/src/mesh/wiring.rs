@@ -42,6 +42,7 @@ pub(super) fn wire(
         let reach = |peer| Ok((peer, route_peers(index, peer, ports.peer(peer))?));
         let others = validators.clone().filter(|&peer| peer != index);
         let addresses = Addresses {
+            publishes_directory: true,
             peer_listen: ports.peer(index),
             api_listen: ports.api(index),
             peers: others.map(reach).collect::<Result<_>>()?,

@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use tidemark_http::{Limits, Ration, Reader};
+use tidemark_types::api::Addresses;
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -34,6 +35,7 @@ const WASTE_PER_THREAD: u32 = 1250;
 /// What every handler is given.
 struct Api {
     validator: Handle,
+    addresses: Option<Addresses>,
     reader: Arc<Reader>,
     shelf: Shelf,
     door: Door,
@@ -45,18 +47,25 @@ struct Api {
 pub async fn serve(
     listener: TcpListener,
     validator: Handle,
+    addresses: Option<Addresses>,
     threads: usize,
     stop: impl Future<Output = ()>,
 ) {
-    let router = router(Reader::new(validator.clone()), validator.clone(), threads);
+    let router = router(Reader::new(validator.clone()), validator.clone(), addresses, threads);
     let count_busy = move |reason| validator.count_busy(reason);
     tidemark_http::serve(listener, router, Limits::default(), count_busy, stop).await;
 }
 
-fn router(reader: Arc<Reader>, validator: Handle, threads: usize) -> Router {
+fn router(
+    reader: Arc<Reader>,
+    validator: Handle,
+    addresses: Option<Addresses>,
+    threads: usize,
+) -> Router {
     let api = Api {
         shelf: Shelf::new(validator.clone(), reader.clone()),
         validator,
+        addresses,
         reader: reader.clone(),
         door: Door::new(),
         ration: Ration::new(WASTE_PER_THREAD.saturating_mul(threads as u32)),
@@ -69,6 +78,7 @@ fn router(reader: Arc<Reader>, validator: Handle, threads: usize) -> Router {
         .routes(routes!(read::fate))
         .routes(routes!(read::entries))
         .routes(routes!(read::binary))
+        .routes(routes!(operate::directory))
         .routes(routes!(operate::status))
         .routes(routes!(operate::evidence))
         .routes(routes!(operate::readyz))

@@ -6,10 +6,20 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use tidemark_http::{Json, Result};
-use tidemark_types::api::{self, Problem, Status};
+use tidemark_types::api::{self, Addresses, Problem, RequestCode, Status};
 use tidemark_types::{Evidence, RefusalCode};
 
 use super::Api;
+
+/// The URLs of all the validators and of the anchor log, if this validator's operator publishes them.
+#[utoipa::path(get, path = "/v1/directory", responses(
+    (status = 200, description = "The URLs.", body = Addresses),
+    (status = "default", description = "`not_found`.", body = Problem),
+))]
+pub(super) async fn directory(State(api): State<Arc<Api>>) -> Result<Json> {
+    let advice = "This validator publishes no directory; try another, or use a mesh.json.";
+    Ok(Json::of(api.addresses.as_ref().ok_or(Problem::new(RequestCode::NotFound, advice))?))
+}
 
 /// How this validator and its peers stand, and its latest epochs.
 #[utoipa::path(get, path = "/v1/status", responses(

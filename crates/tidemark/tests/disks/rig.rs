@@ -70,8 +70,11 @@ impl Rig {
 
     pub async fn expect_kept(&self, receipt: &Receipt) {
         let kept = async || {
-            matches!(self.client.check_promise(receipt).await, Ok(Verdict::Kept { anchored: true, .. }))
-                .then_some(())
+            matches!(
+                self.client.check_promise(receipt).await,
+                Ok(Verdict::Kept { anchored: true, .. })
+            )
+            .then_some(())
         };
         until("the promise to be kept", kept).await;
     }

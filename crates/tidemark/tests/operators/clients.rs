@@ -78,6 +78,26 @@ fn a_receipt_is_verified_with_the_anchor_log_down_and_a_failed_submit_says_why()
 }
 
 #[test]
+fn one_url_and_the_networks_hash_are_enough_and_another_hash_is_refused() {
+    let network = Network::founded();
+    let (desk, publisher) = (&network.outsider, &network.operators[0]);
+    publisher.write("mesh.json", desk.read("mesh.json"));
+    let config = publisher.read("validator.toml");
+    publisher.write("validator.toml", format!("directory = 'mesh.json'\n{config}"));
+    let _processes = network.start();
+
+    let submit = |seat, hash: &str| {
+        let mesh = format!("--mesh http://{} --network {hash}", network.ports.api(seat));
+        format!("submit --key 0.key --project 0 --hash {HEX} --wait {mesh}")
+    };
+    let genesis = desk.json("genesis");
+    let hash = genesis["hash"].as_str().unwrap();
+    assert!(desk.run(&submit(0, hash)).contains("Kept: the anchored batch"));
+    assert!(error_of(&mut desk.command(&submit(0, HEX))).contains("does not serve the network"));
+    assert!(error_of(&mut desk.command(&submit(1, hash))).contains("publishes no directory"));
+}
+
+#[test]
 fn status_names_who_is_down_and_fails_without_a_quorum() {
     let network = Network::founded();
     let (desk, mut processes) = (&network.outsider, network.start());

@@ -59,6 +59,9 @@ async fn a_day_long_outage_is_anchored_as_gaps_and_receipts_flow_within_two_epoc
     assert_eq!(gaps, day.0 - u64::from(client.genesis().limits().window));
 
     client.follow(receipt.deadline()).next().await.unwrap();
-    assert!(matches!(client.check_promise(&receipt).await, Ok(Verdict::Kept { anchored: true, .. })));
+    assert!(matches!(
+        client.check_promise(&receipt).await,
+        Ok(Verdict::Kept { anchored: true, .. })
+    ));
     clear_away(mesh);
 }

@@ -3,6 +3,7 @@
 //! Nothing here is signed as such. A reply carries the signed things that prove it, and what it says
 //! beside them is a convenience that a careful client checks or ignores.
 
+mod addresses;
 mod compact;
 mod outcomes;
 mod problem;
@@ -10,6 +11,7 @@ mod read;
 mod status;
 mod submit;
 
+pub use addresses::Addresses;
 pub use compact::CompactReply;
 pub use outcomes::{ClaimProof, MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
 pub use problem::{Code, Problem, RequestCode};

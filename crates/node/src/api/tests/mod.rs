@@ -52,7 +52,7 @@ impl Fixture {
         let listener = tidemark_http::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let reader = Reader::new(handle.clone());
-        let router = super::router(reader.clone(), handle.clone(), 1);
+        let router = super::router(reader.clone(), handle.clone(), None, 1);
         let counter = handle.clone();
         tokio::spawn(tidemark_http::serve(
             listener,
