@@ -21,6 +21,7 @@ won, and our wrong guesses.
 | [hostile-clients.md](hostile-clients.md) | what a client can make a server hold |
 | [wasted-work.md](wasted-work.md) | what floods and forgeries cost honest clients, and how they are rationed |
 | [overload.md](overload.md) | shedding what the mesh cannot take |
+| [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1 |
 | [simulation.md](simulation.md) | the simulator, planted bugs and a million seeds |
 | [separate-machines.md](separate-machines.md) | real networks and real power loss |
 | [load-generator.md](load-generator.md) | a load that does not get in its own way |

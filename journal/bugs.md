@@ -121,3 +121,11 @@ What was wrong, how it was found, and what changed.
   hurrying the other picks along. Votes against a reachable peer's pick now wait for a clock.
 - **The subset's latency limits held for 16 draws and not for 400** (review): 1,085 ms against 800, and 2,866 against
   2,000. The patience and the new order of coins cured both, and the tests now make 400 draws.
+- **A lying first validator stretched the client's first hedge to 7 s** (review), by answering just before it each
+  time. It now [takes f + 1 validators](client-retries.md) to make a submitter more patient.
+- **Python's `follow` never left a server that dripped bytes** (review). An overdue batch is now raced for.
+- **Eight servers that hung held a Rust follower for 40 s, and a read for 4 s** (looking for more of the same).
+  They are now waited for together.
+- **One refusal could cost a client gigabytes** (the same search): its message, of up to 64 MiB, was copied for each
+  of 256 submissions. Replies to a submit are now bounded by what was asked.
+- **A liar's retry time was handed to the caller** (the same search). It is now the soonest given, and one epoch at most.
