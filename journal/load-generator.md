@@ -51,6 +51,17 @@ Under `outcomes`, 40,000 connections pass through links, and each then takes thr
 `tidemark load` for every 1,250 submitters, each with links of its own. One loopback address is enough: the busiest
 validator has about 10,500 clients, and there are 28,000 ports.
 
+## What the new measures found
+
+Two tests on seven real validators were written before the mesh's clock and its streams of lanes, and failed then.
+
+- **Stepped clocks.** With pairs of clocks stepped in turn, half the batches came over 8 s early, and 34% of the
+  submissions were receipted. Correcting slow clocks cost no receipt, because clients failed over, but validators had
+  refused 4,890 as `busy`. That is why the report now has `refused_by_validators`, and the test reads it.
+- **Agreements of 15 s.** On 32 cores, at 6,800 a second, each validator was sent each submission 1.57 times even
+  after it had settled, against the test's limit of 1.25. At the 425 a second that the test sends on two cores,
+  the old protocol passed, so only a larger machine guards against this.
+
 ## Wrong guesses
 
 - We took signing to be the load's main cost. Sending is: HTTP/2, the allocator and system calls. At 45,000 a

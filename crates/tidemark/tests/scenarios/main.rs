@@ -4,6 +4,7 @@
 //! The scripts are for seven validators, of which two may fail, and epochs of four seconds. A run
 //! that fails leaves its report, record, logs and plots under `target/tmp`.
 
+mod clocks;
 mod crashes;
 mod devnet;
 mod disks;
@@ -11,3 +12,4 @@ mod faulty;
 mod harness;
 mod hostile;
 mod network;
+mod stall;
