@@ -44,6 +44,8 @@ struct Waiter {
     sole: bool,
     /// It has waited for nothing but its turn, so its wait shows how long the queues are.
     undelayed: bool,
+    /// It has been waiting for its crowd's first lane to pack it.
+    deferred: bool,
     /// Another lane has failed it once, so it will rely on no lane but ours.
     own_lane_only: bool,
     /// It missed its quorum in the epochs before this.
@@ -111,6 +113,7 @@ impl Desk {
                     since: cx.now,
                     sole: request.sole,
                     undelayed: true,
+                    deferred: false,
                     own_lane_only: false,
                     not_before: Epoch(0),
                 }),
@@ -121,6 +124,7 @@ impl Desk {
     pub fn on_checked(&mut self, cx: &mut Context, job: u64, genuine: Vec<bool>) {
         for (waiter, genuine) in self.checking.remove(&job).into_iter().flatten().zip(genuine) {
             if genuine {
+                self.crowds.earn(1);
                 self.queue.push(waiter);
             } else {
                 self.requests.answer(cx, waiter.slot, Err(RefusalCode::BadSignature.into()));

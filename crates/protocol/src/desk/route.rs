@@ -59,13 +59,22 @@ impl Desk {
             match self.choose(cx, space, &beat, &waiter) {
                 Route::Answer(answer) => self.requests.answer(cx, waiter.slot, answer),
                 Route::Join(epoch, place) => {
+                    if waiter.deferred && place.lane != cx.me {
+                        self.crowds.prove(waiter.submission.claim.submitter);
+                    }
                     let open = space.epochs.get_mut(&epoch).expect("it was found there");
                     self.join(cx, open, place, waiter);
+                }
+                Route::Defer(epoch, _)
+                    if !waiter.deferred
+                        && !self.crowds.may_wait(cx, waiter.submission.claim.submitter) =>
+                {
+                    to_pack.entry(epoch).or_default().push(waiter);
                 }
                 // What reached us before the cutoff is counted, whatever the other lane has done.
                 Route::Defer(epoch, _) if !closes(epoch) && cx.now < waiter.since + patience_ms => {
                     cx.mark(Mark::Deferred);
-                    self.queue.push(Waiter { undelayed: false, ..waiter });
+                    self.queue.push(Waiter { undelayed: false, deferred: true, ..waiter });
                 }
                 Route::Defer(epoch, first) => {
                     if !closes(epoch) {

@@ -29,7 +29,9 @@ pub(crate) struct Lanes {
     closed: ValidatorSet,
     /// By a fingerprint of the claim. A collision costs no more than a second packing.
     places: HashMap<u64, Place>,
-    /// Submitters of whom one submission has just turned up in two lanes.
+    /// By the same fingerprint, the lanes that hold each claim that is in more than one.
+    copies: HashMap<u64, ValidatorSet>,
+    /// Submitters of whom one submission has just turned up in another lane, with all that hold it.
     overlaps: Vec<(SubmitterId, ValidatorSet)>,
 }
 
@@ -48,6 +50,7 @@ impl Lanes {
             lanes: cx.committee().members().map(lane).collect(),
             closed: ValidatorSet::EMPTY,
             places: HashMap::default(),
+            copies: HashMap::default(),
             overlaps: Vec::new(),
         }
     }
@@ -167,9 +170,12 @@ impl Lanes {
         }
         for (index, Submission { claim, .. }) in (0..).zip(&parcel.submissions) {
             let place = Place { lane, height, index };
-            let known = self.places.entry(self.fingerprint(claim)).or_insert(place);
+            let fingerprint = self.fingerprint(claim);
+            let known = self.places.entry(fingerprint).or_insert(place);
             if known.lane != lane {
-                self.overlaps.push((claim.submitter, [known.lane, lane].into_iter().collect()));
+                let lanes = self.copies.entry(fingerprint).or_insert(ValidatorSet::of(known.lane));
+                lanes.insert(lane);
+                self.overlaps.push((claim.submitter, *lanes));
             }
             // Acks for our own copy depend on no other lane's owner.
             if lane == cx.me {
