@@ -47,7 +47,7 @@ impl Founding {
     fn all(size: usize, scale: Scale) -> Vec<Arc<Self>> {
         let (honest_submitters, lying_submitters, projects, variants) = match scale {
             Scale::Toy => (8, 1, 3, Self::VARIANTS),
-            Scale::Full { .. } => (48, 64, 2_000, 1),
+            Scale::Full { .. } => (48, 200, 2_000, 1),
         };
         let mut dice = Dice::new("keys", size as u64);
         let mut key = |_| SecretKey::from_seed(dice.bytes());

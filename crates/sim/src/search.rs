@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 use std::thread;
 
 use parking_lot::Mutex;
-use tidemark_types::ValidatorSet;
 
 use crate::dice::Dice;
 use crate::liar::{Aim, Attack, Plan, Tactics};
@@ -16,7 +15,6 @@ use crate::{Outcome, Scenario};
 
 /// How many of the most harmful tactics go on to breed.
 const SURVIVORS: usize = 8;
-const EVERYONE: ValidatorSet = ValidatorSet((1 << 25) - 1);
 
 /// The harm that a search looks for. A broken rule outranks any of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -42,21 +40,25 @@ pub struct Trial {
 pub struct Search {
     goal: Goal,
     epochs: u64,
+    /// The attacks that it may use.
+    attacks: Vec<Attack>,
     dice: Dice,
     /// The most harmful first.
     survivors: Vec<Trial>,
 }
 
 impl Search {
-    /// A search that plays each trial for so many epochs.
-    pub fn new(goal: Goal, epochs: u64, seed: u64) -> Self {
-        Self { goal, epochs, dice: Dice::new("search", seed), survivors: Vec::new() }
+    /// A search that plays each trial for so many epochs. Leaving some attacks out shows what the
+    /// others can do.
+    pub fn new(goal: Goal, epochs: u64, without: &[Attack], seed: u64) -> Self {
+        let attacks = Attack::ALL.iter().copied().filter(|it| !without.contains(it)).collect();
+        Self { goal, epochs, attacks, dice: Dice::new("search", seed), survivors: Vec::new() }
     }
 
     /// Tries one generation, and gives the most harmful tactics so far.
     pub fn breed(&mut self, size: usize, threads: usize) -> &Trial {
         let brood = match self.survivors.len() {
-            0 => Tactics::named().values().cloned().collect(),
+            0 => Tactics::named().values().filter(|it| self.may_use(it)).cloned().collect(),
             _ => (0..size).map(|_| self.child()).collect(),
         };
         self.survivors.extend(try_all(brood, self.epochs, threads));
@@ -70,21 +72,33 @@ impl Search {
         &self.survivors[0]
     }
 
+    fn may_use(&self, tactics: &Tactics) -> bool {
+        tactics.attacks.iter().chain(&tactics.second_attacks).all(|it| self.attacks.contains(it))
+    }
+
     fn child(&mut self) -> Tactics {
         let mut child = self.dice.pick(&self.survivors).tactics;
         let mate = self.dice.pick(&self.survivors).tactics;
         for _ in 0..self.dice.pick(&[1, 2, 2, 4]) {
-            mutate(&mut child, &mate, &mut self.dice);
+            mutate(&mut child, &mate, &self.attacks, &mut self.dice);
         }
         child
     }
 }
 
 impl Goal {
-    fn harm(self, Outcome { pace, .. }: &Outcome) -> u64 {
+    fn harm(self, Outcome { pace, lying_favourites, .. }: &Outcome) -> u64 {
         match self {
-            // The median counts double, since a lag that can be had in every epoch matters most.
-            Self::Lag => 2 * pace.median_lag_ms() + pace.worst_lag_ms(),
+            // What can be had in every epoch matters most. A slow favourite soon loses its seat, so
+            // in a short run it is the honest favourites' epochs that show that.
+            Self::Lag => {
+                let epochs = pace.lags_ms.iter().zip(lying_favourites);
+                let mut lasting: Vec<_> =
+                    epochs.filter(|(_, lying)| !**lying).map(|it| *it.0).collect();
+                lasting.sort_unstable();
+                let median_ms = lasting.get(lasting.len().saturating_sub(1) / 2).unwrap_or(&0);
+                4 * median_ms + pace.worst_lag_ms()
+            }
             // The mean breaks ties, and shows the search the way before the slowest 1% moves.
             Self::Receipts => {
                 let mean_ms = pace.waits_ms.iter().sum::<u64>() / pace.waits_ms.len().max(1) as u64;
@@ -111,22 +125,26 @@ fn try_all(brood: Vec<Tactics>, epochs: u64, threads: usize) -> Vec<Trial> {
     tried.into_iter().map(|(_, trial)| trial).collect()
 }
 
-fn mutate(tactics: &mut Tactics, mate: &Tactics, dice: &mut Dice) {
+fn mutate(tactics: &mut Tactics, mate: &Tactics, allowed: &[Attack], dice: &mut Dice) {
     let Tactics { liars, attacks, second_crew, second_attacks, aim } = tactics;
     let crew = if *second_crew > 0 && dice.percent(40) { &mut *second_attacks } else { attacks };
-    match dice.roll(0..=13) {
-        0..=3 => crew.push(dice.pick(Attack::ALL)),
+    match dice.roll(0..=14) {
+        0..=3 => crew.push(dice.pick(allowed)),
         4 | 5 if !crew.is_empty() => _ = crew.remove(dice.roll(0..=crew.len() as u64 - 1) as usize),
         6 => (*second_crew, *second_attacks) = (dice.roll(1..=7) as usize, mate.attacks.clone()),
-        7 => *liars = (*liars - dice.some_of(*liars, 1)) | dice.some_of(EVERYONE - *liars, 1),
+        7 => {
+            *liars =
+                (*liars - dice.some_of(*liars, 1)) | dice.some_of(Tactics::EVERYONE - *liars, 1)
+        }
         // Liars that fill whole regions leave the honest validators furthest from a quorum.
         8 => {
-            let ranked = Aim::draw(dice).rank(EVERYONE);
+            let ranked = Aim::draw(dice).rank(Tactics::EVERYONE);
             *liars = ranked.into_iter().take(liars.len()).collect();
         }
         9 => aim.order = Aim::draw(dice).order,
         10 => aim.extra_confidants = dice.roll(0..=16) as i8 - 8,
         11 => aim.early_ms = dice.magnitude(2_000),
+        13 => aim.apart = !aim.apart,
         12 => aim.late_ms = dice.magnitude(1_500),
         _ => aim.gap_ms = 1 + dice.magnitude(100),
     }

@@ -1,14 +1,22 @@
 //! A validator that lies, on the real shell: real sockets, real disks and the real API.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
+use reqwest::header::CONTENT_TYPE;
+use tidemark_client::Directory;
+use tidemark_lab::mesh::SPARE_SUBMITTERS;
+use tidemark_lab::workload::submitter_key;
 use tidemark_node::Config;
-use tidemark_protocol::{Input, Machine, Now, Status, Step};
+use tidemark_protocol::{Input, Machine, Now, Setup, Status, Step};
 use tidemark_sim::liar::{Attack, Liar, Plan, Plot};
-use tidemark_types::{Claim, Epoch, Evidence, ValidatorId};
+use tidemark_types::api::{BINARY, MAX_SUBMISSIONS, SubmitRequest};
+use tidemark_types::{
+    Claim, Epoch, Evidence, Genesis, SecretKey, Submission, SubmitterId, ValidatorId, encode,
+};
+use tokio::runtime::{Builder, Runtime};
 
 /// Runs a lying validator, to test a mesh of your own.
 #[derive(Parser)]
@@ -19,14 +27,16 @@ struct Args {
     /// Be honest until this epoch begins.
     #[arg(long, value_name = "EPOCH", default_value = "0")]
     from_epoch: Epoch,
-    /// The seed that all the liars share.
+    /// The seed that all the liars share. If the lab founded the mesh with it, they also hold the keys
+    /// of its spare submitters.
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// The indexes of all the liars, with commas between.
     #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
     accomplices: Vec<ValidatorId>,
     /// `mix` for many attacks at once, `turns` for one liar an epoch, `worst` for what the
-    /// simulator's search found to cost the most lag, another plan in `crates/sim/plans.toml`, or
+    /// simulator's search found to cost the most lag, another plan in `crates/sim/plans.toml`, a
+    /// `.toml` file with one such plan, or
     /// attacks by name, with commas between, as in `Replay,LastMoment`.
     #[arg(long, default_value = "mix")]
     plan: Plan,
@@ -38,41 +48,89 @@ fn main() -> Result<()> {
     let config: Config = toml::from_str(&std::fs::read_to_string(&path)?)?;
     // Paths in the file start from its folder.
     std::env::set_current_dir(path.parent().context("the configuration is not a file")?)?;
-    let plot = Plot {
-        seed: args.seed,
-        accomplices: args.accomplices.into_iter().collect(),
-        from: args.from_epoch,
-        submitters: Vec::new(),
-        plan: args.plan,
+    let apis = Apis::find(Path::new("../mesh.json"))?;
+    let make = move |setup: Setup, recent, records| {
+        let plot = Plot {
+            seed: args.seed,
+            accomplices: args.accomplices.into_iter().collect(),
+            from: args.from_epoch,
+            submitters: spare_submitters(&setup.genesis, args.seed),
+            plan: args.plan,
+        };
+        RealLiar { liar: Liar::new(plot, setup, recent, records), apis }
     };
-    let make = |setup, recent, records| Blocking(Liar::new(plot.clone(), setup, recent, records));
     tidemark_node::run_machine(&config, make, tidemark_node::terminated())
 }
 
-/// Makes a slow reader's sockets really fill up, by now and then holding up the thread that drains them.
-struct Blocking(Liar);
+fn spare_submitters(genesis: &Genesis, seed: u64) -> Vec<(SubmitterId, SecretKey)> {
+    let count = genesis.charter().submitters.len() as u32;
+    let spare = count.saturating_sub(SPARE_SUBMITTERS)..count;
+    let keys = spare.map(|index| (SubmitterId(index), submitter_key(seed, index)));
+    keys.filter(|(id, key)| genesis.submitter_key(*id) == Some(&key.public())).collect()
+}
 
-impl Machine for Blocking {
+/// The validators' APIs, for the attacks that a liar makes as a client.
+struct Apis {
+    urls: Vec<String>,
+    http: reqwest::Client,
+    runtime: Runtime,
+}
+
+impl Apis {
+    /// Reads the directory that the lab keeps beside the validators' folders. Without one, no API is known.
+    fn find(directory: &Path) -> Result<Self> {
+        let urls =
+            if directory.exists() { Directory::load(directory)?.validators } else { Vec::new() };
+        let http =
+            reqwest::Client::builder().http2_prior_knowledge().timeout(Duration::from_secs(5));
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        Ok(Self { urls, http: http.build()?, runtime })
+    }
+
+    /// Sends submissions, and pays no heed to the answers.
+    fn submit(&self, to: ValidatorId, submissions: &[Submission]) {
+        let Some(url) = self.urls.get(to.index()) else { return };
+        for some in submissions.chunks(MAX_SUBMISSIONS) {
+            let body = encode(&SubmitRequest { submissions: some.to_vec(), sole: true });
+            let post = self.http.post(format!("{url}/v1/submissions")).header(CONTENT_TYPE, BINARY);
+            self.runtime.spawn(async move { post.body(body).send().await.map(drop) });
+        }
+    }
+}
+
+/// Does what the simulator would do for a liar, besides running it.
+struct RealLiar {
+    liar: Liar,
+    apis: Apis,
+}
+
+impl Machine for RealLiar {
     fn handle(&mut self, now: Now, input: Input) {
-        self.0.handle(now, input);
+        self.liar.handle(now, input);
     }
 
     fn step(&mut self, now: Now) -> Step {
-        if self.0.is_making(Attack::ReadSlowly) && now.steady_ms % 8_000 < 1_000 {
+        // A slow reader's sockets really fill up only if the thread that drains them is held up.
+        if self.liar.is_making(Attack::ReadSlowly) && now.steady_ms % 8_000 < 1_000 {
             std::thread::sleep(Duration::from_secs(4));
         }
-        self.0.step(now)
+        let step = self.liar.step(now);
+        self.liar
+            .take_requests()
+            .iter()
+            .for_each(|(to, submissions)| self.apis.submit(*to, submissions));
+        step
     }
 
     fn status(&self, now: Now) -> Status {
-        self.0.status(now)
+        self.liar.status(now)
     }
 
     fn holds(&self, claim: &Claim) -> bool {
-        self.0.holds(claim)
+        self.liar.holds(claim)
     }
 
     fn evidence(&self) -> Vec<Evidence> {
-        self.0.evidence()
+        self.liar.evidence()
     }
 }

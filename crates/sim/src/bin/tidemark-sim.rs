@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
-use tidemark_sim::liar::{Plan, Tactics};
+use tidemark_sim::liar::{Attack, Plan, Tactics};
 use tidemark_sim::search::{Goal, Search};
 use tidemark_sim::{Scenario, all_cores, sweep};
 use tidemark_types::ValidatorId;
@@ -65,6 +65,9 @@ enum Command {
         /// How many epochs to try each for.
         #[arg(long, default_value_t = 5)]
         epochs: u64,
+        /// Attacks to leave out, with commas between.
+        #[arg(long, value_name = "ATTACKS", value_delimiter = ',')]
+        without: Vec<Attack>,
         /// Fixes the search's choices.
         #[arg(long, default_value_t = 0)]
         seed: u64,
@@ -91,8 +94,8 @@ fn main() -> ExitCode {
             let scenario = Scenario::full_scale(seed, epochs, liars, &plan);
             if traced { trace(&scenario) } else { pace(&scenario) }
         }
-        (Some(Command::Search { goal, generations, brood, epochs, seed }), _) => {
-            search(Search::new(goal, epochs, seed), generations, brood, args.threads)
+        (Some(Command::Search { goal, generations, brood, epochs, without, seed }), _) => {
+            search(Search::new(goal, epochs, &without, seed), generations, brood, args.threads)
         }
         (None, Some(seed)) => trace(&scenario(seed)),
         (None, None) => {
@@ -109,8 +112,11 @@ fn pace(scenario: &Scenario) -> bool {
     let misses = outcome.pace.misses();
     println!("lags in ms: {:?}\n{}", outcome.pace.lags_ms, outcome.pace);
     println!(
-        "longest step {} ms, {} full queues, a liar was the favourite after {} of {} batches",
-        outcome.longest_step_ms, outcome.overflows, outcome.lying_favourites, outcome.batches
+        "longest step {} ms, {} full queues, a liar was the favourite for {} of {} batches",
+        outcome.longest_step_ms,
+        outcome.overflows,
+        outcome.lying_favourites.iter().filter(|lying| **lying).count(),
+        outcome.batches
     );
     outcome.failures.iter().for_each(|failure| println!("FAILED {failure}"));
     misses.iter().for_each(|target| println!("MISSED {target}"));

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::kit::{Kit, Mail};
-use super::{bait, ballots, digests, favourite, fetches, history, lanes, noise};
+use super::{bait, ballots, digests, favourite, fetches, history, lanes, noise, streams};
 
 /// One way to lie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -89,11 +89,30 @@ pub enum Attack {
     Shy,
     /// Accuses every honest validator of being slow, and makes a few of them slow enough to agree.
     Usurp,
+    /// Makes its round trips seem to take no time.
+    FeignNearness,
+    /// Makes its round trips seem to take seconds.
+    FeignDistance,
+    /// Says only that it has stored a parcel, even when it is asked to check it.
+    OnlyStored,
+    /// Has every honest lane sent to it again and again.
+    Rewind,
+    /// Streams its lane late to some, and answers pulls late and a parcel at a time.
+    Trickle,
+    /// Holds back its closing parcel.
+    CloseLate,
+    /// Closes its lane before the cutoff.
+    CloseEarly,
+    /// Sends some validators a whole lead of new submissions, just before the cutoff.
+    Glut,
+    /// Does the same, with a forgery at the very end.
+    Smuggle,
+    /// Carries thousands of its own submissions early in each epoch, to be trusted with a long tail.
+    EarnTrust,
 }
 
 impl Attack {
-    /// The attacks that work on any part of the protocol. The rest are each aimed at one mechanism,
-    /// which they once broke.
+    /// The attacks that work on any part of the protocol. The rest are each aimed at one mechanism.
     pub const GENERAL: &[Self] = Self::ALL.split_at(Self::Silent as usize).0;
 
     /// All of them.
@@ -136,13 +155,23 @@ impl Attack {
         Self::FarEvidence,
         Self::Shy,
         Self::Usurp,
+        Self::FeignNearness,
+        Self::FeignDistance,
+        Self::OnlyStored,
+        Self::Rewind,
+        Self::Trickle,
+        Self::CloseLate,
+        Self::CloseEarly,
+        Self::Glut,
+        Self::Smuggle,
+        Self::EarnTrust,
     ];
 
     /// Tampers with mail on its way to the honest core.
     pub(super) fn on_hearing(self, kit: &mut Kit, mail: &mut Mail) {
         match self {
             Self::Replay => lanes::replay(kit, mail),
-            Self::Dump => lanes::stock_up(kit, mail),
+            Self::Dump | Self::Glut | Self::Smuggle => lanes::stock_up(kit, mail),
             Self::Parrot => ballots::parrot(kit, mail),
             Self::FalseHistory => history::serve_false_batches(kit, mail),
             Self::ReadSlowly => noise::read_slowly(kit, mail),
@@ -154,6 +183,7 @@ impl Attack {
             Self::ForgeAnswers => fetches::answer_with_forgeries(kit, mail),
             Self::Shy => favourite::confide(kit, mail),
             Self::Usurp => favourite::campaign(kit, mail),
+            Self::Rewind => streams::rewind(kit, mail),
             _ => {}
         }
     }
@@ -195,7 +225,25 @@ impl Attack {
             Self::FarEvidence => digests::carry_far_evidence(kit, mail),
             Self::Shy => favourite::open_shyly(kit, mail),
             Self::Usurp => favourite::accuse(kit, mail),
-            Self::Replay | Self::ReadSlowly | Self::Crowd => {}
+            Self::FeignNearness => streams::feign_nearness(kit, mail),
+            Self::FeignDistance => streams::feign_distance(kit, mail),
+            Self::OnlyStored => streams::ack_without_checking(kit, mail),
+            Self::Trickle => streams::trickle(kit, mail),
+            Self::CloseLate => streams::close_late(kit, mail),
+            Self::CloseEarly => streams::close_early(kit, mail),
+            Self::EarnTrust => streams::earn_trust(kit),
+            Self::Glut => streams::glut(kit, mail, false),
+            Self::Smuggle => streams::glut(kit, mail, true),
+            Self::Replay | Self::ReadSlowly | Self::Crowd | Self::Rewind => {}
         }
+    }
+}
+
+impl std::str::FromStr for Attack {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let named = Self::ALL.iter().find(|attack| format!("{attack:?}") == name);
+        named.copied().ok_or_else(|| format!("expected any of {:?}", Self::ALL))
     }
 }

@@ -13,10 +13,11 @@ use tidemark_types::{Claim, Epoch, Hash, ProjectId, Submission, ValidatorId};
 
 use super::kit::{Kit, Letter, Mail};
 
-/// The time between two pieces of bait. A liar that lays bait packs a parcel this often.
-pub(super) const GAP_MS: u64 = 4;
+/// The time between two pieces of bait, each of which gets a parcel of its own. The lead allows one
+/// lane no more than this, so it takes a few liars to make a validator pack as fast as it can.
+pub(super) const GAP_MS: u64 = 12;
 /// How many pieces a validator is offered in one request.
-const HANDFUL: u64 = 10;
+const HANDFUL: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Progress {
@@ -44,13 +45,13 @@ pub(super) fn lay_and_offer(kit: &mut Kit) {
     if !kit.every("bait", GAP_MS) {
         return;
     }
-    let (epoch, count) = due(kit, kit.epoch_ms() / 6);
+    let (epoch, count) = due(kit, kit.epoch_ms() / 5);
     let pieces = kit.bait.laid.advance(epoch, count);
     if !pieces.is_empty() {
         kit.submit(pieces.map(|index| piece(kit, epoch, index)).collect());
     }
 
-    let (epoch, count) = due(kit, kit.epoch_ms() / 12);
+    let (epoch, count) = due(kit, kit.epoch_ms() / 6);
     let pieces = kit.bait.offered.advance(epoch, count - count % HANDFUL);
     let handful: Vec<_> = pieces.map(|index| piece(kit, epoch, index)).collect();
     if !handful.is_empty() {
@@ -79,7 +80,8 @@ fn due(kit: &Kit, ahead_ms: u64) -> (Epoch, u64) {
     (epoch, if epoch > kit.first_epoch() { (elapsed_ms / GAP_MS).min(most.into()) } else { 0 })
 }
 
-fn piece(kit: &Kit, epoch: Epoch, index: u64) -> Submission {
+/// One of an endless series of genuine submissions, which no other liar makes.
+pub(super) fn piece(kit: &Kit, epoch: Epoch, index: u64) -> Submission {
     let keys = kit.submitters().len() as u64;
     let (submitter, key) = &kit.submitters()[(index % keys) as usize];
     let project = ProjectId((index / keys) as u32 % kit.genesis.charter().projects);

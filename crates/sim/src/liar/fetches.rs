@@ -22,7 +22,8 @@ pub(super) type Forgeries = BTreeMap<(Epoch, ValidatorId), Vec<Arc<Parcel>>>;
 /// the one validator that will answer.
 pub(super) fn stall(kit: &mut Kit, mail: &mut Mail) {
     mail.retain(|letter| {
-        letter.message.parcels().is_empty() && !matches!(letter.message, Message::Digest(_))
+        letter.message.parcels().is_empty()
+            && !matches!(letter.message, Message::Digest(_) | Message::Pushed(_))
     });
     let Some(epoch) = kit.endgame() else { return };
     let close = lanes::lone_close(epoch, kit.me);

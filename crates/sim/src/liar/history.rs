@@ -1,13 +1,12 @@
 //! Lies about clocks, positions and history.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_protocol::{Message, Position, SignedPosition, Tuning};
-use tidemark_types::{Domain, Epoch, FinalBatch, ValidatorId, ValidatorSet};
+use tidemark_protocol::{Message, Position, SignedPosition};
+use tidemark_types::{Domain, Epoch, FinalBatch, ValidatorSet};
 
-use super::digests;
 use super::kit::{Kit, Letter, Mail};
+use super::{digests, noise};
 
 /// All accomplices pull the same way, to move the mesh's clock or make it skip epochs.
 pub(super) fn misreport_clock(kit: &mut Kit, mail: &mut Mail) {
@@ -87,61 +86,65 @@ pub(super) fn serve_false_batches(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// For each peer that awaits batches from this liar, the time of day at which the answer is to leave.
-pub(super) type Requests = BTreeMap<ValidatorId, u64>;
+/// How often a validator with a single slot for answers used to ask for batches.
+const ASKING_BEAT_MS: u64 = 800;
 
-/// A validator that is behind asks again at a steady beat. The liars take those beats in turn, each
-/// with an answer to an earlier request, which lands just before the answers to the new one.
+/// A validator that is behind may ask again at a steady beat. The liars take those beats in turn, each
+/// with an answer to an earlier request, which lands between the new request and its answers.
 pub(super) fn note_requests(kit: &mut Kit, mail: &mut Mail) {
-    let beat_ms = 4 * Tuning::default().slack_ms;
     for letter in mail.extract_if(.., |letter| matches!(letter.message, Message::AskBatches(_))) {
         let one_way_ms = kit.one_way_ms.get(&letter.peer).copied().unwrap_or(0);
         let asked_ms = kit.now.unix_ms.saturating_sub(one_way_ms);
         let is_ours =
-            |at_ms: &u64| (at_ms / beat_ms) as usize % kit.accomplices().len() == kit.rank();
-        let beat =
-            (1..).map(|beats| asked_ms + beats * beat_ms).find(is_ours).expect("our turn comes");
-        let leaves_ms = beat - one_way_ms + kit.aim(kit.nearest_cutoff()).late_ms;
-        kit.requests_heard.entry(letter.peer).or_insert(leaves_ms);
+            |at_ms: &u64| (at_ms / ASKING_BEAT_MS) as usize % kit.accomplices().len() == kit.rank();
+        let mut beats = (1..).map(|beats| asked_ms + beats * ASKING_BEAT_MS);
+        let beat_ms = beats.find(is_ours).expect("our turn comes");
+        let leaves_ms =
+            (beat_ms - one_way_ms).saturating_sub(kit.aim(kit.nearest_cutoff()).early_ms);
+        kit.answer_at_ms = Some(leaves_ms);
     }
 }
 
 pub(super) fn starve(kit: &mut Kit, mail: &mut Mail) {
-    claim_to_be_ahead(kit, mail);
-    let now_ms = kit.now.unix_ms;
-    let due = kit.requests_heard.extract_if(.., |_, leaves_ms| *leaves_ms <= now_ms);
-    let due: ValidatorSet = due.map(|(peer, _)| peer).collect();
-    if !due.is_empty()
-        && let Some(stale) = kit.first_batch.clone()
-    {
-        kit.tell(due, &padded(kit, &stale, None));
+    let victim = kit.victim(kit.nearest_cutoff());
+    // The liars help the others to leave the victim behind, and from then on help nobody.
+    let is_behind = kit.next_epochs.get(&victim) < Some(&kit.nearest_cutoff());
+    mail.retain(|letter| {
+        !noise::is_agreement(&letter.message) || !is_behind && letter.peer != victim
+    });
+    for letter in mail.iter_mut().filter(|letter| letter.peer == victim) {
+        if let Message::Heartbeat(heartbeat) = &mut letter.message {
+            heartbeat.next_epoch = heartbeat.next_epoch.plus(9);
+        }
     }
-    if let Some(next_ms) = kit.requests_heard.values().min() {
-        kit.wake_at = kit.wake_at.min(kit.now.steady_ms + next_ms - now_ms);
+    let now_ms = kit.now.unix_ms;
+    if kit.answer_at_ms.take_if(|at_ms| *at_ms <= now_ms).is_some()
+        && let Some(stale) = &kit.first_batch
+    {
+        kit.tell(ValidatorSet::of(victim), &padded(kit, stale, stale));
+    }
+    if let Some(at_ms) = kit.answer_at_ms {
+        kit.wake_at = kit.wake_at.min(kit.now.steady_ms + at_ms - now_ms);
     }
 }
 
-/// A peer that gives a full answer is asked again, so this one can trickle a batch at a time.
+/// Each answer brings the asker one batch further, and costs it a long check.
 pub(super) fn serve_one_padded_batch(kit: &mut Kit, mail: &mut Mail) {
     for letter in mail.extract_if(.., |letter| matches!(letter.message, Message::AskBatches(_))) {
         let is_wanted =
             |batch: &&Arc<FinalBatch>| letter.message == Message::AskBatches(batch.epoch());
-        if let Some(stale) = &kit.first_batch {
-            let answer = padded(kit, stale, kit.batches.iter().find(is_wanted));
-            kit.replies.push(Letter {
-                delay_ms: kit.aim(kit.nearest_cutoff()).late_ms,
-                message: answer,
-                ..letter
-            });
+        if let Some((wanted, stale)) =
+            kit.batches.iter().find(is_wanted).zip(kit.first_batch.as_ref())
+        {
+            kit.tell(ValidatorSet::of(letter.peer), &padded(kit, wanted, stale));
         }
     }
 }
 
-/// As many copies of a stale batch as make a full answer under the usual limits, and then the `last`.
-fn padded(kit: &Kit, stale: &FinalBatch, last: Option<&Arc<FinalBatch>>) -> Message {
+/// One batch, and as many copies of a stale one as make a full answer under the usual limits.
+fn padded(kit: &Kit, first: &FinalBatch, stale: &FinalBatch) -> Message {
     let full_bytes = (11 * kit.genesis.limits().lane_submissions as usize).min(2 << 20);
-    let (stale, last) = (stale.to_bytes(), last.map_or(stale, Arc::as_ref).to_bytes());
-    let mut batches = vec![stale.clone(); (full_bytes - 1) / stale.len()];
-    batches.push(last);
-    Message::Batches(batches)
+    let (first, stale) = (first.to_bytes(), stale.to_bytes());
+    let copies = full_bytes.saturating_sub(first.len()).div_ceil(stale.len());
+    Message::Batches([vec![first], vec![stale; copies]].concat())
 }

@@ -10,7 +10,7 @@ use tidemark_types::{
     ValidatorId, ValidatorSet,
 };
 
-use super::{Aim, Attack, Plan, Plot, bait, ballots, favourite, fetches, history};
+use super::{Aim, Attack, Plan, Plot, bait, ballots, favourite, fetches, streams};
 use crate::dice::Dice;
 
 /// How many overheard submissions are kept, and how many final batches.
@@ -62,6 +62,8 @@ pub(super) struct Kit {
 
     /// How long each peer's last heartbeat took to come, if the two clocks agree.
     pub one_way_ms: BTreeMap<ValidatorId, u64>,
+    /// The first epoch that is not final at each peer, by its last heartbeat.
+    pub next_epochs: BTreeMap<ValidatorId, Epoch>,
     /// The things that are done once an epoch, and have been.
     done: BTreeSet<(Epoch, &'static str)>,
     /// For each thing that is done over and over, the steady time at which it is next due.
@@ -70,10 +72,14 @@ pub(super) struct Kit {
     pub wake_at: u64,
 
     pub bait: bait::Progress,
+    pub pushed: streams::Pushed,
+    /// For each open epoch, the last parcel of the core's lane that was let out.
+    pub lane_ends: BTreeMap<Epoch, ParcelHeader>,
     pub shares: ballots::Shares,
     pub campaign: favourite::Campaign,
     pub forgeries: fetches::Forgeries,
-    pub requests_heard: history::Requests,
+    /// The time of day at which a long answer with batches is to leave.
+    pub answer_at_ms: Option<u64>,
 
     /// For other validators' APIs.
     pub as_client: Vec<(ValidatorId, Vec<Submission>)>,
@@ -104,14 +110,17 @@ impl Kit {
             shown_position: None,
             forks: BTreeMap::new(),
             one_way_ms: BTreeMap::new(),
+            next_epochs: BTreeMap::new(),
             done: BTreeSet::new(),
             repeats: BTreeMap::new(),
             wake_at: u64::MAX,
             bait: Default::default(),
+            pushed: Default::default(),
+            lane_ends: BTreeMap::new(),
             shares: Default::default(),
             campaign: Default::default(),
             forgeries: Default::default(),
-            requests_heard: Default::default(),
+            answer_at_ms: None,
             as_client: Vec::new(),
             requests: Vec::new(),
             replies: Vec::new(),
@@ -233,8 +242,10 @@ impl Kit {
     /// unless the aim says otherwise.
     pub fn confidants(&self, epoch: Epoch) -> ValidatorSet {
         let needed = self.genesis.committee().quorum().saturating_sub(self.plot.accomplices.len());
-        let count = needed.saturating_add_signed(self.aim(epoch).extra_confidants.into());
-        self.targets(epoch).into_iter().take(count).collect()
+        let aim = self.aim(epoch);
+        let count = needed.saturating_add_signed(aim.extra_confidants.into());
+        let skipped = if aim.apart { self.rank() * count } else { 0 };
+        self.targets(epoch).into_iter().cycle().skip(skipped).take(count).collect()
     }
 
     /// The other honest validators.
@@ -255,9 +266,12 @@ impl Kit {
                 Message::Recalled(recalled) => recalled.positions = [None, self.position],
                 Message::Heartbeat(heartbeat) => {
                     let one_way_ms = self.now.unix_ms.saturating_sub(heartbeat.ping.unix_ms);
+                    self.next_epochs.insert(letter.peer, heartbeat.next_epoch);
                     self.one_way_ms.insert(letter.peer, one_way_ms.min(self.epoch_ms()));
                 }
                 Message::Parcel(parcel, _) if honest.contains(letter.peer) => {
+                    let header = parcel.header();
+                    self.pushed.insert((header.epoch, header.lane, header.height), header.hash());
                     self.overheard.extend(parcel.submissions.first());
                     self.overheard.drain(..self.overheard.len().saturating_sub(OVERHEARD));
                 }
@@ -287,6 +301,8 @@ impl Kit {
         self.batches.drain(..self.batches.len().saturating_sub(BATCHES));
         self.stock.retain(|epoch, _| *epoch > batch.epoch());
         self.done.retain(|(epoch, _)| epoch.next() >= batch.epoch());
+        self.pushed.retain(|(epoch, ..), _| *epoch > batch.epoch());
+        self.lane_ends.retain(|epoch, _| *epoch > batch.epoch());
         self.forks.retain(|epoch, _| *epoch > batch.epoch());
     }
 }

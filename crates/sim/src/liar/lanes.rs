@@ -131,7 +131,9 @@ pub(super) fn show_at_the_last_moment(kit: &mut Kit, mail: &mut Mail) {
 pub(super) fn stock_up(kit: &mut Kit, mail: &mut Mail) {
     // The rest of the lead is for the lane's ordinary parcels.
     let most = kit.genesis.limits().lead_submissions as usize * 3 / 4;
-    for parcel in mail.iter().flat_map(|letter| letter.message.parcels()) {
+    let honest = kit.honest();
+    let heard = mail.iter().filter(|letter| honest.contains(letter.peer));
+    for parcel in heard.flat_map(|letter| letter.message.parcels()) {
         if let Some(stock) = kit.stock.entry(parcel.header().epoch).or_insert(Some(Vec::new())) {
             stock.extend(parcel.submissions.iter().take(most - stock.len()));
         }

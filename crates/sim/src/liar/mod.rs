@@ -15,6 +15,7 @@ mod kit;
 mod lanes;
 mod noise;
 mod plot;
+mod streams;
 mod tactics;
 
 use std::collections::BTreeMap;

@@ -74,20 +74,23 @@ impl std::str::FromStr for Plan {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let attack = |name| {
-            let named = Attack::ALL.iter().find(|attack| format!("{attack:?}") == name);
-            named.copied().ok_or_else(|| {
-                let plans = Vec::from_iter(Tactics::named().keys());
-                format!("expected mix, turns, one of {plans:?}, or any of {:?}", Attack::ALL)
-            })
-        };
         if let Some(tactics) = Tactics::named().get(text) {
             return Ok(Self::Fixed(tactics.clone()));
         }
         match text {
             "mix" => Ok(Self::Mix),
             "turns" => Ok(Self::Turns),
-            _ => text.split(',').map(attack).collect::<Result<_, _>>().map(Self::Only),
+            _ if text.ends_with(".toml") => {
+                let file = std::fs::read_to_string(text).map_err(|error| error.to_string())?;
+                toml::from_str(&file).map(Self::Fixed).map_err(|error| error.to_string())
+            }
+            _ => {
+                let attacks: Result<_, _> = text.split(',').map(str::parse).collect();
+                let plans = Vec::from_iter(Tactics::named().keys());
+                attacks.map(Self::Only).map_err(|error| {
+                    format!("{error}; or mix, turns, a .toml file or one of {plans:?}")
+                })
+            }
         }
     }
 }

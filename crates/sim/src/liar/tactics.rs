@@ -39,6 +39,9 @@ pub struct Aim {
     pub order: u32,
     /// How many more are shown things than it takes to make a quorum with the liars.
     pub extra_confidants: i8,
+    /// Whether each liar shows things to different validators, rather than all to the same.
+    #[serde(default)]
+    pub apart: bool,
     /// How long before the moment that matters, usually the cutoff, an attack begins.
     pub early_ms: u64,
     /// How long a message is held back.
@@ -48,6 +51,7 @@ pub struct Aim {
 }
 
 impl Tactics {
+    pub(crate) const EVERYONE: ValidatorSet = ValidatorSet((1 << 25) - 1);
     /// Eight of 25 validators, one in each region.
     pub const SPREAD: ValidatorSet = ValidatorSet(0b1_0010_0100_1001_0010_0100_1000);
 
@@ -57,6 +61,11 @@ impl Tactics {
             toml::from_str(include_str!("../../plans.toml")).expect("plans.toml is well formed")
         });
         &NAMED
+    }
+
+    /// The validator at which attacks on a single one are aimed, in a mesh of 25.
+    pub fn victim(&self) -> ValidatorId {
+        *self.aim.rank(Self::EVERYONE - self.liars).last().expect("some validator is honest")
     }
 
     /// The attacks of the liar that has `rank` others before it, out of `count`.
@@ -70,6 +79,7 @@ impl Aim {
         Self {
             order: dice.roll(0..=9_999) as u32,
             extra_confidants: dice.pick(&[0, 0, 0, 0, -1, 1]),
+            apart: dice.percent(20),
             early_ms: dice.magnitude(1_000),
             late_ms: dice.roll(50..=350),
             gap_ms: dice.roll(5..=100),

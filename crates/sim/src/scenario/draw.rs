@@ -38,12 +38,32 @@ impl Scenario {
             traffic: traffic(dice),
             ..Self::quiet(size, seed, storm_epochs * EPOCH_MS + dice.roll(0..=EPOCH_MS))
         };
+        if dice.percent(15) {
+            scenario.add_clock_steps(dice, committee, storm_epochs);
+        }
         if dice.percent(12) {
             scenario.add_outage(dice, committee, storm_epochs);
         } else if dice.percent(4) {
             scenario.add_rescue(dice, committee, storm_epochs);
         }
         scenario
+    }
+
+    /// Steps as many clocks as may be wrong at once, puts them right, and then steps others.
+    fn add_clock_steps(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
+        let (sound, spare) =
+            (committee.everyone() - self.faulty(), committee.faults() - self.faulty().len());
+        let mut start = moment(dice, storm_epochs - 1);
+        for _ in 0..dice.roll(1..=4) {
+            let most_ms = dice.pick(&[4 * EPOCH_MS, 1 << 40]);
+            let by_ms = dice.magnitude(most_ms) as i64 * dice.pick(&[1, -1]);
+            let end = start + dice.magnitude(EPOCH_MS);
+            self.blows.push(Blow {
+                span: start..end,
+                harm: Harm::StepClock(dice.some_of(sound, spare), by_ms),
+            });
+            start = end + 1 + dice.magnitude(2_000);
+        }
     }
 
     /// Has more than f validators lose their disks, and be rescued. No other machine fails.

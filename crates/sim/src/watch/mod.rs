@@ -112,6 +112,14 @@ impl Watch {
         }
         for batch in &writes.batches {
             let header = batch.header();
+            let horizon = header
+                .schedule
+                .open
+                .last()
+                .map(|it| it.epoch.next().plus(genesis.limits().bar_epochs));
+            if let Some(bar) = header.schedule.bars.iter().find(|bar| Some(bar.until) > horizon) {
+                log.fail(Rule::Bounded, format_args!("v{id} archives a batch with {bar:?}"));
+            }
             if batch.is_hollow() {
                 log.fail(Rule::Recovery, format_args!("v{id} archives {header:?} without entries"));
             }

@@ -1,6 +1,8 @@
 //! One machine: a disk, a clock, and while it has power a process that drives a [`Machine`].
 
-use tidemark_protocol::{Event, Input, Machine, Now, Output, Validator, Writes};
+use std::collections::VecDeque;
+
+use tidemark_protocol::{Event, Input, Machine, Now, Output, Unsynced, Validator, Writes};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 use super::inbox::Inbox;
@@ -37,8 +39,11 @@ pub(super) struct Process {
     pub threads: Threads,
     /// When its steady clock showed zero. Time spent suspended moves this on.
     pub started_at: u64,
-    /// When the next step is due. It waits for the sync under way, if there is one.
+    /// When the next step is due. It waits for the one being computed, if there is one.
     pub step_at: u64,
+    pub computing: Option<Steps>,
+    /// The steps that wait for the sync under way.
+    pub unsynced: VecDeque<Steps>,
     pub syncing: Option<Syncing>,
     /// What has fallen due while it was frozen.
     pub backlog: Vec<Local>,
@@ -58,7 +63,13 @@ impl Program {
     }
 }
 
-/// A step that is still being computed, or whose writes are on their way to the disk.
+/// One step, or consecutive steps that will share a sync.
+pub(super) struct Steps {
+    pub unsynced: Unsynced,
+    pub events: Vec<Event>,
+}
+
+/// Steps whose writes are on their way to the disk.
 pub(super) struct Syncing {
     pub writes: Writes,
     pub events: Vec<Event>,
@@ -70,6 +81,7 @@ pub(super) enum Local {
     Input(Input),
 
     Step,
+    Computed,
     Synced,
 }
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use tidemark_lab::record::Record;
 use tidemark_protocol::{Input, Mark};
-use tidemark_types::{Committee, Epoch, FinalBatch, ValidatorSet, meter};
+use tidemark_types::{Committee, Epoch, FinalBatch, Schedule, ValidatorSet, meter};
 
 use self::agenda::Agenda;
 use self::clients::{Call, Clients};
@@ -49,8 +49,8 @@ pub struct Outcome {
     pub longest_step_ms: u64,
     /// How often an honest validator's queue to a peer filled, and ended the connection.
     pub overflows: u64,
-    /// How many batches left a liar as the next favourite.
-    pub lying_favourites: usize,
+    /// For each batch, whether a liar was the favourite in its agreement.
+    pub lying_favourites: Vec<bool>,
     /// How quickly clients were served.
     pub pace: Pace,
 }
@@ -165,12 +165,14 @@ impl<'a> World<'a> {
             }
         }
         self.judge();
-        let favourites = self.anchor_log.iter().map(|batch| batch.header().schedule.order[0]);
+        let first = Schedule::at_genesis(&self.founding.genesis);
+        let later = self.anchor_log.iter().map(|batch| &batch.header().schedule);
+        let schedules = [&first].into_iter().chain(later).take(self.anchor_log.len());
         Outcome {
             longest_wait_ms: self.clients.longest_wait_ms,
             longest_step_ms: self.longest_step_ms,
             overflows: self.overflows,
-            lying_favourites: favourites.filter(|id| self.liars.contains(*id)).count(),
+            lying_favourites: schedules.map(|it| self.liars.contains(it.order[0])).collect(),
             pace: Pace::of(&self.record, &self.anchored_ms),
             failures: self.log.failures,
             marks: self.marks,

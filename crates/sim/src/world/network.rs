@@ -34,8 +34,8 @@ pub(super) struct Bounds {
 impl Bounds {
     pub fn of(channel: Channel) -> Self {
         match channel {
-            Channel::Control => Self { queue: 1 << 20, credit: 256 << 10 },
-            Channel::Bulk => Self { queue: 4 << 20, credit: 2 << 20 },
+            Channel::Control => Self { queue: 4 << 20, credit: 256 << 10 },
+            Channel::Bulk => Self { queue: 64 << 20, credit: 2 << 20 },
         }
     }
 }
@@ -132,8 +132,8 @@ impl Network {
 
     /// Ends a connection, with all that it carries either way, and says when the next one begins.
     pub fn disconnect(&mut self, now: u64, (from, to, channel): Route) -> u64 {
-        // The handshakes of TCP and TLS take three round trips.
-        let connected_at = now + RETRY_MS + 6 * self.distance_ms(from, to);
+        // A handshake takes a round trip, and the first stream on it half of another.
+        let connected_at = now + RETRY_MS + 3 * self.distance_ms(from, to);
         for index in [self.index((from, to, channel)), self.index((to, from, channel))] {
             let share = self.links[index].share;
             self.links[index] = Link { share, connected_at, ..Link::default() };
@@ -169,7 +169,7 @@ impl Network {
         [Some(first), dice.percent(weather.duplicates).then(|| straggle(dice))]
     }
 
-    /// Queues a packet, and says when its last byte leaves. As TCP would, the links that are busy at
+    /// Queues a packet, and says when its last byte leaves. The links that are busy at
     /// a machine share its bandwidth equally. A packet keeps the share that it found.
     fn transmit(&mut self, now: u64, route @ (from, to, _): Route, bytes: usize) -> u64 {
         let (index, now_us) = (self.index(route), now * 1000);
@@ -232,7 +232,7 @@ mod tests {
     fn a_queue_fills_and_drains_and_a_new_connection_loses_what_the_old_one_carried() {
         let (mut network, bulk) =
             (Network::new(&Scenario::quiet(4, 0, 0)), route(1, Channel::Bulk));
-        (0..5).for_each(|_| _ = network.transmit(0, bulk, MEGABYTE));
+        (0..68).for_each(|_| _ = network.transmit(0, bulk, MEGABYTE));
         assert!(!network.has_room(39, bulk) && network.has_room(40, bulk));
         let connected_at = network.disconnect(50, bulk);
         assert!(!network.has_lasted(bulk, 0) && network.has_lasted(bulk, connected_at));

@@ -1,11 +1,12 @@
 //! What the real shell does for a validator, with every wait stretched by the weather.
 
+use std::collections::VecDeque;
 use std::mem;
 
 use tidemark_protocol::{Event, Input, Output, Request, Setup, Step, Validator, Writes};
 use tidemark_types::Epoch;
 
-use super::host::{Local, Process, Program, Syncing};
+use super::host::{Local, Process, Program, Steps, Syncing};
 use super::inbox::Inbox;
 use super::processor::{STEP_NS, Threads, metered};
 use super::{Due, World};
@@ -43,6 +44,8 @@ impl World<'_> {
             threads: Threads::new(workers),
             started_at: now,
             step_at: now,
+            computing: None,
+            unsynced: VecDeque::new(),
             syncing: None,
             backlog: Vec::new(),
         });
@@ -102,8 +105,9 @@ impl World<'_> {
                 self.wake(index);
             }
             _ if host.pauses > 0 => process.backlog.push(local),
-            Local::Synced => self.finish_step(index),
-            Local::Step if process.syncing.is_some() || now < process.step_at => {}
+            Local::Computed => self.commit(index),
+            Local::Synced => self.finish_sync(index),
+            Local::Step if process.computing.is_some() || now < process.step_at => {}
             Local::Step => self.step(index),
         }
     }
@@ -145,11 +149,47 @@ impl World<'_> {
             self.agenda.add(at, Due::Local(index, host.life, Local::Input(Input::Done(done))));
         }
 
-        let (writes, output) = pry_open(unsynced);
-        let sync_ms = if is_empty(&writes) { 0 } else { self.dice.magnitude(weather.sync_ms) };
-        process.syncing = Some(Syncing { writes, events, output });
-        self.later(computed_at + sync_ms, index, Local::Synced);
+        process.computing = Some(Steps { unsynced, events });
+        self.later(computed_at, index, Local::Computed);
         self.pose_as_client(index);
+    }
+
+    /// Hands a step to the disk. As in the real shell, the voting thread goes on meanwhile, and the
+    /// steps that it takes during one sync share the next.
+    fn commit(&mut self, index: usize) {
+        let process = self.process(index);
+        let Steps { unsynced, mut events } = process.computing.take().expect("a step was begun");
+        let left_over = match process.unsynced.back_mut() {
+            Some(earlier) => {
+                let left_over = earlier.unsynced.absorb(unsynced);
+                if left_over.is_none() {
+                    earlier.events.append(&mut events);
+                }
+                left_over
+            }
+            None => Some(unsynced),
+        };
+        process.unsynced.extend(left_over.map(|unsynced| Steps { unsynced, events }));
+        let step_at = process.step_at;
+        self.start_sync(index);
+        self.later(step_at, index, Local::Step);
+    }
+
+    fn start_sync(&mut self, index: usize) {
+        let now = self.agenda.now();
+        while self.process(index).syncing.is_none()
+            && let Some(Steps { unsynced, events }) = self.process(index).unsynced.pop_front()
+        {
+            let has_writes = unsynced.has_writes();
+            let (writes, output) = pry_open(unsynced);
+            if has_writes {
+                self.process(index).syncing = Some(Syncing { writes, events, output });
+                let at = now + self.dice.magnitude(self.network.weather(now).sync_ms);
+                self.later(at, index, Local::Synced);
+            } else {
+                self.release(index, events, output);
+            }
+        }
     }
 
     /// Makes the requests that a liar sends to other validators' APIs.
@@ -163,7 +203,7 @@ impl World<'_> {
         }
     }
 
-    fn finish_step(&mut self, index: usize) {
+    fn finish_sync(&mut self, index: usize) {
         let ambush = self.ambush(index);
         if let Some(aftermath) = ambush.filter(|_| self.dice.percent(30)) {
             return self.spring(index, aftermath);
@@ -172,15 +212,13 @@ impl World<'_> {
             self.process(index).syncing.take().expect("a sync is under way");
         self.write(index, &writes);
         self.release(index, events, output);
-        if let Some(aftermath) = ambush {
-            self.spring(index, aftermath);
+        match ambush {
+            Some(aftermath) => self.spring(index, aftermath),
+            None => self.start_sync(index),
         }
     }
 
     pub(super) fn write(&mut self, index: usize, writes: &Writes) {
-        if is_empty(writes) {
-            return;
-        }
         let host = &mut self.hosts[index];
         let may_roll_back =
             self.scenario.scale == Scale::Toy && self.agenda.now() < self.scenario.calm_at;
@@ -214,8 +252,6 @@ impl World<'_> {
             let retry = self.clients.hear(now, index, reply, &mut self.log);
             retry.into_iter().for_each(|(at, call)| self.agenda.add(at, Due::Call(call)));
         }
-        let at = self.process(index).step_at;
-        self.later(at, index, Local::Step);
     }
 
     fn observe(&mut self, index: usize, event: Event) {
@@ -233,8 +269,4 @@ impl World<'_> {
     pub(super) fn process(&mut self, index: usize) -> &mut Process {
         self.hosts[index].process.as_mut().expect("the host is up")
     }
-}
-
-fn is_empty(writes: &Writes) -> bool {
-    writes.batches.is_empty() && writes.records.is_empty()
 }

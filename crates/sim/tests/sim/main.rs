@@ -1,4 +1,5 @@
 //! The protocol under the simulator: drawn scenarios by the thousand, and a few written by hand.
 
+mod attacks;
 mod scenarios;
 mod seeds;

@@ -12,9 +12,11 @@ fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
 
     assert_eq!(Vec::from_iter(sweep.runs.keys().copied()), [4, 6, 7, 25]);
     let lanes = [Pulled, ForkFetched, ForkAgreed, Barred, Repacked, Borrowed, Deferred];
+    // Long tails and failed checkers need a mesh at full scale, so the tests of attacks reach those.
+    let streams = [Rewound, StreamPaused, ForgeryFound];
     let subset = [SealedAlone, ReadyAmplified, PickAbandoned, FavouriteSkipped];
     let agreement = [LateBvalRelay, RealCoin, BadCoinShare];
-    for mark in [&lanes[..], &subset, &agreement, &[Gap, CaughtUp, Forgot]].concat() {
+    for mark in [&lanes[..], &streams, &subset, &agreement, &[Gap, CaughtUp, Forgot]].concat() {
         assert!(sweep.marks.contains_key(&mark), "no run reached {mark:?}\n{sweep}");
     }
 }

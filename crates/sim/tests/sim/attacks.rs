@@ -1,0 +1,146 @@
+//! Each attack that once stopped the mesh or set its pace, played by 8 of 25 validators.
+
+use tidemark_protocol::Mark;
+use tidemark_sim::liar::{Attack, Plan, Tactics};
+use tidemark_sim::scenario::{Aftermath, Blow, Harm, Role, Scale};
+use tidemark_sim::{EPOCH_MS, Outcome, Pace, Scenario, all_cores, sweep};
+use tidemark_types::{ValidatorId, ValidatorSet};
+
+const FULL_EPOCH_MS: u64 = Scale::Full { epochs: 1 }.epoch_ms();
+
+/// Each validator waits in vain a few times before it learns which checkers are idle. The target for
+/// receipts is set for runs of this many epochs or more, and so allows for that.
+const LONG_RUN: u64 = 25;
+
+fn planned(name: &str, epochs: u64) -> Scenario {
+    let tactics = &Tactics::named()[name];
+    Scenario::full_scale(0, epochs, tactics.liars, &Plan::Fixed(tactics.clone()))
+}
+
+fn struck(scenario: Scenario, blows: Vec<Blow>) -> Scenario {
+    let calm_at = blows.iter().map(|blow| blow.span.end).max().unwrap_or(0);
+    Scenario { blows, calm_at, ..scenario }
+}
+
+fn breaks_no_rule(scenario: &Scenario) -> Outcome {
+    let outcome = scenario.run();
+    println!("{}, lags {:?}", outcome.pace, outcome.pace.lags_ms);
+    assert_eq!(outcome.failures, []);
+    outcome
+}
+
+fn keeps_pace(scenario: &Scenario) -> Outcome {
+    let outcome = breaks_no_rule(scenario);
+    assert_eq!(outcome.pace.misses(), [""; 0]);
+    outcome
+}
+
+/// A validator misses the end of an agreement, and the liars then sign nothing, so no later batch can be
+/// final until it has caught up.
+fn pace_after_a_blip(plan: &str) -> Pace {
+    let cutoff = 2 * FULL_EPOCH_MS;
+    let blip = Blow {
+        span: cutoff - 50..cutoff + 950,
+        harm: Harm::Partition(ValidatorSet::of(Tactics::named()[plan].victim())),
+    };
+    breaks_no_rule(&struck(planned(plan, 6), vec![blip])).pace
+}
+
+#[test]
+fn bad_quorums_cannot_make_honest_validators_fill_their_lanes() {
+    assert_eq!(keeps_pace(&planned("bait", 2)).pace.refused, 0);
+}
+
+#[test]
+fn useless_answers_cannot_keep_a_validator_from_catching_up() {
+    assert!(pace_after_a_blip("starve").lags_ms[2..].iter().all(|lag_ms| *lag_ms <= 1_250));
+}
+
+#[test]
+fn padded_answers_cannot_hold_up_a_validator_that_is_catching_up() {
+    assert!(pace_after_a_blip("pad").worst_lag_ms() <= 3_000);
+}
+
+#[test]
+fn a_decided_agreement_does_not_grow_while_an_honest_validator_is_down() {
+    let down = Harm::Crash(ValidatorSet::of(ValidatorId(2)), Aftermath::Intact);
+    let mut scenario = Scenario::quiet(4, 0, 0);
+    scenario.roles[3] = Role::Liar(vec![Attack::Spin]);
+    breaks_no_rule(&struck(scenario, vec![Blow { span: EPOCH_MS / 2..20 * EPOCH_MS, harm: down }]));
+}
+
+#[test]
+fn liars_that_withhold_a_parcel_cannot_each_add_a_wait_to_the_lag() {
+    keeps_pace(&planned("stall", 3));
+}
+
+#[test]
+fn forged_endorsements_cannot_fill_a_voting_thread() {
+    assert!(keeps_pace(&planned("forge-endorsements", 3)).longest_step_ms < 50);
+}
+
+#[test]
+fn forged_answers_cannot_fill_a_validators_workers() {
+    keeps_pace(&planned("forge-answers", LONG_RUN));
+}
+
+#[test]
+fn a_favourite_that_shows_its_pick_to_few_does_not_set_the_pace() {
+    keeps_pace(&planned("shy", LONG_RUN));
+}
+
+#[test]
+fn liars_cannot_win_the_favourites_seat_again_and_again() {
+    let outcome = keeps_pace(&planned("usurp", 30));
+    let seats = outcome.lying_favourites.iter().filter(|lying| **lying).count();
+    assert!(seats <= 10, "{seats}");
+}
+
+#[test]
+fn liars_that_pose_as_a_submitters_crowd_neither_slow_it_nor_make_it_late() {
+    keeps_pace(&planned("crowd", 3));
+}
+
+#[test]
+fn checkers_that_check_nothing_are_replaced() {
+    assert!(
+        keeps_pace(&planned("idle-checkers", LONG_RUN)).marks.contains_key(&Mark::CheckersFailed)
+    );
+}
+
+#[test]
+fn long_tails_with_a_forgery_at_the_end_are_held_back_or_found_out() {
+    assert!(breaks_no_rule(&planned("smuggle", 2)).marks.contains_key(&Mark::TailHeldBack));
+}
+
+#[test]
+fn evidence_from_the_far_future_bars_nobody_for_ever() {
+    let mut scenario = Scenario::quiet(4, 0, 2 * EPOCH_MS);
+    scenario.roles[3] = Role::Liar(vec![Attack::FarEvidence]);
+    breaks_no_rule(&scenario);
+}
+
+#[test]
+fn eight_clocks_stepped_and_put_right_and_then_eight_others_cost_nothing() {
+    let day_ms = 24 * 60 * 60 * 1000;
+    for by_ms in [3_000, 30_000, day_ms, -3_000, -30_000, -day_ms] {
+        let step = |validators, span| Blow {
+            span,
+            harm: Harm::StepClock(ValidatorSet(validators), by_ms),
+        };
+        let steps =
+            vec![step(0x00ff, 14_000..16_000), step(0xff00, 17_000..2 * FULL_EPOCH_MS + 2_000)];
+        let honest = Scenario::full_scale(0, 3, ValidatorSet::EMPTY, &Plan::Mix);
+        assert_eq!(keeps_pace(&struck(honest, steps)).pace.refused, 0, "{by_ms} ms");
+    }
+}
+
+#[test]
+fn a_whole_mesh_that_was_suspended_wakes_to_the_present() {
+    let sweep = sweep(0..20, all_cores(), 1, |seed| {
+        let span = EPOCH_MS + 300 * seed..(2 + 5 * seed) * EPOCH_MS;
+        let sleep = Blow { span, harm: Harm::Suspend(ValidatorSet(0b1111)) };
+        struck(Scenario::quiet(4, seed, 0), vec![sleep])
+    });
+    assert!(sweep.failures.is_empty(), "\n{sweep}");
+}
