@@ -26,6 +26,8 @@ use crate::report::RECENT;
 
 /// How stale the published status may be, if no event or batch refreshes it.
 const STATUS_MS: u64 = 100;
+/// Two, so that the reduction of the agreed outcome need not wait for that of a wrong guess.
+const URGENT_WORKERS: usize = 2;
 
 /// Builds a machine from what the disk holds, and drives it until the inbox closes or the disk fails.
 pub fn drive<M: Machine>(
@@ -43,12 +45,15 @@ pub fn drive<M: Machine>(
     let (writer, records) = Writer::open(folder, history.clone())?;
     let machine = make(history.latest(), records);
     with_committer(Outlet { writer, handle, outbox, clients: HashMap::new() }, |committer| {
-        let mut pool = Builder::new_current_thread();
+        let pool = |name, threads| {
+            Builder::new_current_thread().max_blocking_threads(threads).thread_name(name).build()
+        };
         let mut driver = Driver {
             machine,
             committer,
             handle,
-            workers: pool.max_blocking_threads(workers).thread_name("worker").build()?,
+            workers: pool("worker", workers)?,
+            urgent_workers: pool("reducer", URGENT_WORKERS)?,
             packets: PeerQueues::new(),
             origin: Instant::now(),
             tickets: 0,
@@ -68,6 +73,8 @@ struct Driver<'a, 'b, M> {
     handle: &'a Handle,
     /// Used only for its pool of threads, which are started as they are needed.
     workers: Runtime,
+    /// The same, for the jobs that must not wait behind signature checks.
+    urgent_workers: Runtime,
     packets: PeerQueues<(Packet, OwnedSemaphorePermit)>,
     origin: Instant,
     tickets: u64,
@@ -98,7 +105,8 @@ impl<M: Machine> Driver<'_, '_, M> {
         self.handle.report.metrics.steps.inc();
         for job in jobs {
             let inbox = self.handle.inbox.clone();
-            self.workers.spawn_blocking(move || inbox.done(job.run()));
+            let pool = if job.is_urgent() { &self.urgent_workers } else { &self.workers };
+            pool.spawn_blocking(move || inbox.done(job.run()));
         }
 
         let mut status = None;

@@ -5,6 +5,9 @@
 //!
 //! A signature doubles as a vote in the [`subset`](crate::subset), so an epoch may have two drafts.
 //! Only the agreed one can gather a quorum.
+//!
+//! The favourite's pick nearly always wins, so its batch is computed while the votes on it are still
+//! travelling. It is signed only once the subset allows that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -28,13 +31,20 @@ type Signatures = Arc<[(Hash, Signature)]>;
 pub(crate) struct Finality {
     /// The batches that we have signed and that are not final, by hash.
     drafts: BTreeMap<Hash, Draft>,
-    /// The outcome that was last reduced for the next epoch.
-    reduced: Option<Outcome>,
+    /// The outcomes of the next epoch whose reduction has begun: a guess, and the two that may be signed.
+    attempts: Vec<Attempt>,
     /// The messages that carried our signatures, and when they were last sent.
     sent: Vec<Signatures>,
     sent_at: u64,
     /// Each peer's last few messages, which may be for batches that we have yet to compute.
     received: BTreeMap<ValidatorId, VecDeque<Signatures>>,
+}
+
+struct Attempt {
+    outcome: Outcome,
+    may_sign: bool,
+    /// The batch and whether it has both sides of a fork, from when it is computed until it is signed.
+    reduced: Option<(Batch, bool)>,
 }
 
 struct Draft {
@@ -50,12 +60,19 @@ impl Finality {
                 cx.mark(Mark::Gap);
                 self.sign(cx, gaps(ledger));
             }
-        } else if let Some(outcome) = open.subset.outcome()
-            && self.reduced.as_ref() != Some(&outcome)
+        } else if let Some(outcome) = open.subset.outcome() {
+            let attempt = self.attempt(cx, ledger, open, outcome);
+            if !std::mem::replace(&mut attempt.may_sign, true) {
+                cx.report(Event::Stage(open.epoch, Stage::Agreed));
+                if self.sign_reduced(cx) {
+                    // Ours may have been the last signature needed, which the next step will find.
+                    cx.due(cx.now + 1);
+                }
+            }
+        } else if self.attempts.is_empty()
+            && let Some(guess) = open.subset.likely_outcome()
         {
-            cx.report(Event::Stage(open.epoch, Stage::Agreed));
-            cx.start(Work::Reduce(Box::new(reduction(cx, ledger, open, &outcome))));
-            self.reduced = Some(outcome);
+            self.attempt(cx, ledger, open, guess);
         }
         if !self.sent.is_empty() && cx.due(self.sent_at + peers.silence_ms(cx)) {
             self.sent_at = cx.now;
@@ -69,12 +86,52 @@ impl Finality {
             .for_each(|signatures| cx.multicast(to, Message::BatchSignatures(signatures.clone())));
     }
 
-    pub fn on_reduced(&mut self, cx: &mut Context, ledger: &Ledger, batch: Batch) {
+    pub fn on_reduced(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        outcome: &Outcome,
+        reduced: (Batch, bool),
+    ) {
         // The epoch may have become final meanwhile, by a peer's signed batch.
-        if batch.header.previous == ledger.previous() {
-            cx.report(Event::Stage(batch.header.epoch, Stage::Signed));
-            self.sign(cx, vec![batch]);
+        if reduced.0.header.previous == ledger.previous()
+            && let Some(attempt) = self.attempts.iter_mut().find(|it| it.outcome == *outcome)
+        {
+            attempt.reduced = Some(reduced);
+            self.sign_reduced(cx);
         }
+    }
+
+    /// The attempt at an outcome. Its reduction is started if it is new.
+    fn attempt(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        open: &OpenEpoch,
+        outcome: Outcome,
+    ) -> &mut Attempt {
+        let known = self.attempts.iter().position(|attempt| attempt.outcome == outcome);
+        let place = known.unwrap_or_else(|| {
+            let reduction = Box::new(reduction(cx, ledger, open, &outcome));
+            cx.start(Work::Reduce(outcome.clone(), reduction));
+            self.attempts.push(Attempt { outcome, may_sign: false, reduced: None });
+            self.attempts.len() - 1
+        });
+        &mut self.attempts[place]
+    }
+
+    /// Signs the batch that has just become both computed and allowed, and says whether there was one.
+    fn sign_reduced(&mut self, cx: &mut Context) -> bool {
+        let mut allowed = self.attempts.iter_mut().filter(|attempt| attempt.may_sign);
+        let Some((batch, forked)) = allowed.find_map(|attempt| attempt.reduced.take()) else {
+            return false;
+        };
+        if forked {
+            cx.mark(Mark::ForkAgreed);
+        }
+        cx.report(Event::Stage(batch.header.epoch, Stage::Signed));
+        self.sign(cx, vec![batch]);
+        true
     }
 
     fn sign(&mut self, cx: &mut Context, batches: Vec<Batch>) {
@@ -158,7 +215,7 @@ impl Finality {
         self.sent.retain(|signatures| {
             signatures.last().is_some_and(|(hash, _)| self.drafts.contains_key(hash))
         });
-        self.reduced = None;
+        self.attempts.clear();
     }
 }
 
@@ -187,6 +244,7 @@ fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &Outcome)
         ledger: ledger.clone(),
         parcels: open.lanes.parcels_under(tips),
         order: outcome.next_order(ledger.schedule().into(), &hints, cx.committee()),
+        presorted: open.presorter.sorted(),
         digests,
     }
 }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use tidemark_types::{Batch, Checks, FinalBatch, Genesis, Invalid, Submission, ValidatorId};
+use tidemark_types::{Batch, Checks, Epoch, FinalBatch, Genesis, Invalid, Submission, ValidatorId};
 
 use crate::check::{self, Checked, Task, Track};
-use crate::reduce::Reduction;
+use crate::reduce::{Merge, Reduction, SortedClaims};
+use crate::subset::Outcome;
 
 /// Something to compute on another thread.
 pub struct Job {
@@ -18,7 +19,10 @@ pub(crate) enum Work {
     CheckSubmissions(u64, Vec<Submission>),
     CheckParcels(Track, Vec<Task>),
     CheckBatches(ValidatorId, Vec<Vec<u8>>),
-    Reduce(Box<Reduction>),
+    Presort(Epoch, Merge),
+    Reduce(Outcome, Box<Reduction>),
+    /// Something large that is no longer needed. Freeing an epoch's parcels takes a while.
+    Free(Box<dyn Send>),
 }
 
 /// What a job computed. Only running the job can make one.
@@ -29,15 +33,23 @@ pub(crate) enum Finding {
     Submissions(u64, Vec<bool>),
     Parcels(Track, Vec<Checked>),
     Batches(ValidatorId, Result<Vec<FinalBatch>, Invalid>),
+    Presorted(Epoch, Box<SortedClaims>),
     Reduced {
+        outcome: Outcome,
         batch: Box<Batch>,
         forked: bool,
     },
+    Freed,
 }
 
 impl Job {
     pub(crate) fn new(genesis: Arc<Genesis>, work: Work) -> Self {
         Self { genesis, work }
+    }
+
+    /// Whether everyone waits for this job, so that it must not queue behind others.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.work, Work::Reduce(..))
     }
 
     /// Does the work.
@@ -56,9 +68,14 @@ impl Job {
                 peer,
                 batches.iter().map(|bytes| FinalBatch::from_untrusted(genesis, bytes)).collect(),
             ),
-            Work::Reduce(reduction) => {
+            Work::Presort(epoch, merge) => Finding::Presorted(epoch, Box::new(merge.run())),
+            Work::Reduce(outcome, reduction) => {
                 let (batch, forked) = reduction.run(genesis);
-                Finding::Reduced { batch: Box::new(batch), forked }
+                Finding::Reduced { outcome, batch: Box::new(batch), forked }
+            }
+            Work::Free(garbage) => {
+                drop(garbage);
+                Finding::Freed
             }
         })
     }
@@ -74,7 +91,9 @@ impl std::fmt::Debug for Job {
             Work::CheckBatches(peer, batches) => {
                 write!(f, "check {} batches from {peer}", batches.len())
             }
-            Work::Reduce(_) => write!(f, "reduce"),
+            Work::Presort(epoch, _) => write!(f, "presort epoch {epoch}"),
+            Work::Reduce(..) => write!(f, "reduce"),
+            Work::Free(_) => write!(f, "free"),
         }
     }
 }
@@ -85,7 +104,9 @@ impl std::fmt::Debug for Done {
             Finding::Submissions(..) => "submissions checked",
             Finding::Parcels(..) => "parcels checked",
             Finding::Batches(..) => "batches checked",
+            Finding::Presorted(..) => "presorted",
             Finding::Reduced { .. } => "reduced",
+            Finding::Freed => "freed",
         })
     }
 }

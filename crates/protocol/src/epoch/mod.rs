@@ -13,6 +13,7 @@
 //! | `certifier` | gathers the peers' acks into certificates, from which receipts are made |
 //! | `cutoff` | decides when our digest is sealed |
 //! | `digests` | offers digests to the [common subset](crate::subset) |
+//! | `presorter` | sorts the certified parcels' claims ahead of the [reduction](crate::reduce) |
 
 mod acker;
 mod certifier;
@@ -51,11 +52,13 @@ use crate::context::Context;
 use crate::digest::Digest;
 use crate::event::{Event, Stage};
 use crate::evidence::EvidencePool;
+use crate::job::Work;
 use crate::ledger::Ledger;
 use crate::machine::PeerStatus;
 use crate::message::{Holding, Message};
 use crate::peers::Peers;
 use crate::record::Record;
+use crate::reduce::Presorter;
 use crate::subset::{CoinKey, Hint, Subset, patience_ms};
 
 /// A certificate costs every peer a quorum of signature checks. It is shown once it spares them
@@ -92,6 +95,7 @@ pub(crate) struct OpenEpoch {
     cutoff: Cutoff,
     pub digests: Digests,
     pub subset: Subset,
+    pub presorter: Presorter,
     /// When we sealed our digest, or last said everything again.
     spoke_at: u64,
 }
@@ -110,6 +114,7 @@ impl OpenEpoch {
             cutoff: Cutoff::default(),
             digests: Digests::default(),
             subset: Subset::new(cx.genesis.clone(), epoch, cx.key.clone(), coin),
+            presorter: Presorter::default(),
             spoke_at: 0,
         }
     }
@@ -329,6 +334,16 @@ impl OpenEpoch {
         self.intake.audit_overdue(cx, &self.lanes, wait_ms);
         let wanted = cx.peers() - self.lanes.closed() - evidence.shunned(cx, self.epoch);
         self.repair.pull_overdue(cx, peers, (&self.lanes, &self.intake), wanted);
+    }
+
+    /// Sorts the claims that have been certified, unless the reduction is too near for that to pay.
+    pub fn presort(&mut self, cx: &mut Context) {
+        let lanes = cx.committee().members().map(|owner| (owner, &self.lanes[owner]));
+        if self.cutoff.closed_at().is_none()
+            && let Some(merge) = self.presorter.next_merge(lanes)
+        {
+            cx.start(Work::Presort(self.epoch, merge));
+        }
     }
 
     /// What to tell each peer of this epoch in a heartbeat, if anything is held.

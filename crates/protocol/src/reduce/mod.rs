@@ -1,6 +1,7 @@
 //! The reduction: a batch is a pure function of the agreed digests, their parcels and the batches before it.
 
 mod count;
+mod presort;
 mod sorted;
 #[cfg(test)]
 mod tests;
@@ -13,7 +14,8 @@ use tidemark_types::{
 };
 
 use self::count::{Contents, count};
-use self::sorted::SortedClaims;
+pub(crate) use self::presort::{Merge, Presorter};
+pub(crate) use self::sorted::SortedClaims;
 use crate::SignedDigest;
 use crate::check::Authentic;
 use crate::ledger::Ledger;
@@ -26,12 +28,14 @@ pub(crate) struct Reduction {
     /// The union of what the digests list. One honest digest may be all that lists a receipted parcel.
     pub parcels: Vec<Authentic>,
     pub order: Order,
+    /// Claims that were sorted beforehand. They save time, and never change the batch.
+    pub presorted: Arc<SortedClaims>,
 }
 
 impl Reduction {
     /// The batch, and whether the parcels include both sides of a fork.
     pub fn run(self, genesis: &Genesis) -> (Batch, bool) {
-        let contents = count(&SortedClaims::default().exactly(&self.parcels), &self.ledger);
+        let contents = count(&self.presorted.exactly(&self.parcels), &self.ledger);
         let forks = self.forks();
         let owners = self.digests.iter().map(|signed| signed.digest.owner).collect();
         let schedule = self.schedule(genesis, &forks);

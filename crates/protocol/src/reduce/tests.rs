@@ -9,7 +9,8 @@ use tidemark_types::{
 
 use super::*;
 use crate::Digest;
-use crate::fixtures::{Network, claim, no_signatures};
+use crate::fixtures::{LIMITS, Network, claim, no_signatures};
+use crate::lane::Lane;
 
 /// Reduces the next epoch from one parcel for each list of claims, under three digests with these clocks.
 fn reduce(
@@ -40,6 +41,7 @@ fn reduce(
         digests: (0..).zip(clocks).map(digest).collect(),
         parcels: (0..).zip(lanes).map(parcel).collect(),
         order: ledger.schedule().into(),
+        presorted: Arc::default(),
     };
     let (batch, _) = reduction.run(&net.genesis);
     ledger.push(Arc::new(batch.clone().with_signatures(no_signatures())));
@@ -219,4 +221,29 @@ fn whatever_was_sorted_beforehand_the_count_is_the_plain_one() {
             reduce(&net, ledger, &lanes, [epoch; 3], &[]);
         }
     }
+}
+
+#[test]
+fn only_certified_parcels_are_sorted_early_and_by_one_merge_at_a_time() {
+    let net = Network::new();
+    let (mut lane, mut presorter) = (Lane::new(LIMITS, false), Presorter::default());
+    let next = |presorter: &mut Presorter, lane: &Lane| {
+        presorter.next_merge([(ValidatorId(0), lane)].into_iter())
+    };
+    let first = net.parcel(None, &[claim(0, 0, 1), claim(1, 0, 1)]);
+    lane.add(first.clone(), true).unwrap();
+    assert!(next(&mut presorter, &lane).is_none());
+
+    let second = net.showing(&net.parcel(Some(&first), &[claim(2, 0, 1)]), &first);
+    lane.add(second.clone(), true).unwrap();
+    let merge = next(&mut presorter, &lane).unwrap();
+    lane.add(net.showing(&net.parcel(Some(&second), &[claim(3, 0, 1)]), &second), true).unwrap();
+    assert!(next(&mut presorter, &lane).is_none());
+
+    presorter.on_merged(merge.run());
+    assert_eq!(presorter.sorted().len(), 2);
+    let merge = next(&mut presorter, &lane).unwrap();
+    presorter.on_merged(merge.run());
+    assert_eq!(presorter.sorted().len(), 3);
+    assert!(next(&mut presorter, &lane).is_none());
 }

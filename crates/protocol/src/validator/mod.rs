@@ -18,7 +18,7 @@ use crate::desk::{Desk, Workspace};
 use crate::epoch::{Lessons, OpenEpoch, Shared, Tails};
 use crate::evidence::EvidencePool;
 use crate::finality::Finality;
-use crate::job::Finding;
+use crate::job::{Finding, Work};
 use crate::ledger::Ledger;
 use crate::peers::Peers;
 use crate::recovery::{Recovery, Witness};
@@ -218,13 +218,15 @@ impl Validator {
                     }
                 }
             }
-            Finding::Reduced { batch, forked } if serving => {
-                if forked {
-                    cx.mark(Mark::ForkAgreed);
+            Finding::Presorted(epoch, sorted) => {
+                if let Some(open) = self.epochs.get_mut(&epoch) {
+                    open.presorter.on_merged(*sorted);
                 }
-                self.finality.on_reduced(cx, &self.ledger, *batch);
             }
-            Finding::Reduced { .. } => {}
+            Finding::Reduced { outcome, batch, forked } if serving => {
+                self.finality.on_reduced(cx, &self.ledger, &outcome, (*batch, forked));
+            }
+            Finding::Reduced { .. } | Finding::Freed => {}
             Finding::Batches(from, batches) => {
                 let batches = self.catch_up.on_checked(cx, &self.ledger, from, batches);
                 if self.recovery.has_started() {
@@ -274,6 +276,7 @@ impl Validator {
         for batch in batches.into_iter().map(Arc::new) {
             if let Some(done) = self.epochs.remove(&batch.epoch()) {
                 self.lessons = done.conclude(cx, &mut self.shared);
+                cx.start(Work::Free(Box::new(done)));
             }
             if batch.header().schedule.bars.len() > self.ledger.schedule().bars.len() {
                 cx.mark(Mark::Barred);
@@ -304,6 +307,7 @@ impl Validator {
         let mut holdings = Vec::new();
         for open in self.epochs.values_mut().filter(|_| self.phase == Phase::Serving) {
             open.tick(cx, shared);
+            open.presort(cx);
             holdings.extend(open.holdings(cx));
         }
         for peer in cx.peers().iter() {
