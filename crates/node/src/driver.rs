@@ -1,15 +1,17 @@
 //! The one thread that owns the protocol: take what has come, step, and commit the step.
 //!
 //! Nothing that a step says, to peers, to clients, in the status or in the logs, leaves before
-//! that step and all before it are on disk.
+//! that step and all before it are on disk. The exception is a reply that rests on none of them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tidemark_protocol::{
-    Disk, Event, Input, Machine, Now, Output, Packet, Record, Request, Status, Step, Ticket, Writes,
+    Disk, Event, Input, Machine, Now, Output, Packet, Record, Reply, Request, Status, Step, Ticket,
+    Writes,
 };
 use tidemark_store::Folder;
 use tidemark_types::{Epoch, FinalBatch, Receipt, Refusal};
@@ -44,13 +46,15 @@ pub fn drive<M: Machine>(
 
     let (writer, records) = Writer::open(folder, history.clone())?;
     let machine = make(history.latest(), records);
-    with_committer(Outlet { writer, handle, outbox, clients: HashMap::new() }, |committer| {
+    let clients = &Clients::default();
+    with_committer(Outlet { writer, handle, outbox, clients }, |committer| {
         let pool = |name, threads| {
             Builder::new_current_thread().max_blocking_threads(threads).thread_name(name).build()
         };
         let mut driver = Driver {
             machine,
             committer,
+            clients,
             handle,
             workers: pool("worker", workers)?,
             urgent_workers: pool("reducer", URGENT_WORKERS)?,
@@ -70,6 +74,7 @@ pub fn drive<M: Machine>(
 struct Driver<'a, 'b, M> {
     machine: M,
     committer: Committer<'b, Outlet<'a>>,
+    clients: &'a Clients,
     handle: &'a Handle,
     /// Used only for its pool of threads, which are started as they are needed.
     workers: Runtime,
@@ -81,13 +86,28 @@ struct Driver<'a, 'b, M> {
     status_due: u64,
 }
 
-/// Where the answers to one request go.
+/// The clients that wait for a reply.
+#[derive(Default)]
+struct Clients(Mutex<HashMap<Ticket, Client>>);
+
 type Client = oneshot::Sender<Vec<Result<Receipt, Refusal>>>;
+
+impl Clients {
+    fn add(&self, ticket: Ticket, client: Client) {
+        self.0.lock().insert(ticket, client);
+    }
+
+    fn answer(&self, replies: Vec<Reply>) {
+        for reply in replies {
+            let client = self.0.lock().remove(&reply.ticket);
+            // A client that has hung up can ask again.
+            let _ = client.map(|client| client.send(reply.answers));
+        }
+    }
+}
 
 /// What the driver itself has to pass on once a step is on disk.
 struct StepNotes {
-    /// The clients whose requests the step took in.
-    clients: Vec<(Ticket, Client)>,
     status: Option<Status>,
     events: Vec<Event>,
     unix_ms: u64,
@@ -98,10 +118,10 @@ impl<M: Machine> Driver<'_, '_, M> {
     /// Takes one step, and says by when to take the next.
     fn turn(&mut self, mut turn: Turn) -> Result<Instant> {
         let questions = std::mem::take(&mut turn.questions);
-        let clients = self.feed(turn);
+        self.feed(turn);
 
         let now = self.now();
-        let Step { jobs, events, wake_at, unsynced } = self.machine.step(now);
+        let Step { jobs, events, wake_at, mut unsynced } = self.machine.step(now);
         self.handle.report.metrics.steps.inc();
         for job in jobs {
             let inbox = self.handle.inbox.clone();
@@ -109,13 +129,15 @@ impl<M: Machine> Driver<'_, '_, M> {
             pool.spawn_blocking(move || inbox.done(job.run()));
         }
 
+        self.clients.answer(unsynced.take_settled_replies());
+
         let mut status = None;
         if !events.is_empty() || now.steady_ms >= self.status_due {
             status = Some(self.machine.status(now));
             self.status_due = now.steady_ms + STATUS_MS;
         }
         let answers = questions.into_iter().map(|question| question(&self.machine)).collect();
-        let notes = StepNotes { clients, status, events, unix_ms: now.unix_ms, answers };
+        let notes = StepNotes { status, events, unix_ms: now.unix_ms, answers };
         self.committer.commit(unsynced, notes)?;
 
         let wait_ms = if self.packets.is_empty() { STATUS_MS } else { 0 };
@@ -123,7 +145,7 @@ impl<M: Machine> Driver<'_, '_, M> {
     }
 
     /// Peers go before clients: finishing what is promised matters more than promising more.
-    fn feed(&mut self, turn: Turn) -> Vec<(Ticket, Client)> {
+    fn feed(&mut self, turn: Turn) {
         let now = self.now();
         for peer in turn.connected.iter() {
             self.machine.handle(now, Input::Connected(peer));
@@ -140,15 +162,13 @@ impl<M: Machine> Driver<'_, '_, M> {
         self.packets.round(|peer, (packet, _credit)| {
             self.machine.handle(now, Input::Packet(peer, packet));
         });
-        let mut clients = Vec::with_capacity(turn.calls.len());
         for call in turn.calls {
             self.tickets += 1;
             let ticket = Ticket(self.tickets);
-            clients.push((ticket, call.answer));
+            self.clients.add(ticket, call.answer);
             let request = Request { ticket, submissions: call.submissions, sole: call.sole };
             self.machine.handle(now, Input::Submit(request));
         }
-        clients
     }
 
     fn now(&self) -> Now {
@@ -161,27 +181,21 @@ struct Outlet<'a> {
     writer: Writer,
     handle: &'a Handle,
     outbox: &'a Outbox,
-    clients: HashMap<Ticket, Client>,
+    clients: &'a Clients,
 }
 
 impl Sink for Outlet<'_> {
     type Attachment = StepNotes;
 
-    fn release(&mut self, output: Output, mut steps: Vec<StepNotes>) {
+    fn release(&mut self, output: Output, steps: Vec<StepNotes>) {
         let Output { packets, replies, serves, muted } = output;
         self.handle.inbox.mute(muted);
         self.outbox.send(packets);
         serves.into_iter().for_each(|serve| self.outbox.serve(serve));
-        self.clients.extend(steps.iter_mut().flat_map(|step| step.clients.drain(..)));
-        for reply in replies {
-            if let Some(client) = self.clients.remove(&reply.ticket) {
-                // A client that has hung up can ask again.
-                let _ = client.send(reply.answers);
-            }
-        }
+        self.clients.answer(replies);
 
         let report = &self.handle.report;
-        for StepNotes { status, events, unix_ms, answers, .. } in steps {
+        for StepNotes { status, events, unix_ms, answers } in steps {
             status.iter().for_each(|status| report.stands(status));
             events.into_iter().for_each(|event| report.event(event, unix_ms));
             answers.into_iter().for_each(|answer| answer());

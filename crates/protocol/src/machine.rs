@@ -115,6 +115,11 @@ impl Unsynced {
         !self.writes.batches.is_empty() || !self.writes.records.is_empty()
     }
 
+    /// Gives up the replies that rest on nothing unsynced, so that they need not wait for a slow disk.
+    pub fn take_settled_replies(&mut self) -> Vec<Reply> {
+        self.output.replies.extract_if(.., |reply| reply.answers.iter().all(is_settled)).collect()
+    }
+
     /// Takes in the next step, so that one sync serves both, or gives it back if they must stay apart.
     ///
     /// Batches reach the disk before records, so a step with batches, or one that prunes, never
@@ -141,6 +146,19 @@ impl Unsynced {
             disk.sync(&self.writes)?;
         }
         Ok(self.output)
+    }
+}
+
+/// Whether an answer stays true if this validator loses all that it has not yet synced.
+fn is_settled(answer: &Result<Receipt, Refusal>) -> bool {
+    match answer {
+        // A refusal promises nothing.
+        Err(_) => true,
+        // Each peer synced its ack before sending it. So did we, if the parcel is a peer's. If it is
+        // ours, an honest peer has acked it, which it could do only after we had synced and sent it.
+        Ok(Receipt::Acked { parcel, .. }) => parcel.acks.signers.len() > 1,
+        // The batch may have become final in this very step.
+        Ok(Receipt::Listed { .. }) => false,
     }
 }
 
@@ -271,4 +289,40 @@ pub struct PeerStatus {
     pub backlog: u32,
     /// Who is sending us its lane: the peer itself, unless its stream has fallen behind.
     pub lane_source: ValidatorId,
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_types::{AckedParcel, Acks, RefusalCode};
+
+    use super::*;
+    use crate::fixtures::{Network, claim, no_signatures};
+    use crate::ledger::Ledger;
+    use crate::reduce::gap;
+
+    #[test]
+    fn only_refusals_and_receipts_that_peers_have_acked_may_leave_before_the_sync() {
+        let net = Network::new();
+        let parcel = net.parcel(None, &[claim(0, 0, 1)]);
+        let acked_by = |count| {
+            let signers = (0..count).map(ValidatorId).collect();
+            let acks = Acks { signers, signatures: Vec::new(), checkers: signers };
+            let (submission, header) = (parcel.submissions[0], *parcel.header());
+            let parcel = Arc::new(AckedParcel { header, acks });
+            Ok(Receipt::Acked { submission, index: 0, path: Vec::new(), parcel })
+        };
+        let ledger = Ledger::new(&net.genesis);
+        let batch = gap(Epoch(0), ledger.previous(), ledger.schedule().clone());
+        let (batch, claim) = (batch.with_signatures(no_signatures()), claim(0, 0, 1));
+        let proof = batch.prove_entry(&claim).unwrap();
+        let listed = Ok(Receipt::Listed { claim, proof, batch: batch.signed });
+        let refused = Err(RefusalCode::BadSignature.into());
+
+        let answers = [vec![acked_by(3), refused], vec![acked_by(1)], vec![acked_by(3), listed]];
+        let reply = |(ticket, answers)| Reply { ticket: Ticket(ticket), answers };
+        let replies = (0..).zip(answers).map(reply).collect();
+        let mut step = Unsynced::new(Writes::default(), Output { replies, ..Output::default() });
+        let settled: Vec<_> = step.take_settled_replies().iter().map(|it| it.ticket).collect();
+        assert_eq!((settled, step.output.replies.len()), (vec![Ticket(0)], 2));
+    }
 }
