@@ -84,13 +84,10 @@ fn one_who_loses_a_batch_that_nobody_else_has_sits_out_the_epoch_that_it_opened(
 
 #[test]
 fn agreements_that_outlast_an_epoch_leave_no_backlog() {
-    let weather = Weather { link_ms: 2_500, ..Weather::default() };
+    let weather = Weather { link_ms: 3_500, ..Weather::default() };
     let outcome = passes(&Scenario { weather, ..Scenario::quiet(4, 0, 50 * EPOCH_MS) });
-    assert!(
-        (EPOCH_MS + 1..2 * EPOCH_MS).contains(&outcome.pace.worst_lag_ms()),
-        "{}",
-        outcome.pace
-    );
+    let pace = &outcome.pace;
+    assert!(pace.median_lag_ms() > EPOCH_MS && pace.worst_lag_ms() < 2 * EPOCH_MS, "{pace}");
     assert_eq!(outcome.marks.get(&Mark::Gap), None);
 }
 
