@@ -129,3 +129,5 @@ What was wrong, how it was found, and what changed.
 - **One refusal could cost a client gigabytes** (the same search): its message, of up to 64 MiB, was copied for each
   of 256 submissions. Replies to a submit are now bounded by what was asked.
 - **A liar's retry time was handed to the caller** (the same search). It is now the soonest given, and one epoch at most.
+- **A client that had fallen behind asked f + 1 validators about each expired submission** (studying overload), and so
+  fell further behind. It now believes one `too_late` if its own clock agrees.

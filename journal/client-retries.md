@@ -54,6 +54,24 @@ cost 3 to 11 requests for each first try. A submitter that has spent its budget 
 just after an overload that `busy` may be a liar's. It also hedges at 1.4 s for four requests after any
 mesh-wide trouble, so the 2 s bound does not hold then.
 
+## Was the collapse at 100,000 a second the library's fault?
+
+Only in part, as far as we can tell. The table shows its part: in any overload it made five or six requests for each
+first try, for as long as the overload lasted. But taking that away did not cure a small copy of the collapse. We ran
+seven validators and the load together on three cores of a busy machine, in the test build, at 30,000 a second for four
+epochs of 6 s. These are single runs, and only hints.
+
+| | receipted |
+|---|---|
+| the old library | 27% when the run was cut off |
+| the new one | 16%; and 20% with the mended load and a later server |
+| the new one, believing `too_late` at once | 35% when the run was cut off |
+
+Lag stayed under 0.6 s. In the two runs that finished, the validators counted no `busy`, and the load itself ran up to
+33 s late, so that most of what it sent was refused as `too_late`. So the process that sends was starved, and it never
+sheds its own backlog. The library added to that by asking f + 1 validators before it believed `too_late`; one is now
+enough if the client's own clock agrees. The run at full size, with clients on machines of their own, is still to do.
+
 ## Options, and wrong guesses
 
 | option | |

@@ -49,7 +49,8 @@ impl<'a> Item<'a> {
         self.settled |= self.naysayers.len() > genesis.committee().faults();
     }
 
-    /// Whether the genesis alone shows a refusal to be right, so that nobody else need be asked.
+    /// Whether the genesis and our own clock show a refusal to be right, so that nobody else need be
+    /// asked. A client that has fallen behind would otherwise ask f + 1 times, and fall further.
     fn deserves(&self, genesis: &Genesis, code: RefusalCode) -> bool {
         let Submission { claim, signature } = self.submission;
         let key = genesis.submitter_key(claim.submitter);
@@ -59,6 +60,7 @@ impl<'a> Item<'a> {
             RefusalCode::BadSignature => {
                 key.is_some_and(|key| !key.verify(genesis, Domain::Submission, claim, signature))
             }
+            RefusalCode::TooLate => genesis.epoch_at(unix_ms()) > *claim.window(genesis).end(),
             _ => false,
         }
     }

@@ -176,6 +176,18 @@ async fn a_refusal_is_final_once_f_plus_one_agree() {
 }
 
 #[tokio::test]
+async fn too_late_is_final_at_once_if_our_own_clock_agrees_and_not_an_epoch_sooner() {
+    let late_window = network(7).genesis.charter().limits.late_window;
+    for (epochs_ago, asked) in [(late_window + 1, 1), (late_window, 3)] {
+        let mesh = Mesh::start(network(7), &[], |_, asked| refuse(asked, RefusalCode::TooLate));
+        let submitter = mesh.submitter();
+        let stale = submitter.sign(ProjectId(0), NOW.minus(epochs_ago), Hash::ZERO);
+        assert!(submitter.submit(&[stale]).await[0].is_err());
+        assert_eq!(mesh.log().len(), asked);
+    }
+}
+
+#[tokio::test]
 async fn only_what_is_unsettled_goes_to_the_next_validator() {
     let mesh = Mesh::start(network(4), &[], |network, asked| {
         if asked.turn > 0 {
