@@ -54,7 +54,7 @@ impl Dialer {
                     if error.kind() == io::ErrorKind::InvalidData
                         && !self.warned.swap(true, Ordering::Relaxed) =>
                 {
-                    warn!(%peer, address, %error, "what answers at a peer's address has another key, genesis or version");
+                    warn!(%peer, address, %error, "a peer's address is wrong, or what answers there has another key, genesis or version");
                 }
                 Err(error) => debug!(%peer, address, %error, "a call to a peer failed"),
             }
