@@ -131,3 +131,9 @@ What was wrong, how it was found, and what changed.
 - **A liar's retry time was handed to the caller** (the same search). It is now the soonest given, and one epoch at most.
 - **A client that had fallen behind asked f + 1 validators about each expired submission** (studying overload), and so
   fell further behind. It now believes one `too_late` if its own clock agrees.
+- **At 0.5% packet loss the mesh collapsed** (separate machines). One TCP connection under CUBIC carried less than the busiest
+  lane. Validators now use QUIC ([transport.md](transport.md)), and `tests/lossy.py` runs a mesh on links that lose packets.
+- **After a heal, one direction of a link could stay stuck for seconds** (the reconnection test, about one run in 24). An
+  acknowledgement from before the cut made the old connection look sound, and its replacement was called off, while it
+  still waited to resend. Only newly acknowledged bytes now count as life, and a connection that was silent is replaced
+  if a brief call succeeds.

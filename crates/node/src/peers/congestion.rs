@@ -9,6 +9,7 @@ use std::any::Any;
 use std::sync::Arc;
 use std::time::Instant;
 
+use quinn::Connection;
 use quinn::congestion::{Controller, ControllerFactory, CubicConfig};
 use quinn_proto::RttEstimator;
 
@@ -29,18 +30,25 @@ impl ControllerFactory for Factory {
     }
 }
 
+/// How many of our bytes the peer has acknowledged. Only the controller is told this.
+pub fn delivered(connection: &Connection) -> u64 {
+    let controller = connection.congestion_state().into_any();
+    controller.downcast::<LossTolerant>().expect("every connection has this controller").delivered
+}
+
 struct LossTolerant {
     cubic: Box<dyn Controller>,
     mtu: u16,
     /// Lost bytes that deliveries have not yet made up for.
     unforgiven: u64,
+    delivered: u64,
 }
 
 impl LossTolerant {
     fn new(now: Instant, mtu: u16) -> Self {
         let mut config = CubicConfig::default();
         config.initial_window(INITIAL_WINDOW);
-        Self { cubic: Arc::new(config).build(now, mtu), mtu, unforgiven: 0 }
+        Self { cubic: Arc::new(config).build(now, mtu), mtu, unforgiven: 0, delivered: 0 }
     }
 
     fn forgive(&mut self, delivered: u64) {
@@ -50,6 +58,7 @@ impl LossTolerant {
 
 impl Controller for LossTolerant {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, idle: bool, rtt: &RttEstimator) {
+        self.delivered += bytes;
         self.forgive(bytes);
         self.cubic.on_ack(now, sent, bytes, idle, rtt);
     }
@@ -60,7 +69,7 @@ impl Controller for LossTolerant {
         let marked = lost == 0;
         if outage {
             // An outage says nothing of how much the path carries, so start as a new connection would.
-            *self = Self::new(now, self.mtu);
+            *self = Self { delivered: self.delivered, ..Self::new(now, self.mtu) };
         } else if marked || self.unforgiven > CHANCE {
             self.unforgiven = 0;
             self.cubic.on_congestion_event(now, sent, false, lost);

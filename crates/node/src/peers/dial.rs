@@ -43,6 +43,12 @@ impl Dialer {
         }
     }
 
+    /// Makes one brief call.
+    pub async fn dial_once(&self) -> Option<Session> {
+        let call = async { Session::open(self.call(0, BRIEF).await?).await };
+        timeout(BRIEF, call).await.ok()?.ok()
+    }
+
     async fn persist(&self, patience: Duration) -> Connection {
         let Self { address, peer, .. } = self;
         let mut attempt = 0;

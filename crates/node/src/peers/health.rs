@@ -44,6 +44,7 @@ impl Gauges {
 pub struct Health<'a> {
     gauges: &'a Gauges,
     last: ConnectionStats,
+    delivered: u64,
     /// When the peer's messages or heartbeats last came, and when it last acknowledged ours.
     heard: Instant,
     acknowledged: Instant,
@@ -56,17 +57,28 @@ pub struct Health<'a> {
 impl<'a> Health<'a> {
     pub fn new(gauges: &'a Gauges) -> Self {
         let (now, last) = (Instant::now(), ConnectionStats::default());
-        Self { gauges, last, heard: now, acknowledged: now, unsent: 0, kept_up: now, warned: None }
+        Self {
+            gauges,
+            last,
+            delivered: 0,
+            heard: now,
+            acknowledged: now,
+            unsent: 0,
+            kept_up: now,
+            warned: None,
+        }
     }
 
     /// Takes in a beat in which `written` bytes left the queues, and `queued` are still there.
-    pub fn observe(&mut self, stats: ConnectionStats, written: u64, queued: u64) {
+    /// The peer has acknowledged `delivered` bytes since the connection began.
+    pub fn observe(&mut self, stats: ConnectionStats, delivered: u64, written: u64, queued: u64) {
         let (now, last) = (Instant::now(), std::mem::replace(&mut self.last, stats));
         let grew = |count: fn(&ConnectionStats) -> u64| count(&stats).saturating_sub(count(&last));
         if grew(|stats| stats.frame_rx.stream + stats.frame_rx.datagram) > 0 {
             self.heard = now;
         }
-        if grew(|stats| stats.frame_rx.acks) > 0 {
+        // Counting acknowledgements would not do, since a peer repeats its last one in every packet.
+        if std::mem::replace(&mut self.delivered, delivered) < delivered {
             self.acknowledged = now;
         }
         let sent = grew(|stats| stats.udp_tx.bytes);
@@ -123,9 +135,9 @@ mod tests {
             advance(BEAT).await;
             let mut stats = health.last;
             stats.frame_rx.stream += 1;
-            stats.frame_rx.acks += u64::from(sent > 0);
+            stats.frame_rx.acks += 1;
             stats.udp_tx.bytes += sent;
-            health.observe(stats, written, 0);
+            health.observe(stats, health.delivered + sent, written, 0);
         }
     }
 
@@ -142,7 +154,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_peer_that_speaks_but_acknowledges_nothing_counts_as_silent() {
+    async fn a_peer_that_speaks_but_acknowledges_nothing_new_counts_as_silent() {
         let gauges = Gauges::new(&Metrics::default(), "deaf");
         let mut health = Health::new(&gauges);
         play(&mut health, 2 * SILENCE, 0, 1).await;

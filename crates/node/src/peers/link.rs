@@ -1,7 +1,9 @@
 //! The link to one peer, through whatever connections come and go.
 //!
-//! A connection that falls silent is kept while a new one is sought, and whichever speaks first
-//! wins: so a dead one is replaced as soon as the network heals, and a slow one is never given up.
+//! A connection that falls silent is kept while a new one is sought. If it speaks again first, either
+//! the path has become slow or an outage has ended, and one brief call tells which. On a slow path
+//! the call fails, and the connection is kept. After an outage it succeeds and takes over, because
+//! the old connection takes the outage for a round trip, and may wait as long again before it resends.
 
 use std::future::pending;
 use std::io;
@@ -18,7 +20,7 @@ use super::dial::Dialer;
 use super::health::{BEAT, Gauges, Health};
 use super::pipe::{Failure, Pipe};
 use super::quic::Session;
-use super::{Arrival, Deliver, RETRY};
+use super::{Arrival, Deliver, RETRY, congestion};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum State {
@@ -84,6 +86,9 @@ impl Link {
                 session = dialer.dial() => return session,
                 _ = state.wait_for(|&state| state == State::Live) => {}
             }
+            if let Some(session) = dialer.dial_once().await {
+                return session;
+            }
         }
     }
 
@@ -118,7 +123,7 @@ impl Link {
             }
             let written = self.pipes.iter().map(Pipe::take_written).sum();
             let queued = self.pipes.iter().map(|pipe| pipe.queue.bytes() as u64).sum();
-            health.observe(stats, written, queued);
+            health.observe(stats, congestion::delivered(connection), written, queued);
             let state = if health.is_silent() { State::Silent } else { State::Live };
             self.state.send_if_modified(|old| std::mem::replace(old, state) != state);
         }

@@ -411,7 +411,11 @@ async fn an_idle_link_stays_and_a_cut_one_carries_both_ways_within_a_second_of_t
     assert_eq!(pair.connections(), (1, 1));
 
     // With its window full of lost packets, a sender backs off for longer and longer.
-    for stuck in [IDS[0], IDS[1]] {
+    for stuck in [IDS[1], IDS[0]] {
+        // These arrive, but their acknowledgements come only after the heal, as a false sign of life.
+        pair.low.send(stuck, Message::Recall(9));
+        pair.high.send(stuck, Message::Recall(9));
+        sleep(Duration::from_millis(5)).await;
         *pair.weather.lock() = CUT;
         pair.low.send(stuck, bulk(6 << 20));
         pair.high.send(stuck, bulk(6 << 20));
