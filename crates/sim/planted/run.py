@@ -16,10 +16,12 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[2]
 
+SIMULATOR = ["-p", "tidemark-sim", "--test", "sim"]
 # The simulator's seeds come first, to see how much they catch alone.
 SUITES = [
-    ["-p", "tidemark-sim", "--test", "sim", "thousands_of_seeds"],
-    ["-p", "tidemark-sim", "--test", "sim", "scenarios"],
+    [*SIMULATOR, "thousands_of_seeds"],
+    [*SIMULATOR, "scenarios"],
+    [*SIMULATOR, "attacks"],
     ["-p", "tidemark-protocol"],
 ]
 
@@ -35,26 +37,37 @@ def copy_sources(scratch):
 
 
 def planted(bug):
-    """The bug's file with the bug in it. White space is ignored, so formatting does not matter."""
-    pattern = r"\s*".join(map(re.escape, bug["right"].split()))
-    text, count = re.subn(pattern, lambda _: bug["wrong"], (ROOT / bug["file"]).read_text())
-    if count != 1:
-        sys.exit(f"{bug['name']}: `right` is in {bug['file']} {count} times, not once")
-    return text
+    """The bug's files with the bug in them. White space is ignored, so formatting does not matter."""
+    texts = {}
+    for edit in [bug, *bug.get("also", [])]:
+        file = edit["file"]
+        pattern = r"\s*".join(map(re.escape, edit["right"].split()))
+        text = texts.get(file) or (ROOT / file).read_text()
+        texts[file], count = re.subn(pattern, lambda _: edit["wrong"], text)
+        if count != 1:
+            sys.exit(f"{bug['name']}: `{edit['right']}` is in {file} {count} times, not once")
+    return texts
 
 
-def catcher(scratch):
+def catcher(scratch, bug):
     """What failed first, or None."""
-    for suite in SUITES:
+    aimed = [[*SIMULATOR, bug["test"]]] if "test" in bug else []
+    for suite in aimed + SUITES:
         run = subprocess.run(["cargo", "test", *suite], cwd=scratch, capture_output=True, text=True)
         if seed := re.search(r"FAILED --trace (\d+) --validators (\d+) +([\w()]+):", run.stdout):
             if suite is SUITES[0]:
                 return "seed {} (n = {}): `{}`".format(*seed.groups())
         if test := re.search(r"^test (?:\w+::)*(\w+) \.\.\. FAILED", run.stdout, re.MULTILINE):
-            return f"`{test[1]}`"
+            pace = re.search(r"^lag .* refused", run.stdout, re.MULTILINE)
+            return f"`{test[1]}`" + (f": {pace[0]}" if pace and suite in aimed else "")
         if run.returncode != 0:
             sys.exit(f"the tests did not run:\n{run.stderr}")
     return None
+
+
+def write_all(folder, texts):
+    for file, text in texts.items():
+        (folder / file).write_text(text)
 
 
 def main():
@@ -72,12 +85,11 @@ def main():
     copy_sources(args.scratch)
     print("| planted bug | caught by |\n|---|---|")
     missed = 0
-    for bug, text in zip(bugs, texts):
-        file = args.scratch / bug["file"]
-        sound = file.read_text()
-        file.write_text(text)
-        caught = catcher(args.scratch)
-        file.write_text(sound)
+    for bug, files in zip(bugs, texts):
+        sound = {file: (args.scratch / file).read_text() for file in files}
+        write_all(args.scratch, files)
+        caught = catcher(args.scratch, bug)
+        write_all(args.scratch, sound)
         missed += caught is None
         print(f"| {bug['name']} | {caught or '**nothing**'} |", flush=True)
     sys.exit(f"{missed} went unnoticed" if missed else None)

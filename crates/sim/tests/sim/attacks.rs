@@ -48,7 +48,10 @@ fn pace_after_a_blip(plan: &str) -> Pace {
 
 #[test]
 fn bad_quorums_cannot_make_honest_validators_fill_their_lanes() {
-    assert_eq!(keeps_pace(&planned("bait", 2)).pace.refused, 0);
+    // Four liars of 13 are enough, and cost a fraction as much to simulate.
+    let mut scenario = planned("bait", 2);
+    scenario.roles.truncate(13);
+    assert_eq!(keeps_pace(&scenario).pace.refused, 0);
 }
 
 #[test]
