@@ -89,10 +89,10 @@ impl Search {
 impl Goal {
     fn harm(self, Outcome { pace, lying_favourites, .. }: &Outcome) -> u64 {
         match self {
-            // What can be had in every epoch matters most. A slow favourite soon loses its seat, so
-            // in a short run it is the honest favourites' epochs that show that.
+            // What can be had in every epoch matters most. Validators soon learn whom to ask last, and
+            // a slow favourite loses its seat. So that shows in the later epochs with honest favourites.
             Self::Lag => {
-                let epochs = pace.lags_ms.iter().zip(lying_favourites);
+                let epochs = pace.lags_ms.iter().zip(lying_favourites).skip(pace.lags_ms.len() / 2);
                 let mut lasting: Vec<_> =
                     epochs.filter(|(_, lying)| !**lying).map(|it| *it.0).collect();
                 lasting.sort_unstable();

@@ -79,12 +79,16 @@ impl OpenEpoch {
             || self.lanes.closed().contains(cx.me)
     }
 
-    fn on_pull(&self, cx: &mut Context, peers: &mut Peers, from: ValidatorId, pull: Box<Pull>) {
+    fn on_pull(&mut self, cx: &mut Context, peers: &mut Peers, from: ValidatorId, pull: Box<Pull>) {
         // The answer's size is known only once it has been put together, which is work as well.
         if cx.committee().contains(pull.lane) && peers.charge(cx, from, Cost::Submissions(64)) {
             let parcels = self.lanes[pull.lane].answer(&pull);
             let size = parcels.iter().map(|parcel| 2 + u64::from(parcel.header().count)).sum();
-            if !parcels.is_empty() && peers.charge(cx, from, Cost::Submissions(size)) {
+            if !parcels.is_empty()
+                && !self.answers.is_queued(cx, from, &parcels)
+                && peers.charge(cx, from, Cost::Submissions(size))
+            {
+                self.answers.note(cx, from, &parcels);
                 cx.send(from, Message::Pulled(pull, parcels));
             }
         }

@@ -9,6 +9,7 @@
 //! | `intake` | takes in the peers' lanes, and has their signatures checked when that is needed |
 //! | `repair` | pulls what an owner has not delivered |
 //! | `tails` | limits how much of a lane is accepted without a certificate |
+//! | `answers` | keeps a peer's pull from being answered twice while the first answer is queued |
 //! | `acker` | gives our acks |
 //! | `certifier` | gathers the peers' acks into certificates, from which receipts are made |
 //! | `cutoff` | decides when our digest is sealed |
@@ -16,6 +17,7 @@
 //! | `presorter` | sorts the certified parcels' claims ahead of the [reduction](crate::reduce) |
 
 mod acker;
+mod answers;
 mod certifier;
 mod cutoff;
 mod digests;
@@ -36,6 +38,7 @@ use tidemark_types::{
 };
 
 use self::acker::Acker;
+use self::answers::Answers;
 pub(crate) use self::certifier::Certified;
 use self::certifier::Certifier;
 use self::cutoff::{Closings, Cutoff};
@@ -90,6 +93,7 @@ pub(crate) struct OpenEpoch {
     outflow: Outflow,
     intake: Intake,
     repair: Repair,
+    answers: Answers,
     acker: Acker,
     certifier: Certifier,
     cutoff: Cutoff,
@@ -109,6 +113,7 @@ impl OpenEpoch {
             outflow: Outflow::new(cx, epoch),
             intake: Intake::new(cx, epoch),
             repair: Repair::new(epoch),
+            answers: Answers::default(),
             acker: Acker::new(cx, epoch),
             certifier: Certifier::new(epoch),
             cutoff: Cutoff::default(),

@@ -63,7 +63,7 @@ enum Command {
         #[arg(long, default_value_t = 32)]
         brood: usize,
         /// How many epochs to try each for.
-        #[arg(long, default_value_t = 5)]
+        #[arg(long, default_value_t = 8)]
         epochs: u64,
         /// Attacks to leave out, with commas between.
         #[arg(long, value_name = "ATTACKS", value_delimiter = ',')]
