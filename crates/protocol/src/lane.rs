@@ -124,16 +124,21 @@ impl Lane {
         self.submissions_between(self.certified_height(), self.next_height()).into()
     }
 
-    /// Accepts the chain up to so many submissions beyond its last certificate, and says whether that
-    /// is all of it. What has been accepted stays so.
-    pub fn accept(&mut self, tail: u64) -> bool {
+    /// Whether some of the chain is held and not accepted.
+    pub fn is_held_back(&self) -> bool {
+        self.accepted < self.next_height().0
+    }
+
+    /// Accepts the chain below a height, and up to so many submissions beyond its last certificate.
+    /// What has been accepted stays so.
+    pub fn accept(&mut self, below: Height, tail: u64) {
         let certified = self.certified_height();
-        while self.accepted < self.next_height().0
+        self.accepted = self.accepted.max(below.min(self.next_height()).0);
+        while self.is_held_back()
             && u64::from(self.submissions_between(certified, Height(self.accepted + 1))) <= tail
         {
             self.accepted += 1;
         }
-        self.accepted == self.next_height().0
     }
 
     /// The last parcel of the chain below a height.

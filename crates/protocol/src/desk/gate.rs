@@ -94,6 +94,10 @@ impl Gate {
         let least_ms = self.limit.map_or(0, |_| self.wait_ms).max(2 * slack_ms);
         let length_ms = self.round.began.map_or(0, |began| cx.now - began);
         if self.round.own == 0 || length_ms < least_ms {
+            // Without a parcel of our own on its way, nothing would ever show that there is room again.
+            if length_ms > 8 * least_ms {
+                (self.limit, self.round) = (None, Round::default());
+            }
             return;
         }
         let next = Round { began: Some(cx.now), ..Round::default() };

@@ -94,12 +94,12 @@ impl Lanes {
         if matches!(self[lane].fit(&parcel), Fit::Extends | Fit::Forks) {
             self.add(cx, parcel, lane == cx.me).expect("the journal's parcels kept the rules");
             // Any of it may have been acked.
-            self.accept(lane, u64::MAX);
+            self.accept(lane, Height(0), u64::MAX);
         }
     }
 
-    pub fn accept(&mut self, lane: ValidatorId, tail: u64) -> bool {
-        self.lanes[lane.index()].accept(tail)
+    pub fn accept(&mut self, lane: ValidatorId, below: Height, tail: u64) {
+        self.lanes[lane.index()].accept(below, tail);
     }
 
     pub fn judge(&mut self, header: &ParcelHeader, genuine: bool) {

@@ -2,7 +2,7 @@
 
 use tidemark_types::{Height, ValidatorId};
 
-use super::{OpenEpoch, Shared};
+use super::{OpenEpoch, Shared, Tails};
 use crate::check::{Checked, Purpose, Task};
 use crate::context::Context;
 use crate::event::{Fault, Mark};
@@ -35,7 +35,7 @@ impl OpenEpoch {
             }
             Message::Pushed(cursor) => self.intake.on_pushed(cx, &self.lanes, from, cursor),
             Message::Rewind(cursor) => self.outflow.on_rewind(cx, peers, own, from, cursor),
-            Message::Pull(pull) => self.on_pull(cx, peers, from, pull),
+            Message::Pull(pull) => self.on_pull(cx, peers, tails, from, pull),
             Message::Pulled(pull, parcels) if queue.has_room(cx, from) => {
                 let task = self.repair.on_pulled(&self.lanes, from, *pull, parcels)?;
                 task.into_iter().for_each(|task| queue.push(cx, task));
@@ -79,7 +79,14 @@ impl OpenEpoch {
             || self.lanes.closed().contains(cx.me)
     }
 
-    fn on_pull(&mut self, cx: &mut Context, peers: &mut Peers, from: ValidatorId, pull: Box<Pull>) {
+    fn on_pull(
+        &mut self,
+        cx: &mut Context,
+        peers: &mut Peers,
+        tails: &mut Tails,
+        from: ValidatorId,
+        pull: Box<Pull>,
+    ) {
         // The answer's size is known only once it has been put together, which is work as well.
         if cx.committee().contains(pull.lane) && peers.charge(cx, from, Cost::Submissions(64)) {
             let parcels = self.lanes[pull.lane].answer(&pull);
@@ -89,26 +96,40 @@ impl OpenEpoch {
                 && peers.charge(cx, from, Cost::Submissions(size))
             {
                 self.answers.note(cx, from, &parcels);
+                self.spread.on_served(cx, tails, (self.epoch, pull.lane), (from, size));
                 cx.send(from, Message::Pulled(pull, parcels));
             }
         }
     }
 
-    pub fn on_holding(&mut self, cx: &mut Context, from: ValidatorId, mut holding: Holding) {
-        self.outflow.on_holding(&self.lanes[cx.me], from, &holding);
+    pub fn on_holding(
+        &mut self,
+        cx: &mut Context,
+        shared: &Shared,
+        from: ValidatorId,
+        mut holding: Holding,
+    ) {
+        self.outflow.on_holding(cx, &self.lanes[cx.me], from, &holding);
         self.certifier.on_holding(cx, from, &holding);
         holding.valid.truncate(cx.committee().size());
+        holding.stored.truncate(cx.committee().size());
         self.repair.on_report(from, holding.valid);
+        self.spread.on_report(from, holding.stored);
+        for owner in cx.peers().iter() {
+            if self.lanes[owner].is_held_back() {
+                self.accept_and_ack(cx, shared, owner);
+            }
+        }
     }
 
     /// Takes in parcels that have been checked, and acks what that allows.
     pub fn on_checked(
         &mut self,
         cx: &mut Context,
-        Shared { peers, evidence, tails, .. }: &mut Shared,
+        shared: &mut Shared,
         Checked { task, passed }: Checked,
     ) -> Result<(), Fault> {
-        let Task { from, purpose, parcels, .. } = task;
+        let (Task { from, purpose, parcels, .. }, evidence) = (task, &mut shared.evidence);
         let (owner, outcome) = match (purpose, passed) {
             (Purpose::Audit, passed) => {
                 parcels.iter().for_each(|it| self.lanes.judge(it.header(), passed.is_some()));
@@ -123,18 +144,39 @@ impl OpenEpoch {
                 (from, passed.into_iter().try_for_each(add))
             }
             (Purpose::Pull(pull), Some(passed)) => {
-                let lanes = (&mut self.lanes, &mut *evidence);
+                // Heartbeats are too old to say who lacks a lane's last parcels, and digests do.
+                let first = passed.first().map_or(pull.from, |parcel| parcel.header().height);
+                let lacking = match self.acker.sealed() {
+                    Some(_) => self.digests.lacking(pull.lane, first),
+                    None => self.spread.lacking(pull.lane, first),
+                };
+                let count = passed.iter().map(|parcel| u64::from(parcel.header().count)).sum();
+                self.spread.on_pulled(
+                    cx,
+                    &mut shared.tails,
+                    (self.epoch, pull.lane),
+                    (count, lacking),
+                );
+                let lanes = (&mut self.lanes, evidence);
                 (pull.lane, self.repair.on_checked(cx, lanes, from, pull, passed))
             }
         };
-        if !self.lanes.accept(owner, tails.allowance(cx, self.epoch, owner, peers.distance_ms())) {
+        self.accept_and_ack(cx, shared, owner);
+        outcome
+    }
+
+    fn accept_and_ack(&mut self, cx: &mut Context, shared: &Shared, owner: ValidatorId) {
+        let Shared { peers, evidence, tails, .. } = shared;
+        let tail = tails.allowance(cx, self.epoch, owner, peers.distance_ms());
+        self.lanes.accept(owner, Height(0), tail);
+        if self.lanes[owner].is_held_back() {
+            self.lanes.accept(owner, self.spread.confirmed(cx, self.epoch, owner), tail);
             cx.mark(Mark::TailHeldBack);
         }
         if owner != cx.me && !evidence.shunned(cx, self.epoch).contains(owner) {
             let audited = self.intake.is_auditing(&self.lanes, owner);
             self.acker.ack_news(cx, owner, &self.lanes[owner], audited);
         }
-        outcome
     }
 
     /// Notes that a peer's waiting tasks have been dropped.

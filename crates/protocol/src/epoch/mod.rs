@@ -48,6 +48,7 @@ use self::lanes::Lanes;
 pub(crate) use self::lanes::Place;
 use self::outflow::Outflow;
 use self::repair::Repair;
+use self::tails::Spread;
 pub(crate) use self::tails::Tails;
 use crate::check::Authentic;
 use crate::check_queue::CheckQueue;
@@ -94,6 +95,7 @@ pub(crate) struct OpenEpoch {
     intake: Intake,
     repair: Repair,
     answers: Answers,
+    spread: Spread,
     acker: Acker,
     certifier: Certifier,
     cutoff: Cutoff,
@@ -114,6 +116,7 @@ impl OpenEpoch {
             intake: Intake::new(cx, epoch),
             repair: Repair::new(epoch),
             answers: Answers::default(),
+            spread: Spread::default(),
             acker: Acker::new(cx, epoch),
             certifier: Certifier::new(epoch),
             cutoff: Cutoff::default(),
@@ -189,7 +192,7 @@ impl OpenEpoch {
         let parcel = Authentic::own(Arc::new(Parcel { signed, shown, submissions }));
         self.certifier.seek(cx, &parcel);
         self.lanes.hold(cx, parcel, true).expect("the packer keeps the lane's rules");
-        self.lanes.accept(cx.me, u64::MAX);
+        self.lanes.accept(cx.me, Height(0), u64::MAX);
         header.height
     }
 
@@ -229,7 +232,7 @@ impl OpenEpoch {
             let is_overdue = cx.due(closed_at + 2 * peers.patience_ms(cx));
             for lane in cx.committee().members() {
                 let tail = 2 * tails.allowance(cx, self.epoch, lane, peers.distance_ms());
-                self.lanes.accept(lane, if is_overdue { u64::MAX } else { tail });
+                self.lanes.accept(lane, Height(0), if is_overdue { u64::MAX } else { tail });
             }
         }
         // A closing parcel brings its lane's last certificate. The others are waited for only so long.
@@ -355,15 +358,15 @@ impl OpenEpoch {
     pub fn holdings(&self, cx: &Context) -> Option<Vec<Holding>> {
         let members = cx.committee().members();
         let valid: Vec<_> = members.clone().map(|lane| self.lanes[lane].valid_height()).collect();
+        let stored: Vec<_> = members.clone().map(|lane| self.lanes[lane].next_height()).collect();
         let holding = |peer| Holding {
             epoch: self.epoch,
             valid: valid.clone(),
-            held: self.lanes[peer].next_height(),
+            stored: stored.clone(),
             acked: self.acker.acked(peer, &self.lanes[peer]),
             paused: self.repair.stand_in(cx, peer).is_some(),
         };
-        let is_started = |lane| self.lanes[lane].next_height() > Height(0);
-        members.clone().any(is_started).then(|| members.map(holding).collect())
+        stored.iter().any(|height| *height > Height(0)).then(|| members.map(holding).collect())
     }
 
     /// Adds what this epoch knows of a peer's streams.
@@ -374,10 +377,7 @@ impl OpenEpoch {
 
     /// What there is to learn from the epoch, now that it has become final.
     pub fn conclude(&self, cx: &Context, Shared { peers, tails, .. }: &mut Shared) -> Lessons {
-        if let Some(ours) = self.acker.sealed() {
-            let heard: Vec<_> = self.digests.heard().map(|signed| &signed.digest).collect();
-            tails.learn(cx, &ours.digest, &self.lanes, &heard);
-        }
+        tails.conclude(cx, &self.lanes);
         let lag_ms = self.cutoff.closed_at().map_or(0, |closed_at| cx.now - closed_at);
         Lessons { tardy: self.cutoff.tardy(), hint: self.subset.hint(lag_ms, peers.distance_ms()) }
     }

@@ -72,9 +72,10 @@ impl Outflow {
         }
     }
 
-    pub fn on_holding(&mut self, lane: &Lane, from: ValidatorId, holding: &Holding) {
+    pub fn on_holding(&mut self, cx: &Context, lane: &Lane, from: ValidatorId, holding: &Holding) {
         let stream = &mut self.streams[from.index()];
-        stream.held = holding.held.min(lane.next_height());
+        let stored = holding.stored.get(cx.me.index()).copied().unwrap_or_default();
+        stream.held = stored.min(lane.next_height());
         stream.next = stream.next.max(stream.held);
         stream.paused = holding.paused;
     }

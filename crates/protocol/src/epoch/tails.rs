@@ -1,29 +1,34 @@
 //! How much of a lane we accept beyond its last certificate. That part is the lane's *tail*.
 //!
-//! Whatever we ack, our digest lists, and every validator may have to fetch it from us while the
-//! epoch's batch waits. So a liar that hands us a whole lead just before the cutoff, and nobody else,
-//! would set the pace. Yet an honest lane needs a long tail when its clients rush at the cutoff.
-//! What tells them apart is that the honest lane carries much all the time. So a tail may have:
+//! Whatever we ack, our digest lists, and every validator may have to fetch it from us. So a liar that
+//! hands a whole lead to us and to nobody else would fill our uplink while the epoch's batch waits.
+//! Yet an honest lane needs a long tail when its clients rush at the cutoff. What tells them apart is
+//! that the honest lane carries much all the time, and sends it to everyone. So we accept:
 //!
-//! - a little in any case;
-//! - more while there is time left for the others to fetch it;
-//! - and the lane's share, by what it has lately had certified, of one allowance for the whole mesh.
-//!   A lane loses that share for some epochs if many validators lacked a long tail of it.
+//! - a short tail in any case;
+//! - more, in proportion to the lane's share of what has lately been certified;
+//! - and, unless the cutoff is near, whatever a quorum say that they have stored.
+//!
+//! A lane loses its share for some epochs if more than f validators had to pull much of it.
 //!
 //! This is each validator's own policy. What it holds back is not refused: it is accepted as soon as a
 //! later parcel shows a certificate, or a digest has listed it for a while.
 
-use tidemark_types::{Epoch, Height, ValidatorId};
+use std::collections::BTreeMap;
+
+use tidemark_types::{Epoch, Height, ValidatorId, ValidatorSet};
 
 use super::lanes::Lanes;
 use crate::context::Context;
-use crate::digest::Digest;
 
-/// The mesh's allowance, in leads. It fits a rush of a quarter of an epoch's rated load.
+/// The lanes' shares add up to this many leads, which fits a rush of a quarter of an epoch's load.
 const SHARED_LEADS: u64 = 3;
-/// For how many epochs a lane loses its share. With f liars taking turns, that leaves one an epoch.
-const PENALTY_EPOCHS: u32 = 8;
+/// For how many epochs a lane loses its share.
+const PENALTY_EPOCHS: u32 = 12;
+/// The cutoff is near in the last of this many parts of an epoch.
+const EPOCH_PARTS: u64 = 6;
 
+/// What each lane has earned. It outlasts the epochs.
 pub(crate) struct Tails {
     /// By lane.
     records: Vec<LaneRecord>,
@@ -39,12 +44,21 @@ struct LaneRecord {
     penalized_until: Epoch,
 }
 
+/// How well each lane of one epoch is reaching the validators.
+#[derive(Default)]
+pub(super) struct Spread {
+    /// For each peer, how far it says that it has stored each lane.
+    stored: BTreeMap<ValidatorId, Vec<Height>>,
+    /// For each lane, how many of its submissions we have pulled, and who has pulled many from us.
+    pulled: BTreeMap<ValidatorId, (u64, ValidatorSet)>,
+}
+
 impl Tails {
     pub fn new(cx: &Context) -> Self {
         Self { records: vec![LaneRecord::default(); cx.committee().size()], total: 0 }
     }
 
-    /// How many submissions a lane's tail may have now. `distance_ms` is the round trip to a quorum.
+    /// How many submissions a lane's tail may have. `distance_ms` is the round trip to a quorum.
     pub fn allowance(
         &self,
         cx: &Context,
@@ -52,14 +66,13 @@ impl Tails {
         lane: ValidatorId,
         distance_ms: u64,
     ) -> u64 {
-        let (record, lead) = (self.records[lane.index()], u64::from(cx.limits().lead_submissions));
-        let left_ms = cx.genesis.cutoff_ms(epoch).saturating_sub(cx.unix_ms).min(cx.epoch_ms());
-        let for_time = 3 * lead * left_ms / cx.epoch_ms();
+        let (record, limits) = (self.records[lane.index()], cx.limits());
         let volume = if epoch < record.penalized_until { 0 } else { record.before + record.open };
-        // No lane rushes more than it has carried, however little the others carry.
-        let share = (SHARED_LEADS * lead * volume / self.total.max(1)).min(volume);
+        // In a quiet mesh a share is reckoned against the rated load, or it would be had for little.
+        let total = self.total.max(limits.lane_submissions.into());
+        let share = SHARED_LEADS * u64::from(limits.lead_submissions) * volume / total;
         // Certificates come later on slow links, so every tail is longer.
-        (least(cx) + for_time + share) * (1 + distance_ms / 1000)
+        (least(cx) + share) * (1 + distance_ms / 500)
     }
 
     /// Once a heartbeat: takes stock of what the open epochs have had certified.
@@ -70,20 +83,69 @@ impl Tails {
         self.total = self.records.iter().map(|record| record.before + record.open).sum();
     }
 
-    /// Learns from an epoch that has become final, and from the digests that were heard in it.
-    pub fn learn(&mut self, cx: &Context, ours: &Digest, lanes: &Lanes, heard: &[&Digest]) {
+    /// Takes stock of an epoch that has become final.
+    pub(super) fn conclude(&mut self, cx: &Context, lanes: &Lanes) {
         for (lane, record) in cx.committee().members().zip(&mut self.records) {
             record.before = certified(lanes, lane);
-            // Liars may list nothing, so it takes our own digest, or f + 1, to show that a tail was lacked.
-            let mut heights: Vec<_> = heard.iter().map(|digest| digest.height(lane)).collect();
-            heights.sort_unstable();
-            let listed = ours.height(lane);
-            let lacked_from =
-                heights.get(cx.committee().faults()).map_or(listed, |it| listed.min(*it));
-            let longest = heights.last().map_or(listed, |it| listed.max(*it));
-            if u64::from(lanes[lane].submissions_between(lacked_from, longest)) > 2 * least(cx) {
-                record.penalized_until = ours.epoch.plus(1 + PENALTY_EPOCHS);
-            }
+        }
+    }
+
+    fn penalize(&mut self, epoch: Epoch, lane: ValidatorId) {
+        self.records[lane.index()].penalized_until = epoch.plus(PENALTY_EPOCHS);
+    }
+}
+
+impl Spread {
+    pub fn on_report(&mut self, from: ValidatorId, stored: Vec<Height>) {
+        self.stored.insert(from, stored);
+    }
+
+    /// How far a lane is to be accepted because we and a quorum have stored it.
+    pub fn confirmed(&self, cx: &Context, epoch: Epoch, lane: ValidatorId) -> Height {
+        let near_cutoff = cx.unix_ms + cx.epoch_ms() / EPOCH_PARTS > cx.genesis.cutoff_ms(epoch);
+        if near_cutoff {
+            return Height(0);
+        }
+        let mut heights: Vec<_> =
+            self.stored.values().filter_map(|it| it.get(lane.index())).collect();
+        heights.sort_unstable_by(|a, b| b.cmp(a));
+        heights.get(cx.committee().quorum() - 2).map_or(Height(0), |height| **height)
+    }
+
+    /// How many peers say that they have not stored a parcel.
+    pub fn lacking(&self, lane: ValidatorId, height: Height) -> usize {
+        self.stored.values().filter(|stored| stored.get(lane.index()) <= Some(&height)).count()
+    }
+
+    /// Notes that we had to pull so many submissions of a lane, which so many peers lacked too. One
+    /// poor link is no reason to hold anything against the lane.
+    pub fn on_pulled(
+        &mut self,
+        cx: &Context,
+        tails: &mut Tails,
+        (epoch, lane): (Epoch, ValidatorId),
+        (count, lacking): (u64, usize),
+    ) {
+        let (pulled, _) = self.pulled.entry(lane).or_default();
+        *pulled += if lacking > cx.committee().faults() { count } else { 0 };
+        if *pulled > 2 * least(cx) {
+            tails.penalize(epoch, lane);
+        }
+    }
+
+    /// Notes that a peer pulled so many submissions of a lane from us. Liars may pull anything, so it
+    /// takes f + 1 such peers to count against the lane.
+    pub fn on_served(
+        &mut self,
+        cx: &Context,
+        tails: &mut Tails,
+        (epoch, lane): (Epoch, ValidatorId),
+        (peer, count): (ValidatorId, u64),
+    ) {
+        let (_, pullers) = self.pulled.entry(lane).or_default();
+        if count > 2 * least(cx) && pullers.insert(peer) && pullers.len() > cx.committee().faults()
+        {
+            tails.penalize(epoch, lane);
         }
     }
 }

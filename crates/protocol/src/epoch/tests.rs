@@ -170,8 +170,8 @@ impl Scene {
     /// Has a peer say that it holds so many parcels of every lane but ours.
     fn hear_holding(&mut self, from: ValidatorId, parcels: u32) {
         let (epoch, valid) = (Epoch(0), vec![Height(parcels); self.cx.committee().size() - 1]);
-        let holding = Holding { epoch, valid, held: Height(0), acked: Height(0), paused: false };
-        self.epochs.get_mut(&epoch).unwrap().on_holding(&mut self.cx, from, holding);
+        let holding = Holding { epoch, valid, stored: Vec::new(), acked: Height(0), paused: false };
+        self.epochs.get_mut(&epoch).unwrap().on_holding(&mut self.cx, &self.shared, from, holding);
     }
 
     /// The pull that goes to each peer, now or after one timeout.
@@ -251,11 +251,11 @@ fn a_liar_that_claims_to_be_ahead_moves_no_stream_and_has_nobody_else_asked() {
 fn a_stream_that_stays_behind_honest_peers_is_paused_while_its_lane_is_pulled() {
     let mut scene = Scene::new(4);
     let (epoch, valid) = (Epoch(0), vec![Height(3)]);
-    let holding = Holding { epoch, valid, held: Height(0), acked: Height(0), paused: false };
+    let holding = Holding { epoch, valid, stored: Vec::new(), acked: Height(0), paused: false };
     let open = scene.epochs.get_mut(&epoch).unwrap();
     [LIAR, HONEST]
         .into_iter()
-        .for_each(|peer| open.on_holding(&mut scene.cx, peer, holding.clone()));
+        .for_each(|peer| open.on_holding(&mut scene.cx, &scene.shared, peer, holding.clone()));
     scene.tick(250);
     assert!(scene.pulls().is_empty());
     scene.tick(250);

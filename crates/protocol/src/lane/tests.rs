@@ -94,7 +94,7 @@ fn a_certificate_makes_unchecked_parcels_valid_and_a_fork_is_only_as_valid_as_it
     lane.add(first.clone(), false).unwrap();
     lane.add(second.clone(), false).unwrap();
     lane.add(fork.clone(), true).unwrap();
-    lane.accept(u64::MAX);
+    lane.accept(Height(0), u64::MAX);
     assert!(!lane.holds(tip(&first)) && !lane.holds(tip(&fork)));
 
     lane.add(net.showing(&net.parcel(Some(&second), &claims(3..4)), &first), true).unwrap();
@@ -105,9 +105,11 @@ fn a_certificate_makes_unchecked_parcels_valid_and_a_fork_is_only_as_valid_as_it
 fn a_tail_that_is_held_back_is_accepted_once_a_certificate_shortens_it() {
     let net = Network::new();
     let (mut lane, [first, second]) = lane_of(&net, [0..2, 2..4]);
-    assert!(!lane.accept(3) && lane.valid_height() == Height(1));
+    lane.accept(Height(0), 3);
+    assert_eq!(lane.valid_height(), Height(1));
     lane.add(net.showing(&net.parcel(Some(&second), &claims(4..5)), &first), true).unwrap();
-    assert!(lane.accept(3) && lane.valid_height() == Height(3));
+    lane.accept(Height(0), 3);
+    assert_eq!(lane.valid_height(), Height(3));
 }
 
 #[test]

@@ -199,8 +199,8 @@ pub struct Holding {
     pub epoch: Epoch,
     /// How far it knows each lane to be valid, and so can answer pulls.
     pub valid: Vec<Height>,
-    /// How far it holds the receiver's lane. This is the receiver's credit to push more.
-    pub held: Height,
+    /// How far it has stored each lane. For the receiver's own, this is credit to push more.
+    pub stored: Vec<Height>,
     /// How far it has acked the receiver's lane. Acks travel ahead of the heartbeat, so any that the
     /// receiver lacks were lost.
     pub acked: Height,

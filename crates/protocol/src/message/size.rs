@@ -31,7 +31,7 @@ impl Message {
         let submissions = limits.parcel_submissions as usize;
         match start {
             // Heartbeat.
-            [0, ..] => SMALL + window * (32 + 4 * size),
+            [0, ..] => SMALL + window * (32 + 8 * size),
             // Parcel.
             [1, ..] => SMALL + parcel + submissions * SUBMISSION,
             // Pulled.
@@ -95,8 +95,13 @@ mod tests {
         let tip = Some(Tip { height, hash });
         let pull = Box::new(Pull { epoch, lane: ValidatorId(0), tip, from: height });
         let cursor = Cursor { epoch, rewinds: 0, height };
-        let holding =
-            Holding { epoch, valid: vec![height; size], held: height, acked: height, paused: true };
+        let holding = Holding {
+            epoch,
+            valid: vec![height; size],
+            stored: vec![height; size],
+            acked: height,
+            paused: true,
+        };
         let heartbeat = Heartbeat {
             phase: Phase::Serving,
             next_epoch: epoch,
@@ -175,7 +180,7 @@ mod tests {
         let holding = Holding {
             epoch: Epoch(0),
             valid: Vec::new(),
-            held: Height(0),
+            stored: Vec::new(),
             acked: Height(0),
             paused: false,
         };

@@ -74,7 +74,7 @@ impl Validator {
         let heeded = if self.is_serving() { self.epochs.len() } else { 0 };
         for holding in heartbeat.holdings.into_iter().take(heeded) {
             if let Some(open) = self.epochs.get_mut(&holding.epoch) {
-                open.on_holding(&mut self.cx, from, holding);
+                open.on_holding(&mut self.cx, &self.shared, from, holding);
             }
         }
     }
