@@ -68,4 +68,5 @@ Two tests on seven real validators were written before the mesh's clock and its 
   second on a busy machine, the load took 2.2 cores before and 2.4 after, which is within the noise there. Preloading
   mimalloc gave 2.3.
 - We first gave each process 2,500 connected submitters. On a machine that was short of CPU they hedged, kept three
-  connections each, and ran out of sockets.
+  connections each, and ran out of sockets. With 1,250 they still did, on a machine that other work had swamped.
+  No number is safe from a collapse, so the load now stops with an error when it happens.

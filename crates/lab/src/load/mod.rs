@@ -59,6 +59,7 @@ const FLOOD_BEHIND_MS: u64 = 60_000;
 const ORDINARY_CONNECTIONS: usize = 5_000;
 /// The same for those that flood.
 const FLOOD_CONNECTIONS: usize = 1_000;
+const SOCKET_CHECK: Duration = Duration::from_millis(50);
 
 /// What to send, where and when.
 #[derive(Clone, Debug)]
@@ -227,6 +228,7 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
     };
     let outcome_waits = tokio::select! {
         finished = load => finished?,
+        error = until_out_of_sockets(), if plan.trace.spec.await_outcomes => return Err(error),
         never = reader.run(&tally, &progress) => match never {},
     };
 
@@ -243,6 +245,19 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
         ended_ms: unix_ms(),
     };
     manifest.save(folder, plan.shard.index)
+}
+
+/// Submitters with connections of their own open more as they fail over. If this process can then
+/// open no more, they would blame the validators for it, so the run must not go on.
+async fn until_out_of_sockets() -> anyhow::Error {
+    loop {
+        if let Err(error) = std::fs::File::open("/dev/null") {
+            let advice = "the load has run out of sockets, so its figures can't be trusted; give \
+                          it more shards, or machines of its own";
+            return anyhow::Error::new(error).context(advice);
+        }
+        tokio::time::sleep(SOCKET_CHECK).await;
+    }
 }
 
 /// Runs the threads until every request has had its answer.
