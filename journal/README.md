@@ -24,5 +24,6 @@ won, and our wrong guesses.
 | [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1 |
 | [simulation.md](simulation.md) | the simulator, planted bugs and a million seeds |
 | [separate-machines.md](separate-machines.md) | real networks and real power loss |
+| [transport.md](transport.md) | QUIC against striped TCP, on paths that lose packets |
 | [load-generator.md](load-generator.md) | a load that does not get in its own way |
 | [bugs.md](bugs.md) | every bug found, and by what |
