@@ -148,6 +148,7 @@ def test_every_fate_is_proved(client: Client, submitters: list[Submitter]) -> No
     ]
     assert client.fate(expected[0][0].claim) == Fate.PENDING
     assert [client.wait(receipt.claim) for receipt, _ in expected] == [f for _, f in expected]
+    assert client.outcomes([receipt.claim for receipt, _ in expected]) == [f for _, f in expected]
     assert dataclasses.astuple(client.result(epoch, 1)) == (1, A, 2, 3)
     assert client.wait(Claim(4, epoch - 2, first.index, A)) == Fate.ABSENT
     assert first.submit(1, A, epoch).kind == "listed"
@@ -250,6 +251,7 @@ def test_one_validator_cannot_keep_a_submission_pending(
 ) -> None:
     claim = submitters[0].submit(8, A).claim
     client.validators.insert(0, liar(lambda _: {"fate": "absent", "proofs": []}))
+    client.validators.insert(0, liar(lambda _: {"batches": [], "proofs": [[]]}))
     assert client.wait(claim, timeout=20) in (Fate.BACKED, Fate.LATE)
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import random
 import time
@@ -11,7 +12,7 @@ from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from . import reading
-from .codec import Invalid, load
+from .codec import Invalid, dump, load
 from .experience import Experience
 from .failover import Failover
 from .hashes import parse_hash
@@ -22,6 +23,7 @@ from .shapes import (
     Claim,
     Fate,
     FateProof,
+    Outcomes,
     Page,
     ProjectResult,
     Receipt,
@@ -38,6 +40,10 @@ T = TypeVar("T")
 PATIENCE_S = 15
 # The pause between two rounds of asking for something that is not final yet.
 _POLL_S = 0.25
+# How long after the cutoff a validator may wait for the batch before the next is asked as well.
+_BATCH_HEDGE_S = 3
+# The most claims in one request for outcomes.
+_MAX_CLAIMS = 64
 
 
 @dataclass(frozen=True)
@@ -131,11 +137,21 @@ class AsyncClient:
 
     async def wait(self, claim: Claim, timeout: float = 120) -> Fate:
         """Waits until a submission's fate is settled."""
-        until_cutoff = min(max(0, self.genesis.cutoff(claim.epoch) - time.time()), timeout)
-        await asyncio.sleep(until_cutoff)
-        fate = await self._read(lambda server: self._fate_at(server, claim), timeout - until_cutoff)
-        assert fate
+        [fate] = await self.outcomes([claim], timeout)
         return fate
+
+    async def outcomes(self, claims: Sequence[Claim], timeout: float = 120) -> list[Fate]:
+        """Waits until the fate of each submission is settled, asking about many at a time."""
+        end = time.monotonic() + timeout
+        fates: dict[Claim, Fate] = {}
+        for epoch in sorted({claim.epoch for claim in claims}):
+            for wait_for in itertools.count(epoch):
+                pending = [claim for claim in claims if claim.epoch == epoch and claim not in fates]
+                if not pending:
+                    break
+                for at in range(0, len(pending), _MAX_CLAIMS):
+                    fates |= await self._settled(pending[at : at + _MAX_CLAIMS], wait_for, end)
+        return [fates[claim] for claim in claims]
 
     async def result(self, epoch: int, project: int, timeout: float = 30) -> ProjectResult:
         """One project's result in one epoch, once that is final."""
@@ -162,8 +178,31 @@ class AsyncClient:
         fate = self.genesis.verify_fate(claim, reply.proofs)
         return None if fate == Fate.PENDING else fate
 
+    async def _settled(self, claims: list[Claim], wait_for: int, end: float) -> dict[Claim, Fate]:
+        """Those of one epoch's claims that are settled once the batch of `wait_for` is final."""
+        request = {"claims": dump(claims), "wait_for": wait_for}
+
+        async def ask(server: str) -> dict[Claim, Fate] | None:
+            reply = load(Outcomes, await self._http.fetch(f"{server}/v1/outcomes", request))
+            fates = dict(zip(claims, self.genesis.verify_outcomes(claims, reply), strict=True))
+            for claim, proofs in zip(claims, reply.proofs, strict=True):
+                if fates[claim] == Fate.PENDING and claim.epoch + len(proofs) <= wait_for:
+                    return None
+            return {claim: fate for claim, fate in fates.items() if fate != Fate.PENDING}
+
+        # Before the cutoff every validator would be silent, and so would be taken for dead.
+        until_cutoff = self.genesis.cutoff(wait_for) - time.time()
+        await asyncio.sleep(max(0, min(until_cutoff, end - time.monotonic())))
+        settled = await self._read(ask, end - time.monotonic(), hedge=_BATCH_HEDGE_S)
+        assert settled is not None
+        return settled
+
     async def _read(
-        self, ask: Callable[[str], Coroutine[Any, Any, T | None]], timeout: float, wait: bool = True
+        self,
+        ask: Callable[[str], Coroutine[Any, Any, T | None]],
+        timeout: float,
+        wait: bool = True,
+        hedge: float = reading.HEDGE_S,
     ) -> T | None:
         """Asks the validators until one answers. Only if not told to `wait` may it give None."""
         reason, pause = "no validator answered in time", _POLL_S
@@ -172,7 +211,7 @@ class AsyncClient:
                 while True:
                     try:
                         answer = await reading.first_answer(
-                            self.validators, ask, self.genesis.faults
+                            self.validators, ask, self.genesis.faults, hedge
                         )
                         if answer is not None or not wait:
                             return answer

@@ -78,6 +78,10 @@ class Client:
         """Waits until a submission's fate is settled."""
         return self._run(self._inner.wait(claim, timeout))
 
+    def outcomes(self, claims: Sequence[Claim], timeout: float = 120) -> list[Fate]:
+        """Waits until the fate of each submission is settled, asking about many at a time."""
+        return self._run(self._inner.outcomes(claims, timeout))
+
     def result(self, epoch: int, project: int, timeout: float = 30) -> ProjectResult:
         """One project's result in one epoch, once that is final."""
         return self._run(self._inner.result(epoch, project, timeout))

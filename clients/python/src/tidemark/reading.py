@@ -21,7 +21,10 @@ _OVERDUE_S = 2.0
 
 
 async def first_answer(
-    servers: list[str], ask: Callable[[str], Coroutine[Any, Any, T | None]], faults: int
+    servers: list[str],
+    ask: Callable[[str], Coroutine[Any, Any, T | None]],
+    faults: int,
+    hedge: float = HEDGE_S,
 ) -> T | None:
     """The first answer that any server gives, where None means "not yet".
 
@@ -30,7 +33,7 @@ async def first_answer(
     for a refusal.
     """
     clock = asyncio.get_running_loop().time
-    unasked, width, widen_at = deque(servers), 1, clock() + HEDGE_S
+    unasked, width, widen_at = deque(servers), 1, clock() + hedge
     asking: set[asyncio.Task[T | None]] = set()
     refusals: Counter[str] = Counter()
     not_yet, last_failure = 0, None
@@ -39,7 +42,7 @@ async def first_answer(
             while unasked and len(asking) < width:
                 asking.add(asyncio.create_task(ask(unasked.popleft())))
             if not (task := await _first_done(asking, widen_at - clock())):
-                width, widen_at = 2 * width, widen_at + HEDGE_S
+                width, widen_at = 2 * width, widen_at + hedge
                 continue
             asking.remove(task)
             try:

@@ -240,3 +240,17 @@ class FateProof:
     batch: SignedHeader
     entries: list[Page[Entry]]
     results: list[Page[ProjectResult]]
+
+
+@dataclass(frozen=True)
+class ClaimProof:
+    entries: list[Page[Entry]]
+    results: list[Page[ProjectResult]]
+
+
+@dataclass(frozen=True)
+class Outcomes:
+    """Consecutive batches, and for each of several claims a proof from the first few of them."""
+
+    batches: list[SignedHeader]
+    proofs: list[list[ClaimProof]]

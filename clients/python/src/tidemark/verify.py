@@ -21,6 +21,7 @@ from .shapes import (
     Fate,
     FateProof,
     Listing,
+    Outcomes,
     Page,
     ProjectResult,
     Quorum,
@@ -100,11 +101,34 @@ class Genesis:
 
     def verify_fate(self, claim: Claim, proofs: list[FateProof]) -> Fate:
         """The fate that proofs from consecutive batches establish, from the claim's epoch on."""
+        return self._fate(claim, proofs, self.verify_header)
+
+    def verify_outcomes(self, claims: list[Claim], outcomes: Outcomes) -> list[Fate]:
+        """The same for several claims of one epoch. Each header is verified once for them all."""
+        batches = outcomes.batches
+        if (
+            len(outcomes.proofs) != len(claims)
+            or len(batches) > self.charter.limits.late_window + 1
+            or any(len(proofs) > len(batches) for proofs in outcomes.proofs)
+        ):
+            raise Invalid("the proofs do not match the claims and the batches")
+        for batch in batches:
+            self.verify_header(batch)
+        fates = []
+        for claim, proofs in zip(claims, outcomes.proofs, strict=True):
+            pairs = zip(batches, proofs, strict=False)
+            whole = [FateProof(batch, proof.entries, proof.results) for batch, proof in pairs]
+            fates.append(self._fate(claim, whole, lambda _verified: None))
+        return fates
+
+    def _fate(
+        self, claim: Claim, proofs: list[FateProof], verify_header: Callable[[SignedHeader], None]
+    ) -> Fate:
         for epoch, proof in enumerate(proofs, start=claim.epoch):
             header = proof.batch.header
             if header.epoch != epoch:
                 raise Invalid("the proofs skip a batch")
-            self.verify_header(proof.batch)
+            verify_header(proof.batch)
             entry = _entry(header, claim, proof.entries)
             if entry is None:
                 if epoch == claim.epoch + self.charter.limits.late_window:
