@@ -7,7 +7,7 @@
 //! always let in, and room is made by dropping those who have held the most for the longest.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -33,6 +33,8 @@ pub(crate) struct Clients {
     held_bytes: AtomicUsize,
     /// What is held for connections that were dropped, until their tasks have noticed.
     lingering_bytes: AtomicUsize,
+    /// The addresses that held much of the memory when it was last short.
+    crowding: Mutex<HashSet<IpAddr>>,
 }
 
 impl Clients {
@@ -44,6 +46,7 @@ impl Clients {
             open: Mutex::default(),
             held_bytes: AtomicUsize::default(),
             lingering_bytes: AtomicUsize::default(),
+            crowding: Mutex::default(),
         })
     }
 
@@ -81,7 +84,8 @@ impl Clients {
             if let excess @ 1.. = excess() {
                 let now = Instant::now();
                 let weigh = |state: &State| (state.bytes(), state.burden(now, self.micros(now)));
-                evict(&mut open, excess.max(self.max_held_bytes / SWEEP), weigh);
+                let crowding = evict(&mut open, excess.max(self.max_held_bytes / SWEEP), weigh);
+                *self.crowding.lock() = crowding;
             }
         }
     }
@@ -93,11 +97,12 @@ impl Clients {
 
 /// Drops connections until `wanted` is freed. `weigh` gives a connection's share of what is short,
 /// and its burden. The address with the largest share pays first, its greatest burdens first.
+/// Gives the addresses that paid, and any other whose share alone was as much as is wanted.
 fn evict(
     open: &mut HashMap<u64, Arc<Client>>,
     mut wanted: usize,
     weigh: impl Fn(&State) -> (usize, u128),
-) {
+) -> HashSet<IpAddr> {
     let mut by_address = HashMap::<IpAddr, usize>::new();
     let measure = |client: &Arc<Client>| {
         let (share, burden) = weigh(&client.state.lock());
@@ -108,13 +113,17 @@ fn evict(
     ranked.sort_by_cached_key(|&(address, burden, _, id)| {
         (Reverse((by_address[&address], burden)), id)
     });
-    for (_, _, freed, id) in ranked {
+    let large = by_address.iter().filter(|(_, share)| **share >= wanted);
+    let mut crowding: HashSet<_> = large.map(|(&address, _)| address).collect();
+    for (address, _, freed, id) in ranked {
+        crowding.insert(address);
         open.remove(&id).expect("it was ranked under this lock").close();
         wanted = wanted.saturating_sub(freed);
         if wanted == 0 {
             break;
         }
     }
+    crowding
 }
 
 /// Whoever has one IPv6 address has its whole /64, so those count as one address.
@@ -188,11 +197,16 @@ impl Client {
         self.state.lock().footprint.progress()
     }
 
-    /// Whether the server may take in more. It may not while dropped connections still hold what
-    /// puts it over its budget, or a flood could be read faster than it is forgotten.
-    pub fn server_has_room(&self) -> bool {
-        let Clients { held_bytes, lingering_bytes, max_held_bytes, .. } = &*self.clients;
-        held_bytes.load(Relaxed) + lingering_bytes.load(Relaxed) <= *max_held_bytes
+    /// Whether more may be read from it. While dropped connections still hold what puts the server
+    /// over its budget, a flood is not read, or it could come faster than it is forgotten. Others
+    /// get a margin, since the flood would take any room before they could.
+    pub fn may_be_read(&self) -> bool {
+        let Clients { held_bytes, lingering_bytes, max_held_bytes, crowding, .. } = &*self.clients;
+        let total = held_bytes.load(Relaxed) + lingering_bytes.load(Relaxed);
+        let excess = total.saturating_sub(*max_held_bytes);
+        excess == 0
+            || self.state.lock().footprint.is_submitter()
+            || (excess < max_held_bytes / SWEEP && !crowding.lock().contains(&self.address))
     }
 
     /// Resolves once this connection must be dropped to make room.

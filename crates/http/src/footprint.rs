@@ -12,13 +12,18 @@ use tokio::time::Instant;
 
 /// The measured cost of an HTTP/2 connection that has made a few small requests. HTTP/1 costs less.
 const BASE_BYTES: usize = 20 << 10;
+/// What a submitter's connection is charged instead. The budget leaves as much again for what the
+/// allocator cannot reuse when memory churns, and a connection that stays open causes no churn.
+const SUBMITTER_BYTES: usize = 9 << 10;
 /// How much one byte from the client can unfold into, and how far all its buffers can stretch.
-const UNFOLDING: usize = 32;
+const UNFOLDING: usize = 64;
 const MOST_STRETCH_BYTES: usize = 64 << 10;
 /// The most buffers that remembered headers can keep alive: 128 of 16 KiB.
 const MOST_KEPT_BYTES: usize = 2 << 20;
 /// What the tables keep for each request that was ever open at the same time as the others.
 const SLOT_BYTES: usize = 1 << 10;
+/// How many such requests the base cost covers.
+const BASE_SLOTS: usize = 4;
 /// What an honest submitter sends for one receipt, including its later question about the outcome.
 const EXCUSED_BYTES: i64 = 1 << 10;
 /// How much may be excused in advance.
@@ -80,8 +85,14 @@ impl Footprint {
         self.progress
     }
 
+    /// Whether receipts excuse all that it has sent.
+    pub fn is_submitter(&self) -> bool {
+        self.unexcused < 0
+    }
+
     pub fn bytes(&self) -> usize {
-        if self.has_spoken { BASE_BYTES + self.growth() } else { 0 }
+        let base = if self.is_submitter() { SUBMITTER_BYTES } else { BASE_BYTES };
+        if self.has_spoken { base + self.growth() } else { 0 }
     }
 
     /// Its bytes, times the microseconds for which nothing has justified them. Any progress
@@ -97,6 +108,7 @@ impl Footprint {
 
     fn growth(&self) -> usize {
         let sent = self.unexcused.max(0) as usize;
-        (sent * UNFOLDING).min(MOST_STRETCH_BYTES) + sent + self.most_requests * SLOT_BYTES
+        let slots = self.most_requests.saturating_sub(BASE_SLOTS);
+        (sent * UNFOLDING).min(MOST_STRETCH_BYTES) + sent + slots * SLOT_BYTES
     }
 }

@@ -25,6 +25,8 @@ use crate::turns::{Backlog, Turns};
 
 /// The most that a request's line and headers may take.
 const MAX_HEAD_BYTES: u32 = 16 * 1024;
+/// The same in HTTP/2, where one byte can stand for a whole header and so cost a hundred.
+const MAX_HTTP2_HEAD_BYTES: u32 = 8 * 1024;
 /// Requests at once on an HTTP/2 connection. Many submitters may share one.
 const MAX_STREAMS: u32 = 4096;
 /// A crowd is let in this many at a time, so that those inside get their turns meanwhile.
@@ -40,6 +42,7 @@ pub struct Limits {
     /// One request's body.
     pub body_bytes: usize,
     /// The memory for all connections, requests not yet answered and answers not yet sent, together.
+    /// The process may grow by up to twice this, since freed memory cannot always be reused at once.
     pub held_bytes: usize,
     /// How much of one connection is read before the others have their turns.
     pub turn_bytes: usize,
@@ -54,7 +57,7 @@ impl Default for Limits {
         Self {
             connections: 20_000,
             body_bytes: 1 << 20,
-            held_bytes: 240 << 20,
+            held_bytes: 140 << 20,
             turn_bytes: 4096,
             request_timeout: Duration::from_secs(10),
             idle_timeout: Duration::from_secs(60),
@@ -82,7 +85,7 @@ pub async fn serve(
     let clients = Clients::new(limits.connections.min(room_for_sockets()), limits.held_bytes);
     let mut http = Builder::new(TokioExecutor::new());
     http.http1().max_buf_size(MAX_HEAD_BYTES as usize).header_read_timeout(None);
-    http.http2().max_header_list_size(MAX_HEAD_BYTES).max_concurrent_streams(MAX_STREAMS);
+    http.http2().max_header_list_size(MAX_HTTP2_HEAD_BYTES).max_concurrent_streams(MAX_STREAMS);
     let (turns, stopping) = (Turns::start(limits.turn_bytes), watch::Sender::new(false));
     let server = Arc::new(Server {
         http,
@@ -105,7 +108,7 @@ pub async fn serve(
                     connections.spawn(server.clone().converse(socket, clients.admit(from.ip())));
                     newcomers += 1;
                     if newcomers.is_multiple_of(NEWCOMERS_IN_TURN) {
-                        tokio::task::yield_now().await;
+                        server.turns.catch_up().await;
                     }
                 }
                 Err(error) => {
@@ -159,7 +162,9 @@ impl Server {
             let (exchange, stale) =
                 (Exchange::open(client.clone(), &request), backlog.is_stale_request());
             let (server, request) = (self.clone(), Box::new(request));
+            let unstarted = self.turns.unstarted_request();
             async move {
+                drop(unstarted);
                 let response =
                     exchange.answer(request, &server.router, &server.limits, stale).await;
                 if let Some(&reason) = response.extensions().get() {

@@ -6,8 +6,8 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ use tokio::time::Instant;
 
 use crate::clients::Client;
 
+/// How many requests may wait for their tasks to start before backlogged connections are left unread.
+const MOST_UNSTARTED: usize = 256;
 /// How long a connection must have had more to read before its requests count as stale.
 const STALE_AFTER: Duration = Duration::from_secs(1);
 
@@ -48,24 +50,37 @@ impl Backlog {
 }
 
 /// The line of connections that have used up a turn. Each stands in it at most once.
-#[derive(Clone)]
 pub(crate) struct Turns {
     line: mpsc::UnboundedSender<oneshot::Sender<()>>,
     bytes: usize,
+    /// Each request that has been read holds a copy of this until its task first runs.
+    unstarted: Arc<()>,
 }
 
 impl Turns {
-    /// Starts a task that calls one connection each time that all other tasks have run.
+    /// Starts a task that calls one connection each time that the server has caught up.
     pub fn start(bytes: usize) -> Self {
         let (line, mut waiting) = mpsc::unbounded_channel::<oneshot::Sender<()>>();
+        let unstarted = Arc::new(());
+        let requests = Arc::downgrade(&unstarted);
         tokio::spawn(async move {
             while let Some(next) = waiting.recv().await {
                 if next.send(()).is_ok() {
-                    tokio::task::yield_now().await;
+                    catch_up(&requests).await;
                 }
             }
         });
-        Self { line, bytes }
+        Self { line, bytes, unstarted }
+    }
+
+    /// To be held from when a request is read until its task first runs.
+    pub fn unstarted_request(&self) -> Arc<()> {
+        self.unstarted.clone()
+    }
+
+    /// Lets other tasks run, until few requests wait to be started.
+    pub async fn catch_up(&self) {
+        catch_up(&Arc::downgrade(&self.unstarted)).await;
     }
 
     pub fn pace(&self, socket: TcpStream, client: Arc<Client>, backlog: Arc<Backlog>) -> Paced {
@@ -74,11 +89,21 @@ impl Turns {
             client,
             backlog,
             write_blocked: false,
-            turns: self.clone(),
+            line: self.line.clone(),
+            turn_bytes: self.bytes,
             left: self.bytes,
             call: None,
             paused: false,
         }
+    }
+}
+
+/// Yielding once is not enough: a runtime with several threads comes back after some tens of tasks,
+/// and one turn can start hundreds.
+async fn catch_up(unstarted: &Weak<()>) {
+    tokio::task::yield_now().await;
+    while unstarted.strong_count() > MOST_UNSTARTED {
+        tokio::task::yield_now().await;
     }
 }
 
@@ -90,7 +115,8 @@ pub(crate) struct Paced {
     /// Whether the client is not taking what is written. It is then not read either, since each
     /// request would add an answer to those that wait.
     write_blocked: bool,
-    turns: Turns,
+    line: mpsc::UnboundedSender<oneshot::Sender<()>>,
+    turn_bytes: usize,
     /// What remains of this turn.
     left: usize,
     /// Whether reading has paused since this turn was used up.
@@ -105,12 +131,12 @@ impl AsyncRead for Paced {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { socket, client, backlog, write_blocked, turns, left, call, paused } =
+        let Self { socket, client, backlog, write_blocked, line, turn_bytes, left, call, paused } =
             self.get_mut();
         if *write_blocked {
             return Poll::Pending;
         }
-        if !client.server_has_room() {
+        if !client.may_be_read() {
             // The tasks that will free the memory are ready to run, so this is only a matter of order.
             context.waker().wake_by_ref();
             return Poll::Pending;
@@ -120,7 +146,7 @@ impl AsyncRead for Paced {
             if call.is_none() && backlog.asked.swap(false, Ordering::Relaxed) {
                 let (send, called) = oneshot::channel();
                 // The line ends only with the runtime.
-                let _ = turns.line.send(send);
+                let _ = line.send(send);
                 *call = Some(called);
             }
             if let Some(called) = call {
@@ -130,7 +156,7 @@ impl AsyncRead for Paced {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
-            (*left, *call, *paused) = (turns.bytes, None, false);
+            (*left, *call, *paused) = (*turn_bytes, None, false);
         }
         let room = buffer.remaining().min(*left);
         let mut part = ReadBuf::new(buffer.initialize_unfilled_to(room));
@@ -138,7 +164,7 @@ impl AsyncRead for Paced {
         let read = part.filled().len();
         buffer.advance(read);
         // A short read has emptied the socket, and a connection that keeps up needs no turn.
-        *left = if read < room { turns.bytes } else { *left - read };
+        *left = if read < room { *turn_bytes } else { *left - read };
         backlog.set(read == room);
         if read > 0 {
             client.update_footprint(|footprint| footprint.received(read));

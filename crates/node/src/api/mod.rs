@@ -17,7 +17,7 @@ mod worth;
 use std::sync::Arc;
 
 use axum::Router;
-use tidemark_http::{Limits, Ration, Reader};
+use tidemark_http::{Limits, Line, Ration, Reader};
 use tidemark_types::api::Addresses;
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
@@ -39,6 +39,8 @@ struct Api {
     reader: Arc<Reader>,
     shelf: Shelf,
     door: Door,
+    /// For the status and the metrics.
+    reports: Line,
     ration: Ration,
     receipted: Receipted,
 }
@@ -68,6 +70,7 @@ fn router(
         addresses,
         reader: reader.clone(),
         door: Door::new(),
+        reports: Line::new(1),
         ration: Ration::new(WASTE_PER_THREAD.saturating_mul(threads as u32)),
         receipted: Receipted::new(),
     };

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use tidemark_http::{Json, Result};
+use tidemark_http::{Account, Json, Result, Turn};
 use tidemark_types::api::{self, Addresses, Problem, RequestCode, Status};
 use tidemark_types::{Evidence, RefusalCode};
 
@@ -21,12 +22,26 @@ pub(super) async fn directory(State(api): State<Arc<Api>>) -> Result<Json> {
     Ok(Json::of(api.addresses.as_ref().ok_or(Problem::new(RequestCode::NotFound, advice))?))
 }
 
+impl Api {
+    /// A report takes as long to write as many receipts, so one is written between other tasks.
+    async fn turn_to_report(&self, account: &Account) -> Result<Turn> {
+        let turn = self.reports.wait(account, 1).await?;
+        tokio::task::yield_now().await;
+        Ok(turn)
+    }
+}
+
 /// How this validator and its peers stand, and its latest epochs.
 #[utoipa::path(get, path = "/v1/status", responses(
     (status = 200, description = "The status.", body = Status),
+    (status = "default", description = "`busy`.", body = Problem),
 ))]
-pub(super) async fn status(State(api): State<Arc<Api>>) -> Json {
-    Json::of(&api.validator.status())
+pub(super) async fn status(
+    State(api): State<Arc<Api>>,
+    Extension(account): Extension<Account>,
+) -> Result<Json> {
+    let _turn = api.turn_to_report(&account).await?;
+    Ok(Json::of(&api.validator.status()))
 }
 
 /// The newest proof against each validator that has forked its lane. Anyone can verify it.
@@ -54,8 +69,13 @@ pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Result<&'static str> 
 /// Metrics, in the OpenMetrics text format.
 #[utoipa::path(get, path = "/metrics", responses(
     (status = 200, description = "The metrics.", body = String, content_type = "application/openmetrics-text"),
+    (status = "default", description = "`busy`.", body = Problem),
 ))]
-pub(super) async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
+pub(super) async fn metrics(
+    State(api): State<Arc<Api>>,
+    Extension(account): Extension<Account>,
+) -> Result<impl IntoResponse> {
+    let _turn = api.turn_to_report(&account).await?;
     let format = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    ([(CONTENT_TYPE, format)], api.validator.metrics())
+    Ok(([(CONTENT_TYPE, format)], api.validator.metrics().into_boxed_str()))
 }
