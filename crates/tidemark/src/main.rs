@@ -15,6 +15,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// The system's allocator keeps what a flood of clients made it take. This one gives it back.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 /// Turns each epoch's signed submissions into one anchored batch. To see it work: tidemark devnet
 #[derive(Parser)]
 #[command(name = "tidemark", version)]
