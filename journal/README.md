@@ -19,6 +19,8 @@ won, and our wrong guesses.
 | [signature-checks.md](signature-checks.md) | everyone checks, against sharing the work |
 | [fill-grace-lead.md](fill-grace-lead.md) | the three settings, and where the cores went |
 | [hostile-clients.md](hostile-clients.md) | what a client can make a server hold |
+| [read-budget.md](read-budget.md) | one memory budget for readers and connections, and the allocator |
+| [outcomes.md](outcomes.md) | one request for all outcomes, binary replies, and refusing at the door |
 | [wasted-work.md](wasted-work.md) | what floods and forgeries cost honest clients, and how they are rationed |
 | [overload.md](overload.md) | shedding what the mesh cannot take |
 | [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1 |

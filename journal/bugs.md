@@ -137,3 +137,7 @@ What was wrong, how it was found, and what changed.
   acknowledgement from before the cut made the old connection look sound, and its replacement was called off, while it
   still waited to resend. Only newly acknowledged bytes now count as life, and a connection that was silent is replaced
   if a brief call succeeds.
+- **Anyone could exhaust a validator's memory by reading** (review). Requests held expanded batches while they waited,
+  connections were not charged, and the allocator kept it all. There is now [one budget](read-budget.md).
+- **A flood of requests for `/metrics` held a receipt for 4.3 s** (the test of that budget). Sockets were read faster than
+  their requests could start. Turns now wait for that queue.

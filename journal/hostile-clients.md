@@ -47,5 +47,5 @@ the byte did.
 
 ## Left open
 
-Bandwidth is not rationed among clients; for processor time see [wasted-work.md](wasted-work.md). Readers of history share two threads, so
-they can make each other wait, though not submitters or followers of the newest batch.
+Bandwidth is not rationed among clients; for processor time see [wasted-work.md](wasted-work.md). This budget turned out to
+have holes, and [read-budget.md](read-budget.md) says what replaced it.

@@ -1,0 +1,57 @@
+# One memory budget for everything that a client can hold
+
+## The problem
+
+A review took a validator past 6 GB with 1,500 requests for one entry of old batches, and left another at 925 MB with
+stalled connections followed by heavy readers. The budget in [hostile-clients.md](hostile-clients.md) had three holes.
+A request kept its expanded batch while it waited for a second turn. Connections themselves were counted, but their
+memory was not. And the allocator kept whatever it had once been given.
+
+## What was built
+
+- **No request holds a batch while it waits.** It waits first, and is then lent the batch while its reply is written.
+- **Connections are charged too**, at the worst that their bytes could have done inside the HTTP library. Receipts
+  excuse a submitter's bytes, so about 11,000 submitters fit. Eviction goes by bytes times age.
+- **Readers take turns** by connection and then by address, in three queues in a row.
+- **A flood is not read** while its dropped connections still hold memory, while it takes no replies, or while 256
+  requests wait to start.
+- **jemalloc, which gives freed pages back after 200 ms.**
+
+Counting real allocations for each connection would be exact, but it needs an allocator with unsafe code of our own,
+and memory changes hands between threads all the time. It was not built.
+
+## Measured
+
+`crates/tidemark/tests/readers` plays 15 attacks one after another, and then together, against one of four real validators with
+batches of 120,000 entries, and then against the anchor log. These are single runs in the test profile, on a machine that
+was loaded by other work. The figure is the validator's greatest growth.
+
+| allocator | budget | growth |
+|---|---|---|
+| glibc | 240 MiB | 544 MB, and it rose from one attack to the next |
+| jemalloc, keeping pages for 10 s (its default) | 240 MiB | 718 MB |
+| the same, for 1 s | 240 MiB | 473 MB |
+| the same, not at all | 240 MiB | 345 MB |
+| the same, for 1 s, in two arenas | 140 MiB | 322 MB |
+| **the same, for 200 ms**, charging more for compressed headers | **140 MiB** | **@RESULT@** |
+
+Keeping no pages at all makes a system call for each large buffer that is freed, in the protocol too, so it was not chosen.
+What 200 ms costs in processor time was not measured.
+
+## Wrong guesses
+
+- **That a better allocator would be enough.** With its defaults jemalloc was worse than glibc at the peak.
+- **That yielding lets all other tasks run.** On a runtime with several threads it comes back after some tens of
+  tasks. One turn at a socket can start 170, so a flood of `/metrics` built a queue that held a receipt for 4.3 s.
+  Turns now wait for the queue, and reports take turns like other reads.
+- **That pausing everyone until memory is freed is fair.** The flood took each bit of room first, and an honest
+  reader of the anchor log waited 7.7 s. Addresses that hold little now have a margin. Giving it to all that had lost
+  nothing in the last eviction was not enough (3.1 s), since the flood came from four addresses.
+
+## Left open
+
+The charges are estimates, and only the test shows that they suffice; a new version of the HTTP library could move them.
+A registered submitter can hide some memory behind its receipts, about a kilobyte of input for each. Batches are outside
+the budget: up to four old ones are expanded at a time, which is little at this load and grows with it. A flood of new
+connections still delays receipts at its target by some hundreds of milliseconds. Clients behind one address, as behind a
+proxy, are kept apart only by connection.
