@@ -43,6 +43,12 @@ These are worked out from the encodings, for 17 signers and three submissions a 
 What is left of an outcome is mostly pages: 16 entries and 16 results for each claim. If an entry said whether its hash
 won, the results' half could go. That changes the batch's format, and was not tried.
 
+## Measured
+
+One run of `outcomes` on four validators, with no delays, in the test profile and on a loaded machine. The first validator
+had 4,800 connections open and held 167 MB. The outcome p99 was 557 ms, and the receipt p99 66 ms. That is half of the
+connections that the busiest of 25 validators must hold.
+
 ## The door
 
 Under overload every refused submission used to queue for the thread that votes, and be refused there. Now, when the
@@ -50,3 +56,4 @@ protocol says that too many are waiting, the API notes how many that is and refu
 wait: a binary one unparsed, and a JSON one after checking only its shape. Each receipt raises that ceiling by one. A timer
 ("refuse everything for 100 ms") was rejected, because it leaves the mesh idle while it runs, and is one more constant to get wrong.
 Only the reasons that mean "full" lower the ceiling. A client can bring about the others at will, and could hold the door shut.
+The door has a test, but what it saves under overload has not been measured.

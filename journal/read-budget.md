@@ -33,7 +33,11 @@ was loaded by other work. The figure is the validator's greatest growth.
 | the same, for 1 s | 240 MiB | 473 MB |
 | the same, not at all | 240 MiB | 345 MB |
 | the same, for 1 s, in two arenas | 140 MiB | 322 MB |
-| **the same, for 200 ms**, charging more for compressed headers | **140 MiB** | **@RESULT@** |
+| **the same, for 200 ms**, charging more for compressed headers | **140 MiB** | **274, 224 and 253 MB** |
+
+In the last of those runs the validator was back within 33 MB of its start after 5 s. An honest client waited up to 0.9 s for
+a receipt and 3.0 s for an old batch. The anchor log grew by 296 MB, and was back within 47 MB after 7 s. Those are
+narrow margins. The review's own 1,500 requests, against a validator under a light load, cost 5 MB and were all answered.
 
 Keeping no pages at all makes a system call for each large buffer that is freed, in the protocol too, so it was not chosen.
 What 200 ms costs in processor time was not measured.
