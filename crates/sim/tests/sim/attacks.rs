@@ -117,6 +117,25 @@ fn long_tails_with_a_forgery_at_the_end_are_held_back_or_found_out() {
 }
 
 #[test]
+fn long_tails_sent_to_one_validator_do_not_set_the_pace() {
+    let mut tactics = Tactics::named()["glut-for-few"].clone();
+    for early_ms in [500, 2_500] {
+        (tactics.aim.apart, tactics.aim.early_ms) = (false, early_ms);
+        keeps_pace(&Scenario::full_scale(0, 3, tactics.liars, &Plan::Fixed(tactics.clone())));
+    }
+}
+
+#[test]
+fn a_lane_that_has_earned_a_long_tail_can_abuse_it_only_once() {
+    keeps_pace(&planned("earned-glut", 3));
+}
+
+#[test]
+fn the_worst_plan_for_receipts_that_the_search_found_keeps_to_the_targets() {
+    keeps_pace(&planned("worst-for-receipts", LONG_RUN));
+}
+
+#[test]
 fn evidence_from_the_far_future_bars_nobody_for_ever() {
     let mut scenario = Scenario::quiet(4, 0, 2 * EPOCH_MS);
     scenario.roles[3] = Role::Liar(vec![Attack::FarEvidence]);
