@@ -55,7 +55,9 @@ The same machines, with `quarry` and the transport that we kept.
 
 | condition | commit | epochs | worst lag | receipt p99 | receipted | deliveries | cores |
 |---|---|---|---|---|---|---|---|
-| 2.9 s more on all that a validator sends, for nine epochs | `c0cf492`\* | 13 | 24,040, then level at 18,100 | 11,600 once level | all from the sixth slow epoch; 7% in the second | 26.0 | 4.9 |
+| 0.5% loss | `c0cf492`\* | 15 | 633 | 334 | all | 24.0 | 6.1 |
+| 2% loss | `c0cf492`\* | 15 | 755 | 403 | all | 24.1 | 5.9 |
+| 2.9 s more on all that a validator sends, for nine epochs | `c0cf492`\* | 13 | 24,040, then level at 18,100 | 11,600 once level | all from the sixth slow epoch on; 7% in the second | 26.0 | 4.9 |
 | three times the load, 0.5% loss | `3063fee` | 4 | 786 | 373 | all | 24.1 | 8.9 |
 | links of 50 Mbit/s | `3063fee` | 6 | 931 | 1,114 | all | 25.7 | 6.8 |
 | the 8 busiest frozen at a cutoff | `3063fee` | 8 | 1,653 | 1,631; the longest 1,981 | all | 23.5 | 6.0 |
@@ -67,7 +69,7 @@ The same machines, with `quarry` and the transport that we kept.
 - **CPU.** On loopback, with 25 validators at 0.3 of `quarry`, the network threads take 1.4 cores where TCP took 0.83, and the
   validators 3.3 in place of 2.6. The cost is in packets, not bytes: about 60 a second to each peer, each of which wakes the thread
   and passes through three tasks. No function but the kernel's switching takes over 2.2% of the thread.
-- **50 Mbit/s is too little for the busiest validator** whatever the transport. It sends 66 Mbit/s on average, receipts included,
+- **50 Mbit/s is too little for the busiest validator** whatever the transport. It sends 57 to 66 Mbit/s on average, receipts included,
   and more at a cutoff. Only sending its lane through others would cure that.
 - **`burst` at 2% loss has a receipt p99 of 2.5 s**, though lag and deliveries are normal. We suspect the clients' own TCP
   connections, which share the loss, and did not measure it.
