@@ -153,6 +153,9 @@ impl<M: Machine> Driver<'_, '_, M> {
         for peer in turn.malformed.iter() {
             self.machine.handle(now, Input::Malformed(peer));
         }
+        if let Some(epoch) = turn.old_batch {
+            self.machine.handle(now, Input::WantOldBatch(epoch));
+        }
         for done in turn.done {
             self.machine.handle(now, Input::Done(done));
         }
@@ -188,7 +191,8 @@ impl Sink for Outlet<'_> {
     type Attachment = StepNotes;
 
     fn release(&mut self, output: Output, steps: Vec<StepNotes>) {
-        let Output { packets, replies, serves, muted } = output;
+        let Output { packets, replies, serves, old_batches, muted } = output;
+        self.outbox.mend(old_batches);
         self.handle.inbox.mute(muted);
         self.outbox.send(packets);
         serves.into_iter().for_each(|serve| self.outbox.serve(serve));

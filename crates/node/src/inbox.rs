@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tidemark_protocol::{Done, Machine, Packet};
-use tidemark_types::{Receipt, Refusal, Submission, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, Receipt, Refusal, Submission, ValidatorId, ValidatorSet};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 /// The most submissions that may wait for the driver.
@@ -38,6 +38,8 @@ pub struct Turn {
     pub connected: ValidatorSet,
     /// The peers that sent something that could not be decoded.
     pub malformed: ValidatorSet,
+    /// A change in which old batch is wanted.
+    pub old_batch: Option<Option<Epoch>>,
     pub packets: Vec<(ValidatorId, Packet, OwnedSemaphorePermit)>,
     pub done: Vec<Done>,
     pub calls: Vec<Call>,
@@ -74,6 +76,10 @@ impl Inbox {
 
     pub fn malformed(&self, peer: ValidatorId) {
         self.put(|state| state.turn.malformed.insert(peer));
+    }
+
+    pub fn want_old_batch(&self, epoch: Option<Epoch>) {
+        self.put(|state| state.turn.old_batch = Some(epoch));
     }
 
     pub fn mute(&self, muted: ValidatorSet) {
@@ -154,7 +160,7 @@ impl Call {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_types::{Claim, Epoch, Hash, ProjectId, Signature, SubmitterId};
+    use tidemark_types::{Claim, Hash, ProjectId, Signature, SubmitterId};
     use tokio::sync::oneshot::error::TryRecvError;
 
     use super::*;

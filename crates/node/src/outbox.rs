@@ -14,14 +14,14 @@ use tokio::task::spawn_blocking;
 
 use crate::Handle;
 use crate::history::History;
-use crate::mender::Mender;
+use crate::mender::Copies;
 use crate::peers::{Arrival, Deliver, Peers};
 
 /// How many steps the driver may run ahead of the network's thread.
 const STEPS: usize = 64;
 
 /// Decodes what the links deliver, and leaves it for the driver.
-pub fn deliver_to(handle: Handle, mender: Arc<Mender>) -> Deliver {
+pub fn deliver_to(handle: Handle) -> Deliver {
     Arc::new(move |arrival| match arrival {
         Arrival::Connected(peer) => handle.inbox.connected(peer),
         Arrival::Packet { from, .. } if handle.inbox.is_muted(from) => {}
@@ -30,7 +30,6 @@ pub fn deliver_to(handle: Handle, mender: Arc<Mender>) -> Deliver {
                 Ok(message) => {
                     let packet = Packet { position, messages: vec![message] };
                     handle.report.metrics.submission_deliveries.inc_by(packet.deliveries() as u64);
-                    mender.overhear(from, &packet);
                     handle.inbox.packet(from, packet, credit);
                 }
                 Err(_) => handle.inbox.malformed(from),
@@ -44,6 +43,7 @@ pub fn deliver_to(handle: Handle, mender: Arc<Mender>) -> Deliver {
 pub struct Outbox {
     steps: mpsc::Sender<Vec<Envelope>>,
     serves: Arc<Serves>,
+    mender: mpsc::Sender<Copies>,
 }
 
 /// Each peer's latest request for batches.
@@ -55,7 +55,7 @@ struct Serves {
 
 impl Outbox {
     /// Starts the tasks that empty it, on the current runtime.
-    pub fn start(peers: Peers, history: Arc<History>) -> Self {
+    pub fn start(peers: Peers, history: Arc<History>, mender: mpsc::Sender<Copies>) -> Self {
         let (peers, serves) = (Arc::new(peers), Arc::<Serves>::default());
         let (steps, mut released) = mpsc::channel::<Vec<Envelope>>(STEPS);
         tokio::spawn(serve_in_turn(serves.clone(), peers.clone(), history));
@@ -64,7 +64,7 @@ impl Outbox {
                 envelopes.iter().for_each(|envelope| post(&peers, envelope));
             }
         });
-        Self { steps, serves }
+        Self { steps, serves, mender }
     }
 
     /// Hands over a whole step at once, so that the network's thread is woken only once.
@@ -75,9 +75,11 @@ impl Outbox {
         }
     }
 
-    /// The same for a task, which must not block.
-    pub async fn send_one(&self, envelope: Envelope) {
-        let _ = self.steps.send(vec![envelope]).await;
+    /// Hands peers' copies of old batches to the mender, which asks for one lot at a time.
+    pub fn mend(&self, copies: Copies) {
+        if !copies.is_empty() {
+            let _ = self.mender.try_send(copies);
+        }
     }
 
     pub fn serve(&self, serve: Serve) {

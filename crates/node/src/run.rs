@@ -13,13 +13,13 @@ use tidemark_protocol::{Machine, Record, Setup, Validator};
 use tidemark_types::FinalBatch;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tracing::info;
 
 use crate::disk::{self, Writer};
 use crate::driver::drive;
 use crate::identity::Identity;
-use crate::mender::Mender;
+use crate::mender::mend_holes;
 use crate::outbox::{Outbox, deliver_to};
 use crate::peers::Peers;
 use crate::report::Report;
@@ -88,11 +88,11 @@ pub fn run_machine<M: Machine>(
     let handle = Handle { inbox: Arc::default(), history: history.clone(), report: report.clone() };
     let (outbox, mending) = network.block_on(async {
         tokio::spawn(anchoring::fill(anchor_log, history.clone(), report.clone()));
-        let mender = Arc::<Mender>::default();
-        let deliver = deliver_to(handle.clone(), mender.clone());
+        let (mender, copies) = mpsc::channel(1);
+        let deliver = deliver_to(handle.clone());
         let peers = Peers::start(genesis, key, &addresses, peer_port, deliver, &report.metrics)?;
-        let outbox = Outbox::start(peers, history);
-        io::Result::Ok((outbox.clone(), mender.run(*me, handle.clone(), outbox)))
+        let outbox = Outbox::start(peers, history, mender);
+        io::Result::Ok((outbox, mend_holes(handle.clone(), copies)))
     })?;
     let (serving, stop_serving) = oneshot::channel::<()>();
     let stop_serving = async { _ = stop_serving.await };

@@ -1,4 +1,7 @@
-//! Taking final batches from peers. Signed batches are all that a returning validator needs.
+//! Taking final batches from peers. Signed batches are all that a returning validator needs. An old
+//! one that has rotted in the archive is fetched in the same way.
+
+use std::sync::Arc;
 
 use tidemark_types::{Epoch, FinalBatch, Invalid, ValidatorId, ValidatorSet};
 
@@ -19,36 +22,49 @@ pub(crate) struct CatchUp {
     behind: Option<(Epoch, u64)>,
     /// Peers that have that epoch's batch only as a hollow one.
     hollow: ValidatorSet,
+    /// An earlier epoch whose batch the archive cannot give back.
+    old: Option<Epoch>,
 }
 
 impl CatchUp {
+    pub fn want_old(&mut self, epoch: Option<Epoch>) {
+        let before = std::mem::replace(&mut self.old, epoch);
+        self.fetcher.retain(|wanted| Some(*wanted) != before);
+    }
+
     /// Asks the peers that are ahead. A validator that is `voting` is usually just about to finish
     /// the batch itself, so it waits a little first.
     pub fn advance(&mut self, cx: &mut Context, peers: &mut Peers, ledger: &Ledger, voting: bool) {
         let epoch = ledger.next_epoch();
         if self.behind.take_if(|(lacked, _)| *lacked != epoch).is_some() {
             self.hollow = ValidatorSet::EMPTY;
-            self.fetcher.retain(|wanted| *wanted >= epoch);
+            self.fetcher.retain(|wanted| *wanted >= epoch || Some(*wanted) == self.old);
         }
-        let ahead = peers.past(cx, epoch);
-        if ahead.is_empty() {
+        if let Some(old) = self.old {
+            self.ask(cx, peers, old);
+        }
+        if peers.past(cx, epoch).is_empty() {
             return;
         }
         let (_, since) = *self.behind.get_or_insert((epoch, cx.now));
         if !voting || cx.due(since + peers.patience_ms(cx)) {
-            let ask = self.fetcher.want(cx, peers, epoch, ahead, Urgency::Background);
-            cx.multicast(ask, Message::AskBatches(epoch));
+            self.ask(cx, peers, epoch);
         }
+    }
+
+    fn ask(&mut self, cx: &mut Context, peers: &mut Peers, epoch: Epoch) {
+        let holders = peers.past(cx, epoch);
+        let ask = self.fetcher.want(cx, peers, epoch, holders, Urgency::Background);
+        cx.multicast(ask, Message::AskBatches(epoch));
     }
 
     /// Has an answer checked in a job of its own, so that no answer waits for another's.
     pub fn on_batches(&mut self, cx: &mut Context, from: ValidatorId, batches: Vec<Vec<u8>>) {
-        let Some((lacked, _)) = self.behind else { return };
         let first = batches.first().and_then(|bytes| FinalBatch::epoch_of(bytes));
         // Entries grow about twentyfold as they are read, and a liar can repeat a real batch at will.
         if !Serve::fits(&batches) {
             cx.blame(from, Fault::BadHistory);
-        } else if first == Some(lacked) && self.fetcher.admit(&lacked, from) {
+        } else if first.is_some_and(|epoch| self.fetcher.admit(&epoch, from)) {
             cx.start(Work::CheckBatches(from, batches));
         }
     }
@@ -65,6 +81,15 @@ impl CatchUp {
             cx.blame(from, Fault::BadHistory);
             return Vec::new();
         };
+        if batches
+            .first()
+            .is_some_and(|first| Some(first.epoch()) == self.old && !first.is_hollow())
+        {
+            self.want_old(None);
+            let whole = batches.into_iter().take_while(|batch| !batch.is_hollow());
+            cx.out.old_batches.extend(whole.map(Arc::new));
+            return Vec::new();
+        }
         let mut previous = ledger.previous();
         let mut run = Vec::new();
         for batch in batches.into_iter().skip_while(|batch| batch.epoch() < ledger.next_epoch()) {

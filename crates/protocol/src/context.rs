@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use tidemark_types::{
-    Committee, Domain, Genesis, Limits, SecretKey, Signature, ValidatorId, ValidatorSet,
+    Committee, Domain, FinalBatch, Genesis, Limits, SecretKey, Signature, ValidatorId, ValidatorSet,
 };
 
 use crate::event::{Event, Fault, Mark};
@@ -68,6 +68,7 @@ pub(crate) struct Effects {
     pub messages: Vec<(ValidatorSet, Message)>,
     pub replies: Vec<Reply>,
     pub serves: Vec<Serve>,
+    pub old_batches: Vec<Arc<FinalBatch>>,
     pub jobs: Vec<Job>,
     pub events: Vec<Event>,
     /// The peers that have been blamed and are not muted yet.

@@ -22,7 +22,7 @@ pub(crate) enum Work {
     Presort(Epoch, Merge),
     Reduce(Outcome, Box<Reduction>),
     /// Something large that is no longer needed. Freeing an epoch's parcels takes a while.
-    Free(Box<dyn Send>),
+    Free(Box<dyn Send + Sync>),
 }
 
 /// What a job computed. Only running the job can make one.

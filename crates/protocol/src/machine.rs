@@ -54,6 +54,8 @@ pub enum Input {
     Connected(ValidatorId),
     /// A client wants receipts. Every request gets exactly one [`Reply`].
     Submit(Request),
+    /// The archive cannot give back this old batch, so a peer's copy is wanted; or none is any more.
+    WantOldBatch(Option<Epoch>),
     /// A job has been run.
     Done(Done),
 }
@@ -131,7 +133,8 @@ impl Unsynced {
         if !only_records || (later.has_writes() && !self.has_writes()) {
             return Some(later);
         }
-        let Output { packets, replies, serves, muted } = later.output;
+        let Output { packets, replies, serves, old_batches, muted } = later.output;
+        self.output.old_batches.extend(old_batches);
         self.output.muted = muted;
         self.writes.records.extend(later.writes.records);
         self.output.packets.extend(packets);
@@ -193,6 +196,8 @@ pub struct Output {
     pub replies: Vec<Reply>,
     /// For peers that are behind, from the archive.
     pub serves: Vec<Serve>,
+    /// For the archive: the old batch that was wanted and some that follow it, checked and whole.
+    pub old_batches: Vec<Arc<FinalBatch>>,
     /// The peers whose packets will be ignored for now, and so need not be decoded.
     pub muted: ValidatorSet,
 }

@@ -341,8 +341,9 @@ impl Validator {
             self.recovery.bind(cx, &self.ledger);
         }
 
-        let Effects { writes, messages, replies, serves, jobs, events, wake_at, .. } =
-            std::mem::take(&mut cx.out);
+        let Effects {
+            writes, messages, replies, serves, old_batches, jobs, events, wake_at, ..
+        } = std::mem::take(&mut cx.out);
         let mut packets = BTreeMap::<(Channel, ValidatorId), Vec<Message>>::new();
         for (to, message) in messages {
             to.iter().for_each(|peer| {
@@ -358,7 +359,7 @@ impl Validator {
         let muted =
             cx.peers().iter().filter(|peer| self.shared.peers.is_muted(cx, *peer)).collect();
         let packets = packets.into_iter().map(address).collect();
-        let output = Output { packets, replies, serves, muted };
+        let output = Output { packets, replies, serves, old_batches, muted };
         let wake_at = wake_at.expect("a heartbeat is always to come");
         Step { jobs, events, wake_at, unsynced: Unsynced::new(writes, output) }
     }
@@ -381,6 +382,7 @@ impl Machine for Validator {
                 let refusal = self.refusal();
                 self.desk.admit(&mut self.cx, request, refusal);
             }
+            Input::WantOldBatch(epoch) => self.catch_up.want_old(epoch),
             Input::Done(done) => self.on_done(done.0),
         }
         self.mute_blamed();
