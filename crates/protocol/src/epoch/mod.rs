@@ -285,10 +285,12 @@ impl OpenEpoch {
 
     /// Takes the agreement as far as it can go.
     pub fn agree(&mut self, cx: &mut Context, peers: &mut Peers) {
-        // For a while after the cutoff, the pick of any reachable peer is worth waiting for.
-        let deadline = self.cutoff.closed_at().map(|at| at + patience_ms(peers.distance_ms()));
-        let is_over = deadline.is_some_and(|deadline| cx.due(deadline));
-        self.subset.wait_for(if is_over { ValidatorSet::EMPTY } else { peers.reachable(cx) });
+        // For a while after the cutoff, the pick of any peer that is alive is worth waiting for.
+        self.subset.wait_for(match self.cutoff.closed_at() {
+            None => cx.peers(),
+            Some(at) if cx.due(at + patience_ms(peers.distance_ms())) => ValidatorSet::EMPTY,
+            Some(_) => peers.punctual(cx),
+        });
         self.digests.offer(cx, &self.lanes, &mut self.subset);
         let step = self.subset.step();
         step.notes.into_iter().for_each(|note| cx.write(Record::Note(self.epoch, note)));

@@ -181,6 +181,17 @@ impl Peers {
         self.select(cx, |last| last.phase == Phase::Serving && last.clock.is_some())
     }
 
+    /// The reachable peers whose next heartbeat is not overdue. One that has just been frozen or cut
+    /// off leaves this set well before it counts as silent.
+    pub fn punctual(&self, cx: &mut Context) -> ValidatorSet {
+        let reachable = self.reachable(cx);
+        let is_punctual = |peer: &ValidatorId| {
+            let last_at = self.peers[peer.index()].last.map_or(0, |last| last.at);
+            !cx.due(last_at + cx.tuning.heartbeat_ms + self.timeout_ms(cx, *peer))
+        };
+        reachable.iter().filter(is_punctual).collect()
+    }
+
     /// The peers at which this epoch is final.
     pub fn past(&self, cx: &Context, epoch: Epoch) -> ValidatorSet {
         self.select(cx, |last| last.next_epoch > epoch)
