@@ -7,6 +7,9 @@ won, and our wrong guesses.
 |---|---|
 | [job.md](job.md) | what Tidemark is for, and how it is judged |
 | [lanes.md](lanes.md) | lanes against flooding, and clients that send to many |
+| [streams.md](streams.md) | lanes streamed by cursor, in place of timers that send again |
+| [liars-costs.md](liars-costs.md) | one allowance, one verdict and one fetcher, and gluts at the cutoff |
+| [clock.md](clock.md) | closing epochs by a clock that f validators cannot move |
 | [receipts.md](receipts.md) | receipts in one round trip |
 | [common-subset.md](common-subset.md) | "vote on each" against "pick one" |
 | [favourite.md](favourite.md) | who proposes the subset, and what liars can do about it |
@@ -17,12 +20,14 @@ won, and our wrong guesses.
 | [links.md](links.md) | delays, cuts and processes without root |
 | [baseline.md](baseline.md) | the first version that did the job, and its figures |
 | [signature-checks.md](signature-checks.md) | everyone checks, against sharing the work |
+| [shared-checks.md](shared-checks.md) | checking each signature f + 3 times after all |
 | [fill-grace-lead.md](fill-grace-lead.md) | the three settings, and where the cores went |
 | [hostile-clients.md](hostile-clients.md) | what a client can make a server hold |
 | [read-budget.md](read-budget.md) | one memory budget for readers and connections, and the allocator |
 | [outcomes.md](outcomes.md) | one request for all outcomes, binary replies, and refusing at the door |
 | [wasted-work.md](wasted-work.md) | what floods and forgeries cost honest clients, and how they are rationed |
 | [overload.md](overload.md) | shedding what the mesh cannot take |
+| [gate.md](gate.md) | admission by Little's law, and telling a queue from a long link |
 | [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1 |
 | [simulation.md](simulation.md) | the simulator, planted bugs and a million seeds |
 | [separate-machines.md](separate-machines.md) | real networks and real power loss |

@@ -141,3 +141,19 @@ What was wrong, how it was found, and what changed.
   connections were not charged, and the allocator kept it all. There is now [one budget](read-budget.md).
 - **A flood of requests for `/metrics` held a receipt for 4.3 s** (the test of that budget). Sockets were read faster than
   their requests could start. Turns now wait for that queue.
+- **One liar with 32 submitter keys filled every honest lane, and its hash won** (review). Each bad certificate that it lent made its
+  victim pack a parcel off the beat. A lane is now packed once a beat, and a bad certificate mutes its sender.
+- **Liars starved a validator's catch-up** (review), because answers that came during a check were dropped; and one that padded a single
+  batch kept its turn for ever. Every answer that was asked for is now checked in a job of its own, and holders take turns.
+- **Stepping clocks closed epochs before they began** (separate machines). Epochs now close by [a clock that f cannot move](clock.md).
+- **Putting a slow clock right turned clients away for 30 s** (the same runs). The old correction outlived the error. There is no correction now.
+- **Liars that kept their lanes "being checked" cost 3.7 s an epoch** (review). The fetcher's timeouts no longer look at anything that a peer sends.
+- **Bad endorsements filled one victim's voting thread, for 2.7 s an epoch** (review). Each message is now charged, and the first bad one mutes.
+- **Muted liars could still answer pulls with forgeries** (review), which took receipts from 0.2 s to 4.8 s. A muted peer is now never asked or read.
+- **An 8 MiB packet decoded to 319 MB** (review). Each kind of message now has a greatest size, which is checked before it is decoded.
+- **Evidence could name epoch 2^60, and its bar then sat in every header** (review). Evidence for an epoch that is not yet open is ignored.
+- **Two liars could form a victim's crowd, and make its votes late** (review). Nobody waits for a crowd past the cutoff, or twice for one lane.
+- **Liars could hand one validator a whole lead each just before the cutoff, for 7.7 s an epoch** (the simulator, once it charged for bytes).
+  A validator now accepts only [a tail that the lane has earned](liars-costs.md).
+- **After a restart, a validator that had sealed its digest waited for ever for a silent liar's pick** (the simulator, 1% of seeds, never released).
+  The patience ran from the moment that its lane closed, and the restart had not noted one.

@@ -1,0 +1,46 @@
+# What liars can make us do
+
+## The problem
+
+A review that read the code halted the mesh in three ways and slowed every epoch in four more ([bugs.md](bugs.md)). None
+touched the agreement's logic. Each used work that nobody paid for, a bad message that muted its sender for only some kinds
+of message, or a wait that a liar could extend. We cured each habit in one place: [docs/protocol.md](../docs/protocol.md),
+section 8. Three fetchers, two backoffs and four kinds of muting went.
+
+## Choices
+
+**Suspects are the last f peers to keep us waiting.** We first meant to count misses and let the counts decay. That needs a rate
+of decay, which a patient liar reads and waits out. And under overload every peer misses, so all would be distrusted, and clients
+that send to nine validators would get nine copies packed. A list of at most f has neither fault. Its weakness is that honest
+misses push liars off it, and each then costs one timeout more.
+
+**A message over the allowance is dropped, not delayed.** Delay would lose nothing, but it needs the shell's help, and the protocol
+must survive loss anyway.
+
+**Packing is on the beat alone.** The attack that filled honest lanes needed a parcel for each bad certificate. Muting stops that
+liar. Packing once a beat stops every attack of the kind.
+
+## Gluts at the cutoff
+
+With the known attacks cured, the simulator found a worse one. Each liar hands one honest validator a whole lead, 12,500 valid
+submissions, just before the cutoff, and then is silent. All 17 honest digests are needed, so 16 validators fetch 11 MB each through one
+200 Mbit/s uplink. Nothing is provably wrong, so it can be repeated for ever. Simulated lags, in ms:
+
+| rule for a lane's uncertified tail | to one victim, 0.5 s before | 2.5 s before | after earning a share |
+|---|---|---|---|
+| the whole lead | 7,700 | | |
+| a floor, a share by volume, and more while time is left; penalty from the digests (`3ca82bc`) | 1,370 | 2,700, growing to 29,000 | 5,500 |
+| a floor and a share of the rated load; more if a quorum has stored it; penalty from pulls (kept) | 1,020 | 841 | 1,000, and 1,754 once |
+
+Our wrong guess was that time makes a long tail harmless. It does not, because all who fetch it share one uplink, and that validator's
+acks wait behind the answers. What makes it harmless is that others have it already.
+
+A penalty for any lane that we had to pull would have been simpler. But at 2% loss each validator in turn pulls the busiest
+lane's last parcels, and after a few epochs more than f would have been holding it back. So the penalty needs more than f
+validators to have lacked the same parcels.
+
+## What is left
+
+- A lane that carried nothing and is suddenly given thousands waits for a round of heartbeats before they are acked. In the last sixth
+  of an epoch it gets only a few hundred acked for each round trip, and the rest are late.
+- Liars that have their lanes certified at a high rate, all through an epoch, are load that nothing tells from honest load.
