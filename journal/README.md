@@ -33,4 +33,6 @@ won, and our wrong guesses.
 | [separate-machines.md](separate-machines.md) | real networks and real power loss |
 | [transport.md](transport.md) | QUIC against striped TCP, on paths that lose packets |
 | [load-generator.md](load-generator.md) | a load that does not get in its own way |
+| [reduction.md](reduction.md) | sorting during the epoch, and what is left of the lag |
+| [cost.md](cost.md) | slow disks, fair turns, and where the CPU goes |
 | [bugs.md](bugs.md) | every bug found, and by what |

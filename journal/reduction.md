@@ -1,0 +1,71 @@
+# Sorting during the epoch
+
+## The problem
+
+The *reduction* turns an epoch's agreed parcels into its batch: it sorts every claim, tallies each
+project and hashes the entries. It ran between the agreement and the signatures, while everyone waited.
+With no link delays, the lag was 103 ms at 10,000 submissions a second and 649 ms at 50,000. At 1.2
+million entries, one core took 230 ms to list them, 23 to tally and 75 to hash.
+
+## What was built
+
+- **Sorted groups.** The claims about one project share their few hashes, so a claim is eight bytes in
+  one flat array, and merging more claims in is mostly copying.
+- **Merging during the epoch.** A parcel under a certificate is certain to be in the batch. A worker
+  merges such parcels in whenever they would add an eighth. The reduction merges the rest. If anything
+  was sorted that the agreed digests do not list, it starts afresh, so the batch never depends on this.
+- **Starting on a guess.** The favourite's pick is reduced as soon as it is held, and signed only once
+  the subset allows that. The reduction has its own threads, so it never waits behind signature checks.
+- **Smaller batches in memory.** An entry is a submitter's number and a pointer to what it shares with
+  its neighbours. That is about 12 bytes in place of 56, and a validator keeps four batches.
+- **Hashing sixteen leaves at a time,** where the processor has AVX-512. Parcels' trees gain too.
+- An epoch's parcels are freed by a worker, and not between the final batch and the anchor log.
+
+## Where the time goes
+
+These are milliseconds on one core of a busy Xeon with AVX-512, for 1.2 million claims on 20,000
+projects, of which 88% were sorted beforehand. Each is the median of three runs. The first column is
+the [earlier measurement](fill-grace-lead.md), and was not taken alongside the others.
+
+| | before | a heap object for each group | **flat arrays** (`8c76e19`) |
+|---|---|---|---|
+| during the epoch | 0 | 618 | 152 |
+| afterwards: sort and merge | 230 | 52 | 24 |
+| afterwards: tally and hash | 98 | 54 | 44 |
+| afterwards: free the groups | | 12 | 0 |
+| **between agreement and signature** | **328** | **118** | **68** |
+| the compact form, before the archive's sync | | 13 | 13 |
+
+The middle column merged at each eighth and the last at each quarter, which explains up to half of the
+difference in the first row. The rest was cache misses. The middle version was never committed.
+
+## What it did to the lag
+
+Less than that table suggests, on the only quiet machine that we had: 32 virtual EPYC cores without
+AVX-512, for all 25 validators. These are three alternate runs of three epochs, with no link delays.
+`2fe6efc` also has the new lanes, the new transport and the sharing of signature checks.
+
+| worst lag of each run, ms | `4fea194` | `2fe6efc` |
+|---|---|---|
+| `quarry` | 673, 285, 294 | 484, 322, 261 |
+| `quarry --scale 2` | 1,022, 771, 646 | 725, 721, 686 |
+
+The ranges overlap, so this shows no gain, and the lag there still doubles with the load. By the first
+table the reduction is now some tens of milliseconds of it. We believe that the rest is the rush at the
+cutoff: 5% of an epoch comes in its last 200 ms, and every validator checks the signatures of what has
+no certificate yet. At twice `quarry` that is 12,000 × 25 × 12 µs, or 3.6 s of CPU, on a machine that is
+two thirds busy. That is arithmetic, and not a measurement. `--scale 5` and `tenfold` do not fit on that
+machine, and have not been measured on a quiet one with AVX-512.
+
+## Not taken
+
+- **A tree for each project,** so that untouched projects are not hashed again. A project has about 60
+  entries and a tenth of them come too late to be sorted beforehand, so no project is untouched.
+- **Hashing pages in a compact form.** It would save part of the 44 ms at ten times Quarry's load, and
+  would change a format that every client implements.
+
+## Wrong guesses
+
+- That sorting early is free, since it is the same work done sooner. The first version cost two and a
+  half times the CPU of one sort at the end, because each merge visited every group's own allocation.
+- That the reduction was nearly all of the lag's growth. On a machine short of cores it is not.
