@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 
 /// Below the ephemeral ports of any common system, so that no outgoing connection takes one of ours.
 const FIRST: u16 = 10_100;
-const BLOCKS: u16 = 25;
+const BLOCKS: u16 = 80;
 /// Room for the claim, the anchor log and two ports for each of 100 validators.
 const BLOCK: u16 = 250;
 

@@ -113,13 +113,17 @@ impl Gate {
             // A base that was raised in error would otherwise last as long as the overload.
             base.now_ms -= (base.now_ms - base.least_ms) / 16;
         }
-        let goal_ms = base.now_ms + slack_ms.max(base.now_ms / 2);
+        let goal_ms = base.now_ms.max(slack_ms) + slack_ms.max(base.now_ms / 2);
 
         let is_slow = quickest_ms > goal_ms;
         let earlier = std::mem::replace(&mut self.slow_queue, is_slow.then_some(waiting));
         let is_standing = is_slow && earlier.is_some_and(|it| refused || waiting > it * 15 / 16);
         let sheds = if self.limit.is_some() { refused } else { is_standing };
         let mut limit = load.waiting * goal_ms / load.wait_ms;
+        // Forgeries take up room too, and get no receipts. They must not keep a quick gate shut.
+        if load.wait_ms < goal_ms / 2 {
+            limit = limit.max(2 * self.limit.unwrap_or(0)).min(u32::MAX.into());
+        }
         if !sheds || load.wait_ms <= goal_ms {
             self.before_cuts = None;
         } else if let Some(before) = self.cut_in_vain(load).filter(|_| backlog_ms < slack_ms / 2) {
@@ -225,6 +229,19 @@ mod tests {
             model.offer(capacity * 3 / 4, 2);
             assert_eq!(model.offer(capacity * 3 / 4, 5).0, capacity * 3 / 4);
         }
+    }
+
+    #[test]
+    fn a_flood_that_gets_no_receipts_does_not_keep_the_gate_shut_once_receipts_are_quick() {
+        let Model { mut cx, mut gate, .. } = Model::new(0, 0);
+        let mut round = |wait_ms| {
+            gate.on_receipt(&cx, wait_ms, true);
+            cx.now += 1000;
+            gate.adjust(&cx, 2000, 0);
+            gate.admits(&cx, 2000)
+        };
+        assert_eq!([40, 900, 900].map(&mut round), [true, true, false]);
+        assert_eq!([40; 4].map(&mut round).last(), Some(&true));
     }
 
     #[test]
