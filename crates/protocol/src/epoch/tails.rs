@@ -21,8 +21,8 @@ use tidemark_types::{Epoch, Height, ValidatorId, ValidatorSet};
 use super::lanes::Lanes;
 use crate::context::Context;
 
-/// The lanes' shares add up to this many leads, which fits a rush of a quarter of an epoch's load.
-const SHARED_LEADS: u64 = 3;
+/// The lanes' shares add up to this much of a lead, which fits a rush of a quarter of an epoch's load.
+const SHARED_PERCENT: u64 = 260;
 /// For how many epochs a lane loses its share.
 const PENALTY_EPOCHS: u32 = 12;
 /// The cutoff is near in the last of this many parts of an epoch.
@@ -70,7 +70,7 @@ impl Tails {
         let volume = if epoch < record.penalized_until { 0 } else { record.before + record.open };
         // In a quiet mesh a share is reckoned against the rated load, or it would be had for little.
         let total = self.total.max(limits.lane_submissions.into());
-        let share = SHARED_LEADS * u64::from(limits.lead_submissions) * volume / total;
+        let share = u64::from(limits.lead_submissions) * SHARED_PERCENT / 100 * volume / total;
         // Certificates come later on slow links, so every tail is longer.
         (least(cx) + share) * (1 + distance_ms / 500)
     }
