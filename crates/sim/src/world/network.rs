@@ -169,20 +169,24 @@ impl Network {
         [Some(first), dice.percent(weather.duplicates).then(|| straggle(dice))]
     }
 
-    /// Queues a packet, and says when its last byte leaves. The links that are busy at
-    /// a machine share its bandwidth equally. A packet keeps the share that it found.
+    /// Queues a packet, and says when its last byte leaves. The links that are busy at a machine share
+    /// its bandwidth equally, so each of them costs the packet its own length again, or as long as it
+    /// stays busy. Traffic that begins later does not slow a packet that is already queued.
     fn transmit(&mut self, now: u64, route @ (from, to, _): Route, bytes: usize) -> u64 {
         let (index, now_us) = (self.index(route), now * 1000);
-        let (mut sending, mut receiving) = (1, 1);
-        let is_rival = |other| other != index && self.busy_until[other] > now_us;
+        let alone_us = bytes as u64 / BYTES_PER_US;
+        let overlap_us = |rival: Route| match rival == route {
+            true => 0,
+            false => self.busy_until[self.index(rival)].saturating_sub(now_us).min(alone_us),
+        };
+        let (mut sending_us, mut receiving_us) = (0, 0);
         for peer in (0..self.size as u8).map(ValidatorId) {
             for channel in CHANNELS {
-                sending += u64::from(is_rival(self.index((from, peer, channel))));
-                receiving += u64::from(is_rival(self.index((peer, to, channel))));
+                sending_us += overlap_us((from, peer, channel));
+                receiving_us += overlap_us((peer, to, channel));
             }
         }
-        let end_us = self.busy_until[index].max(now_us)
-            + bytes as u64 * sending.max(receiving) / BYTES_PER_US;
+        let end_us = self.busy_until[index].max(now_us) + alone_us + sending_us.max(receiving_us);
         self.busy_until[index] = end_us;
         self.links[index].queue.push_back((end_us, bytes));
         self.links[index].queued_bytes += bytes;
@@ -226,6 +230,8 @@ mod tests {
         let ends = [1, 2, 3].map(|to| network.transmit(0, route(to, Channel::Bulk), MEGABYTE));
         assert_eq!(ends, [40, 80, 120]);
         assert_eq!(network.transmit(0, route(1, Channel::Control), 200), 0);
+        assert_eq!(network.transmit(200, route(1, Channel::Control), 200), 200);
+        assert_eq!(network.transmit(200, route(1, Channel::Bulk), MEGABYTE), 240);
     }
 
     #[test]
