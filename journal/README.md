@@ -30,6 +30,7 @@ won, and our wrong guesses.
 | [gate.md](gate.md) | admission by Little's law, and telling a queue from a long link |
 | [client-retries.md](client-retries.md) | clients that retry from a budget, and believe only f + 1 |
 | [simulation.md](simulation.md) | the simulator, planted bugs and a million seeds |
+| [simulated-costs.md](simulated-costs.md) | charging for work and bytes in the simulator, and searching for the worst attack |
 | [separate-machines.md](separate-machines.md) | real networks and real power loss |
 | [transport.md](transport.md) | QUIC against striped TCP, on paths that lose packets |
 | [load-generator.md](load-generator.md) | a load that does not get in its own way |

@@ -157,3 +157,7 @@ What was wrong, how it was found, and what changed.
   A validator now accepts only [a tail that the lane has earned](liars-costs.md).
 - **After a restart, a validator that had sealed its digest waited for ever for a silent liar's pick** (the simulator, 1% of seeds, never released).
   The patience ran from the moment that its lane closed, and the restart had not noted one.
+- **Crowds that liars made up still slowed receipts, to a p99 of 873 ms** (the simulator), for clients that do not say `sole`.
+  Only one submission in 256 now waits for a crowd that has not [proven itself](simulated-costs.md).
+- **A holder answered a pull in full again at each timeout** (the simulator, never released). With sixteen peers pulling a long tail,
+  the lag grew to 29 s. It now sends nothing again while the first copy may still be queued.

@@ -27,8 +27,10 @@ mix, leaving most kinds of trouble out so that the rest go deep:
 Two things judge it. The lab's audit checks the five promises, including the return within two epochs.
 The watch checks what they rest on: the `Rule`s in `crates/sim/src/log.rs`.
 
-Not simulated: the shell, the bytes on the wire and on disk, the anchor log's own failures, and a
-rescue. Tests on real processes and the fuzz targets cover those.
+Work and bytes cost time, clocks are stepped and suspended, and the mesh is sometimes rescued: see
+[simulated-costs.md](simulated-costs.md). The figures below are from before that was so.
+
+Not simulated: the shell's own code, the bytes on disk, and the anchor log's own failures. Tests on real processes and the fuzz targets cover those.
 
 ## Choices
 

@@ -68,13 +68,17 @@ impl Parcels {
         let claims = || chain.iter().flat_map(|parcel| &parcel.submissions).map(|s| s.claim);
         let mut used = BTreeMap::<SubmitterId, u32>::new();
         claims().for_each(|claim| *used.entry(claim.submitter).or_default() += 1);
-        let quorum = genesis.committee().quorum();
+        let (quorum, faults) = (genesis.committee().quorum(), genesis.committee().faults());
 
         let always = [
             (parcel.matches_header(), "it must match its header"),
             (chain.len() == header.height.index() + 1, "its ancestors must be stored first"),
             (chain[1..].iter().all(|p| !p.header().closes), "nothing may follow a close"),
             (parcel.shown.iter().all(|s| s.acks.signers.len() >= quorum), "it must show a quorum"),
+            (
+                parcel.shown.iter().all(|s| s.acks.checkers.len() > faults),
+                "f + 1 must have checked what it shows",
+            ),
         ];
         let unless_an_empty_close = [
             (!barred, "a barred lane carries nothing"),

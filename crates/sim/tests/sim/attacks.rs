@@ -126,13 +126,18 @@ fn long_tails_sent_to_one_validator_do_not_set_the_pace() {
 }
 
 #[test]
-fn a_lane_that_has_earned_a_long_tail_can_abuse_it_only_once() {
+fn a_lane_that_abuses_the_long_tail_that_it_earned_loses_it() {
     keeps_pace(&planned("earned-glut", 3));
 }
 
 #[test]
 fn the_worst_plan_for_receipts_that_the_search_found_keeps_to_the_targets() {
     keeps_pace(&planned("worst-for-receipts", LONG_RUN));
+}
+
+#[test]
+fn the_worst_plan_for_lag_that_the_search_found_keeps_to_the_targets() {
+    keeps_pace(&planned("worst", LONG_RUN));
 }
 
 #[test]

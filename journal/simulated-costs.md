@@ -1,0 +1,114 @@
+# A simulator in which work and bytes cost time
+
+## The problem
+
+A million seeds had passed, and our own liars cost 0.2 to 0.4 s more than crashes did. Then a review that read the
+code stopped the mesh, changed a result, and made every epoch take 3.7 s. The simulator could not have found those
+attacks. Checking a signature and sending a megabyte were free in it, its liars had no parameters to vary, and its
+check on pace allowed a whole epoch.
+
+```
+cargo run -p tidemark-sim -- pace worst --epochs 300    # one plan, by name, against the targets
+cargo run -p tidemark-sim -- search lag                 # or receipts, or lateness
+crates/sim/planted/run.py attack:                       # take each cure out, and see the attack work
+```
+
+## What is charged
+
+| resource | how |
+|---|---|
+| the voting thread and the workers | signatures, hashes and coin operations are counted where they are done (`types/src/meter.rs`), and priced at twice what we measured on a Xeon. Each message, byte and submission has a price too |
+| the network | 200 Mbit/s each way for each machine, shared among its busy links. A link has the real limits on a message, a queue and unread bytes, and a full queue ends its connection |
+| the disk | as in the real shell, steps go on during a sync and share the next |
+
+Liars pay for bandwidth, and have as many processors as they like. Not charged: sorting and other work that neither
+signs nor hashes, memory, and congestion control. The simulator can now also step and suspend clocks, and run a rescue.
+
+A **pace run** has 25 validators on `data/world-rtt.csv`, real epochs and limits, two workers each, and about 110
+honest submissions an epoch, with a rush in the last 500 ms. A quarter of the clients do not say `sole`. The targets are
+a median lag of 1.25 s, no lag over 3 s, 99.9% on time, and a receipt p99 of 500 ms. With eight validators down it
+gives a lag of 630 ms, where the speed of light allows 603. The load is light, so it says nothing about overload.
+
+## Choices
+
+- **Count the work, or use the protocol's prices.** The protocol charges each peer by a list of prices. An attacker
+  looks for the work that the list has missed, so a simulator that read the list would miss it too. Timing the real
+  work, as the review did, would make a seed depend on the machine. So we count.
+- **Remember signatures, or fake them.** One thread checks each signature for all 25 validators. A fake would need a
+  switch in the product that makes it insecure. Instead the simulator's thread remembers the signatures that have
+  passed, which changes no verdict. That paid for the new accounting: a seed with four validators took 58 ms before
+  and 62 ms after. A pace run takes about a second an epoch.
+- **A search that breeds.** It starts from every plan in `crates/sim/plans.toml`, and varies who lies, their attacks,
+  whom they show things to, and when. A trial lasts a few epochs. Winners are then run for 300.
+
+## The attacks, before and after
+
+"Before" is the protocol of `76407a6`, where the costs first appear, in runs of two to six epochs.
+
+| plan | before | after |
+|---|---|---|
+| `bait`: fill honest lanes | 72% on time, 40 refused | all on time, none refused |
+| `starve`: keep one validator behind | it stayed behind until the next cutoff, for a lag of 2.1 s | lag 477 ms |
+| `stall`: withhold a listed parcel | median lag 1,688 ms | 1,133 ms |
+| `forge-endorsements` | median lag 2,804 ms, receipt p99 3.9 s | 628 ms, 380 ms |
+| `forge-answers` | median lag 1,070 ms | 578 ms |
+| `shy`: a slow favourite | up to 1,392 ms, and it kept its seat | up to 681 ms |
+| `crowd` | receipt p99 1,120 ms, 70% of the last moment on time | 308 ms, all on time |
+| clocks stepped 30 s, eight and then eight more | a batch 6.5 s early, 11 refused | no effect |
+
+Four of these did less harm here than in the review, which had 2 batches of 20, 3.7 s, receipts of 4.8 s and 1.8 s
+from `starve`, `stall`, `forge-answers` and `shy`. Its links had no jitter and no limit on bandwidth.
+
+With each cure taken out again (`crates/sim/planted/bugs.toml`), the attack's test fails:
+
+| cure taken out | what the simulator saw |
+|---|---|
+| packing only on the beat, and muting for a bad quorum | 59% on time, 47 refused |
+| checking every answer with batches | no batch again, for as long as the run lasted |
+| letting a decided agreement rest | an honest validator voted in round 51 |
+| charging and muting a forger | median lag 3,361 ms, receipt p99 3.6 s |
+| asking f + 1 holders, and suspects last | median lag 2,738 ms |
+
+## What it found in the new protocol
+
+- **A glut.** Each liar sends a whole lead to one honest validator, whose digest lists it. Sixteen peers then fetch
+  11 MB each from that validator: 7.7 s, in every epoch. The first cure fell to small parcels sent 2.5 s before the
+  cutoff, and the lag then grew to 29 s, because each timeout made the holder send everything again. It took
+  `epoch/answers.rs` and a second version of `epoch/tails.rs` to bring these to 1.0 s and 0.8 s.
+- **Made-up crowds still slowed receipts**, to a p99 of 873 ms over 30 epochs. Passing over a lane that had failed was
+  not enough, since each validator learned that anew for each submitter and each liar. We considered a mesh-wide list of
+  such lanes, which honest lanes would flush, and a pause in all waiting after a failure, which would switch crowds off
+  just when a real overload needs them. Now a crowd must prove itself, from a small budget of trials.
+
+## The winners
+
+The searches tried about 230 tactics for lag, 70 for receipts and 160 for lateness. That is few, and they left out the
+attacks that cost most to simulate, which we varied by hand. Every submission in these runs was on time.
+
+| plan | epochs | median lag | worst lag | receipt p99 | at |
+|---|---|---|---|---|---|
+| `worst` | 300 | 1,131 ms | 1,895 ms | 387 ms | `853602d` |
+| `worst`, with the liars in five different places | 25 | 1,145 to **1,284 ms** | 1,897 ms | 383 ms | `d8094ff` |
+| `worst-for-receipts` | 300 | 574 ms | 1,586 ms | 381 ms | `853602d` |
+| `long-timeouts` | 300 | 1,109 ms | 1,680 ms | 342 ms | `853602d` |
+| `mix` | 300 | 662 ms | 1,843 ms | 380 ms | `853602d` |
+| `earned-glut` | 60 | 985 ms | **3,061 ms** | 304 ms | `853602d` |
+
+Figures in bold miss their target.
+
+- **`worst`** costs one round trip to fetch a parcel after the digests are sealed. Each liar also gets one turn as a
+  silent favourite, for 1.6 s, and in a run of 25 epochs those turns move the median.
+- **`earned-glut`** works again each time that its penalty runs out.
+- **Idle checkers** cost each validator a few receipts of up to 630 ms before it suspects them. So the receipt target
+  is missed in runs of under about ten epochs, and met in runs of 25.
+
+## Wrong guesses
+
+- **That the review's attacks would work as soon as they were ported.** `bait` did nothing three times: a validator
+  refuses submissions that come too early, and the lead lets one lane lay only about 90 parcels a second across the
+  world. `starve` failed because its answer must land just after the request, and because liars who never sign leave
+  nobody behind. An attack that has never been seen to work tests nothing, which is why each has a planted bug.
+- **That a short run shows the lasting lag.** The first search put its liars in the first seats, and won with slow
+  favourites that a long run soon unseats. It now scores the later epochs that have an honest favourite.
+- **That any busy link halves a message's bandwidth.** A heartbeat then doubled the time of a 2 MB answer, which spoiled
+  the liars' timing and hid a planted bug.
