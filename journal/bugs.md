@@ -161,3 +161,15 @@ What was wrong, how it was found, and what changed.
   Only one submission in 256 now waits for a crowd that has not [proven itself](simulated-costs.md).
 - **A holder answered a pull in full again at each timeout** (the simulator, never released). With sixteen peers pulling a long tail,
   the lag grew to 29 s. It now sends nothing again while the first copy may still be queued.
+- **One missed heartbeat could stop the mesh for hours, with f liars** (a hostile review). While an honest peer is out of
+  reach, the round trip to a quorum is a liar's, and the wait for open lanes was fixed from it once and for all. It is now
+  read afresh at each step.
+- **A stranger with 36 keys held up every receipt for the last 2 s of each epoch** (a hostile review; plan `swamp`). Its
+  2,304 submissions made a tail that no peer would ack. Past its first five, a submitter now waits while the lane's tail is
+  long. The receipt p99 fell from 2,223 ms to 310.
+- **Replays made each validator check a certificate for every parcel of the epoch, at the cutoff** (a hostile review; plan
+  `borrow-all`). The desk now asks for 32 certificates of old parcels a beat. The median lag fell from 1,840 ms to 494.
+- **One batch signature, repeated 2,048 times in a message, was checked 2,048 times** (a hostile review), on the voting
+  thread and without blame. It is now checked once.
+- **A liar could have its own padded digest sent back to it 500 times a second** (a hostile review), which is 30 Mbit/s for
+  each liar. Digests that are asked for are now charged by their size.

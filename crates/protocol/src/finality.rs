@@ -170,8 +170,10 @@ impl Finality {
         let needs = |draft: &Draft| {
             draft.signatures.len() < quorum && !draft.signatures.contains_key(&from)
         };
-        let useful: Vec<_> = signatures
+        // A liar may repeat one signature thousands of times, and only one copy is checked.
+        let useful: BTreeMap<_, _> = signatures
             .iter()
+            .copied()
             .filter(|(hash, _)| self.drafts.get(hash).is_some_and(needs))
             .collect();
         if useful.is_empty() || cx.out.blamed.contains(from) {
@@ -188,8 +190,8 @@ impl Finality {
         }
         for (hash, signature) in useful {
             self.drafts
-                .entry(*hash)
-                .and_modify(|draft| _ = draft.signatures.insert(from, *signature));
+                .entry(hash)
+                .and_modify(|draft| _ = draft.signatures.insert(from, signature));
         }
     }
 
@@ -246,5 +248,30 @@ fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &Outcome)
         order: outcome.next_order(ledger.schedule().into(), &hints, cx.committee()),
         presorted: open.presorter.sorted(),
         digests,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_types::Epoch;
+    use tidemark_types::meter::Operation;
+
+    use super::*;
+    use crate::fixtures::Network;
+
+    #[test]
+    fn a_signature_that_a_message_repeats_is_checked_once() {
+        let (network, mut finality) = (Network::new(), Finality::default());
+        let (cx, ledger) = (&mut network.context(), Ledger::new(&network.genesis));
+        let batch = reduce::gap(Epoch(0), ledger.previous(), ledger.schedule().clone());
+        let hash = batch.header.hash();
+        finality.sign(cx, vec![batch]);
+
+        let signature = network.validators[0].sign(&cx.genesis, Domain::Batch, &hash);
+        let checked = || Operation::CheckAlone.take_count() + Operation::CheckInBatch.take_count();
+        checked();
+        let repeats = vec![(hash, signature); Message::MOST_SIGNATURES];
+        finality.on_signatures(cx, ValidatorId(0), repeats.into());
+        assert_eq!((checked(), finality.drafts[&hash].signatures.len()), (1, 2));
     }
 }

@@ -53,6 +53,8 @@ busy_reasons! {
     WaitedTooLong = "waited_too_long",
     /// This validator's lane can carry no more in this epoch.
     LaneFull = "lane_full",
+    /// Another lane has carried the submission for a while, and too many such receipts are asked for.
+    OldReceipts = "old_receipts",
 }
 
 impl BusyReason {

@@ -23,7 +23,7 @@ use self::crowds::Crowds;
 use self::gate::Gate;
 use self::requests::{Requests, Slot};
 use crate::context::{Context, Metronome};
-use crate::epoch::{Certified, OpenEpoch};
+use crate::epoch::{Certified, OpenEpoch, Tails};
 use crate::event::Mark;
 use crate::job::Work;
 use crate::ledger::Ledger;
@@ -66,6 +66,7 @@ pub(crate) struct Workspace<'a> {
     pub epochs: &'a mut BTreeMap<Epoch, OpenEpoch>,
     pub ledger: &'a Ledger,
     pub peers: &'a mut Peers,
+    pub tails: &'a Tails,
     /// The lanes that closed late in the last epoch.
     pub tardy: ValidatorSet,
     /// Our lane must stay empty in the open epochs before this one.

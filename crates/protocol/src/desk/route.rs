@@ -13,6 +13,13 @@ use crate::context::Context;
 use crate::epoch::{OpenEpoch, Place};
 use crate::event::Mark;
 
+/// How many certificates of other lanes' old parcels are asked for in one beat. Each must be checked
+/// on the voting thread, and anyone can replay a submission from every parcel of the epoch.
+const MOST_OLD_CERTIFICATES: usize = 32;
+/// A submitter's first few in an epoch are always packed at once. The rest wait while our lane's tail
+/// is long, or a few keys could put everyone else behind more than our peers accept.
+const FIRST_FEW: u32 = 5;
+
 enum Route {
     Answer(Result<Receipt, Refusal>),
     /// A copy is held. Packing another would let anyone fill our lane with replays.
@@ -52,6 +59,7 @@ impl Desk {
         };
         let patience_ms = self.patience_ms(cx, space.peers);
         let mut to_pack: BTreeMap<_, _> = beat.packing.iter().map(|&it| (it, Vec::new())).collect();
+        let mut old_certificates = 0;
         for waiter in std::mem::take(&mut self.queue) {
             if !self.requests.awaits(waiter.slot) {
                 continue;
@@ -63,7 +71,14 @@ impl Desk {
                         self.crowds.prove(waiter.submission.claim.submitter);
                     }
                     let open = space.epochs.get_mut(&epoch).expect("it was found there");
-                    self.join(cx, open, place, waiter);
+                    let is_old = self.needs_old_certificate(cx, open, place);
+                    old_certificates += usize::from(is_old);
+                    if is_old && old_certificates > MOST_OLD_CERTIFICATES {
+                        let refusal = BusyReason::OldReceipts.retry_after(self.retry_ms(cx));
+                        self.requests.answer(cx, waiter.slot, Err(refusal));
+                    } else {
+                        self.join(cx, open, place, waiter);
+                    }
                 }
                 Route::Defer(epoch, _)
                     if !waiter.deferred
@@ -87,8 +102,52 @@ impl Desk {
         }
         for (epoch, waiters) in to_pack {
             let open = space.epochs.get_mut(&epoch).expect("only open epochs are packed");
+            let allowance = space.tails.allowance(cx, epoch, cx.me, space.peers.distance_ms());
+            let waiters = self.hold_back_the_greedy(cx, open, waiters, allowance);
             self.pack(cx, open, waiters, closes(epoch));
         }
+    }
+
+    /// Whether a receipt from this place would need one more certificate from another lane, for a
+    /// parcel that is sure to be in the batch. To refuse such a receipt makes nobody late.
+    fn needs_old_certificate(&self, cx: &Context, open: &OpenEpoch, place: Place) -> bool {
+        let Place { lane, height, .. } = place;
+        lane != cx.me
+            && height < open.lanes[lane].certified_height()
+            && open.certified(lane, height).is_none()
+            && !self.parties.contains_key(&(open.epoch, lane, height))
+    }
+
+    /// Puts back in the queue what is past its submitter's [first few](FIRST_FEW) and finds no spare
+    /// room. What is past its quota too is refused, so that no more than that can wait.
+    fn hold_back_the_greedy(
+        &mut self,
+        cx: &mut Context,
+        open: &OpenEpoch,
+        waiters: Vec<Waiter>,
+        allowance: u64,
+    ) -> Vec<Waiter> {
+        let (spare, quota) = (open.spare_room(cx, allowance), cx.limits().submitter_quota);
+        if waiters.len() as u64 <= spare {
+            return waiters;
+        }
+        let (mut usage, mut going) = (HashMap::default(), Vec::new());
+        for waiter in waiters {
+            let submitter = waiter.submission.claim.submitter;
+            let packed = || quota - open.lanes[cx.me].quota_left(submitter);
+            let used = usage.entry(submitter).or_insert_with(packed);
+            *used += 1;
+            if *used <= FIRST_FEW || (going.len() as u64) < spare {
+                going.push(waiter);
+            } else if *used <= quota {
+                self.queue.push(waiter);
+            } else {
+                let next_epoch_ms = cx.genesis.cutoff_ms(open.epoch).saturating_sub(cx.unix_ms);
+                let refusal = RefusalCode::OverQuota.retry_after(next_epoch_ms);
+                self.requests.answer(cx, waiter.slot, Err(refusal));
+            }
+        }
+        going
     }
 
     fn choose(&self, cx: &Context, space: &Workspace, beat: &Beat, waiter: &Waiter) -> Route {

@@ -13,6 +13,8 @@ const GRACES_FOR_CHECKS: u64 = 3;
 pub(super) struct Cutoff {
     /// When our own lane closed.
     closed_at: Option<u64>,
+    /// When a quorum of lanes had closed as well.
+    quorum_at: Option<u64>,
     /// When the grace for the remaining lanes ends. It is set once a quorum of lanes have closed.
     deadline: Option<u64>,
     /// The lanes still open when the grace ran out, whether or not we waited for them.
@@ -67,8 +69,10 @@ impl Cutoff {
         // Liars that close early make up a quorum with the nearest honest lanes. The farthest one
         // still gets the time that its closing parcel needs to travel.
         let grace_ms = cx.tuning.grace_ms;
-        let deadline = cx.now.max(closed_at + distance_ms * 3 / 4) + grace_ms;
-        let deadline = *self.deadline.get_or_insert(deadline);
+        let quorum_at = *self.quorum_at.get_or_insert(cx.now);
+        // The distance is read afresh each time. While honest peers are out of reach, liars choose it.
+        let deadline = quorum_at.max(closed_at + distance_ms * 3 / 4) + grace_ms;
+        self.deadline = Some(deadline);
         self.note_arrivals(cx, lanes.arrived);
         (lanes.expected.is_subset(lanes.arrived) || cx.due(deadline))
             && (lanes.arrived.is_subset(lanes.judged)

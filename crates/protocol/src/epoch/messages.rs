@@ -62,7 +62,9 @@ impl OpenEpoch {
                 self.digests.on_digest(cx, from, signed, self.subset.favourite())
             }
             Message::AskDigest(_, hash) => {
-                if let Some(signed) = self.digests.get(&hash) {
+                if let Some(signed) = self.digests.get(&hash)
+                    && peers.charge(cx, from, Cost::of_sending(signed.as_ref()))
+                {
                     cx.send(from, Message::Digest(signed.clone()));
                 }
             }

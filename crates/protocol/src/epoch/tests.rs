@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_types::{Ack, Acks, Signature};
+use tidemark_types::{Ack, Acks, Evidence, Signature, encode};
 
 use super::*;
 use crate::desk::{Desk, Workspace};
@@ -54,8 +54,12 @@ impl Scene {
         cx.now += ms;
         loop {
             let (tardy, silent_before) = (ValidatorSet::EMPTY, Epoch(0));
-            let peers = &mut shared.peers;
-            desk.advance(cx, &mut Workspace { epochs, ledger, peers, tardy, silent_before }, 0);
+            let (peers, tails) = (&mut shared.peers, &shared.tails);
+            desk.advance(
+                cx,
+                &mut Workspace { epochs, ledger, peers, tails, tardy, silent_before },
+                0,
+            );
             let open = epochs.get_mut(&Epoch(0)).unwrap();
             open.seal_if_due(cx, shared, (ledger, Lessons::default()), false);
             open.carry(cx, shared);
@@ -491,4 +495,29 @@ fn a_submission_that_waits_on_another_lane_at_the_cutoff_goes_into_our_closing_p
     scene.run(100);
     let me = scene.cx.me;
     assert_eq!(scene.open().lanes[me].at(Height(0)).unwrap().submissions, parcel.submissions);
+}
+
+#[test]
+fn the_wait_for_open_lanes_ends_when_a_false_distance_does() {
+    let (cx, mut cutoff) = (&mut Network::new().context(), Cutoff::default());
+    let (expected, closed) = (cx.peers(), cx.committee().everyone() - ValidatorSet::of(LIAR));
+    let lanes = Closings { expected, arrived: closed, held: closed, judged: closed };
+    cutoff.close(cx, Epoch(0));
+    // While one honest validator is out of reach, the round trip to a quorum is a liar's.
+    assert!(!cutoff.is_due(cx, &lanes, 24 * 60 * 60 * 1000));
+    cx.now += 1000;
+    assert!(cutoff.is_due(cx, &lanes, 200));
+}
+
+#[test]
+fn a_peer_pays_by_size_for_the_digests_that_it_asks_for() {
+    let mut scene = Scene::new(25);
+    let [parcel, ..] = scene.chain(0);
+    let mut digest = scene.digest(LIAR, 0, &parcel).digest.clone();
+    digest.evidence = vec![Evidence { first: parcel.signed, second: parcel.signed }; 25];
+    let signed = Arc::new(digest.sign(&scene.cx.genesis, &scene.network.validators[LIAR.index()]));
+    scene.hear(LIAR, Message::Digest(signed.clone()));
+    (0..6000).for_each(|_| scene.hear(LIAR, Message::AskDigest(Epoch(0), signed.digest.hash())));
+    let bytes: usize = scene.sent(|it| Some(encode(&it).len())).iter().map(|it| it.1).sum();
+    assert!((1..12_000_000).contains(&bytes), "{bytes} bytes");
 }

@@ -1,9 +1,10 @@
 //! The greatest size of each kind of message. A longer one is refused before it is decoded, since
 //! decoding can take many times the memory and time that reading did.
 
-use tidemark_types::{Genesis, decode};
+use borsh::BorshSerialize;
+use tidemark_types::{Genesis, decode, encode};
 
-use super::{Message, Pull};
+use super::{Cost, Message, Pull};
 use crate::event::Fault;
 use crate::subset::Ballot;
 
@@ -13,6 +14,13 @@ const SMALL: usize = 128;
 const SUBMISSION: usize = 112;
 /// No batch is shorter: its header holds three hashes, and is signed by three validators or more.
 const LEAST_BATCH: usize = 288;
+
+impl Cost {
+    /// What it costs the uplink to send this.
+    pub(crate) fn of_sending(value: &impl BorshSerialize) -> Self {
+        Self::Submissions(encode(value).len().div_ceil(SUBMISSION) as u64)
+    }
+}
 
 impl Message {
     /// Decodes what a peer has sent, unless it is longer than any honest message of its kind.

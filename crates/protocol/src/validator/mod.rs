@@ -248,6 +248,7 @@ impl Validator {
             epochs: &mut self.epochs,
             ledger: &self.ledger,
             peers: &mut shared.peers,
+            tails: &shared.tails,
             tardy: self.lessons.tardy,
             silent_before,
         };

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::kit::{Kit, Mail};
-use super::{bait, ballots, digests, favourite, fetches, history, lanes, noise, streams};
+use super::{
+    bait, ballots, digests, favourite, fetches, history, lanes, noise, strangers, streams,
+};
 
 /// One way to lie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -109,6 +111,10 @@ pub enum Attack {
     Smuggle,
     /// Carries thousands of its own submissions early in each epoch, to be trusted with a long tail.
     EarnTrust,
+    /// Sends every honest validator the whole quota of a few dozen keys, shortly before the cutoff.
+    Swamp,
+    /// Asks every honest validator for a receipt from each parcel of the epoch, just before the cutoff.
+    BorrowAll,
 }
 
 impl Attack {
@@ -165,6 +171,8 @@ impl Attack {
         Self::Glut,
         Self::Smuggle,
         Self::EarnTrust,
+        Self::Swamp,
+        Self::BorrowAll,
     ];
 
     /// Tampers with mail on its way to the honest core.
@@ -184,6 +192,7 @@ impl Attack {
             Self::Shy => favourite::confide(kit, mail),
             Self::Usurp => favourite::campaign(kit, mail),
             Self::Rewind => streams::rewind(kit, mail),
+            Self::BorrowAll => strangers::sample_parcels(kit, mail),
             _ => {}
         }
     }
@@ -232,6 +241,8 @@ impl Attack {
             Self::CloseLate => streams::close_late(kit, mail),
             Self::CloseEarly => streams::close_early(kit, mail),
             Self::EarnTrust => streams::earn_trust(kit),
+            Self::Swamp => strangers::swamp(kit),
+            Self::BorrowAll => strangers::borrow_everything(kit),
             Self::Glut => streams::glut(kit, mail, false),
             Self::Smuggle => streams::glut(kit, mail, true),
             Self::Replay | Self::ReadSlowly | Self::Crowd | Self::Rewind => {}

@@ -135,7 +135,7 @@ pub(super) fn stock_up(kit: &mut Kit, mail: &mut Mail) {
     let heard = mail.iter().filter(|letter| honest.contains(letter.peer));
     for parcel in heard.flat_map(|letter| letter.message.parcels()) {
         if let Some(stock) = kit.stock.entry(parcel.header().epoch).or_insert(Some(Vec::new())) {
-            stock.extend(parcel.submissions.iter().take(most - stock.len()));
+            stock.extend(parcel.submissions.iter().take(most.saturating_sub(stock.len())));
         }
     }
 }

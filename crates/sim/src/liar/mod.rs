@@ -15,6 +15,7 @@ mod kit;
 mod lanes;
 mod noise;
 mod plot;
+mod strangers;
 mod streams;
 mod tactics;
 

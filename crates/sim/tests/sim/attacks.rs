@@ -171,3 +171,13 @@ fn a_whole_mesh_that_was_suspended_wakes_to_the_present() {
     });
     assert!(sweep.failures.is_empty(), "\n{sweep}");
 }
+
+#[test]
+fn a_few_dozen_keys_cannot_put_honest_submissions_behind_a_tail_that_nobody_acks() {
+    keeps_pace(&planned("swamp", 3));
+}
+
+#[test]
+fn replays_from_every_parcel_cannot_fill_a_voting_thread_with_certificates() {
+    keeps_pace(&planned("borrow-all", 3));
+}
