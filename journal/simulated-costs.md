@@ -92,13 +92,15 @@ attacks that cost most to simulate, which we varied by hand. Every submission in
 | `worst-for-receipts` | 300 | 574 ms | 1,586 ms | 381 ms | `853602d` |
 | `long-timeouts` | 300 | 1,109 ms | 1,680 ms | 342 ms | `853602d` |
 | `mix` | 300 | 662 ms | 1,843 ms | 380 ms | `853602d` |
-| `earned-glut` | 60 | 985 ms | **3,061 ms** | 304 ms | `853602d` |
+| `earned-glut` | 60 | 974 ms | **3,156 ms** | 301 ms | `d8094ff` |
+| `earned-glut`, with smaller shares | 50 | 968 ms | 2,979 ms | 299 ms | `3d0a7f2` |
 
 Figures in bold miss their target.
 
 - **`worst`** costs one round trip to fetch a parcel after the digests are sealed. Each liar also gets one turn as a
   silent favourite, for 1.6 s, and in a run of 25 epochs those turns move the median.
-- **`earned-glut`** works again each time that its penalty runs out.
+- **`earned-glut`** works again each time that its penalty runs out. It now meets the 3 s limit by only 21 ms, and we
+  have not run it for 300 epochs.
 - **Idle checkers** cost each validator a few receipts of up to 630 ms before it suspects them. So the receipt target
   is missed in runs of under about ten epochs, and met in runs of 25.
 
