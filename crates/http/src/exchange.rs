@@ -1,6 +1,6 @@
 //! One request and its answer, with the memory of both charged to the client.
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
@@ -17,6 +17,7 @@ use tower_service::Service;
 
 use crate::clients::{Charge, Client};
 use crate::footprint::Footprint;
+use crate::turns::Backlog;
 use crate::{Error, Limits, RETRY_MS};
 
 /// Roughly what a request costs besides its head and its body: its task, and its stream's state.
@@ -52,10 +53,11 @@ impl Exchange {
         request: Box<Request<Incoming>>,
         router: &Router,
         limits: &Limits,
+        backlog: &Backlog,
         stale: bool,
     ) -> Response<Answer> {
         // Boxed, so that a request that waits long in its handler keeps none of this.
-        let reading = Box::pin(self.read(*request, limits));
+        let reading = Box::pin(self.read(*request, limits, backlog));
         let response = match reading.await {
             Ok(_) if stale => {
                 Error::from(BusyReason::StaleRequest.retry_after(RETRY_MS)).into_response()
@@ -74,13 +76,20 @@ impl Exchange {
         &mut self,
         request: Request<Incoming>,
         limits: &Limits,
+        backlog: &Backlog,
     ) -> Result<Box<Request<Body>>, Problem> {
         let (head, body) = request.into_parts();
-        let body = timeout(limits.request_timeout, self.collect(body, limits.body_bytes)).await;
-        let body = body.map_err(|_| {
-            Problem::new(RequestCode::TooSlow, "The body took too long to arrive; send it again.")
-        })??;
-        Ok(Box::new(Request::from_parts(head, Body::from(body))))
+        let mut collecting = pin!(self.collect(body, limits.body_bytes));
+        loop {
+            if let Ok(body) = timeout(limits.request_timeout, &mut collecting).await {
+                return Ok(Box::new(Request::from_parts(head, Body::from(body?))));
+            }
+            // While the server is behind with reading, the delay is not the client's.
+            if !backlog.is_unread() {
+                let advice = "The body took too long to arrive; send it again.";
+                return Err(Problem::new(RequestCode::TooSlow, advice));
+            }
+        }
     }
 
     async fn collect(&mut self, mut body: Incoming, limit: usize) -> Result<Vec<u8>, Problem> {

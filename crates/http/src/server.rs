@@ -161,12 +161,12 @@ impl Server {
             request.extensions_mut().insert(account.clone());
             let (exchange, stale) =
                 (Exchange::open(client.clone(), &request), backlog.is_stale_request());
-            let (server, request) = (self.clone(), Box::new(request));
+            let (server, request, backlog) = (self.clone(), Box::new(request), backlog.clone());
             let unstarted = self.turns.unstarted_request();
             async move {
                 drop(unstarted);
                 let response =
-                    exchange.answer(request, &server.router, &server.limits, stale).await;
+                    exchange.answer(request, &server.router, &server.limits, &backlog, stale).await;
                 if let Some(&reason) = response.extensions().get() {
                     (server.count_busy)(reason);
                 }

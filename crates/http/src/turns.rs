@@ -43,6 +43,11 @@ impl Backlog {
         self.since.lock().is_some_and(|since| spell(since) % 2 == 1)
     }
 
+    /// Whether the server has put off reading what may be waiting in the socket.
+    pub fn is_unread(&self) -> bool {
+        self.since.lock().is_some()
+    }
+
     fn set(&self, more_to_read: bool) {
         let mut since = self.since.lock();
         *since = more_to_read.then(|| since.unwrap_or_else(Instant::now));
@@ -137,6 +142,7 @@ impl AsyncRead for Paced {
             return Poll::Pending;
         }
         if !client.may_be_read() {
+            backlog.set(true);
             // The tasks that will free the memory are ready to run, so this is only a matter of order.
             context.waker().wake_by_ref();
             return Poll::Pending;

@@ -11,7 +11,7 @@ use axum::routing::{get, post};
 use tidemark_http::{Limits, listen, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{self, sleep, timeout};
 
 const LARGE: usize = 32 << 20;
 const SHORT: Duration = Duration::from_millis(300);
@@ -98,6 +98,22 @@ async fn a_body_that_never_ends_gets_a_timeout() {
     let socket = send(address, "POST /echo HTTP/1.1\r\ncontent-length: 9\r\n\r\nab").await;
     let answer = until_closed(socket).await;
     assert!(answer.starts_with("HTTP/1.1 408") && answer.contains("too_slow"), "{answer}");
+}
+
+#[tokio::test]
+async fn a_body_that_the_server_is_slow_to_read_is_not_called_too_slow() {
+    let limits = Limits { turn_bytes: 1, ..Limits::default() };
+    let body = "x".repeat(32 << 10);
+    let head = "POST /echo HTTP/1.1\r\nconnection: close\r\nexpect: 100-continue";
+    let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let mut socket = send(start(limits).await, &request).await;
+    // The server says "continue" as it begins on the body, which will take it thousands of turns.
+    socket.read_u8().await.unwrap();
+    time::pause();
+    time::advance(2 * limits.request_timeout).await;
+    time::resume();
+    let answer = until_closed(socket).await;
+    assert!(answer.ends_with(&body), "{answer}");
 }
 
 #[tokio::test]
