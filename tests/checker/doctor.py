@@ -135,6 +135,17 @@ def bad_receipts(facts: Facts) -> Doctored:
     acked = first(e for e in facts.replies("submit") if e.body.get("kind") == "acked")
     yield "a wrong path", edit(facts, acked, "path", lambda path: [*path, OTHER_HASH])
     yield "shuffled acks", edit(facts, acked, "parcel.acks.signatures", lambda acks: acks[::-1])
+    yield "no checkers", edit(facts, acked, "parcel.acks.checkers", lambda _: [])
+    unchecked = first(
+        exchange
+        for exchange in facts.replies("submit")
+        if (acks := exchange.body.get("parcel", {}).get("acks"))
+        and acks["checkers"] != acks["signers"]
+    )
+    yield (
+        "storing passed off as checking",
+        edit(facts, unchecked, "parcel.acks", lambda acks: acks | {"checkers": acks["signers"]}),
+    )
     yield "another's receipt", edit(facts, acked, "submission.claim.hash", other)
 
 
@@ -159,6 +170,15 @@ def false_fates(facts: Facts) -> Doctored:
     backed = first(e for e in facts.replies("fate") if e.body["fate"] == "backed")
     yield "a false fate", edit(facts, backed, "fate", lambda _: "absent")
     yield "an unproved fate", edit(facts, backed, "proofs", lambda _: [])
+
+
+@against(safety.outcomes_are_proved)
+def unproved_outcomes(facts: Facts) -> Doctored:
+    reply = first(e for e in facts.replies("outcomes") if e.body["batches"])
+    yield "a claim left out", edit(facts, reply, "proofs", lambda proofs: proofs[1:])
+    yield "no wait for the batch", edit(facts, reply, "proofs.0", lambda _: [])
+    yield "a changed header", edit(facts, reply, "batches.0.header.previous", other)
+    yield "a changed entry", edit(facts, reply, "proofs.0.0.entries.0.items.0.claim.hash", other)
 
 
 @against(safety.listed_at_most_once)
@@ -198,6 +218,9 @@ def disorder(facts: Facts) -> Doctored:
     yield "a skipped epoch", swap(facts, batch, subject=[batch.subject[0] - 1])
     yield "a broken link", edit(facts, batch, "batch.header.previous", other)
     yield "an early batch", swap(facts, batch, answered=facts.genesis.start)
+    seen = first(e for e in facts.replies("stream") if e.server != ANCHOR)
+    just_before = facts.genesis.cutoff(seen.body["epoch"]) - 0.05
+    yield "an early batch at a validator", swap(facts, seen, answered=just_before)
 
 
 @against(safety.gaps_are_empty)

@@ -65,6 +65,7 @@ def signed_headers(body: Json) -> Iterator[Json]:
     if isinstance(body, dict):
         if "batch" in body:
             yield body["batch"]
+        yield from body.get("batches", [])
         for inner in [
             *body.get("proofs", []),
             *(o.get("listed") for o in body.get("outcomes", [])),

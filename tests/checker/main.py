@@ -63,7 +63,7 @@ async def observe(mesh: Mesh, rounds: int, thorough: bool) -> None:
         readers = Readers(mesh, http, tasks)
         scenes = Scenes(readers)
         chores = [readers.poll(), readers.offer_forgeries(), readers.collect_evidence()]
-        for work in [*chores, *map(readers.follow, mesh.servers)]:
+        for work in [*chores, readers.await_outcomes(), *map(readers.follow, mesh.servers)]:
             readers.meanwhile(work)
         clients = Clients(readers)
         readers.meanwhile(clients.run())

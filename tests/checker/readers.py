@@ -17,6 +17,8 @@ from record import ANCHOR, Exchange
 PATIENCE = ClientTimeout(total=15)
 HEARTBEAT = ClientTimeout(sock_read=15)
 POLLS_A_SECOND = 40
+OUTCOMES_AN_EPOCH = 6
+MOST_CLAIMS = 64  # in one request for outcomes
 ENTRIES_A_PAGE = 10_000
 ROUTES = {
     "latest": "/v1/batches/latest?results=false",
@@ -95,6 +97,19 @@ class Readers:
                 questions += [("fate", *draw.choice(among)) for among in (self.claims, recent)]
             route, *subject = draw.choice(questions)
             self.meanwhile(self.get(route, server, *subject))
+
+    async def await_outcomes(self) -> None:
+        """Asks about one epoch's claims, half the time before the batch that it waits for is final."""
+        draw = random.Random(f"outcomes {self.mesh.seed}")
+        while True:
+            await asyncio.sleep(self.mesh.genesis.length / OUTCOMES_AN_EPOCH)
+            if self.claims:
+                epoch = draw.choice([self.claims[-1], draw.choice(self.claims)]).epoch
+                claims = [claim._asdict() for claim in self.claims if claim.epoch == epoch]
+                claims = draw.sample(claims, min(len(claims), MOST_CLAIMS))
+                request = {"claims": claims, "wait_for": epoch + draw.randrange(2)}
+                validator, body = draw.choice(self.mesh.validators), json.dumps(request).encode()
+                self.meanwhile(self.exchange("outcomes", validator, request, "/v1/outcomes", body))
 
     async def collect_evidence(self) -> None:
         while True:

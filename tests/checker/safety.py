@@ -118,6 +118,24 @@ def fates_are_true(facts: Facts) -> Evidence:
             yield f"{exchange} says {exchange.body['fate']} of {exchange.subject}: {flaw}"
 
 
+def outcomes_are_proved(facts: Facts) -> Evidence:
+    """Our clients give up before a validator would, so a reply must reach the batch waited for."""
+
+    def verify(exchange: Exchange) -> None:
+        asked, batches = exchange.subject, exchange.body["batches"]
+        phases = map(facts.phase_at, (exchange.asked, exchange.answered))
+        has_holes = any(exchange.server in [*p.rotten, *p.forgetful] for p in phases)
+        for claim, proofs in zip(asked["claims"], exchange.body["proofs"], strict=True):
+            paired = zip(proofs, batches[: len(proofs)], strict=True)
+            fate = facts.genesis.fate(Claim(**claim), [p | {"batch": b} for p, b in paired])
+            reaches = claim["epoch"] + len(proofs) > asked["wait_for"]
+            require(fate != "pending" or reaches or has_holes, "the proofs stop short")
+
+    for exchange in facts.replies("outcomes"):
+        if flaw := flaw_in(verify, exchange):
+            yield f"{exchange}, waiting for epoch {exchange.subject['wait_for']}: {flaw}"
+
+
 def listed_at_most_once(facts: Facts) -> Evidence:
     return (f"{claim} is in {each}" for claim, each in facts.listings.items() if len(each) > 1)
 
@@ -169,13 +187,14 @@ def epochs_come_in_order(facts: Facts) -> Evidence:
         if [line.body["epoch"]] != line.subject:
             yield f"{line} gave epoch {line.body['epoch']} when {line.subject} was due"
     previous = facts.genesis.hash.hex()
-    for epoch, line in sorted(facts.anchored.items()):
+    for epoch in sorted(facts.anchored):
         header = facts.header(epoch)
         if header["previous"] != previous:
             yield f"epoch {epoch} does not link to the batch before it"
-        if line.answered + CLOCK_SLACK < facts.genesis.cutoff(epoch):
-            yield f"epoch {epoch} was anchored before its cutoff"
         previous = batch_hash(header)
+    for exchange, _, epoch in facts.sightings:
+        if exchange.answered + CLOCK_SLACK < facts.genesis.cutoff(epoch):
+            yield f"{exchange} had epoch {epoch} before its cutoff"
 
 
 def gaps_are_empty(facts: Facts) -> Evidence:
@@ -306,6 +325,7 @@ CHECKS = [
     receipts_are_honoured,
     late_is_marked_late,
     fates_are_true,
+    outcomes_are_proved,
     listed_at_most_once,
     forgeries_get_nowhere,
     results_are_strict_majorities,
