@@ -173,3 +173,7 @@ What was wrong, how it was found, and what changed.
   thread and without blame. It is now checked once.
 - **A liar could have its own padded digest sent back to it 500 times a second** (a hostile review), which is 30 Mbit/s for
   each liar. Digests that are asked for are now charged by their size.
+- **Under overload, a request that had been sent whole could still be blamed as `too_slow`** (second checker, once). The body's 10 s
+  ran on while the server itself put off reading, for turns or for memory. It is now too slow only if the server has read all that came.
+- **A validator that was far behind pulled the same large gap for every digest**, one patience after the first pull (comparing a
+  rewritten test with the old one, never released). While its own link is full, it now pulls such a gap for one tip at a time.

@@ -79,6 +79,9 @@ missed by 2 ms if the liars hold the best places and also cost the lanes 300 ms.
 
 With nothing wrong the lag is 467 and 469 in turn, where it was 469. With eight crashed it is 666 and 674, where it was 666.
 But after a favourite has crashed, the third epoch took up to 828 where it took 758, as two successors are tried.
+For the same reason **the test's limit of 800 for a sound favourite is missed** if the second in the order has crashed: the
+turn passes to a validator further away, and that epoch takes up to 828. The limit is now held only with both seats sound,
+and another test allows 900 for this case. Withholding the turn from one that calls itself remote did not cure it.
 
 In the whole simulator, with load and costs, 30 epochs of the review's two attacks gave a median and worst of 671 / 680
 for the pick shown to nine, and 566 / 584 for the false hints. Eight silent liars gave 632 / 638. A liar was still the

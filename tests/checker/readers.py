@@ -99,7 +99,7 @@ class Readers:
             self.meanwhile(self.get(route, server, *subject))
 
     async def await_outcomes(self) -> None:
-        """Asks about one epoch's claims, half the time before the batch that it waits for is final."""
+        """Asks about one epoch's claims, often before the batch that it waits for is final."""
         draw = random.Random(f"outcomes {self.mesh.seed}")
         while True:
             await asyncio.sleep(self.mesh.genesis.length / OUTCOMES_AN_EPOCH)

@@ -228,9 +228,24 @@ mod tests {
         let (mut scene, mut asked) = (Scene::new(), 0);
         for _ in 0..4 {
             asked |= scene.want(0, 0xff_ffff, Urgency::Background);
-            scene.cx.now += 5000;
+            scene.cx.now += 4 * scene.peers.timeout_ms(&scene.cx, ValidatorId(23));
         }
         assert!(asked.count_ones() > 8);
+    }
+
+    #[test]
+    fn a_silent_holder_is_asked_seldom_and_no_more_seldom_after_an_hour() {
+        let mut scene = Scene::new();
+        let timeout_ms = scene.peers.timeout_ms(&scene.cx, ValidatorId(0));
+        let is_asked = |_: &u64| {
+            scene.cx.now += timeout_ms;
+            scene.want(0, 1, Urgency::Background) != 0
+        };
+        let asked_at = Vec::from_iter((0..3_600_000 / timeout_ms).filter(is_asked));
+        let pauses = Vec::from_iter(asked_at.windows(2).map(|pair| pair[1] - pair[0]));
+        assert_eq!(pauses[0], 2);
+        assert!(pauses[1..].iter().all(|timeouts| *timeouts == 4), "{pauses:?}");
+        assert!(asked_at[asked_at.len() - 1] + 4 >= 3_600_000 / timeout_ms);
     }
 
     #[test]

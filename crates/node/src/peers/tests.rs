@@ -313,6 +313,7 @@ async fn calls_from_forged_addresses_hold_only_half_the_slots() {
 #[tokio::test]
 async fn a_packet_as_large_as_a_batch_that_nobody_asked_for_ends_the_connection() {
     let node = Node::start(IDS[2], &[]).await;
+    assert!(!is_ended_by(&node, PLAIN, MAX_PACKET, &[]).await);
     assert!(is_ended_by(&node, PLAIN, MAX_PACKET + 1, &[]).await);
     node.peers.expect_batches(IDS[0]);
     assert!(is_ended_by(&node, PACKED, MAX_PACKET + 1, &[]).await);

@@ -188,10 +188,10 @@ mod tests {
                 gate.adjust(cx, waiting, 0);
                 let fits = |more: &usize| gate.admits(cx, waiting + more);
                 let size = (0..per_second as usize / 25).take_while(fits).count() as u64;
-                // The mesh works through a large parcel bit by bit.
-                for part in (0..size).step_by(40).map(|start| (size - start).min(40)) {
-                    *free_at = (*free_at).max(1000 * cx.now) + part * 1_000_000 / self.per_second;
-                    parcels.push_back((cx.now, *free_at / 1000 + self.distance_ms, part));
+                // A parcel's receipts all come at once, when the last of it has been checked.
+                if size > 0 {
+                    *free_at = (*free_at).max(1000 * cx.now) + size * 1_000_000 / self.per_second;
+                    parcels.push_back((cx.now, *free_at / 1000 + self.distance_ms, size));
                 }
                 taken += size;
             }

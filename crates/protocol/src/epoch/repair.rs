@@ -43,6 +43,8 @@ pub(super) struct Repair {
     copied: Reports,
     aged: Reports,
     copied_at: u64,
+    /// Whether more than f streams are slow, which means that our own link is the trouble.
+    is_link_full: bool,
     /// By lane.
     pauses: BTreeMap<ValidatorId, Pause>,
 }
@@ -69,7 +71,19 @@ struct Pause {
 impl Repair {
     pub fn new(epoch: Epoch) -> Self {
         let (fetcher, transfers, missed_at, latest, copied, aged, pauses) = Default::default();
-        Self { epoch, fetcher, transfers, missed_at, latest, copied, aged, copied_at: 0, pauses }
+        let (copied_at, is_link_full) = (0, false);
+        Self {
+            epoch,
+            fetcher,
+            transfers,
+            missed_at,
+            latest,
+            copied,
+            aged,
+            copied_at,
+            is_link_full,
+            pauses,
+        }
     }
 
     pub fn on_report(&mut self, from: ValidatorId, valid: Vec<Height>) {
@@ -104,8 +118,9 @@ impl Repair {
         let reachable = peers.reachable(cx);
         let is_slow = |lane: &ValidatorId| ahead(&self.aged, *lane).len() > faults;
         let slow: ValidatorSet = (wanted & reachable).iter().filter(is_slow).collect();
-        // More than f slow streams mean that our own link is full, and copies would only fill it further.
-        let wanted = if slow.len() > faults { wanted - reachable } else { wanted };
+        self.is_link_full = slow.len() > faults;
+        // Copies would only fill it further.
+        let wanted = if self.is_link_full { wanted - reachable } else { wanted };
 
         for lane in wanted.iter() {
             let pause = self.pauses.entry(lane).or_default();
@@ -150,6 +165,10 @@ impl Repair {
                 .contains(&tip.height)
                 && !suspects.contains(lane);
             let is_far = tip.height.0 > held.next_height().0 + SMALL_GAP && Some(tip) != best;
+            // On a full link the first answer is sure to be slow, and more would only queue behind it.
+            if is_far && self.is_link_full {
+                continue;
+            }
             if (is_queued || is_far) && !cx.due(missed_at + peers.patience_ms(cx)) {
                 continue;
             }

@@ -402,7 +402,8 @@ fn liars_that_list_a_parcel_and_withhold_it_cost_one_timeout_between_them() {
     let [.., tip] = scene.chain(0);
     scene.seal();
     (0..9).for_each(|owner| scene.hear_digest(ValidatorId(owner), 2, &tip));
-    assert!(scene.pulls_within_a_timeout().len() > scene.cx.committee().faults());
+    // The nearest is asked, and then f + 1 more.
+    assert_eq!(scene.pulls_within_a_timeout().len(), 1 + scene.cx.committee().faults() + 1);
 }
 
 #[test]
@@ -413,6 +414,19 @@ fn a_large_gap_is_pulled_once_and_not_for_every_digest() {
     (1..6).for_each(|owner| scene.hear_digest(ValidatorId(owner), 50 + u32::from(owner), &tip));
     scene.run(0);
     assert_eq!(scene.pulls().len(), 1);
+}
+
+#[test]
+fn a_validator_that_is_far_behind_does_not_fetch_the_same_gap_for_every_digest() {
+    let mut scene = Scene::new(10);
+    let [.., tip] = scene.chain(0);
+    scene.cx.peers().iter().for_each(|peer| scene.hear_holding(peer, 100));
+    (0..4).for_each(|_| scene.tick(250));
+    scene.seal();
+    (1..9).for_each(|owner| scene.hear_digest(ValidatorId(owner), 50 + u32::from(owner), &tip));
+    assert_eq!(scene.pulls_within_a_timeout().len(), 1);
+    // A holder that stays silent is still replaced, by one other at a time.
+    assert_eq!(Vec::from_iter(scene.pulls_within_a_timeout().into_keys()), [ValidatorId(7)]);
 }
 
 #[test]

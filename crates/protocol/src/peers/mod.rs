@@ -241,6 +241,18 @@ mod tests {
     }
 
     #[test]
+    fn the_distance_follows_a_lasting_change_and_hardly_a_passing_queue_or_a_modest_liar() {
+        let cx = &mut Network::new().context();
+        let peers = &mut Peers::new(cx, 0);
+        exchange_heartbeats(cx, peers, &[100, 200, 0], 100);
+        assert_eq!(peers.distance_ms(), 100);
+        exchange_heartbeats(cx, peers, &[2000; 3], 1);
+        assert!(peers.distance_ms() < 350);
+        exchange_heartbeats(cx, peers, &[2000; 3], 20);
+        assert!(peers.distance_ms() > 1850);
+    }
+
+    #[test]
     fn on_slow_links_no_timeout_is_below_the_round_trip_and_a_stall_is_not_silence() {
         let cx = &mut Network::new().context();
         let peers = &mut Peers::new(cx, 0);

@@ -6,9 +6,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::RngExt;
 use tidemark_types::{ValidatorId, ValidatorSet};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use super::mesh::{EPOCH, Figures, Mesh, Record, Response, committee, ms};
+use super::mesh::{EPOCH, Figures, Mesh, Record, Response, committee, ms, round_trip};
 use crate::experience::{Experience, PROMPT};
 
 /// The submitter's preferred validator, which is one of the liars 0 to 7.
@@ -115,19 +115,22 @@ async fn a_mesh_that_is_busy_all_over_is_soon_asked_only_once_for_each_request()
 
 #[tokio::test(start_paused = true)]
 async fn retry_times_are_honoured_but_f_liars_cannot_stretch_them() {
-    let mut turn = 0;
-    let mesh = Mesh::new(move |_| {
-        turn += 1;
-        match turn {
+    let times = Arc::new(Mutex::new(Vec::new()));
+    let noted = times.clone();
+    let mesh = Mesh::new(move |visit| {
+        let mut noted = noted.lock();
+        noted.push(visit.at);
+        match noted.len() {
             9 => Response::Refusal(ms(3_000)),
             ..9 => Response::Refusal(HOUR),
             _ => Response::Receipt(ms(0)),
         }
     });
-    let start = Instant::now();
     let record = mesh.request(HOME, &newcomer(0)).await;
     assert_eq!(record.asked.len(), 10);
-    assert!((ms(3_000)..ms(5_000)).contains(&start.elapsed()), "{record:?}");
+    let times = times.lock();
+    let pause = times[9] - times[8] - round_trip(HOME, record.asked[8]);
+    assert!((ms(3_000)..ms(3_005)).contains(&pause), "{pause:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -35,7 +35,7 @@ pub fn committee() -> Committee {
     Committee::new(VALIDATORS.into()).unwrap()
 }
 
-fn round_trip(from: ValidatorId, to: ValidatorId) -> Duration {
+pub fn round_trip(from: ValidatorId, to: ValidatorId) -> Duration {
     let regions = ROUND_TRIPS.len();
     ms(ROUND_TRIPS[from.index() % regions][to.index() % regions])
 }
