@@ -24,13 +24,14 @@ pub(crate) struct Place {
 }
 
 pub(crate) struct Lanes {
+    me: ValidatorId,
     lanes: Vec<Lane>,
     /// The lanes whose chain is held up to its closing parcel.
     closed: ValidatorSet,
     /// By a fingerprint of the claim. A collision costs no more than a second packing.
     places: HashMap<u64, Place>,
-    /// By the same fingerprint, the lanes that hold each claim that is in more than one.
-    copies: HashMap<u64, ValidatorSet>,
+    /// The same for a claim's copy in each further lane. Most claims have none.
+    more_places: HashMap<u64, Vec<Place>>,
     /// Submitters of whom one submission has just turned up in another lane, with all that hold it.
     overlaps: Vec<(SubmitterId, ValidatorSet)>,
 }
@@ -47,10 +48,12 @@ impl Lanes {
     pub fn new(cx: &Context, terms: Terms) -> Self {
         let lane = |owner| Lane::new(cx.limits(), terms.barred.contains(owner));
         Self {
+            me: cx.me,
             lanes: cx.committee().members().map(lane).collect(),
             closed: ValidatorSet::EMPTY,
             places: HashMap::default(),
-            copies: HashMap::default(),
+
+            more_places: HashMap::default(),
             overlaps: Vec::new(),
         }
     }
@@ -81,7 +84,7 @@ impl Lanes {
         checked: bool,
     ) -> Result<(), Breach> {
         let record = Record::Parcel(parcel.shared());
-        self.add(cx, parcel, checked)?;
+        self.add(parcel, checked)?;
         cx.write(record);
         Ok(())
     }
@@ -92,7 +95,7 @@ impl Lanes {
         // Ancestors are missing only if the journal was pruned and the archive then damaged. The
         // validator sits such an epoch out, so whatever does not fit can be dropped.
         if matches!(self[lane].fit(&parcel), Fit::Extends | Fit::Forks) {
-            self.add(cx, parcel, lane == cx.me).expect("the journal's parcels kept the rules");
+            self.add(parcel, lane == cx.me).expect("the journal's parcels kept the rules");
             // Any of it may have been acked.
             self.accept(lane, Height(0), u64::MAX);
         }
@@ -108,21 +111,25 @@ impl Lanes {
 
     /// Whether some chain carries this claim.
     pub fn carries(&self, claim: &Claim) -> bool {
-        self.copy_of(claim).is_some()
+        self.copies_of(claim).next().is_some()
     }
 
     /// Where a copy of a genuine submission is. A copy with another signature may be a forgery, so it
-    /// counts only once it is known to be valid.
+    /// counts only once it is known to be valid. Our own is best, since its acks depend on no other owner.
     pub fn find(&self, submission: &Submission) -> Option<Place> {
-        let (place, copy) = self.copy_of(&submission.claim)?;
-        (copy == submission || self.is_valid(place)).then_some(place)
+        let serves =
+            |(place, copy): &(Place, &Submission)| *copy == submission || self.is_valid(*place);
+        // A liar's copy must not hide a certified one, or every lane would pack the submission again.
+        let is_certified = |place: &Place| place.height < self[place.lane].certified_height();
+        let places = self.copies_of(&submission.claim).filter(serves).map(|(place, _)| place);
+        places.min_by_key(|place| (place.lane != self.me, !is_certified(place)))
     }
 
     /// A parcel with the signatures in it that need a check. Replays and other copies need none.
     pub fn to_check(&self, parcel: std::sync::Arc<Parcel>) -> Unchecked {
         let is_known = |submission: &Submission| {
-            let found = self.copy_of(&submission.claim);
-            found.is_some_and(|(place, copy)| copy == submission && self.is_valid(place))
+            let mut copies = self.copies_of(&submission.claim);
+            copies.any(|(place, copy)| copy == submission && self.is_valid(place))
         };
         let unknown = (0..).zip(&parcel.submissions).filter(|(_, it)| !is_known(it));
         Unchecked { signatures: unknown.map(|(index, _)| index).collect(), parcel }
@@ -153,13 +160,17 @@ impl Lanes {
         self.places.hasher().hash_one(claim)
     }
 
-    fn copy_of(&self, claim: &Claim) -> Option<(Place, &Submission)> {
-        let place = *self.places.get(&self.fingerprint(claim))?;
-        let copy = &self[place.lane].at(place.height)?.submissions[place.index as usize];
-        (copy.claim == *claim).then_some((place, copy))
+    fn copies_of(&self, claim: &Claim) -> impl Iterator<Item = (Place, &Submission)> {
+        let fingerprint = self.fingerprint(claim);
+        let first = self.places.get(&fingerprint);
+        let more = first.and_then(|_| self.more_places.get(&fingerprint)).into_iter().flatten();
+        first.into_iter().chain(more).filter_map(move |&place| {
+            let copy = &self[place.lane].at(place.height)?.submissions[place.index as usize];
+            (copy.claim == *claim).then_some((place, copy))
+        })
     }
 
-    fn add(&mut self, cx: &Context, parcel: Authentic, checked: bool) -> Result<(), Breach> {
+    fn add(&mut self, parcel: Authentic, checked: bool) -> Result<(), Breach> {
         let ParcelHeader { lane, height, closes, .. } = *parcel.header();
         self.lanes[lane.index()].add(parcel.clone(), checked)?;
         if self[lane].previous() != parcel.hash() {
@@ -171,15 +182,14 @@ impl Lanes {
         for (index, Submission { claim, .. }) in (0..).zip(&parcel.submissions) {
             let place = Place { lane, height, index };
             let fingerprint = self.fingerprint(claim);
-            let known = self.places.entry(fingerprint).or_insert(place);
-            if known.lane != lane {
-                let lanes = self.copies.entry(fingerprint).or_insert(ValidatorSet::of(known.lane));
-                lanes.insert(lane);
-                self.overlaps.push((claim.submitter, *lanes));
-            }
-            // Acks for our own copy depend on no other lane's owner.
-            if lane == cx.me {
-                *known = place;
+            let first = *self.places.entry(fingerprint).or_insert(place);
+            if first.lane != lane {
+                let more = self.more_places.entry(fingerprint).or_default();
+                if more.iter().all(|other| other.lane != lane) {
+                    more.push(place);
+                }
+                let holders = more.iter().map(|other| other.lane).chain([first.lane]);
+                self.overlaps.push((claim.submitter, holders.collect()));
             }
         }
         Ok(())

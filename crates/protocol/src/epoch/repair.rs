@@ -61,6 +61,7 @@ struct Transfer {
 
 #[derive(Default)]
 struct Pause {
+    /// A pause ends within an epoch, however slow liars have made the peers seem.
     until: u64,
     /// How often the stream has been paused in this epoch. Each pause is twice as long as the last.
     count: u32,
@@ -127,7 +128,7 @@ impl Repair {
             if slow.contains(lane) && cx.now >= pause.until {
                 cx.mark(Mark::StreamPaused);
                 pause.count = (pause.count + 1).min(4);
-                pause.until = cx.now + (patience_ms << pause.count);
+                pause.until = cx.now + (patience_ms << pause.count).min(cx.epoch_ms());
             }
             let holders = ahead(if cx.now < pause.until { &self.latest } else { &self.aged }, lane);
             if holders.is_empty() {

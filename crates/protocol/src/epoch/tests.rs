@@ -464,6 +464,20 @@ fn a_few_digests_are_taken_unasked_from_the_favourite_and_none_from_anyone_else(
 // The desk.
 
 #[test]
+fn a_liars_copy_of_a_submission_does_not_hide_a_certified_one() {
+    let mut scene = Scene::new(4);
+    let [first, ..] = scene.chain(0);
+    let copy = scene.network.edit(&first, |parcel| parcel.signed.header.lane = LIAR);
+    let next = scene.network.parcel(Some(&first), &[claim(1, 0, 0)]);
+    let (showing, lanes) = (scene.network.showing(&next, &first), &mut scene.epochs);
+    let lanes = &mut lanes.get_mut(&Epoch(0)).unwrap().lanes;
+    for parcel in [copy, first.clone(), showing] {
+        lanes.hold(&mut scene.cx, parcel, true).unwrap();
+    }
+    assert_eq!(lanes.find(&first.submissions[0]).unwrap().lane, LANE);
+}
+
+#[test]
 fn a_digest_sent_before_the_cutoff_does_not_make_us_give_up_on_slow_acks() {
     let mut scene = Scene::new(4);
     let [parcel, ..] = scene.chain(0);
