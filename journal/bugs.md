@@ -177,3 +177,5 @@ What was wrong, how it was found, and what changed.
   ran on while the server itself put off reading, for turns or for memory. It is now too slow only if the server has read all that came.
 - **A validator that was far behind pulled the same large gap for every digest**, one patience after the first pull (comparing a
   rewritten test with the old one, never released). While its own link is full, it now pulls such a gap for one tip at a time.
+- **The gate opened in the middle of an overload** (separate machines). The API's door refused on its behalf, so a round seemed
+  to have refused nobody, and the busiest validator let 16,000 wait. The limit now stays for an epoch after any slow round.

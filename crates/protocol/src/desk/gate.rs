@@ -8,7 +8,10 @@
 //! - The gate is open until even the quickest receipt has missed the goal in two rounds running, and
 //!   the queue is not shrinking. That spares a burst, which is better queued than refused.
 //! - It then lets as many wait as are answered in the goal's time. By Little's law, that keeps the
-//!   bottleneck busy and the wait at the goal. It opens again after a round that refused nobody.
+//!   bottleneck busy and the wait at the goal. It opens again after an epoch without trouble, so
+//!   the next cutoff's rush finds it ready.
+//! - Just before a cutoff it allows almost no queue. What is still queued then misses the epoch, has
+//!   to be sent twice, and holds up the agreement.
 //! - If halving the number that wait does not shorten their wait, the wait is not a queue. The links
 //!   or disks have become slower, so the goal is raised to match.
 
@@ -17,10 +20,17 @@ use crate::context::Context;
 /// The gate always lets this many wait: one full request.
 const NARROWEST: u64 = 256;
 
+/// However quick the mesh is, this bounds the desk's memory.
+fn widest(cx: &Context) -> u64 {
+    2 * u64::from(cx.limits().lead_submissions).max(NARROWEST)
+}
+
 #[derive(Default)]
 pub(super) struct Gate {
     /// None while it is open.
     limit: Option<u64>,
+    /// Until when the limit stays, if there is no more trouble.
+    held_until: u64,
     round: Round,
     /// The mean wait in the last round.
     wait_ms: u64,
@@ -37,6 +47,17 @@ pub(super) struct Gate {
 struct Base {
     now_ms: u64,
     least_ms: u64,
+}
+
+impl Base {
+    /// A wait that is no cause for refusing, however quick the mesh can be.
+    fn prompt_ms(self, cx: &Context) -> u64 {
+        self.now_ms.max(cx.tuning.slack_ms)
+    }
+
+    fn goal_ms(self, cx: &Context) -> u64 {
+        self.prompt_ms(cx) + cx.tuning.slack_ms.max(self.now_ms / 2)
+    }
 }
 
 /// The mean number that waited in a round, and their mean wait.
@@ -62,11 +83,18 @@ struct Round {
 impl Gate {
     /// Whether there is room for one more request.
     pub fn admits(&mut self, cx: &Context, waiting: usize) -> bool {
-        // However quick the mesh is, this bounds the desk's memory.
-        let widest = 2 * u64::from(cx.limits().lead_submissions).max(NARROWEST);
-        let admits = (waiting as u64) < self.limit.unwrap_or(widest).min(widest);
+        let admits = (waiting as u64) < self.limit_now(cx).unwrap_or(widest(cx));
         self.round.refused |= !admits;
         admits
+    }
+
+    /// The limit, less the part of its queue that would not be gone by the cutoff.
+    fn limit_now(&self, cx: &Context) -> Option<u64> {
+        let (limit, base) = self.limit.zip(self.base)?;
+        let cutoff_ms = cx.genesis.cutoff_ms(cx.genesis.epoch_at(cx.unix_ms));
+        let queue_ms = (cutoff_ms.saturating_sub(cx.unix_ms) + cx.tuning.grace_ms) / 2;
+        let goal_ms = base.goal_ms(cx);
+        Some((limit * goal_ms.min(base.prompt_ms(cx) + queue_ms) / goal_ms).max(NARROWEST))
     }
 
     /// How long receipts have lately taken.
@@ -109,27 +137,40 @@ impl Gate {
         let mut base = self.base.unwrap_or(Base { now_ms: quickest_ms, least_ms: quickest_ms });
         base.now_ms = base.now_ms.min(load.wait_ms);
         base.least_ms = base.least_ms.min(base.now_ms);
-        if refused {
+        if refused && load.wait_ms > base.now_ms * 5 / 4 {
             // A base that was raised in error would otherwise last as long as the overload.
-            base.now_ms -= (base.now_ms - base.least_ms) / 16;
+            base.now_ms -= (base.now_ms - base.least_ms) / 4;
         }
-        let goal_ms = base.now_ms.max(slack_ms) + slack_ms.max(base.now_ms / 2);
+        let goal_ms = base.goal_ms(cx);
 
         let is_slow = quickest_ms > goal_ms;
         let earlier = std::mem::replace(&mut self.slow_queue, is_slow.then_some(waiting));
         let is_standing = is_slow && earlier.is_some_and(|it| refused || waiting > it * 15 / 16);
-        let sheds = if self.limit.is_some() { refused } else { is_standing };
-        let mut limit = load.waiting * goal_ms / load.wait_ms;
-        // Forgeries take up room too, and get no receipts. They must not keep a quick gate shut.
-        if load.wait_ms < goal_ms / 2 {
-            limit = limit.max(2 * self.limit.unwrap_or(0)).min(u32::MAX.into());
+        if let Some(limit) = self.limit.or(is_standing.then_some(NARROWEST)) {
+            let fitting = load.waiting * goal_ms / load.wait_ms;
+            let limit = if load.wait_ms <= goal_ms {
+                // Only a queue shows how much the bottleneck carries, so nothing else lowers the limit.
+                self.before_cuts = None;
+                let is_needless = load.wait_ms < base.now_ms + cx.tuning.grace_ms / 2;
+                match (refused, is_needless) {
+                    (true, true) => 2 * limit,
+                    (true, false) => limit.max(fitting),
+                    (false, _) => limit,
+                }
+            } else if let Some(before) = self.cut_in_vain(load)
+                && backlog_ms < slack_ms / 2
+            {
+                base.now_ms = load.wait_ms;
+                2 * before.waiting
+            } else {
+                fitting
+            };
+            if refused || load.wait_ms > goal_ms {
+                self.held_until = cx.now + cx.epoch_ms() * 9 / 8;
+            }
+            self.limit = (cx.now < self.held_until).then_some(limit.clamp(NARROWEST, widest(cx)));
         }
-        if !sheds || load.wait_ms <= goal_ms {
-            self.before_cuts = None;
-        } else if let Some(before) = self.cut_in_vain(load).filter(|_| backlog_ms < slack_ms / 2) {
-            (base.now_ms, limit) = (load.wait_ms, 2 * before.waiting);
-        }
-        (self.base, self.limit) = (Some(base), sheds.then_some(limit.max(NARROWEST)));
+        self.base = Some(base);
     }
 
     /// The load before the cuts, if they have halved the number that wait and not shortened the wait.
@@ -169,7 +210,9 @@ mod tests {
             let mut cx = Network::new().context();
             let limits = Limits::for_submitters(40_000);
             cx.genesis =
-                Genesis::new(Charter { limits, ..cx.genesis.charter().clone() }).unwrap().into();
+                Genesis::new(Charter { limits, epoch_ms: 12_000, ..cx.genesis.charter().clone() })
+                    .unwrap()
+                    .into();
             let (gate, parcels) = Default::default();
             Self { cx, gate, distance_ms, per_second, parcels, free_at: 0 }
         }
@@ -180,6 +223,7 @@ mod tests {
             let (mut taken, mut longest) = (0, 0);
             for _ in 0..seconds * 25 {
                 cx.now += 40;
+                cx.unix_ms += 40;
                 while let Some((packed, _, size)) = parcels.pop_front_if(|it| it.1 <= cx.now) {
                     (0..size).for_each(|_| gate.on_receipt(cx, cx.now - packed, true));
                     longest = longest.max(cx.now - packed);
@@ -242,6 +286,37 @@ mod tests {
         };
         assert_eq!([40, 900, 900].map(&mut round), [true, true, false]);
         assert_eq!([40; 4].map(&mut round).last(), Some(&true));
+    }
+
+    #[test]
+    fn a_lull_in_an_overload_does_not_open_the_gate() {
+        let mut model = Model::new(200, 4000);
+        model.offer(20_000, 15);
+        model.offer(500, 3);
+        let (_, longest_ms) = model.offer(20_000, 5);
+        assert!(longest_ms < 1000, "{longest_ms} ms");
+    }
+
+    #[test]
+    fn in_an_overload_little_is_left_queueing_at_the_cutoff() {
+        let mut model = Model::new(200, 4000);
+        model.offer(500, 2);
+        model.offer(20_000, 30);
+        let Model { cx, gate, .. } = &mut model;
+        let cutoff_ms = cx.genesis.cutoff_ms(cx.genesis.epoch_at(cx.unix_ms));
+        // 800 are on their way at any time, and the rest are queueing.
+        cx.unix_ms = cutoff_ms - 1000;
+        assert!(gate.admits(cx, 1300));
+        cx.unix_ms = cutoff_ms - 1;
+        assert!(gate.admits(cx, 800) && !gate.admits(cx, 1300));
+    }
+
+    #[test]
+    fn the_gate_opens_again_once_an_epoch_has_passed_without_trouble() {
+        let mut model = Model::new(200, 6000);
+        model.offer(30_000, 15);
+        model.offer(1000, 16);
+        assert_eq!(model.offer(20_000, 1).0, 20_000);
     }
 
     #[test]
