@@ -179,3 +179,5 @@ What was wrong, how it was found, and what changed.
   rewritten test with the old one, never released). While its own link is full, it now pulls such a gap for one tip at a time.
 - **The gate opened in the middle of an overload** (separate machines). The API's door refused on its behalf, so a round seemed
   to have refused nobody, and the busiest validator let 16,000 wait. The limit now stays for an epoch after any slow round.
+- **That held limit then refused the retries that follow an overload** (the checker's `overload_ends_with_the_load`). It had been
+  measured while the flood took the processor. It now doubles with each calm round.

@@ -8,10 +8,10 @@
 //! - The gate is open until even the quickest receipt has missed the goal in two rounds running, and
 //!   the queue is not shrinking. That spares a burst, which is better queued than refused.
 //! - It then lets as many wait as are answered in the goal's time. By Little's law, that keeps the
-//!   bottleneck busy and the wait at the goal. It opens again after an epoch without trouble, so
-//!   the next cutoff's rush finds it ready.
-//! - Just before a cutoff it allows almost no queue. What is still queued then misses the epoch, has
-//!   to be sent twice, and holds up the agreement.
+//!   bottleneck busy and the wait at the goal. Each calm round doubles that number, and an epoch
+//!   without trouble opens the gate.
+//! - Until then, it allows almost no queue just before a cutoff, however calm things have been. What
+//!   is still queued then misses the epoch, has to be sent twice, and holds up the agreement.
 //! - If halving the number that wait does not shorten their wait, the wait is not a queue. The links
 //!   or disks have become slower, so the goal is raised to match.
 
@@ -31,6 +31,8 @@ pub(super) struct Gate {
     limit: Option<u64>,
     /// Until when the limit stays, if there is no more trouble.
     held_until: u64,
+    /// Since the last slow round, how many have refused nobody.
+    calm_rounds: u32,
     round: Round,
     /// The mean wait in the last round.
     wait_ms: u64,
@@ -88,13 +90,15 @@ impl Gate {
         admits
     }
 
-    /// The limit, less the part of its queue that would not be gone by the cutoff.
+    /// The limit, widened for the calm, or less the part of its queue that would outlast the epoch.
     fn limit_now(&self, cx: &Context) -> Option<u64> {
         let (limit, base) = self.limit.zip(self.base)?;
         let cutoff_ms = cx.genesis.cutoff_ms(cx.genesis.epoch_at(cx.unix_ms));
         let queue_ms = (cutoff_ms.saturating_sub(cx.unix_ms) + cx.tuning.grace_ms) / 2;
-        let goal_ms = base.goal_ms(cx);
-        Some((limit * goal_ms.min(base.prompt_ms(cx) + queue_ms) / goal_ms).max(NARROWEST))
+        let (wait_ms, goal_ms) = (base.prompt_ms(cx) + queue_ms, base.goal_ms(cx));
+        let widened = limit.saturating_mul(2_u64.saturating_pow(self.calm_rounds));
+        let limit = if wait_ms < goal_ms { limit * wait_ms / goal_ms } else { widened };
+        Some(limit.clamp(NARROWEST, widest(cx)))
     }
 
     /// How long receipts have lately taken.
@@ -165,6 +169,8 @@ impl Gate {
             } else {
                 fitting
             };
+            self.calm_rounds =
+                if load.wait_ms > goal_ms { 0 } else { self.calm_rounds + u32::from(!refused) };
             if refused || load.wait_ms > goal_ms {
                 self.held_until = cx.now + cx.epoch_ms() * 9 / 8;
             }
@@ -289,12 +295,22 @@ mod tests {
     }
 
     #[test]
-    fn a_lull_in_an_overload_does_not_open_the_gate() {
+    fn slow_rounds_keep_the_gate_shut_though_it_is_the_door_that_refuses() {
         let mut model = Model::new(200, 4000);
         model.offer(20_000, 15);
-        model.offer(500, 3);
-        let (_, longest_ms) = model.offer(20_000, 5);
-        assert!(longest_ms < 1000, "{longest_ms} ms");
+        model.per_second = 500;
+        model.offer(1000, 10);
+        model.offer(0, 2);
+        assert!(model.gate.limit.is_some() && !model.gate.admits(&model.cx, 5000));
+    }
+
+    #[test]
+    fn a_wave_of_retries_soon_after_an_overload_is_queued_and_not_refused() {
+        let mut model = Model::new(200, 1000);
+        model.offer(500, 2);
+        model.offer(5000, 23);
+        model.offer(100, 3);
+        assert_eq!(model.offer(1500, 1).0, 1500);
     }
 
     #[test]
