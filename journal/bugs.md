@@ -181,3 +181,5 @@ What was wrong, how it was found, and what changed.
   to have refused nobody, and the busiest validator let 16,000 wait. The limit now stays for an epoch after any slow round.
 - **That held limit then refused the retries that follow an overload** (the checker's `overload_ends_with_the_load`). It had been
   measured while the flood took the processor. It now doubles with each calm round.
+- **A liar's copy of a submission could hide a certified one** (a hostile review, by reading). Only the first copy was remembered, so
+  liars without any submitter's key could have every honest lane pack the same replays at the cutoff. Each lane's copy is now remembered.

@@ -39,8 +39,16 @@ A penalty for any lane that we had to pull would have been simpler. But at 2% lo
 lane's last parcels, and after a few epochs more than f would have been holding it back. So the penalty needs more than f
 validators to have lacked the same parcels.
 
+We also tried letting every lane have up to three times its share while more than f lanes have long tails, since liars alone cannot
+fake a rush. We have no clean measurement of a gain, so it was not kept.
+
 ## What is left
 
 - A lane that carried nothing and is suddenly given thousands waits for a round of heartbeats before they are acked. In the last sixth
   of an epoch it gets only a few hundred acked for each round trip, and the rest are late.
+- The shares also hold back an honest rush. Under the `cutoff` workload only 55 to 59% of the last moment's submissions were on time,
+  on busy machines.
+- A liar that forks its lane escapes the rule for tails. It is barred for it, so it can do that only rarely.
+- The median under `worst` has little room. Each liar gets one turn as a silent favourite, and those turns fall in the first 25 epochs.
+  Merely sealing a digest after a step's sending, and not before, moved that run's median from 1,163 ms to 1,289.
 - Liars that have their lanes certified at a high rate, all through an epoch, are load that nothing tells from honest load.
