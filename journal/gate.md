@@ -32,3 +32,10 @@ wait over 1 s. The floor is now one request, 256 submissions.
   goes straight back to what it was before the cuts.
 - On separate machines, with 2.9 s more on every link, only 7% were receipted in the second slow epoch, and all from the sixth. That is the
   price of finding out by trying.
+
+## Retries after an overload
+
+Clients' pauses double, so their retries are still coming back 5 to 8 s after an overload has ended. On a machine with little to spare they
+make a short queue, which the gate can take for a new overload. The independent checker saw that in three runs before the limit widened with
+calm, and in none of four since. We also tried never shutting the gate on a queue of under 1,536. It failed the checker in both of its runs,
+on busy machines, once with lags of 7 s: the bottleneck is shared, so every validator's short queue adds up to a long one.

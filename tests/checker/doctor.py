@@ -1,5 +1,6 @@
 """Shows that each check can fail: after a check passes, it must object to doctored copies of the record."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from copy import deepcopy
 from dataclasses import replace
@@ -193,7 +194,9 @@ def duplicates(facts: Facts) -> Doctored:
 def forgeries(facts: Facts) -> Doctored:
     page, place = entry(facts, "counted")
     yield "an entry that nobody sent", edit(facts, page, f"entries.{place}.claim.hash", other)
-    sent = first(facts.receipts).exchange
+    # A claim that was also sent elsewhere would still be genuine.
+    sendings = Counter(answer.claim for answer in facts.answers)
+    sent = first(answer for answer in facts.receipts if sendings[answer.claim] == 1).exchange
     yield "a receipt for a forgery", swap(facts, sent, subject=sent.subject | {"manner": "forged"})
 
 
