@@ -23,6 +23,35 @@ The hard part is to know the wait when nothing queues. We considered three ways:
 In the model, five times too much is shed at capacities of 1,000, 4,000 and 40,000 a second, with over 90% of the capacity used and no
 wait over 1 s. The floor is now one request, 256 submissions.
 
+## On separate machines
+
+[performance.md](../docs/performance.md#on-the-real-internet) describes the machines, and has the final figures. These are single runs of 5 to 8 epochs.
+
+The gate first opened after any round that refused nobody. That failed in two ways. The API's door refuses on the gate's behalf, so in the
+middle of an overload the gate saw no refusal, opened, and let 16,000 wait. And on a narrow link it was open again for each cutoff's rush.
+What was still queued at the cutoff missed its quorum, was sent a second time, and kept the agreement waiting.
+
+| option | links of 50 Mbit/s: worst lag, receipt p99 | overload: worst lag once it has begun | commit |
+|---|---|---|---|
+| open after a round with no refusal | 1,089, 1,118 | 7,300 at 1.2 times | `0331f48` |
+| keep the limit for an epoch | 1,105, 1,096 | 7,346 at 1.5 times | not kept |
+| that, with almost no queue just before the cutoff | 806, 631 | 3,456 at 3 times | `998e38b` |
+| that, with the limit doubling in each calm round (kept; 15 epochs) | 760, 598 | 4,421 at 1.5 times, 7,120 at 3 times | `1886f72` |
+
+Keeping the limit was not enough by itself: even a queue that meets the goal is too long at the cutoff. The third option failed the checker's
+`overload_ends_with_the_load` on a busy machine, by refusing the retries that came seconds after a flood. On an idle machine both it and the
+fourth passed, so only a unit test shows that the fourth cures that. It may cost some lag under overload; our runs are too few to say.
+
+**Whose fault is the collapse at the start of an overload?** Mostly the client library's, which spends about 13 tries for each submitter before it
+believes that all are busy: 8 free ones and 5 from its budget. At three times the capacity, on-time receipts fell to 22% of it, and rose to over
+100% once the budgets were spent, with nothing else changed. At 1.5 times the same dip came while the load ran on time, so it is not the load's. The
+validators' part is that a refusal is not free: at 6,000 a second it took 0.15 of a core, and as much again in the tunnel. They also let in about
+two seconds of the flood before the gate shuts, which costs that cutoff 4 to 8 s of lag. Two cures are untried. A `busy` that f + 1 have given
+could buy no retries. Or a `busy` could carry signed proof that f + 1 are busy, so that one try would do.
+
+On one-core machines the tunnel's cost for each refused packet starved the validator, and on-time receipts fell to a third at 1.5 times. And an
+anchor log that shared a machine with the clients added up to 7 s of lag. Both were faults of our set-up, and the final runs avoid them.
+
 ## Wrong guesses
 
 - A round first lasted as long as the last wait. At the start of an overload the wait grows, so the rounds grew too, and the gate let in

@@ -70,7 +70,7 @@ The same machines, with `quarry` and the transport that we kept.
   validators 3.3 in place of 2.6. The cost is in packets, not bytes: about 60 a second to each peer, each of which wakes the thread
   and passes through three tasks. No function but the kernel's switching takes over 2.2% of the thread.
 - **50 Mbit/s is too little for the busiest validator** whatever the transport. It sends 57 to 66 Mbit/s on average, receipts included,
-  and more at a cutoff. Only sending its lane through others would cure that.
+  and more at a cutoff. So its [gate](gate.md) now turns the rush away to other validators.
 - **`burst` at 2% loss has a receipt p99 of 2.5 s**, though lag and deliveries are normal. We suspect the clients' own TCP
   connections, which share the loss, and did not measure it.
 - **Strangers share the peers' UDP port.** 2,000 whole handshakes a second from a stranger cost honest clients nothing that we could
