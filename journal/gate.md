@@ -64,7 +64,15 @@ anchor log that shared a machine with the clients added up to 7 s of lag. Both w
 
 ## Retries after an overload
 
-Clients' pauses double, so their retries are still coming back 5 to 8 s after an overload has ended. On a machine with little to spare they
-make a short queue, which the gate can take for a new overload. The independent checker saw that in three runs before the limit widened with
-calm, and in none of four since. We also tried never shutting the gate on a queue of under 1,536. It failed the checker in both of its runs,
-on busy machines, once with lags of 7 s: the bottleneck is shared, so every validator's short queue adds up to a long one.
+**This is not cured.** On a machine with little to spare, refusals stop a second after an overload and come back from about 4 to 8 s.
+The independent checker's `overload_ends_with_the_load` allows 6 s. It failed in every run on one machine, and passed in four runs of
+a release build on others. The load's log shows some 10,000 old submissions ending in that window, so we take it for a wave of retries.
+
+| tried | the checker |
+|---|---|
+| widen the limit with each calm round (kept) | 14 late refusals, in one run |
+| never shut the gate on a queue of under 1,536 | 1 and 9, on a busy machine, and once lags of 7 s: the bottleneck is shared, so short queues add up |
+| a client that believes the mesh busy does not double its pause | 6 and 9, at the same times, so the pauses are not what times the wave |
+
+Not yet looked at: which reason the late refusals carry, whether clients wait out a long `retry_after_ms` from the overload's last
+moments, and whether lanes have lost their shares of the tail by then.
