@@ -23,10 +23,11 @@ from collections import deque
 from contextlib import ExitStack
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Any
 
 ONE_WAY_SECONDS, JITTER_SECONDS, LOSS = 0.1, 0.005, 0.02
 VALIDATORS, EPOCHS, EPOCH_MS = 4, 8, 6000
-# 2,500 submissions a second. The busiest lane then needs twice what one TCP connection carries here.
+# 2,500 submissions a second. The busiest lane needs twice what one TCP connection carries here.
 WORKLOAD = ["--workload", "quarry", "--scale", "0.125"]
 # What is sent to FAR comes back from it, to the same port of NEAR.
 NEAR, FAR = "192.0.2.1", "192.0.2.2"
@@ -63,7 +64,7 @@ def open_card() -> int:
 
 
 def reflect(card: int) -> None:
-    """Sends each packet back late, or loses it. Swapping its addresses leaves its checksums right."""
+    """Sends each packet back late, or loses it. Swapping its addresses keeps its checksums."""
     under_way: deque[tuple[float, bytes]] = deque()
     chance = random.Random(1)
     while True:
@@ -77,7 +78,7 @@ def reflect(card: int) -> None:
             os.write(card, under_way.popleft()[1])
 
 
-def measure(program: str) -> dict:
+def measure(program: str) -> Any:
     """Runs the mesh under load in the current folder, and gives the audit's report."""
 
     def run(*words: str) -> str:

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Lints, type-checks and tests the Python package, in a virtual environment that it makes itself.
+# Installs the Python package and tests it. Arguments go to pytest.
 # TIDEMARK names the program that runs the tests' mesh; by default it is built with cargo.
 set -euo pipefail
 cd "$(dirname "$0")"
@@ -9,9 +9,6 @@ if [ -z "${TIDEMARK:-}" ]; then
     export TIDEMARK="${CARGO_TARGET_DIR:-$PWD/../../target}/debug/tidemark"
 fi
 
-[ -x .venv/bin/pip ] || python3 -m venv .venv
-.venv/bin/pip install --quiet --disable-pip-version-check --editable '.[test]'
-.venv/bin/ruff format --check
-.venv/bin/ruff check
-.venv/bin/mypy
-.venv/bin/pytest --quiet "$@"
+tools=$(../../tests/tools)
+"$tools/pip" install --quiet --disable-pip-version-check --editable .
+"$tools/pytest" --quiet "$@"

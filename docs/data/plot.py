@@ -22,11 +22,15 @@ def text(x: float, y: float, words: object, anchor: str = "start", colour: str =
     return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}" fill="{colour}">{words}</text>'
 
 
-def draw(name: str, title: str, across: str, xs: range, ys: range, lines: dict[str, Points]) -> None:
+def draw(
+    name: str, title: str, across: str, xs: range, ys: range, lines: dict[str, Points]
+) -> None:
     """Writes one plot. `xs` and `ys` are the ticks, from zero."""
 
     def place(x: float, y: float) -> tuple[int, int]:
-        return round(LEFT + (RIGHT - LEFT) * x / xs[-1]), round(BOTTOM - (BOTTOM - TOP) * y / ys[-1])
+        return round(LEFT + (RIGHT - LEFT) * x / xs[-1]), round(
+            BOTTOM - (BOTTOM - TOP) * y / ys[-1]
+        )
 
     svg = [
         '<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 800 335" font-family="sans-serif" '
@@ -54,7 +58,12 @@ def lags(*key: str) -> Points:
 
 
 def against_load(column: str) -> Points:
-    sweep = [("quarry", "622f395"), ("rate30", "69d9aee"), ("tenfold", "622f395"), ("rate125", "69d9aee")]
+    sweep = [
+        ("quarry", "622f395"),
+        ("rate30", "69d9aee"),
+        ("tenfold", "622f395"),
+        ("rate125", "69d9aee"),
+    ]
     rows = [find(run, "separate", commit) for run, commit in sweep]
     return [(int(r["sent"]) / int(r["epochs"]) / EPOCH_S / 1000, float(r[column])) for r in rows]
 

@@ -5,8 +5,10 @@ import os
 import re
 import subprocess
 import time
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pytest
 import requests
@@ -20,7 +22,7 @@ class Devnet:
     #: The process of the last validator, which a test may stop.
     last_process: int
 
-    def get(self, path: str):
+    def get(self, path: str) -> Any:
         """A reply from the first validator."""
         response = requests.get(self.validators[0] + path, timeout=30)
         response.raise_for_status()
@@ -28,10 +30,11 @@ class Devnet:
 
     def busy_epoch(self) -> int:
         """A final epoch whose batch has results."""
-        return wait_for(lambda: [e for e in self.get("/v1/status")["recent"] if e["results"]])[-1]["epoch"]
+        busy = wait_for(lambda: [e for e in self.get("/v1/status")["recent"] if e["results"]])
+        return int(busy[-1]["epoch"])
 
 
-def wait_for(condition, seconds=120):
+def wait_for(condition: Callable[[], Any], seconds: float = 120) -> Any:
     deadline = time.monotonic() + seconds
     while not (value := condition()):
         assert time.monotonic() < deadline, "waited in vain"
@@ -40,14 +43,15 @@ def wait_for(condition, seconds=120):
 
 
 @pytest.fixture(scope="module")
-def devnet(tmp_path_factory):
+def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
     scratch = tmp_path_factory.mktemp("mesh")
     folder, output = scratch / "devnet", scratch / "output"
     options = "--validators 4 --epoch-ms 2000 --load 0.05 --epochs 300".split()
+    command = [os.environ["TIDEMARK"], "devnet", "--dir", str(folder), *options]
     with output.open("w") as log:
-        process = subprocess.Popen([os.environ["TIDEMARK"], "devnet", "--dir", folder, *options], stdout=log)
+        process = subprocess.Popen(command, stdout=log)
 
-    def started():
+    def started() -> re.Match[str] | None:
         assert process.poll() is None, output.read_text()
         return re.search(r"kill -9 (\d+)", output.read_text())
 

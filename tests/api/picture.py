@@ -10,7 +10,9 @@ url, file = sys.argv[1:3]
 width = int(sys.argv[3]) if len(sys.argv) > 3 else 1280
 
 with sync_playwright() as playwright:
-    browser = playwright.chromium.launch(executable_path=os.environ.get("CHROMIUM") or shutil.which("chromium"))
+    browser = playwright.chromium.launch(
+        executable_path=os.environ.get("CHROMIUM") or shutil.which("chromium")
+    )
     page = browser.new_page(viewport={"width": width, "height": 800}, device_scale_factor=1.5)
     page.goto(url)
     expect(page.locator("#results code").first).to_be_visible()

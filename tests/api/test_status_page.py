@@ -3,42 +3,50 @@
 import os
 import re
 import signal
+from collections.abc import Iterator
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import Browser, Locator, Page, expect, sync_playwright
+
+from conftest import Devnet
 
 expect.set_options(timeout=60_000)
 
 
 @pytest.fixture(scope="module")
-def browser():
+def browser() -> Iterator[Browser]:
     with sync_playwright() as playwright:
         yield playwright.chromium.launch(executable_path=os.environ["CHROMIUM"])
 
 
 @pytest.fixture
-def page(browser, devnet):
-    """The first validator's page. A test fails if the script throws, or anything is asked of another host."""
-    page, url, faults = browser.new_page(), devnet.validators[0], []
-    page.on("pageerror", lambda error: faults.append(error))
-    page.on("request", lambda request: request.url.startswith(url) or faults.append(request.url))
-    page.on("console", lambda line: "Content Security Policy" in line.text and faults.append(line.text))
+def page(browser: Browser, devnet: Devnet) -> Iterator[Page]:
+    """The first validator's page. A test fails if the script throws, or calls another host."""
+    page, url = browser.new_page(), devnet.validators[0]
+    errors: list[object] = []
+    requested: list[str] = []
+    logged: list[str] = []
+    page.on("pageerror", lambda error: errors.append(error))
+    page.on("request", lambda request: requested.append(request.url))
+    page.on("console", lambda line: logged.append(line.text))
     page.goto(url)
     expect(page.locator("#state")).to_have_text("ready")
     yield page
     page.unroute_all(behavior="ignoreErrors")
     page.close()
-    assert not faults
+    assert not errors
+    assert not [other for other in requested if not other.startswith(url)]
+    assert not [line for line in logged if "Content Security Policy" in line]
 
 
-def look_up(page, **fields):
+def look_up(page: Page, **fields: object) -> Locator:
     for name in ["project", "epoch", "submitter", "hash"]:
         page.fill(f"input[name={name}]", str(fields.get(name, "")))
     page.get_by_role("button", name="Look up").click()
     return page.locator("#answer")
 
 
-def test_new_epochs_appear_with_their_lag_plotted(page, devnet):
+def test_new_epochs_appear_with_their_lag_plotted(page: Page, devnet: Devnet) -> None:
     epoch = devnet.get("/v1/status")["next"]
     bar = page.get_by_role("button", name=f"Epoch {epoch}: ")
     expect(bar).to_be_visible()
@@ -46,7 +54,7 @@ def test_new_epochs_appear_with_their_lag_plotted(page, devnet):
     expect(bar).to_have_attribute("title", re.compile(rf": {lag} ms$" if lag < 1000 else r"\d s$"))
 
 
-def test_choosing_an_epoch_shows_its_results_page_by_page(page, devnet):
+def test_choosing_an_epoch_shows_its_results_page_by_page(page: Page, devnet: Devnet) -> None:
     epoch = devnet.busy_epoch()
     results = devnet.get(f"/v1/batches/{epoch}")["results"]
     page.get_by_role("button", name=f"Epoch {epoch}: ").click()
@@ -60,11 +68,15 @@ def test_choosing_an_epoch_shows_its_results_page_by_page(page, devnet):
     expect(page.locator("#results code")).to_have_count(0)
 
 
-def test_a_project_and_a_submission_can_be_looked_up(page, devnet):
+def test_a_project_and_a_submission_can_be_looked_up(page: Page, devnet: Devnet) -> None:
     epoch = devnet.busy_epoch()
     result = next(r for r in devnet.get(f"/v1/batches/{epoch}")["results"] if r["hash"])
     entries = devnet.get(f"/v1/batches/{epoch}/entries")["entries"]
-    claim = next(e["claim"] for e in entries if e["listing"] == "counted" and e["claim"]["hash"] == result["hash"])
+    claim = next(
+        e["claim"]
+        for e in entries
+        if e["listing"] == "counted" and e["claim"]["hash"] == result["hash"]
+    )
 
     expect(look_up(page, project=result["project"], epoch=epoch)).to_contain_text(result["hash"])
     expect(look_up(page, **claim).locator(".pill")).to_have_text("backed")
@@ -74,32 +86,40 @@ def test_a_project_and_a_submission_can_be_looked_up(page, devnet):
 
 
 @pytest.mark.parametrize("width", [320, 390, 768, 1280])
-def test_nothing_spills_sideways(page, width):
+def test_nothing_spills_sideways(page: Page, width: int) -> None:
     page.set_viewport_size({"width": width, "height": 800})
     expect(page.locator("#results code").first).to_be_visible()
-    spills = "boxes => boxes.filter(box => box.scrollWidth > box.clientWidth).map(box => box.innerText)"
+    spills = "all => all.filter(box => box.scrollWidth > box.clientWidth).map(box => box.innerText)"
     assert page.locator("html, section").evaluate_all(spills) == []
 
 
-def test_evidence_names_the_validator_and_a_name_is_never_markup(page, devnet):
+def test_evidence_names_the_validator_and_a_name_is_never_markup(
+    page: Page, devnet: Devnet
+) -> None:
     """This mesh has no liar, so its answers are altered on their way to the page."""
     status, name = devnet.get("/v1/status"), "<b>mallory</b>"
     status["peers"][0]["name"] = name
     fork = {"header": {"lane": status["peers"][0]["validator"], "epoch": 3, "height": 5}}
     page.route("**/v1/status", lambda route: route.fulfill(json=status))
-    page.route("**/v1/evidence", lambda route: route.fulfill(json=[{"first": fork, "second": fork}]))
-    expect(page.locator("#evidence")).to_contain_text(f"{name} signed two parcels at height 5 of epoch 3")
+    page.route(
+        "**/v1/evidence", lambda route: route.fulfill(json=[{"first": fork, "second": fork}])
+    )
+    expect(page.locator("#evidence")).to_contain_text(
+        f"{name} signed two parcels at height 5 of epoch 3"
+    )
     expect(page.locator("b")).to_have_count(0)
 
 
-def test_the_page_says_when_its_validator_stops_answering_and_when_it_is_back(page):
+def test_the_page_says_when_its_validator_stops_answering_and_when_it_is_back(page: Page) -> None:
     page.context.set_offline(True)
     expect(page.get_by_role("alert")).to_contain_text("not answering")
     page.context.set_offline(False)
     expect(page.locator("#state")).to_have_text("ready")
 
 
-def test_a_paused_peer_shows_as_unreachable_and_its_digests_as_missed(page, devnet):
+def test_a_paused_peer_shows_as_unreachable_and_its_digests_as_missed(
+    page: Page, devnet: Devnet
+) -> None:
     name = devnet.get("/v1/genesis")["validators"][-1]["name"]
     row = page.locator("#validators li", has_text=name)
     os.kill(devnet.last_process, signal.SIGSTOP)

@@ -401,7 +401,10 @@ def unshed(facts: Facts) -> Doctored:
     page = first(facts.replies("metrics")).body
     unmoved = [e._replace(body=page) if e.route == "metrics" else e for e in facts.record.exchanges]
     yield "no refusals", replace(facts.record, exchanges=unmoved)
-    yield "no count from before", keep(facts, lambda e: e.route != "metrics" or e.asked > phase.done)
+    yield (
+        "no count from before",
+        keep(facts, lambda e: e.route != "metrics" or e.asked > phase.done),
+    )
     served = {id(a.exchange) for a in facts.receipts if phase.done < a.exchange.asked < end}
     yield "nobody served", keep(facts, lambda exchange: id(exchange) not in served)
     sent = first(a.exchange for a in facts.answers if a.exchange.asked > phase.done)

@@ -29,7 +29,8 @@ class End:
         self.neighbour = neighbour
         self.cut = False
         self.delay = 0.0
-        self.in_flight: deque[Run] = deque()  # the oldest always lands first, whatever the delay does
+        # The oldest always lands first, whatever the delay does.
+        self.in_flight: deque[Run] = deque()
         self.socket = self.open()
 
     def open(self) -> socket.socket:

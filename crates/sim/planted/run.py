@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tomllib
 from pathlib import Path
+from typing import Any
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[2]
@@ -26,7 +27,7 @@ SUITES = [
 ]
 
 
-def copy_sources(scratch):
+def copy_sources(scratch: Path) -> None:
     """Leaves unchanged files alone, so that cargo rebuilds only what it must."""
     listing = subprocess.check_output(["git", "ls-files", "-z"], cwd=ROOT, text=True)
     for name in filter(None, listing.split("\0")):
@@ -36,20 +37,20 @@ def copy_sources(scratch):
             shutil.copyfile(source, copy)
 
 
-def planted(bug):
-    """The bug's files with the bug in them. White space is ignored, so formatting does not matter."""
-    texts = {}
+def planted(bug: dict[str, Any]) -> dict[str, str]:
+    """The bug's files with the bug in them, however they are formatted."""
+    texts: dict[str, str] = {}
     for edit in [bug, *bug.get("also", [])]:
         file = edit["file"]
         pattern = r"\s*".join(map(re.escape, edit["right"].split()))
         text = texts.get(file) or (ROOT / file).read_text()
-        texts[file], count = re.subn(pattern, lambda _: edit["wrong"], text)
+        texts[file], count = re.subn(pattern, edit["wrong"].replace("\\", r"\\"), text)
         if count != 1:
             sys.exit(f"{bug['name']}: `{edit['right']}` is in {file} {count} times, not once")
     return texts
 
 
-def catcher(scratch, bug):
+def catcher(scratch: Path, bug: dict[str, Any]) -> str | None:
     """What failed first, or None."""
     aimed = [[*SIMULATOR, bug["test"]]] if "test" in bug else []
     for suite in aimed + SUITES:
@@ -65,16 +66,18 @@ def catcher(scratch, bug):
     return None
 
 
-def write_all(folder, texts):
+def write_all(folder: Path, texts: dict[str, str]) -> None:
     for file, text in texts.items():
         (folder / file).write_text(text)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="plant only the bugs whose names contain these")
     parser.add_argument("--scratch", type=Path, default=ROOT / "target/planted")
-    parser.add_argument("--check", action="store_true", help="only see that every bug still applies")
+    parser.add_argument(
+        "--check", action="store_true", help="only see that every bug still applies"
+    )
     args = parser.parse_args()
 
     bugs = tomllib.loads((HERE / "bugs.toml").read_text())["bug"]
@@ -85,7 +88,7 @@ def main():
     copy_sources(args.scratch)
     print("| planted bug | caught by |\n|---|---|")
     missed = 0
-    for bug, files in zip(bugs, texts):
+    for bug, files in zip(bugs, texts, strict=True):
         sound = {file: (args.scratch / file).read_text() for file in files}
         write_all(args.scratch, files)
         caught = catcher(args.scratch, bug)
