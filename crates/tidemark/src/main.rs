@@ -19,10 +19,13 @@ use clap::Parser;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// Turns each epoch's signed submissions into one anchored batch. To see it work: tidemark devnet
+/// Tidemark collects signed hashes from many submitters, and publishes for each project the hash
+/// that a majority of them agree on.
 #[derive(Parser)]
 #[command(name = "tidemark", version)]
+#[cfg_attr(feature = "lab", command(after_help = "To see it work, run: tidemark devnet"))]
 enum Command {
+    #[cfg(feature = "lab")]
     Devnet(tidemark_lab::devnet::Args),
 
     Submit(submit::Submit),
@@ -39,9 +42,13 @@ enum Command {
     Anchor(serve::Anchor),
     Rescue(serve::Rescue),
 
+    #[cfg(feature = "lab")]
     Bench(tidemark_lab::bench::Args),
+    #[cfg(feature = "lab")]
     Layout(tidemark_lab::layout::Args),
+    #[cfg(feature = "lab")]
     Load(tidemark_lab::load::Args),
+    #[cfg(feature = "lab")]
     Audit(tidemark_lab::audit::Args),
 }
 
@@ -49,6 +56,7 @@ impl Command {
     fn run(self) -> anyhow::Result<ExitCode> {
         let success = |()| ExitCode::SUCCESS;
         match self {
+            #[cfg(feature = "lab")]
             Self::Devnet(args) => args.run(),
             Self::Submit(args) => mesh::block_on(args.run()),
             Self::Verify(args) => mesh::block_on(args.run()),
@@ -61,9 +69,13 @@ impl Command {
             Self::Validator(args) => args.run().map(success),
             Self::Anchor(args) => args.run().map(success),
             Self::Rescue(args) => args.run().map(success),
+            #[cfg(feature = "lab")]
             Self::Bench(args) => args.run(),
+            #[cfg(feature = "lab")]
             Self::Layout(args) => args.run(),
+            #[cfg(feature = "lab")]
             Self::Load(args) => args.run(),
+            #[cfg(feature = "lab")]
             Self::Audit(args) => args.run(),
         }
     }
