@@ -63,6 +63,7 @@ impl Client {
             Ok((reply.fate != Fate::Pending).then_some(reply))
         });
         Ok(settled.await?.unwrap_or(FateReply {
+            claim: *claim,
             fate: Fate::Pending,
             held: false,
             proofs: Vec::new(),
@@ -74,7 +75,9 @@ impl Client {
         let Claim { project, epoch, submitter, hash } = claim;
         let route = format!("submissions/{epoch}/{project}/{submitter}/{hash}");
         let reply: FateReply = server.get_json(&route).await?;
-        if Fate::verify(self.genesis(), claim, &reply.proofs)? != reply.fate {
+        if reply.claim != *claim
+            || Fate::verify(self.genesis(), claim, &reply.proofs)? != reply.fate
+        {
             return Err(Invalid::Coverage.into());
         }
         Ok(reply)

@@ -5,11 +5,12 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::Extension;
 use axum::extract::State;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 use tidemark_types::api::{BatchReply, Offer, Problem, RequestCode, ResultReply};
 use tidemark_types::{Charter, Epoch, Genesis, Paged, ProjectId, RefusalCode};
 use tokio::sync::watch;
-use utoipa::IntoParams;
+use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
+use utoipa::{IntoParams, PartialSchema, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -33,6 +34,36 @@ pub trait Source: Send + Sync + 'static {
     /// Fails if the service may lack batches that it once reported, or that its peers have.
     fn vouch(&self) -> Result<()>;
 }
+
+/// How a path names a batch.
+#[derive(Clone, Copy, Debug)]
+pub enum EpochOrLatest {
+    /// By the number of its epoch.
+    Epoch(Epoch),
+    /// By the word `latest`: the newest batch that this server has.
+    Latest,
+}
+
+impl<'de> Deserialize<'de> for EpochOrLatest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Self, D::Error> {
+        match String::deserialize(deserializer)?.as_str() {
+            "latest" => Ok(Self::Latest),
+            number => number
+                .parse()
+                .map(Self::Epoch)
+                .map_err(|_| de::Error::custom("an epoch is a number, or `latest`")),
+        }
+    }
+}
+
+impl PartialSchema for EpochOrLatest {
+    fn schema() -> RefOr<Schema> {
+        let latest = ObjectBuilder::new().schema_type(Type::String).enum_values(Some(["latest"]));
+        Schema::from(OneOfBuilder::new().item(Epoch::schema()).item(latest)).into()
+    }
+}
+
+impl ToSchema for EpochOrLatest {}
 
 /// Reads batches for clients, within bounds.
 pub struct Reader {
@@ -75,6 +106,30 @@ impl Reader {
         Err(Problem::new(RequestCode::NotFinal, advice).retry_after(wait.max(POLL_MS)).into())
     }
 
+    /// The epoch that a path names. It fails like [`require`](Self::require) if its batch is not here.
+    pub fn find(&self, named: EpochOrLatest) -> Result<Epoch> {
+        let epoch = match named {
+            EpochOrLatest::Epoch(epoch) => epoch,
+            EpochOrLatest::Latest => self.source.vouch().map(|()| self.next().borrow().minus(1))?,
+        };
+        self.require(epoch).map(|()| epoch)
+    }
+
+    pub(crate) fn require_project(&self, project: ProjectId) -> Result<()> {
+        if self.source.genesis().has_project(project) {
+            return Ok(());
+        }
+        Err(Problem::from(RefusalCode::UnknownProject).into())
+    }
+
+    /// One project's result and its proof, as a line of JSON. It blocks.
+    pub(crate) fn write_result(&self, epoch: Epoch, project: ProjectId) -> Result<Json> {
+        let Offer { batch, results } = self.source.outline(epoch)?;
+        let proof = Paged::new(results).prove(|result| result.project.cmp(&project));
+        let result = batch.header.result(project, &proof).expect("stored results were checked");
+        Ok(Json::of(&ResultReply { result, batch, proof }))
+    }
+
     /// A batch as a line of JSON. It blocks.
     pub(crate) fn write(&self, epoch: Epoch, with_results: bool) -> Result<Json> {
         let Offer { batch, results } = self.source.outline(epoch)?;
@@ -102,7 +157,6 @@ impl Reader {
 pub fn batch_routes(reader: Arc<Reader>) -> OpenApiRouter {
     OpenApiRouter::new()
         .routes(routes!(genesis))
-        .routes(routes!(latest_batch))
         .routes(routes!(batch))
         .routes(routes!(result))
         .routes(routes!(stream::stream))
@@ -137,33 +191,18 @@ async fn genesis(
     reader.pool.run(&account, write).await
 }
 
-/// The latest batch that this server has.
-#[utoipa::path(get, path = "/v1/batches/latest", params(Detail), responses(
-    (status = 200, description = "The batch.", body = BatchReply),
-    (status = "default", description = "`not_final`, `recovering` or `busy`.", body = Problem),
-))]
-async fn latest_batch(
-    State(reader): State<Arc<Reader>>,
-    Extension(account): Extension<Account>,
-    Query(detail): Query<Detail>,
-) -> Result<Json> {
-    reader.source.vouch()?;
-    let epoch = reader.next().borrow().minus(1);
-    reader.batch(&account, epoch, detail.results()).await
-}
-
-/// One epoch's batch.
-#[utoipa::path(get, path = "/v1/batches/{epoch}", params(("epoch" = Epoch, Path), Detail), responses(
+/// One epoch's batch, or the latest that this server has.
+#[utoipa::path(get, path = "/v1/batches/{epoch}", params(("epoch" = inline(EpochOrLatest), Path), Detail), responses(
     (status = 200, description = "The batch.", body = BatchReply),
     (status = "default", description = "`not_final`, `recovering` or `busy`.", body = Problem),
 ))]
 async fn batch(
     State(reader): State<Arc<Reader>>,
     Extension(account): Extension<Account>,
-    Path(epoch): Path<Epoch>,
+    Path(epoch): Path<EpochOrLatest>,
     Query(detail): Query<Detail>,
 ) -> Result<Json> {
-    reader.batch(&account, epoch, detail.results()).await
+    reader.batch(&account, reader.find(epoch)?, detail.results()).await
 }
 
 /// One project's result, with its proof.
@@ -172,7 +211,7 @@ async fn batch(
 #[utoipa::path(
     get,
     path = "/v1/batches/{epoch}/results/{project}",
-    params(("epoch" = Epoch, Path), ("project" = ProjectId, Path)),
+    params(("epoch" = inline(EpochOrLatest), Path), ("project" = ProjectId, Path)),
     responses(
         (status = 200, description = "The result.", body = ResultReply),
         (status = "default", description = "`unknown_project`, or as for the batch.", body = Problem),
@@ -181,18 +220,9 @@ async fn batch(
 async fn result(
     State(reader): State<Arc<Reader>>,
     Extension(account): Extension<Account>,
-    Path((epoch, project)): Path<(Epoch, ProjectId)>,
+    Path((epoch, project)): Path<(EpochOrLatest, ProjectId)>,
 ) -> Result<Json> {
-    if !reader.source.genesis().has_project(project) {
-        return Err(Problem::from(RefusalCode::UnknownProject).into());
-    }
-    reader.require(epoch)?;
-    let this = reader.clone();
-    let prove = move || {
-        let Offer { batch, results } = this.source.outline(epoch)?;
-        let proof = Paged::new(results).prove(|result| result.project.cmp(&project));
-        let result = batch.header.result(project, &proof).expect("stored results were checked");
-        Ok(Json::of(&ResultReply { result, batch, proof }))
-    };
-    reader.pool.run(&account, prove).await
+    reader.require_project(project)?;
+    let (epoch, this) = (reader.find(epoch)?, reader.clone());
+    reader.pool.run(&account, move || this.write_result(epoch, project)).await
 }

@@ -3,12 +3,14 @@
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, Bytes};
 use axum::response::IntoResponse;
 use http_body_util::BodyExt;
 use hyper::body::{Body as HttpBody, Frame, Incoming, SizeHint};
+use hyper::header::EXPECT;
 use hyper::{Request, Response};
 use tidemark_types::api::{Problem, RequestCode};
 use tidemark_types::{BusyReason, RefusalCode};
@@ -26,6 +28,9 @@ const OVERHEAD_BYTES: usize = 2048;
 const HEADER_BYTES: usize = 112;
 /// Answers go out in pieces of this size, each of which counts as progress.
 const PIECE_BYTES: usize = 64 * 1024;
+/// How much of a body that is too large is read before the refusal, and the longest pause in it.
+const MOST_DISCARDED_BYTES: u64 = 64 << 20;
+const DISCARD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A request that is open, from its first header until the last of its answer is handed over.
 pub(crate) struct Exchange {
@@ -79,7 +84,8 @@ impl Exchange {
         backlog: &Backlog,
     ) -> Result<Box<Request<Body>>, Problem> {
         let (head, body) = request.into_parts();
-        let mut collecting = pin!(self.collect(body, limits.body_bytes));
+        let asks_first = head.headers.contains_key(EXPECT);
+        let mut collecting = pin!(self.collect(body, limits.body_bytes, asks_first));
         loop {
             if let Ok(body) = timeout(limits.request_timeout, &mut collecting).await {
                 return Ok(Box::new(Request::from_parts(head, Body::from(body?))));
@@ -92,10 +98,19 @@ impl Exchange {
         }
     }
 
-    async fn collect(&mut self, mut body: Incoming, limit: usize) -> Result<Vec<u8>, Problem> {
+    /// A client that `asks_first` sends its body only once the server has begun to read it.
+    async fn collect(
+        &mut self,
+        mut body: Incoming,
+        limit: usize,
+        asks_first: bool,
+    ) -> Result<Vec<u8>, Problem> {
         let mut bytes = Vec::new();
         loop {
             if body.size_hint().lower().saturating_add(bytes.len() as u64) > limit as u64 {
+                if !(asks_first && bytes.is_empty()) {
+                    discard(body).await;
+                }
                 let advice =
                     format!("A request may be {limit} bytes at most; split it into several.");
                 return Err(Problem::new(RefusalCode::TooLarge, advice));
@@ -111,6 +126,19 @@ impl Exchange {
             bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
             self.charge.add(bytes.capacity() - before);
         }
+    }
+}
+
+/// Reads the rest of a body that is too large, and throws it away.
+///
+/// Most clients send a whole body before they read the reply. If the connection were closed under
+/// them, they would see a broken pipe and never learn why.
+async fn discard(mut body: Incoming) {
+    let mut room = MOST_DISCARDED_BYTES;
+    while body.size_hint().lower() < room
+        && let Ok(Some(Ok(frame))) = timeout(DISCARD_PATIENCE, body.frame()).await
+    {
+        room = room.saturating_sub(frame.into_data().map_or(0, |data| data.len() as u64));
     }
 }
 

@@ -8,6 +8,7 @@
 mod batches;
 mod cache;
 mod clients;
+mod conventions;
 mod exchange;
 mod footprint;
 mod line;
@@ -20,8 +21,9 @@ mod turns;
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
+use axum::middleware::from_fn_with_state;
 use axum::routing::get;
-pub use batches::{Reader, Source, batch_routes};
+pub use batches::{EpochOrLatest, Reader, Source, batch_routes};
 pub use line::{Line, Turn};
 pub use pool::Pool;
 pub use ration::{Account, Deposit, Ration};
@@ -31,6 +33,8 @@ use tidemark_types::api::{Problem, RequestCode};
 use utoipa::openapi::Info;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
+
+use crate::conventions::Conventions;
 
 /// How long a client that is refused here as `busy` is told to wait.
 const RETRY_MS: u64 = 1000;
@@ -48,6 +52,7 @@ pub fn finish(title: &str, routes: OpenApiRouter) -> Router {
             RequestCode::WrongMethod,
             "This route takes another method; see /openapi.json.",
         ))
+        .layer(from_fn_with_state(Conventions::new(&openapi), conventions::apply))
         // By the time a handler runs, `serve` has read the body and applied its own limit.
         .layer(DefaultBodyLimit::disable())
 }

@@ -11,10 +11,10 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde::Deserialize;
-use tidemark_types::api::{BatchReply, Problem};
-use tidemark_types::{Epoch, RefusalCode};
+use tidemark_types::api::{BatchReply, Problem, ResultReply};
+use tidemark_types::{Epoch, ProjectId, RefusalCode};
 use tokio::time::timeout;
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::batches::Detail;
 use crate::{Account, Query, Reader, Result};
@@ -26,28 +26,47 @@ const CHUNK_BYTES: usize = 256 * 1024;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(crate) struct Start {
+pub(crate) struct Selection {
     /// The first epoch to send. By default, the next to become final.
     from: Option<Epoch>,
+    /// The last epoch to send, after which the stream ends. By default it never ends.
+    to: Option<Epoch>,
+    /// Send only this project's result from each batch, with its proof.
+    project: Option<ProjectId>,
+}
+
+/// One line of a stream.
+#[derive(ToSchema)]
+#[schema(as = StreamLine)]
+#[serde(untagged)]
+#[expect(dead_code, reason = "it only describes the lines, which are written elsewhere")]
+enum Line {
+    Batch(BatchReply),
+    Result(ResultReply),
 }
 
 /// Every batch from one epoch on, in order, each as soon as it is on this server's disk.
 ///
-/// One JSON object a line, and an empty line after 5 s of silence. If the stream ends, ask again
+/// One JSON object a line, and an empty line after 5 s of silence. If the stream ends early, ask again
 /// from the epoch after the last whole line.
-#[utoipa::path(get, path = "/v1/stream", params(Start, Detail), responses(
-    (status = 200, description = "Batches, without end.", body = BatchReply, content_type = "application/x-ndjson"),
-    (status = "default", description = "`malformed`.", body = Problem),
+#[utoipa::path(get, path = "/v1/stream", params(Selection, Detail), responses(
+    (status = 200, description = "Batches, or one project's results.", body = Line, content_type = "application/x-ndjson"),
+    (status = "default", description = "`malformed` or `unknown_project`.", body = Problem),
 ))]
 pub(crate) async fn stream(
     State(reader): State<Arc<Reader>>,
     Extension(account): Extension<Account>,
-    Query(start): Query<Start>,
+    Query(Selection { from, to, project }): Query<Selection>,
     Query(detail): Query<Detail>,
-) -> impl IntoResponse {
-    let epoch = start.from.unwrap_or_else(|| *reader.next().borrow());
-    let follower = Follower { reader, account, epoch, results: detail.results() };
+) -> Result<impl IntoResponse> {
+    project.map(|project| reader.require_project(project)).transpose()?;
+    let epoch = from.unwrap_or_else(|| *reader.next().borrow());
+    let last = to.unwrap_or(Epoch(u64::MAX));
+    let follower = Follower { reader, account, epoch, last, project, results: detail.results() };
     let chunks = futures_util::stream::unfold(follower, |mut follower| async {
+        if follower.epoch > follower.last {
+            return None;
+        }
         let chunk = match follower.advance().await {
             Ok(Some(lines)) => lines,
             Err(error) if !error.0.is(RefusalCode::Busy) => return None,
@@ -55,7 +74,7 @@ pub(crate) async fn stream(
         };
         Some((Ok::<_, Infallible>(chunk), follower))
     });
-    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks))
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)))
 }
 
 struct Follower {
@@ -63,13 +82,15 @@ struct Follower {
     account: Account,
     /// The first epoch not yet sent.
     epoch: Epoch,
+    last: Epoch,
+    project: Option<ProjectId>,
     results: bool,
 }
 
 impl Follower {
     /// The next lines, or none if a heartbeat is due first.
     async fn advance(&mut self) -> Result<Option<Bytes>> {
-        let Self { epoch: first, results, .. } = *self;
+        let Self { epoch: first, last, project, results, .. } = *self;
         let mut next = self.reader.next();
         let arrival = async { next.wait_for(|&next| next > first).await.map(|next| *next) };
         let Ok(end) = timeout(HEARTBEAT, arrival).await else { return Ok(None) };
@@ -77,14 +98,18 @@ impl Follower {
         let end = end.map_err(|_| Problem::from(RefusalCode::Recovering))?;
 
         let lines;
-        (lines, self.epoch) = if first.next() == end {
+        (lines, self.epoch) = if first.next() == end && project.is_none() {
             (self.reader.batch(&self.account, first, results).await?.0, end)
         } else {
             let reader = self.reader.clone();
             let write = move || {
                 let (mut lines, mut epoch) = (Vec::new(), first);
-                while epoch < end && lines.len() < CHUNK_BYTES {
-                    lines.extend_from_slice(&reader.write(epoch, results)?.0);
+                while epoch < end && epoch <= last && lines.len() < CHUNK_BYTES {
+                    let line = match project {
+                        Some(project) => reader.write_result(epoch, project)?,
+                        None => reader.write(epoch, results)?,
+                    };
+                    lines.extend_from_slice(&line.0);
                     epoch = epoch.next();
                 }
                 Ok((lines.into_boxed_slice().into(), epoch))

@@ -86,6 +86,22 @@ async fn a_body_that_grows_past_the_limit_is_refused() {
 }
 
 #[tokio::test]
+async fn a_client_that_sends_all_of_a_large_body_before_it_reads_still_learns_why_it_was_refused() {
+    let head =
+        format!("POST /echo HTTP/1.1\r\nconnection: close\r\ncontent-length: {LARGE}\r\n\r\n");
+    let socket = send(start(patient()).await, &(head + &"x".repeat(LARGE))).await;
+    assert!(until_closed(socket).await.contains("too_large"));
+}
+
+#[tokio::test]
+async fn a_client_that_asks_before_it_sends_a_large_body_is_not_told_to_go_on() {
+    let head =
+        format!("POST /echo HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: {LARGE}\r\n\r\n");
+    let answer = until_closed(send(start(patient()).await, &head).await).await;
+    assert!(answer.starts_with("HTTP/1.1 413"), "{answer}");
+}
+
+#[tokio::test]
 async fn huge_headers_are_refused() {
     let request = format!("GET /large HTTP/1.1\r\npadding: {}", "x".repeat(20_000));
     let answer = until_closed(send(start(patient()).await, &request).await).await;

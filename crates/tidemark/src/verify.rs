@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::json;
 use tidemark_client::{Client, Verdict};
-use tidemark_types::api::{BatchReply, ResultReply};
+use tidemark_types::api::{BatchReply, FateReply, ResultReply};
 use tidemark_types::files::read_genesis;
 use tidemark_types::{Claim, Evidence, Fate, Genesis, Invalid, Receipt};
 
@@ -20,12 +20,15 @@ use crate::output::{Output, read};
 const PENDING: u8 = 3;
 const POLL: Duration = Duration::from_millis(500);
 
-/// Check a receipt and whether its promise was kept; or check a batch, a result or evidence.
+/// Check a receipt, and whether the promise in it was kept.
+///
+/// It also checks a saved batch, a result, the proof of what became of a submission, or evidence
+/// against a validator. It trusts no server.
 ///
 /// Exits with 0 if all is well, 3 if it is too early to tell, and 1 otherwise.
 #[derive(clap::Args)]
 pub struct Verify {
-    /// The JSON file, as `submit`, `batch` or the API gave it.
+    /// The JSON file, as `submit`, `batch`, the API or the status page gave it.
     file: PathBuf,
     /// Use no network: check only the signatures and proofs, against this genesis.
     #[arg(long, value_name = "GENESIS")]
@@ -40,11 +43,15 @@ pub struct Verify {
 }
 
 #[derive(Deserialize)]
-#[serde(untagged, expecting = "it is not a receipt, a batch, a result or evidence")]
+#[serde(
+    untagged,
+    expecting = "it is not a receipt, a batch, a result, a submission's proof or evidence"
+)]
 enum Document {
     Receipt(Receipt),
     Batch(BatchReply),
     Result(ResultReply),
+    Fate(FateReply),
     Evidence(Vec<Evidence>),
 }
 
@@ -64,6 +71,10 @@ impl Verify {
             }
             proves
         };
+        if let Document::Fate(FateReply { fate: Fate::Pending | Fate::Unknown, .. }) = document {
+            self.output.show(&json!({ "verdict": "pending" }), format!("Pending. {proves}"))?;
+            return Ok(PENDING.into());
+        }
         self.output.show(&json!({ "verdict": "valid" }), format!("Valid. {proves}"))?;
         Ok(ExitCode::SUCCESS)
     }
@@ -83,6 +94,12 @@ impl Document {
                 let text = format!("Epoch {}, {}", batch.header.epoch, batch::result(result));
                 (shown == *result).then_some(text).ok_or(Invalid::Contents)
             }
+            Self::Fate(FateReply { claim, fate, proofs, .. }) => {
+                let proved = Fate::verify(genesis, claim, proofs)?;
+                let text = format!("{}.\n{}", describe(claim), explain(proved));
+                let agrees = *fate == proved || (*fate, proved) == (Fate::Unknown, Fate::Pending);
+                agrees.then(|| format!("The proof is about this: {text}")).ok_or(Invalid::Contents)
+            }
             Self::Evidence(forks) => {
                 forks.iter().try_fold(format!("{} forks.", forks.len()), |text, fork| {
                     fork.verify(genesis)?;
@@ -96,17 +113,17 @@ impl Document {
 
 /// What a valid receipt promises.
 pub fn promise(receipt: &Receipt) -> String {
-    let Claim { project, epoch, submitter, hash } = receipt.claim();
-    let deadline = receipt.deadline();
-    let place = if deadline == *epoch {
+    let (claim, deadline) = (receipt.claim(), receipt.deadline());
+    let place = if deadline == claim.epoch {
         "in that epoch's batch".to_owned()
     } else {
         format!("by the batch of epoch {deadline}, so it may be late")
     };
-    format!(
-        "Saved: submitter {submitter} says {hash} for project {project} in epoch {epoch}.\n\
-         A quorum promises it a place {place}."
-    )
+    format!("Saved: {}.\nA quorum promises it a place {place}.", describe(claim))
+}
+
+fn describe(Claim { project, epoch, submitter, hash }: &Claim) -> String {
+    format!("submitter {submitter} says {hash} for project {project} in epoch {epoch}")
 }
 
 /// Says whether the anchor log's batches keep a receipt's promise.
@@ -162,8 +179,7 @@ fn explain(fate: Fate) -> &'static str {
         Fate::NoConsensus => "It counted, and no hash had a majority.",
         Fate::Late => "It was late, and changed no result.",
         Fate::Conflict => "Its submitter signed another hash too, so it backed neither.",
-        Fate::Pending | Fate::Absent | Fate::Unknown => {
-            unreachable!("a listed submission's fate is known")
-        }
+        Fate::Absent => "No batch lists it, and none ever will.",
+        Fate::Pending | Fate::Unknown => "None of these batches lists it, but a later one may.",
     }
 }

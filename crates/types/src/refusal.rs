@@ -96,7 +96,10 @@ pub enum RefusalCode {
     UnknownProject,
     #[error("That epoch has not begun; check your clock, and send it again when it has.")]
     TooEarly,
-    #[error("That epoch ended too long ago to be listed; submit for the current one.")]
+    #[error(
+        "That epoch ended too long ago; submit for the current one. If you sent this before, \
+         GET /v1/submissions/{{epoch}}/{{project}}/{{submitter}}/{{hash}} says what became of it."
+    )]
     TooLate,
     #[error(
         "You have used up your quota here for this epoch; try another validator, or the next epoch."

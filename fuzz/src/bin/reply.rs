@@ -72,7 +72,7 @@ fn seeds() -> [Vec<u8>; 8] {
         to_json(&submitted),
         to_json(&BatchReply::new(signed(), Some(batch.results.to_vec()))),
         to_json(&ResultReply { result: batch.results[0], batch: signed(), proof }),
-        to_json(&FateReply { fate: Fate::Conflict, held: false, proofs }),
+        to_json(&FateReply { claim, fate: Fate::Conflict, held: false, proofs }),
         to_json(&EntriesReply {
             total: 2,
             offset: 0,

@@ -125,6 +125,11 @@ impl Client {
         self.http.get(format!("{}{path}", self.url)).send().await
     }
 
+    pub async fn request_encoded(&self, path: &str, accepted: &str) -> reqwest::Response {
+        let request = self.http.get(format!("{}{path}", self.url));
+        request.header("accept-encoding", accepted).send().await.unwrap()
+    }
+
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Problem> {
         parse(self.request(path).await.unwrap()).await.unwrap()
     }

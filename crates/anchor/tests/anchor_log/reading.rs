@@ -1,5 +1,6 @@
 use std::collections::VecDeque;
 
+use flate2::read::GzDecoder;
 use tidemark_types::api::{BatchReply, RequestCode, ResultReply};
 use tidemark_types::{Charter, Epoch, ProjectId, ProjectResult, RefusalCode};
 
@@ -107,4 +108,82 @@ async fn a_quiet_stream_beats_and_then_delivers_a_new_batch_before_the_next_beat
     log.offer(&chain).await.unwrap();
     let reply: BatchReply = serde_json::from_slice(&follower.line().await).unwrap();
     assert_eq!((reply.epoch, reply.results), (Epoch(0), None));
+}
+
+#[tokio::test]
+async fn latest_stands_for_an_epoch_in_the_path_of_a_result() {
+    let network = Network::new(4);
+    let (log, _running) = network.start().await;
+    let chain = network.chain(3, 2);
+    log.offer(&chain).await.unwrap();
+    let reply: ResultReply = log.get("/v1/batches/latest/results/0").await.unwrap();
+    assert_eq!((reply.result, &reply.batch), (chain[2].results[0], &chain[2].batch));
+}
+
+#[tokio::test]
+async fn a_mistyped_query_parameter_is_refused_with_the_names_of_the_real_ones() {
+    let network = Network::new(4);
+    let (log, _running) = network.start().await;
+    for (path, advice) in [
+        ("/v1/batches/0?result=false", "no parameter `result`; it takes results."),
+        ("/v1/stream?from=0&projects=1", "no parameter `projects`; it takes from, to, project"),
+        ("/v1/status?pretty", "no parameter `pretty`; it takes none."),
+    ] {
+        let problem = log.get::<()>(path).await.unwrap_err();
+        assert!(
+            problem.is(RefusalCode::Malformed) && problem.message.contains(advice),
+            "{problem:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn one_request_gives_a_projects_history_with_proofs_and_waits_for_what_is_to_come() {
+    let network = Network::new(4);
+    let (log, _running) = network.start().await;
+    let chain = network.chain(300, 40);
+    log.offer(&chain[..200]).await.unwrap();
+    let history = log.request("/v1/stream?project=6&from=10&to=250").await.unwrap();
+    log.offer(&chain[200..]).await.unwrap();
+
+    let history = history.text().await.unwrap();
+    let lines: Vec<_> = history.lines().filter(|line| !line.is_empty()).collect();
+    assert_eq!(lines.len(), chain[10..=250].len());
+    for (line, offer) in lines.into_iter().zip(&chain[10..]) {
+        let ResultReply { result, batch, proof } = serde_json::from_str(line).unwrap();
+        assert_eq!((result, &batch), (offer.results[3], &offer.batch));
+        assert_eq!(batch.header.result(ProjectId(6), &proof), Ok(result));
+    }
+    let unknown = log.get::<()>("/v1/stream?project=100").await.unwrap_err();
+    assert!(unknown.is(RefusalCode::UnknownProject));
+}
+
+#[tokio::test]
+async fn a_script_on_any_web_page_may_read_batches_and_problems_but_not_metrics() {
+    let network = Network::new(4);
+    let (log, _running) = network.start().await;
+    for (path, allowed) in [("/v1/stream", true), ("/v1/batches/9", true), ("/metrics", false)] {
+        let response = log.request(path).await.unwrap();
+        let origins = response.headers().get("access-control-allow-origin");
+        assert_eq!(origins.is_some_and(|origins| origins == "*"), allowed, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn a_large_reply_is_compressed_only_for_a_client_that_accepts_it() {
+    let network = Network::new(4);
+    let (log, _running) = network.start().await;
+    log.offer(&network.chain(1, 2000)).await.unwrap();
+    let plain = log.request("/v1/batches/0").await.unwrap().bytes().await.unwrap();
+
+    let response = log.request_encoded("/v1/batches/0", "br, gzip;q=0.5").await;
+    assert_eq!(response.headers()["content-encoding"], "gzip");
+    let compressed = response.bytes().await.unwrap();
+    assert!(compressed.len() < plain.len() / 2, "{} of {}", compressed.len(), plain.len());
+    assert_eq!(std::io::read_to_string(GzDecoder::new(&compressed[..])).unwrap(), plain);
+
+    for refusal in ["br", "gzip; q=0"] {
+        let response = log.request_encoded("/v1/batches/0", refusal).await;
+        assert_eq!(response.bytes().await.unwrap(), plain);
+    }
 }

@@ -34,6 +34,7 @@ fn fate(network: &Network, chain: &[FinalBatch]) -> FateReply {
     let proofs: Vec<_> =
         chain[1..].iter().flat_map(|batch| FateProof::new(batch, &CLAIM)).collect();
     FateReply {
+        claim: CLAIM,
         fate: Fate::verify(&network.genesis, &CLAIM, &proofs).unwrap(),
         held: false,
         proofs,

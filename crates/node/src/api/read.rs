@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use serde::Deserialize;
-use tidemark_http::{Account, Error, Json, Path, Query, Result, Source};
+use tidemark_http::{Account, EpochOrLatest, Error, Json, Path, Query, Result, Source};
 use tidemark_types::api::{self, EntriesReply, FateReply, Offer, Problem, RequestCode};
 use tidemark_types::{
     Claim, Epoch, Fate, FateProof, Genesis, Hash, ProjectId, RefusalCode, SubmitterId,
@@ -95,7 +95,7 @@ pub(super) async fn fate(
                 None => epoch = epoch.next(),
             }
         };
-        Ok(FateReply { fate, held: false, proofs })
+        Ok(FateReply { claim, fate, held: false, proofs })
     };
     let mut reply = api.shelf.prove(&account, claim.epoch, 1, write).await?;
     reply.held = reply.fate == Fate::Pending && api.validator.holds(claim).await == Ok(true);
@@ -115,7 +115,7 @@ pub(super) struct Range {
 #[utoipa::path(
     get,
     path = "/v1/batches/{epoch}/entries",
-    params(("epoch" = Epoch, Path), Range),
+    params(("epoch" = inline(EpochOrLatest), Path), Range),
     responses(
         (status = 200, description = "The entries.", body = EntriesReply),
         (status = "default", description = "`entries_lost`, or as for the batch.", body = Problem),
@@ -124,10 +124,10 @@ pub(super) struct Range {
 pub(super) async fn entries(
     State(api): State<Arc<Api>>,
     Extension(account): Extension<Account>,
-    Path(epoch): Path<Epoch>,
+    Path(epoch): Path<EpochOrLatest>,
     Query(range): Query<Range>,
 ) -> Result<Json> {
-    api.reader.require(epoch)?;
+    let epoch = api.reader.find(epoch)?;
     let offset = range.offset.unwrap_or(0);
     let limit = range.limit.unwrap_or(MAX_ENTRIES).min(MAX_ENTRIES);
     let write = move |batches: Batches| {
@@ -144,16 +144,16 @@ pub(super) async fn entries(
 }
 
 /// A whole batch in its compact binary form, at about three bytes an entry.
-#[utoipa::path(get, path = "/v1/batches/{epoch}/binary", params(("epoch" = Epoch, Path)), responses(
+#[utoipa::path(get, path = "/v1/batches/{epoch}/binary", params(("epoch" = inline(EpochOrLatest), Path)), responses(
     (status = 200, description = "Header, signatures, results and entries.", content_type = "application/octet-stream"),
     (status = "default", description = "As for the batch.", body = Problem),
 ))]
 pub(super) async fn binary(
     State(api): State<Arc<Api>>,
     Extension(account): Extension<Account>,
-    Path(epoch): Path<Epoch>,
+    Path(epoch): Path<EpochOrLatest>,
 ) -> Result<Vec<u8>> {
-    api.reader.require(epoch)?;
+    let epoch = api.reader.find(epoch)?;
     let validator = api.validator.clone();
     api.reader.pool.run(&account, move || validator.bytes(epoch).ok_or_else(unreadable)).await
 }

@@ -2,8 +2,8 @@
 
 use super::json;
 use crate::{
-    Entry, Epoch, Fate, FateProof, FinalBatch, Genesis, Hash, Invalid, ProjectResult, RangeProof,
-    SignedHeader, data,
+    Claim, Entry, Epoch, Fate, FateProof, FinalBatch, Genesis, Hash, Invalid, ProjectResult,
+    RangeProof, SignedHeader, data,
 };
 
 /// The largest request that the anchor log takes.
@@ -45,6 +45,8 @@ json! {
 
     /// What became of a submission.
     pub struct FateReply {
+        /// The claim that was asked about, so that a saved reply can be verified by itself.
+        pub claim: Claim,
         /// What the proofs establish; or `unknown`, where they stop short and the validator is
         /// missing batches or entries.
         pub fate: Fate,
