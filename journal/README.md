@@ -36,4 +36,5 @@ won, and our wrong guesses.
 | [load-generator.md](load-generator.md) | a load that does not get in its own way |
 | [reduction.md](reduction.md) | sorting during the epoch, and what is left of the lag |
 | [cost.md](cost.md) | slow disks, fair turns, and where the CPU goes |
+| [first-use.md](first-use.md) | noticing a stolen key, compressing replies, and a project's history |
 | [bugs.md](bugs.md) | every bug found, and by what |

@@ -183,3 +183,12 @@ What was wrong, how it was found, and what changed.
   measured while the flood took the processor. It now doubles with each calm round.
 - **A liar's copy of a submission could hide a certified one** (a hostile review, by reading). Only the first copy was remembered, so
   liars without any submitter's key could have every honest lane pack the same replays at the cutoff. Each lane's copy is now remembered.
+- **A validator with the wrong genesis could log nothing but `starting`** (a first use). Only the side that makes a call learns why
+  a handshake failed, and the last validator in the genesis calls nobody. Any validator without a quorum after 15 s now says what to check.
+- **A second process with a stolen key went unnoticed for 75 s** (a first use). Only the peers could see it. They now tell the
+  process whose connection it replaces: see [first-use.md](first-use.md).
+- **A body over the limit usually got a broken connection** (a first use), because the server closed while the client was still
+  sending. It now reads the rest, up to 64 MiB, before it answers `too_large`.
+- **`tidemark verify` rejected the proof that the status page links to** (a first use). The proof did not name its claim. It now does.
+- **`promtool check metrics` failed on every counter** (a first use), because it cannot read OpenMetrics. Validators now serve
+  Prometheus's own format.

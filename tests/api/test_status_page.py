@@ -85,6 +85,12 @@ def test_a_project_and_a_submission_can_be_looked_up(page: Page, devnet: Devnet)
     expect(look_up(page, project=10**9)).to_contain_text("no such project")
 
 
+def test_the_legend_explains_each_kind_of_square(page: Page) -> None:
+    for kind, meaning in ("counted", "used its digest"), ("missed", "it did not"):
+        expect(page.locator(f"#legend span:has(i.{kind})")).to_contain_text(meaning)
+        expect(page.locator(f"#legend i.{kind}")).to_be_visible()
+
+
 @pytest.mark.parametrize("width", [320, 390, 768, 1280])
 def test_nothing_spills_sideways(page: Page, width: int) -> None:
     page.set_viewport_size({"width": width, "height": 800})

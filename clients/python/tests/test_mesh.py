@@ -193,6 +193,13 @@ def test_the_asyncio_client_submits_waits_and_follows(devnet: Path) -> None:
     asyncio.run(snapshot())
 
 
+def test_a_mesh_file_may_give_the_urls_by_name(client: Client, devnet: Path) -> None:
+    by_name = {f"validator-{index}": url for index, url in enumerate(client.validators)}
+    mesh = {"genesis": "genesis.json", "validators": by_name, "anchor": client.anchor}
+    (devnet / "by-name.json").write_text(json.dumps(mesh))
+    assert sorted(Client.open(devnet / "by-name.json").validators) == sorted(client.validators)
+
+
 def test_one_url_and_the_networks_hash_are_enough(client: Client) -> None:
     connected = Client.connect(client.validators[0], client.genesis.hash.hex())
     assert sorted(connected.validators) == sorted(client.validators)

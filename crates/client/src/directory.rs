@@ -1,15 +1,15 @@
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidemark_types::api::Addresses;
-use tidemark_types::{Genesis, files};
+use tidemark_types::{Genesis, Member, files};
 
 use crate::Error;
 
 /// Where to find a mesh: the content of `mesh.json`. Only the genesis has to be trusted.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Directory {
     /// The genesis file. In `mesh.json`, a relative path starts from that file's folder.
     pub genesis: PathBuf,
@@ -19,14 +19,46 @@ pub struct Directory {
     pub anchor: String,
 }
 
+/// A `mesh.json` as it is written.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    genesis: PathBuf,
+    validators: Urls,
+    anchor: String,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "`validators` must give a URL for each validator's name")]
+enum Urls {
+    ByName(BTreeMap<String, String>),
+    InOrder(Vec<String>),
+}
+
 impl Directory {
-    /// Reads a `mesh.json`.
+    /// Reads a `mesh.json`, which gives the validators' URLs by name or in the order of the genesis.
     pub fn load(path: &Path) -> Result<Self, Error> {
         let json = fs::read(path).map_err(|error| unusable(path, error))?;
-        let mut directory: Self =
+        let File { genesis, validators, anchor } =
             serde_json::from_slice(&json).map_err(|error| unusable(path, error))?;
-        directory.genesis = path.with_file_name("").join(directory.genesis);
-        Ok(directory)
+        let genesis = path.with_file_name("").join(genesis);
+        let validators = match validators {
+            Urls::InOrder(urls) => urls,
+            Urls::ByName(urls) => {
+                let url = |Member { name, .. }: &Member| {
+                    let missing =
+                        || unusable(path, format!("it has no URL for the validator {name}"));
+                    urls.get(name).cloned().ok_or_else(missing)
+                };
+                files::read_genesis(&genesis)?
+                    .charter()
+                    .validators
+                    .iter()
+                    .map(url)
+                    .collect::<Result<_, _>>()?
+            }
+        };
+        Ok(Self { genesis, validators, anchor })
     }
 
     /// Writes a `mesh.json`.

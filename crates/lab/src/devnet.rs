@@ -15,6 +15,8 @@ use crate::load::{self};
 use crate::mesh::{Mesh, Network, Node, SPARE_SUBMITTERS, Setup};
 use crate::workload::{self, Spec, Trace, Workload};
 
+/// Submissions a second in the `quarry` workload, of which a devnet sends a share.
+const QUARRY_RATE: f64 = 10_000.0;
 /// The cores on which 25 validators and their clients carry Quarry's load with room to spare.
 const CORES_FOR_QUARRY: f64 = 16.0;
 /// Marks a folder as a devnet's, which the next devnet may replace, and is locked while one runs.
@@ -31,10 +33,9 @@ pub struct Args {
     /// The length of an epoch.
     #[arg(long, value_name = "MS", default_value_t = 12_000)]
     epoch_ms: u64,
-    /// The share of Quarry's 10,000 submissions a second to send; 0 for none [default: 1, or less
-    /// on a small machine].
-    #[arg(long, value_name = "SHARE")]
-    load: Option<f64>,
+    /// How many submissions a second to send; 0 for none [default: 10000, or fewer on a small machine].
+    #[arg(long, value_name = "RATE")]
+    load: Option<u32>,
     /// Where to keep the keys, the data and the logs. An earlier devnet's are replaced.
     #[arg(long, value_name = "DIR", default_value = "devnet")]
     dir: PathBuf,
@@ -53,7 +54,7 @@ impl Args {
 
     async fn serve(&self) -> Result<()> {
         let _lock = claim(&self.dir)?;
-        let load = self.load.unwrap_or_else(bearable_load);
+        let load = f64::from(self.load.unwrap_or_else(bearable_rate)) / QUARRY_RATE;
         let quarry = Workload::Quarry.spec(self.validators, ENDLESS);
         let submitters =
             quarry.clone().scaled(load * self.epoch_ms as f64 / quarry.epoch_ms as f64);
@@ -145,17 +146,17 @@ fn line(header: &BatchHeader, lag_ms: i64) -> String {
 }
 
 /// Falls faster than the cores do: a thin load makes small parcels, which cost more a submission.
-fn bearable_load() -> f64 {
+fn bearable_rate() -> u32 {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let share = (cores as f64 / CORES_FOR_QUARRY).powi(2).min(1.0);
+    let rate = (QUARRY_RATE * share).round() as u32;
     if share < 1.0 {
         println!(
             "This machine has {cores} cores for every validator to share, so the load is lowered to \
-             {:.0} submissions a second. --load 1 sends all 10,000.",
-            10_000.0 * share
+             {rate} submissions a second. --load {QUARRY_RATE} sends the full load."
         );
     }
-    share
+    rate
 }
 
 /// Empties the folder and locks it, provided that it is new, empty or an idle devnet's.

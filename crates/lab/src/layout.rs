@@ -1,6 +1,6 @@
 //! `tidemark layout`: the files of a network that is to be measured on separate machines.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -41,6 +41,9 @@ pub struct Args {
     /// The anchor log's port. Validator i takes the two after 2i more: for peers, then for clients.
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..65_000))]
     port: u16,
+    /// The address on which every server listens. The default is every interface.
+    #[arg(long, value_name = "IP", default_value = "0.0.0.0")]
+    listen: IpAddr,
 }
 
 impl Args {
@@ -55,14 +58,14 @@ impl Args {
 
         let peer_port = |index: usize| self.port + 2 * index as u16 + 1;
         let api_port = |index| peer_port(index) + 1;
-        let listen = |port| SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
+        let listen = |port| SocketAddr::from((self.listen, port));
         let anchor = format!("{}:{}", self.anchor, self.port);
         let hosts = self.hosts.iter().enumerate();
         network.configure_anchor(listen(self.port))?;
         for index in 0..self.hosts.len() {
             let others = hosts.clone().filter(|&(peer, _)| peer != index);
             let addresses = Addresses {
-                publishes_directory: false,
+                publishes_directory: true,
                 peer_listen: listen(peer_port(index)),
                 api_listen: listen(api_port(index)),
                 peers: others.map(|(i, host)| (i, format!("{host}:{}", peer_port(i)))).collect(),
@@ -81,6 +84,11 @@ on the host of validator I:
   tidemark validator --config {dir}/validator-I/validator.toml
 and give {dir}/mesh.json to `tidemark load` and `tidemark audit`."
         );
+        if self.listen.is_unspecified() {
+            println!(
+                "The servers will listen on every network interface. To choose one, use --listen."
+            );
+        }
         Ok(ExitCode::SUCCESS)
     }
 }

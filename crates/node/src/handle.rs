@@ -89,7 +89,7 @@ impl Handle {
         Status { next: self.history.next(), ..self.report.status() }
     }
 
-    /// The metrics, in the OpenMetrics text format.
+    /// The metrics, in Prometheus's text format.
     pub fn metrics(&self) -> String {
         self.report.render()
     }

@@ -92,6 +92,8 @@ metrics! {
     peer_lost_packets: By<Counter>,
     /// Things that no honest validator does, by the peer that did them.
     peer_faults: By<Counter>,
+    /// Times that a peer said that another process is using this validator's key, by peer.
+    duplicate_key_reports: By<Counter>,
     /// Times that a lane was found to have forked, by its validator.
     forks: By<Counter>,
     /// Times that the protocol took a rare path, by path.
@@ -128,17 +130,39 @@ impl Metrics {
         }
     }
 
-    /// Everything, in the OpenMetrics text format.
+    /// Everything, in Prometheus's text format.
     pub fn render(&self) -> String {
         let mut text = String::new();
         encode(&mut text, &self.registry).expect("writing to memory cannot fail");
-        text
+        to_prometheus_format(&text)
     }
+}
+
+/// The library writes OpenMetrics, which `promtool` and many other tools cannot read. For our
+/// metrics the formats differ in two ways: OpenMetrics ends with `# EOF`, and it leaves `_total` off
+/// a counter's name in the `HELP` and `TYPE` lines.
+fn to_prometheus_format(open_metrics: &str) -> String {
+    let families = open_metrics.trim_end_matches("# EOF\n").split("# HELP ").skip(1);
+    let convert = |family: &str| {
+        let name = family.split(' ').next().unwrap_or_default();
+        let counter = format!("# TYPE {name} counter\n");
+        if family.contains(&counter) {
+            let rest = family[name.len()..].replacen(
+                &counter,
+                &format!("# TYPE {name}_total counter\n"),
+                1,
+            );
+            format!("# HELP {name}_total{rest}")
+        } else {
+            format!("# HELP {family}")
+        }
+    };
+    families.map(convert).collect()
 }
 
 /// The metric of a family that has this label.
 pub fn labelled<M: Clone>(family: &By<M>, label: &'static str, value: &str) -> M {
     // The encoder escapes nothing, and validators choose their own names.
-    let value = value.replace(|c: char| c == '"' || c == '\\' || c.is_control(), "_");
+    let value = value.replace(|c: char| c == '"' || c == '\\' || c == '#' || c.is_control(), "_");
     family.get_or_create(&[(label, value)]).clone()
 }

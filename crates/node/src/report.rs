@@ -4,17 +4,22 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_protocol::{self as protocol, Event, Phase};
 use tidemark_types::api::{EpochSummary, PeerStatus, State, Status};
 use tidemark_types::{BatchHeader, BusyReason, Epoch, Genesis, RefusalCode, ValidatorId};
+use tokio::time::{Instant, sleep};
 use tracing::{debug, info, warn};
 
 use crate::metrics::{Metrics, labelled};
 
 /// How many epochs a status shows.
 pub const RECENT: usize = 50;
+
+/// How long a validator that has just started may take to reach a quorum before it warns.
+const TIME_TO_CONNECT: Duration = Duration::from_secs(15);
 
 const STATES: [(State, &str); 5] = [
     (State::Starting, "starting"),
@@ -45,6 +50,7 @@ impl Report {
             anchor_next: None,
             open: Vec::new(),
             peers: Vec::new(),
+            duplicate_key_reporters: Vec::new(),
             recent: Vec::new(),
         };
         let metrics = Metrics::default();
@@ -67,7 +73,34 @@ impl Report {
 
     pub fn status(&self) -> Status {
         let recent = self.recent.lock().iter().cloned().collect();
-        Status { recent, ..self.status.lock().clone() }
+        let status = self.status.lock().clone();
+        let has_reported =
+            |name: &&String| labelled(&self.metrics.duplicate_key_reports, "peer", name).get() > 0;
+        let reporters = status.peers.iter().map(|peer| &peer.name).filter(has_reported);
+        Status { recent, duplicate_key_reporters: reporters.cloned().collect(), ..status }
+    }
+
+    /// Says what to check, once a minute, until this validator has first reached a quorum.
+    pub async fn warn_until_connected(self: Arc<Self>) {
+        let mut warn_at = Instant::now() + TIME_TO_CONNECT;
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            let Status { peers, genesis, .. } = self.status.lock().clone();
+            let (reached, missing): (Vec<_>, _) = peers.into_iter().partition(|it| it.reachable);
+            if reached.len() + 1 >= self.genesis.committee().quorum() {
+                return;
+            }
+            if Instant::now() >= warn_at {
+                warn_at += Duration::from_secs(60);
+                let missing: Vec<_> = missing.into_iter().map(|peer| peer.name).collect();
+                warn!(
+                    missing = missing.join(","),
+                    %genesis,
+                    "cannot reach a quorum of validators: check that they are running, that they \
+                     have this same genesis hash and version, and that UDP gets through"
+                );
+            }
+        }
     }
 
     /// The metrics, with those that mirror the status brought up to date.

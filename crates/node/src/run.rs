@@ -88,6 +88,7 @@ pub fn run_machine<M: Machine>(
     let handle = Handle { inbox: Arc::default(), history: history.clone(), report: report.clone() };
     let (outbox, mending) = network.block_on(async {
         tokio::spawn(anchoring::fill(anchor_log, history.clone(), report.clone()));
+        tokio::spawn(report.clone().warn_until_connected());
         let (mender, copies) = mpsc::channel(1);
         let deliver = deliver_to(handle.clone());
         let peers = Peers::start(genesis, key, &addresses, peer_port, deliver, &report.metrics)?;

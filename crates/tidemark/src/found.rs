@@ -77,6 +77,9 @@ pub struct Finish {
     /// When epoch 0 begins, in UTC, such as 2027-03-01T12:00:00Z.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
     start: SystemTime,
+    /// Accept a start time that is more than a day ago.
+    #[arg(long)]
+    allow_past_start: bool,
     /// The length of an epoch.
     #[arg(long, value_name = "MS", default_value_t = 12_000)]
     epoch_ms: u32,
@@ -188,6 +191,10 @@ impl Finish {
             "{} already holds another genesis: move it aside if this one is to replace it",
             self.genesis.display()
         );
+        // With the genesis there already, this is an operator who is making a lost share again.
+        if !self.allow_past_start && !self.genesis.exists() {
+            refuse_past_start(self.start, self.epoch_ms)?;
+        }
         write_secret(&self.coin_share, &outcome.share)?;
         write_genesis(&self.genesis, genesis.charter())?;
         show(
@@ -196,6 +203,20 @@ impl Finish {
             "\nCheck that every operator has this hash. Then write validator.toml, and run: tidemark init",
         )
     }
+}
+
+/// Operators may finish some hours after the time that they agreed on. More is probably a typo.
+fn refuse_past_start(start: SystemTime, epoch_ms: u32) -> Result<()> {
+    const DAY: Duration = Duration::from_secs(24 * 3600);
+    let past = start.elapsed().unwrap_or_default();
+    ensure!(
+        past <= DAY,
+        "the start time is {} hours ago, so the validators would first have to sign {} empty \
+         batches: agree on a later --start, or add --allow-past-start",
+        past.as_secs() / 3600,
+        past.as_millis() / u128::from(epoch_ms)
+    );
+    Ok(())
 }
 
 fn read_registry(path: &Path) -> Result<Vec<PublicKey>> {

@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde_json::json;
 use tidemark_client::Client;
 use tidemark_types::api::{self, AnchorStatus, State};
-use tidemark_types::{Hash, ValidatorId};
+use tidemark_types::{Hash, Member, ValidatorId};
 
 use crate::mesh::Mesh;
 use crate::output::Output;
@@ -64,6 +64,10 @@ impl Status {
             "\nEpoch {epoch}: {ready} of {} validators are ready, and {quorum} are needed.",
             members.len()
         ));
+        lines.extend(members.iter().zip(&validators).filter_map(|(member, answer)| match answer {
+            Answer::Given(status) => duplicate_key_warning(&member.name, status, members),
+            Answer::Failed { .. } => None,
+        }));
         let report = json!({ "epoch": epoch, "ready": ready, "quorum": quorum, "validators": validators, "anchor": anchor });
         self.output.show(&report, lines.join("\n"))?;
         Ok(if ready >= quorum { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -85,7 +89,7 @@ async fn validator(client: &Client, id: ValidatorId) -> Result<api::Status> {
     same_network(client, status.genesis)?;
     ensure!(
         status.validator == id,
-        "its URL leads to {}: list the URLs in the order that `tidemark genesis` gives",
+        "its URL leads to {}: correct the URLs in mesh.json",
         status.name
     );
     Ok(status)
@@ -100,6 +104,16 @@ async fn anchor(client: &Client) -> Result<AnchorStatus> {
 fn same_network(client: &Client, genesis: Hash) -> Result<()> {
     ensure!(genesis == client.genesis().hash(), "it runs another genesis, {genesis}");
     Ok(())
+}
+
+/// A validator chooses the words of its own status, so only names from the genesis are printed.
+fn duplicate_key_warning(name: &str, status: &api::Status, members: &[Member]) -> Option<String> {
+    let mut names: Vec<_> = members.iter().map(|member| member.name.clone()).collect();
+    names.retain(|name| status.duplicate_key_reporters.contains(name));
+    let names = names.join(", ");
+    (!names.is_empty()).then(|| {
+        format!("WARNING: a second process has used the key of {name}, according to {names}.")
+    })
 }
 
 fn row(status: &api::Status) -> String {

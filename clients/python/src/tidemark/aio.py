@@ -78,8 +78,9 @@ class AsyncClient:
         """Reads a `mesh.json`, and prefers a random validator to spread the load."""
         mesh = json.loads(Path(path).read_bytes())
         genesis = Genesis.read(Path(path).parent / mesh["genesis"])
-        validators = random.sample(mesh["validators"], len(mesh["validators"]))
-        return cls(genesis, validators, mesh["anchor"])
+        urls = mesh["validators"]
+        urls = list(urls.values()) if isinstance(urls, dict) else urls
+        return cls(genesis, random.sample(urls, len(urls)), mesh["anchor"])
 
     @classmethod
     async def connect(cls, url: str, network: bytes | str) -> Self:

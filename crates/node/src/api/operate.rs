@@ -66,9 +66,9 @@ pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Result<&'static str> 
     }
 }
 
-/// Metrics, in the OpenMetrics text format.
+/// Metrics, in Prometheus's text format.
 #[utoipa::path(get, path = "/metrics", responses(
-    (status = 200, description = "The metrics.", body = String, content_type = "application/openmetrics-text"),
+    (status = 200, description = "The metrics.", body = String),
     (status = "default", description = "`busy`.", body = Problem),
 ))]
 pub(super) async fn metrics(
@@ -76,6 +76,6 @@ pub(super) async fn metrics(
     Extension(account): Extension<Account>,
 ) -> Result<impl IntoResponse> {
     let _turn = api.turn_to_report(&account).await?;
-    let format = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    let format = "text/plain; version=0.0.4; charset=utf-8";
     Ok(([(CONTENT_TYPE, format)], api.validator.metrics().into_boxed_str()))
 }

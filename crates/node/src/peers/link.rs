@@ -20,7 +20,7 @@ use super::dial::Dialer;
 use super::health::{BEAT, Gauges, Health};
 use super::pipe::{Failure, Pipe};
 use super::quic::Session;
-use super::{Arrival, Deliver, RETRY, congestion};
+use super::{Arrival, Deliver, RETRY, congestion, duplicate};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum State {
@@ -35,6 +35,7 @@ pub struct Link {
     pub pipes: [Pipe; 2],
     pub state: watch::Sender<State>,
     pub gauges: Gauges,
+    pub duplicates: duplicate::Reports,
 }
 
 /// Where a link's connections come from. Of two validators, the lower calls the higher.
@@ -53,9 +54,12 @@ impl Link {
             self.start_afresh(State::Live);
             deliver(Arrival::Connected(self.peer));
 
+            let connection = session.connection.clone();
             let carry = async {
                 let Err(error) = self.carry(session, &deliver, origin).await;
                 debug!(peer = %self.peer, %error, "lost a connection");
+                self.duplicates.read(&connection);
+                connection.close(0u8.into(), b"");
                 self.start_afresh(State::Down);
                 pending().await
             };
@@ -63,6 +67,10 @@ impl Link {
                 never = carry => never,
                 fresh = async { sleep_until(earliest).await; self.next(&mut source).await } => fresh,
             };
+            // When we are the caller, a new address is only another one of the peer's DNS records.
+            if matches!(source, Source::Accept(_)) {
+                duplicate::close_replaced(&connection, &session.connection);
+            }
         }
     }
 
@@ -92,7 +100,7 @@ impl Link {
         }
     }
 
-    /// Carries both channels until anything fails. Dropping the session then closes the connection.
+    /// Carries both channels until anything fails.
     async fn carry(&self, session: Session, deliver: &Deliver, origin: Instant) -> Failure {
         let [control, bulk] = &self.pipes;
         let [(control_out, control_in), (bulk_out, bulk_in)] = session.streams;

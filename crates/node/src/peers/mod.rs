@@ -17,6 +17,7 @@
 
 mod congestion;
 mod dial;
+mod duplicate;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 mod health;
@@ -118,11 +119,13 @@ impl Peers {
             let pipe = |channel| {
                 Pipe::new(peer, channel, oversize.clone(), metrics.traffic(name(channel)))
             };
+            let peer_name = &genesis.charter().validators[peer.index()].name;
             let link = Arc::new(Link {
                 peer,
                 pipes: CHANNELS.map(pipe),
                 state: watch::Sender::new(State::Down),
-                gauges: Gauges::new(metrics, &genesis.charter().validators[peer.index()].name),
+                gauges: Gauges::new(metrics, peer_name),
+                duplicates: duplicate::Reports::new(metrics, peer_name),
             });
             tokio::spawn(link.clone().run(source, deliver.clone(), origin));
             links.insert(peer, link);

@@ -1,7 +1,7 @@
 use serde_json::Value;
 
-use crate::desk::{error_of, eventually};
-use crate::network::{Network, terminate};
+use crate::desk::{Desk, error_of, eventually};
+use crate::network::{Network, get, terminate};
 
 const CID: &str = "bafkreifzjut3te2nhyekklss27nh3k72ysco7y32koao5eei66wof36n5e";
 const HEX: &str = "b94d27b9934d3e08a52e52d7da7dabfac484efe37a5380ee9088f7ace2efcde9";
@@ -111,4 +111,58 @@ fn status_names_who_is_down_and_fails_without_a_quorum() {
 
     terminate(&mut processes[3]);
     assert_eq!(desk.attempt("status").status.code(), Some(1));
+}
+
+#[test]
+fn the_proof_that_the_status_page_links_to_verifies_and_a_doctored_one_does_not() {
+    let network = Network::founded();
+    let (desk, _processes) = (&network.outsider, network.start());
+    desk.run(&format!("submit --key 1.key --project 7 --hash {HEX} --out receipt.json --wait"));
+    let receipt: Value = serde_json::from_str(&desk.read("receipt.json")).unwrap();
+    let epoch = receipt["submission"]["claim"]["epoch"].as_u64().unwrap();
+    let proof = |epoch| get(network.ports.api(0), &format!("/v1/submissions/{epoch}/7/1/{HEX}"));
+    eventually("it has the batch", || proof(epoch).is_some_and(|it| !it.contains("pending")));
+
+    desk.write("proof.json", proof(epoch).unwrap());
+    let printed = desk.run("verify proof.json --offline genesis.json");
+    assert!(printed.starts_with("Valid.") && printed.contains(HEX), "{printed}");
+    for (field, lie) in [("/fate", Value::from("outvoted")), ("/claim/submitter", 2.into())] {
+        let mut doctored: Value = serde_json::from_str(&desk.read("proof.json")).unwrap();
+        *doctored.pointer_mut(field).unwrap() = lie;
+        desk.write("doctored.json", doctored.to_string());
+        assert!(error_of(&mut desk.command("verify doctored.json")).contains("is not valid"));
+    }
+    desk.write("future.json", proof(epoch + 1000).unwrap());
+    assert_eq!(desk.attempt("verify future.json").status.code(), Some(3));
+}
+
+#[test]
+fn sending_again_gives_a_listed_receipt_and_after_the_late_window_says_where_to_ask() {
+    let network = Network::founded();
+    let (desk, _processes) = (&network.outsider, network.start());
+    let epoch = desk.json("status")["epoch"].as_u64().unwrap();
+    let submit = format!("submit --key 1.key --project 7 --hash {HEX} --epoch {epoch}");
+    desk.run(&format!("{submit} --wait"));
+    eventually("the receipt is a listed one", || desk.json(&submit)["kind"] == "listed");
+
+    eventually("it is too late", || !desk.attempt(&submit).status.success());
+    let error = error_of(&mut desk.command(&submit));
+    assert!(error.contains("GET /v1/submissions/{epoch}/"), "{error}");
+    let fate = get(network.ports.api(0), &format!("/v1/submissions/{epoch}/7/1/{HEX}")).unwrap();
+    assert!(fate.contains(r#""fate":"backed""#) || fate.contains(r#""fate":"late""#), "{fate}");
+}
+
+#[test]
+fn a_mesh_file_may_give_the_urls_by_name_and_says_whose_is_missing() {
+    let network = Network::founded();
+    let (desk, _processes) = (&network.outsider, network.start());
+    let mut mesh: Value = serde_json::from_str(&desk.read("mesh.json")).unwrap();
+    let url = |(seat, desk): (_, &Desk)| (desk.name, format!("http://{}", network.ports.api(seat)));
+    mesh["validators"] = network.operators.iter().enumerate().map(url).collect();
+    desk.write("mesh.json", mesh.to_string());
+    assert_eq!(desk.json("status")["ready"], 4);
+
+    mesh["validators"].as_object_mut().unwrap().remove("cedar");
+    desk.write("mesh.json", mesh.to_string());
+    assert!(error_of(&mut desk.command("status")).contains("no URL for the validator cedar"));
 }

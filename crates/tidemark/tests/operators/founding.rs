@@ -1,7 +1,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use crate::desk::contents;
+use crate::desk::{Desk, contents};
 use crate::network::{Network, terminate};
 
 #[test]
@@ -89,4 +89,31 @@ fn no_command_replaces_a_key_a_genesis_or_a_data_folder() {
     );
     ash.refuses("init", "initialised or used already");
     ash.refuses("rescue", "may never be honoured");
+}
+
+#[test]
+fn a_start_long_past_is_refused_unless_it_is_meant_or_the_network_exists() {
+    let network = Network::introduced();
+    for step in ["ceremony deal", "ceremony accept", "ceremony close"] {
+        network.everyone(step);
+    }
+    let ash = &network.operators[0];
+    let finish =
+        "ceremony finish --submitters registry.txt --projects 1 --start 2020-01-01T00:00:00Z";
+    ash.refuses(finish, "empty batches");
+    ash.run(&format!("{finish} --allow-past-start"));
+    fs::remove_file(ash.folder.join("coin.share")).unwrap();
+    ash.run(finish);
+}
+
+#[test]
+fn layout_says_when_its_servers_will_listen_on_every_interface() {
+    let root = tempfile::tempdir().unwrap();
+    let desk = Desk::new(root.path(), "tester");
+    let layout = "--hosts a,b,c,d --anchor e --scale 0.001";
+    assert!(desk.run(&format!("layout open {layout}")).contains("every network interface"));
+    assert!(!desk.run(&format!("layout closed {layout} --listen 127.0.0.1")).contains("interface"));
+    for settings in ["closed/validator-0/validator.toml", "closed/anchor/anchor.toml"] {
+        assert!(!desk.read(settings).contains("0.0.0.0"));
+    }
 }

@@ -112,6 +112,15 @@ impl Network {
         self.tether.spawn(&mut desk.command(line), &desk.folder.with_extension("log")).unwrap()
     }
 
+    /// The operators in the order of the genesis. Of any two validators, the earlier calls the later.
+    pub fn in_genesis_order(&self) -> Vec<&Desk> {
+        let genesis = self.outsider.json("genesis");
+        let desk = |member: &serde_json::Value| {
+            self.operators.iter().find(|desk| member["name"] == desk.name).unwrap()
+        };
+        genesis["validators"].as_array().unwrap().iter().map(desk).collect()
+    }
+
     pub fn log(&self, desk: &Desk) -> String {
         fs::read_to_string(desk.folder.with_extension("log")).unwrap()
     }

@@ -1,7 +1,7 @@
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
 
-use crate::desk::{error_of, eventually};
+use crate::desk::{Desk, error_of, eventually};
 use crate::network::{Network, get};
 
 #[test]
@@ -89,4 +89,42 @@ fn flags_override_the_environment_which_overrides_the_file() {
             "from-flag"
         );
     }
+}
+
+#[test]
+fn a_validator_with_the_wrong_genesis_says_what_to_check_even_if_it_calls_nobody() {
+    let network = Network::founded();
+    let [others @ .., last] = &network.in_genesis_order()[..] else { unreachable!() };
+    let genesis = last.read("genesis.json");
+    last.write("other.json", genesis.replace("\"projects\": 10", "\"projects\": 11"));
+    let _others: Vec<_> = others.iter().map(|desk| network.spawn(desk, "validator")).collect();
+    let _last = network.spawn(last, "validator --genesis other.json --data-dir other");
+
+    eventually("it warns", || network.log(last).contains("same genesis hash"));
+    assert!(others.iter().all(|desk| !network.log(desk).contains("cannot reach a quorum")));
+}
+
+#[test]
+fn a_second_process_with_a_validators_key_is_reported_and_a_move_is_not() {
+    let network = Network::founded();
+    let (victim, mut processes) = (network.in_genesis_order()[0], network.start());
+    let seat = network.operators.iter().position(|desk| desk.name == victim.name).unwrap();
+    let status = || String::from_utf8(network.outsider.attempt("status").stdout).unwrap();
+
+    // Killed, it says no goodbye, so its peers still hold the connections from its old address.
+    drop(processes.remove(1 + seat));
+    let _moved =
+        network.spawn(victim, &format!("validator --peer-listen {}", network.ports.peer(4)));
+    eventually("it is back", || get(network.ports.api(seat), "/readyz").is_some());
+    assert!(!status().contains("WARNING"));
+
+    let thief = Desk::new(victim.folder.parent().unwrap(), "thief");
+    for file in ["genesis.json", "validator.key", "coin.share", "validator.toml"] {
+        thief.write(file, victim.read(file));
+    }
+    let _twin =
+        network.spawn(&thief, "validator --peer-listen 127.0.0.1:0 --api-listen 127.0.0.1:0");
+    eventually("it warns", || network.log(victim).contains("another process is using our key"));
+    let warning = format!("WARNING: a second process has used the key of {}", victim.name);
+    assert!(status().contains(&warning), "{}", status());
 }

@@ -10,7 +10,7 @@ use crate::harness::{PROGRAM, fresh_folder};
 fn what_a_devnet_suggests_works_and_killing_it_leaves_no_process() {
     let folder = fresh_folder("devnet");
     let mut devnet = Command::new(PROGRAM);
-    devnet.args(["devnet", "--validators", "4", "--epoch-ms", "2000", "--load", "0.01"]);
+    devnet.args(["devnet", "--validators", "4", "--epoch-ms", "2000", "--load", "100"]);
     let mut devnet = devnet.current_dir(&folder).stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(devnet.stdout.take().unwrap()).lines().map(Result::unwrap);
 
@@ -26,6 +26,8 @@ fn what_a_devnet_suggests_works_and_killing_it_leaves_no_process() {
     assert!(tried.as_ref().unwrap().status.success(), "{tried:?}");
     let submissions = first_batch.split_whitespace().nth(1).and_then(|n| n.parse::<u32>().ok());
     assert!(submissions > Some(0), "{first_batch}");
+    // `--load` is a rate, so an epoch of 2 s has about 200.
+    assert!(submissions < Some(250), "{first_batch}");
 
     let deadline = Instant::now() + Duration::from_secs(30);
     for node in ["anchor", "validator-0", "validator-1", "validator-2", "validator-3"] {

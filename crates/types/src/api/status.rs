@@ -26,6 +26,10 @@ json! {
         pub open: Vec<Epoch>,
         /// The other validators.
         pub peers: Vec<PeerStatus>,
+        /// The names of the peers that have said, since it started, that another process is using
+        /// its key. A faulty peer may say so falsely.
+        #[serde(default)]
+        pub duplicate_key_reporters: Vec<String>,
         /// Its latest final batches, oldest first.
         pub recent: Vec<EpochSummary>,
     }

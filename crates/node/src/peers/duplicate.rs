@@ -1,0 +1,63 @@
+//! Telling a validator that another process is using its key.
+//!
+//! A validator never calls itself, so only its peers can see such a duplicate. They see a new
+//! connection from another address take the place of the old one, and they say so as they close the
+//! old one. If the validator has merely moved, nobody is left at the old address to hear it. If a
+//! process does hear it, two processes hold the key.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use quinn::{Connection, ConnectionError, VarInt};
+use tokio::time::Instant;
+use tracing::warn;
+
+use crate::metrics::{Metrics, labelled};
+
+/// The code with which a connection is closed when one from another address replaces it. The
+/// reason that goes with it is that address.
+const REPLACED_FROM_ELSEWHERE: VarInt = VarInt::from_u32(1);
+/// The two processes take the link from each other several times a second.
+const BETWEEN_WARNINGS: Duration = Duration::from_secs(60);
+
+/// Closes a connection that `fresh` replaces, and says so if `fresh` comes from another address.
+pub fn close_replaced(old: &Connection, fresh: &Connection) {
+    let address = fresh.remote_address();
+    if address != old.remote_address() {
+        old.close(REPLACED_FROM_ELSEWHERE, address.to_string().as_bytes());
+    }
+}
+
+/// What one peer has reported about duplicates of this validator.
+pub struct Reports {
+    peer: String,
+    count: Counter,
+    warned: Mutex<Option<Instant>>,
+}
+
+impl Reports {
+    pub fn new(metrics: &Metrics, peer: &str) -> Self {
+        let count = labelled(&metrics.duplicate_key_reports, "peer", peer);
+        Self { peer: peer.to_owned(), count, warned: Mutex::default() }
+    }
+
+    /// Counts and logs the peer's report, if it closed this connection with one.
+    pub fn read(&self, lost: &Connection) {
+        let Some(ConnectionError::ApplicationClosed(close)) = lost.close_reason() else { return };
+        if close.error_code != REPLACED_FROM_ELSEWHERE {
+            return;
+        }
+        // Only a valid address is logged, so a lying peer cannot write what it likes in the log.
+        let Ok(address) = String::from_utf8_lossy(&close.reason).parse::<SocketAddr>() else {
+            return;
+        };
+        self.count.inc();
+        let mut warned = self.warned.lock();
+        if warned.is_none_or(|at| at.elapsed() >= BETWEEN_WARNINGS) {
+            *warned = Some(Instant::now());
+            warn!(peer = self.peer, %address, "a peer says that another process is using our key");
+        }
+    }
+}
