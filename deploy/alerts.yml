@@ -1,5 +1,5 @@
 # Prometheus alert rules, for 12-second epochs and a scrape job named "tidemark".
-# docs/operators.md says what to do about each.
+# "Alerts" in docs/operators.md says what to do about each, and alerts.test.yml shows each firing.
 groups:
   - name: tidemark
     rules:
@@ -8,67 +8,73 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} does not answer."
+          summary: "Prometheus gets no answer from {{ $labels.instance }}."
 
       - alert: TidemarkNoQuorum
         expr: tidemark_peers_reachable + 1 < tidemark_quorum_size
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} cannot reach a quorum, and refuses submissions."
+          summary: "{{ $labels.instance }} cannot reach two thirds of the validators, so it refuses all submissions."
 
       - alert: TidemarkStalled
         expr: tidemark_clock_epoch - tidemark_next_epoch > 3
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} is {{ $value }} epochs behind the clock."
+          summary: "{{ $labels.instance }} has no final batch for the last {{ $value }} epochs."
 
       - alert: TidemarkRival
         expr: tidemark_anchor_log_rivals > 0
         labels: { severity: critical }
         annotations:
-          summary: "The anchor log was offered a signed batch that contradicts its own."
+          summary: "Validators signed a batch that contradicts one in the anchor log. The results can no longer be trusted."
+
+      - alert: TidemarkDuplicateKey
+        expr: count by (instance) (increase(tidemark_duplicate_key_reports_total[10m]) > 0)
+        labels: { severity: critical }
+        annotations:
+          summary: "A second process is using the key of {{ $labels.instance }}, according to {{ $value }} of its peers."
 
       - alert: TidemarkNoMargin
         expr: tidemark_peers_reachable + 1 == tidemark_quorum_size
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "The loss of one more validator would pause the mesh."
+          summary: "{{ $labels.instance }} reaches just enough validators. If it loses one more, it will refuse all submissions."
 
       - alert: TidemarkPeerUnreachable
         expr: tidemark_peer_reachable == 0
         for: 15m
         labels: { severity: info }
         annotations:
-          summary: "{{ $labels.instance }} and {{ $labels.peer }} do not hear each other."
+          summary: "{{ $labels.instance }} has no working connection to the validator {{ $labels.peer }}."
 
       - alert: TidemarkLinkBehind
         expr: min_over_time(tidemark_peer_backlog_bytes[2m]) > 65536
         labels: { severity: warning }
         annotations:
-          summary: "The link from {{ $labels.instance }} to {{ $labels.peer }} cannot keep up."
+          summary: "{{ $labels.instance }} has more to send to the validator {{ $labels.peer }} than the network carries."
 
       - alert: TidemarkRecovering
         expr: tidemark_state{state="recovering"} == 1
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} found its disk empty, old or damaged."
+          summary: "{{ $labels.instance }} found its disk empty, old or damaged. It does not vote until it has recovered."
 
       - alert: TidemarkSlowBatches
         expr: histogram_quantile(0.9, rate(tidemark_lag_seconds_bucket[10m])) > 4
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "One batch in ten takes over {{ $value | humanizeDuration }} to become final."
+          summary: "At {{ $labels.instance }}, one batch in ten becomes final more than {{ $value | humanizeDuration }} after its epoch ends."
 
       - alert: TidemarkSlowDisk
         expr: histogram_quantile(0.99, rate(tidemark_sync_seconds_bucket[5m])) > 0.128
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "One sync in a hundred takes over {{ $value | humanizeDuration }}."
+          summary: "At {{ $labels.instance }}, one write in a hundred takes more than {{ $value | humanizeDuration }} to reach the disk."
 
       - alert: TidemarkOverloaded
         expr: >-
@@ -77,30 +83,30 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is turning away {{ $value | humanize }} submissions a second."
+          summary: "{{ $labels.instance }} is overloaded, and refuses {{ $value | humanize }} submissions a second."
 
       - alert: TidemarkAnchorBehind
         expr: tidemark_next_epoch - tidemark_anchor_next_epoch > 2
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} final batches are not anchored, as far as {{ $labels.instance }} knows."
+          summary: "{{ $labels.instance }} has {{ $value }} final batches that have not reached the anchor log."
 
       - alert: TidemarkClockWrong
         expr: tidemark_clock_correction_seconds != 0
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The clock of {{ $labels.instance }} is {{ $value }} s behind its peers'."
+          summary: "The clock of {{ $labels.instance }} is wrong. It adds {{ $value }} s to agree with the other validators."
 
       - alert: TidemarkFork
         expr: increase(tidemark_forks_total[1h]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.lane }} signed two parcels for one place in its lane."
+          summary: "The validator {{ $labels.lane }} signed two conflicting messages (it equivocated). The others will ignore submissions sent through it for 24 hours."
 
       - alert: TidemarkPeerMisbehaves
         expr: increase(tidemark_peer_faults_total[10m]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.peer }} sent something that no honest validator sends."
+          summary: "The validator {{ $labels.peer }} sent {{ $labels.instance }} a forged or malformed message, and is being ignored for a while."

@@ -6,6 +6,7 @@ use crate::desk::{Desk, error_of};
 use crate::network::{Network, get};
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
+const ALERT_TESTS: &str = include_str!("../../../../deploy/alerts.test.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
 const GUIDE: &str = include_str!("../../../../docs/operators.md");
 
@@ -42,6 +43,11 @@ fn alerts_dashboard_and_guide_use_only_series_that_a_sound_mesh_serves_after_one
 #[test]
 fn the_guide_explains_exactly_the_alerts_that_exist() {
     assert_eq!(words(ALERTS, "Tidemark"), words(GUIDE, "Tidemark"));
+}
+
+#[test]
+fn every_alert_has_a_case_in_which_it_fires() {
+    assert_eq!(words(ALERTS, "Tidemark"), words(ALERT_TESTS, "Tidemark"));
 }
 
 #[test]

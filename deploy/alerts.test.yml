@@ -1,0 +1,207 @@
+# Run these with: promtool test rules deploy/alerts.test.yml
+# Each series has a sample a minute. In each case the alert is silent at minute 19, and fires later.
+rule_files: [alerts.yml]
+
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{instance="ash", job="tidemark"}', values: 1x19 0x40 }
+    alert_rule_test:
+      - { alertname: TidemarkDown, eval_time: 19m }
+      - alertname: TidemarkDown
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: ash, job: tidemark }
+            exp_annotations:
+              summary: "Prometheus gets no answer from ash."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_peers_reachable{instance="ash"}', values: 16x19 15x40 }
+      - { series: 'tidemark_quorum_size{instance="ash"}', values: 17x60 }
+    alert_rule_test:
+      - { alertname: TidemarkNoQuorum, eval_time: 19m }
+      - alertname: TidemarkNoQuorum
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: ash }
+            exp_annotations:
+              summary: "ash cannot reach two thirds of the validators, so it refuses all submissions."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_clock_epoch{instance="ash"}', values: 0+5x60 }
+      - { series: 'tidemark_next_epoch{instance="ash"}', values: 0+5x19 95x40 }
+    alert_rule_test:
+      - { alertname: TidemarkStalled, eval_time: 19m }
+      - alertname: TidemarkStalled
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: ash }
+            exp_annotations:
+              summary: "ash has no final batch for the last 15 epochs."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_anchor_log_rivals{instance="ash"}', values: 0x19 1x40 }
+    alert_rule_test:
+      - { alertname: TidemarkRival, eval_time: 19m }
+      - alertname: TidemarkRival
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: ash }
+            exp_annotations:
+              summary: "Validators signed a batch that contradicts one in the anchor log. The results can no longer be trusted."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_duplicate_key_reports_total{instance="ash", peer="birch"}', values: 0x19 9x40 }
+      - { series: 'tidemark_duplicate_key_reports_total{instance="ash", peer="cedar"}', values: 0x19 7x40 }
+      - { series: 'tidemark_duplicate_key_reports_total{instance="ash", peer="elm"}', values: 0x60 }
+    alert_rule_test:
+      - { alertname: TidemarkDuplicateKey, eval_time: 19m }
+      - alertname: TidemarkDuplicateKey
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: ash }
+            exp_annotations:
+              summary: "A second process is using the key of ash, according to 2 of its peers."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_peers_reachable{instance="ash"}', values: 17x19 16x40 }
+      - { series: 'tidemark_quorum_size{instance="ash"}', values: 17x60 }
+    alert_rule_test:
+      - { alertname: TidemarkNoMargin, eval_time: 19m }
+      - alertname: TidemarkNoMargin
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "ash reaches just enough validators. If it loses one more, it will refuse all submissions."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_peer_reachable{instance="ash", peer="birch"}', values: 1x9 0x50 }
+    alert_rule_test:
+      - { alertname: TidemarkPeerUnreachable, eval_time: 19m }
+      - alertname: TidemarkPeerUnreachable
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { severity: info, instance: ash, peer: birch }
+            exp_annotations:
+              summary: "ash has no working connection to the validator birch."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_peer_backlog_bytes{instance="ash", peer="birch"}', values: 0x17 900000 0 900000x40 }
+    alert_rule_test:
+      - { alertname: TidemarkLinkBehind, eval_time: 19m }
+      - alertname: TidemarkLinkBehind
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash, peer: birch }
+            exp_annotations:
+              summary: "ash has more to send to the validator birch than the network carries."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_state{instance="ash", state="recovering"}', values: 0x19 1x40 }
+    alert_rule_test:
+      - { alertname: TidemarkRecovering, eval_time: 19m }
+      - alertname: TidemarkRecovering
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash, state: recovering }
+            exp_annotations:
+              summary: "ash found its disk empty, old or damaged. It does not vote until it has recovered."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_lag_seconds_bucket{instance="ash", le="4.0"}', values: 0+10x20 200+0x40 }
+      - { series: 'tidemark_lag_seconds_bucket{instance="ash", le="8.0"}', values: 0+10x60 }
+      - { series: 'tidemark_lag_seconds_bucket{instance="ash", le="+Inf"}', values: 0+10x60 }
+    alert_rule_test:
+      - { alertname: TidemarkSlowBatches, eval_time: 19m }
+      - alertname: TidemarkSlowBatches
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "At ash, one batch in ten becomes final more than 7.6s after its epoch ends."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_sync_seconds_bucket{instance="ash", le="0.128"}', values: 0+10x20 200+0x40 }
+      - { series: 'tidemark_sync_seconds_bucket{instance="ash", le="0.256"}', values: 0+10x60 }
+      - { series: 'tidemark_sync_seconds_bucket{instance="ash", le="+Inf"}', values: 0+10x60 }
+    alert_rule_test:
+      - { alertname: TidemarkSlowDisk, eval_time: 19m }
+      - alertname: TidemarkSlowDisk
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "At ash, one write in a hundred takes more than 254.7ms to reach the disk."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_refusals_total{instance="ash", code="busy"}', values: 0+60x20 1200+600x40 }
+      - { series: 'tidemark_receipts_total{instance="ash"}', values: 0+12000x60 }
+    alert_rule_test:
+      - { alertname: TidemarkOverloaded, eval_time: 19m }
+      - alertname: TidemarkOverloaded
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "ash is overloaded, and refuses 10 submissions a second."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_next_epoch{instance="ash"}', values: 1+5x60 }
+      - { series: 'tidemark_anchor_next_epoch{instance="ash"}', values: 0+5x19 95x40 }
+    alert_rule_test:
+      - { alertname: TidemarkAnchorBehind, eval_time: 19m }
+      - alertname: TidemarkAnchorBehind
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "ash has 16 final batches that have not reached the anchor log."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_clock_correction_seconds{instance="ash"}', values: 0x19 -30x40 }
+    alert_rule_test:
+      - { alertname: TidemarkClockWrong, eval_time: 19m }
+      - alertname: TidemarkClockWrong
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "The clock of ash is wrong. It adds -30 s to agree with the other validators."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_forks_total{instance="ash", lane="birch"}', values: 0x19 1x40 }
+    alert_rule_test:
+      - { alertname: TidemarkFork, eval_time: 19m }
+      - alertname: TidemarkFork
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash, lane: birch }
+            exp_annotations:
+              summary: "The validator birch signed two conflicting messages (it equivocated). The others will ignore submissions sent through it for 24 hours."
+
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_peer_faults_total{instance="ash", peer="birch"}', values: 0x19 1x40 }
+    alert_rule_test:
+      - { alertname: TidemarkPeerMisbehaves, eval_time: 19m }
+      - alertname: TidemarkPeerMisbehaves
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash, peer: birch }
+            exp_annotations:
+              summary: "The validator birch sent ash a forged or malformed message, and is being ignored for a while."

@@ -1,0 +1,11 @@
+#!/bin/sh
+# Gives the graphs something to show. Every two seconds, three snapshotters submit the hash of the
+# genesis file for the next of the ten projects.
+project=0
+while true; do
+    for key in submitter-*.key; do
+        tidemark submit --key "$key" --project "$project" --file genesis.json
+    done
+    project=$(((project + 1) % 10))
+    sleep 2
+done
