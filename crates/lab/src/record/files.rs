@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `load-I.json` | shard I of the load, at its end | a [`Manifest`] |
 //! | `sends-I.zst` | the same, as it goes | each [`Sent`], encoded end to end and compressed |
-//! | `genesis.json`, `batches.bin`, `reports.json` | [`collect`](super::collect) | what the mesh held afterwards |
+//! | `genesis.json`, `batches.bin`, `reports.json` | [`collect`](super::collect()) | what the mesh held afterwards |
 //! | `conditions.json` | whoever played the faults, if anyone | the [`Conditions`] |
 
 use std::fs::{self, File};

@@ -1,6 +1,6 @@
 //! What clients and readers saw during a run: all that the audit is allowed to know.
 //!
-//! A [`Record`] is plain data. The load writes one to a folder as it goes, [`collect`] adds what
+//! A [`Record`] is plain data. The load writes one to a folder as it goes, [`collect()`] adds what
 //! the mesh holds afterwards, and the simulator fills one in memory. All times are Unix times.
 
 mod collect;
