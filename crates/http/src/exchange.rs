@@ -12,15 +12,15 @@ use http_body_util::BodyExt;
 use hyper::body::{Body as HttpBody, Frame, Incoming, SizeHint};
 use hyper::header::EXPECT;
 use hyper::{Request, Response};
+use tidemark_types::RefusalCode;
 use tidemark_types::api::{Problem, RequestCode};
-use tidemark_types::{BusyReason, RefusalCode};
 use tokio::time::timeout;
 use tower_service::Service;
 
 use crate::clients::{Charge, Client};
 use crate::footprint::Footprint;
 use crate::turns::Backlog;
-use crate::{Error, Limits, RETRY_MS};
+use crate::{Error, Limits};
 
 /// Roughly what a request costs besides its head and its body: its task, and its stream's state.
 const OVERHEAD_BYTES: usize = 2048;
@@ -51,22 +51,17 @@ impl Exchange {
         Self { charge: client.charge(OVERHEAD_BYTES + head), client }
     }
 
-    /// Reads the whole body before any handler runs, so that no handler waits on a client. A `stale`
-    /// request is refused unparsed.
+    /// Reads the whole body before any handler runs, so that no handler waits on a client.
     pub async fn answer(
         mut self,
         request: Box<Request<Incoming>>,
         router: &Router,
         limits: &Limits,
         backlog: &Backlog,
-        stale: bool,
     ) -> Response<Answer> {
         // Boxed, so that a request that waits long in its handler keeps none of this.
         let reading = Box::pin(self.read(*request, limits, backlog));
         let response = match reading.await {
-            Ok(_) if stale => {
-                Error::from(BusyReason::StaleRequest.retry_after(RETRY_MS)).into_response()
-            }
             Ok(request) => {
                 let handling = Box::pin(router.clone().call(*request));
                 let Ok(response) = handling.await;

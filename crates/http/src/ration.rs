@@ -41,11 +41,21 @@ const GLANCE: Duration = Duration::from_millis(2);
 pub struct Account {
     pub(crate) client: Arc<Client>,
     standing: Arc<Mutex<Standing>>,
+    stale: bool,
 }
 
 impl Account {
     pub(crate) fn new(client: Arc<Client>) -> Self {
-        Self { client, standing: Arc::default() }
+        Self { client, standing: Arc::default(), stale: false }
+    }
+
+    pub(crate) fn for_request(&self, stale: bool) -> Self {
+        Self { stale, ..self.clone() }
+    }
+
+    /// Whether this request may have waited so long in its socket that its sender has turned elsewhere.
+    pub fn is_stale(&self) -> bool {
+        self.stale
     }
 
     /// The account of a connection that no server has seen, for tests.

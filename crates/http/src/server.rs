@@ -21,7 +21,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 use crate::Account;
 use crate::clients::{Client, Clients, Seat};
 use crate::exchange::Exchange;
-use crate::turns::{Backlog, Turns};
+use crate::turns::{Backlog, Turns, has_hung_up};
 
 /// The most that a request's line and headers may take.
 const MAX_HEAD_BYTES: u32 = 16 * 1024;
@@ -150,7 +150,7 @@ impl Server {
             () = seat.0.evicted() => false,
             () = self.stopped() => false,
         };
-        if spoke && socket.set_nodelay(true).is_ok() {
+        if spoke && !has_hung_up(&socket) && socket.set_nodelay(true).is_ok() {
             Box::pin(self.speak_http(socket, &seat.0)).await;
         }
     }
@@ -158,22 +158,21 @@ impl Server {
     async fn speak_http(self: &Arc<Self>, socket: TcpStream, client: &Arc<Client>) {
         let (account, backlog) = (Account::new(client.clone()), Arc::<Backlog>::default());
         let service = service_fn(|mut request: Request<_>| {
-            request.extensions_mut().insert(account.clone());
-            let (exchange, stale) =
-                (Exchange::open(client.clone(), &request), backlog.is_stale_request());
+            request.extensions_mut().insert(account.for_request(backlog.is_stale_request()));
+            let exchange = Exchange::open(client.clone(), &request);
             let (server, request, backlog) = (self.clone(), Box::new(request), backlog.clone());
             let unstarted = self.turns.unstarted_request();
             async move {
                 drop(unstarted);
                 let response =
-                    exchange.answer(request, &server.router, &server.limits, &backlog, stale).await;
+                    exchange.answer(request, &server.router, &server.limits, &backlog).await;
                 if let Some(&reason) = response.extensions().get() {
                     (server.count_busy)(reason);
                 }
                 Ok::<_, Infallible>(response)
             }
         });
-        let socket = TokioIo::new(self.turns.pace(socket, client.clone(), backlog.clone()));
+        let socket = TokioIo::new(self.turns.pace(socket, client.clone(), backlog.clone()).await);
         let mut connection = pin!(self.http.serve_connection(socket, service));
         tokio::select! {
             biased;

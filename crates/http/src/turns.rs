@@ -11,8 +11,9 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -34,13 +35,11 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    /// Notes a request, and says whether it has waited so long to be read that its sender has turned
-    /// elsewhere. Refusing may not clear the backlog either, so spells of refusing and of serving
-    /// alternate.
+    /// Notes a request, and says whether it may have waited so long to be read that its sender has
+    /// turned elsewhere.
     pub fn is_stale_request(&self) -> bool {
         self.asked.store(true, Ordering::Relaxed);
-        let spell = |since: Instant| since.elapsed().as_millis() / STALE_AFTER.as_millis();
-        self.since.lock().is_some_and(|since| spell(since) % 2 == 1)
+        self.since.lock().is_some_and(|since| since.elapsed() > STALE_AFTER)
     }
 
     /// Whether the server has put off reading what may be waiting in the socket.
@@ -88,7 +87,17 @@ impl Turns {
         catch_up(&Arc::downgrade(&self.unstarted)).await;
     }
 
-    pub fn pace(&self, socket: TcpStream, client: Arc<Client>, backlog: Arc<Backlog>) -> Paced {
+    /// A newcomer that has sent a whole turn's bytes already begins by standing in line. Otherwise a
+    /// crowd of those would each have a free turn, and keep the rest from even being accepted.
+    pub async fn pace(
+        &self,
+        socket: TcpStream,
+        client: Arc<Client>,
+        backlog: Arc<Backlog>,
+    ) -> Paced {
+        let is_backlogged = socket.peek(&mut vec![0; self.bytes]).await.ok() == Some(self.bytes);
+        backlog.set(is_backlogged);
+        backlog.asked.store(is_backlogged, Ordering::Relaxed);
         Paced {
             socket,
             client,
@@ -96,7 +105,7 @@ impl Turns {
             write_blocked: false,
             line: self.line.clone(),
             turn_bytes: self.bytes,
-            left: self.bytes,
+            left: if is_backlogged { 0 } else { self.bytes },
             call: None,
             paused: false,
         }
@@ -110,6 +119,13 @@ async fn catch_up(unstarted: &Weak<()>) {
     while unstarted.strong_count() > MOST_UNSTARTED {
         tokio::task::yield_now().await;
     }
+}
+
+/// Whether the client has closed its end, though some of what it sent may be unread. Nobody is
+/// waiting for the answers to that, and working through it would keep the living waiting.
+pub(crate) fn has_hung_up(socket: &TcpStream) -> bool {
+    let readiness = socket.ready(Interest::READABLE).now_or_never();
+    matches!(readiness, Some(Ok(ready)) if ready.is_read_closed())
 }
 
 /// A socket that is read in turns.
@@ -138,6 +154,9 @@ impl AsyncRead for Paced {
     ) -> Poll<io::Result<()>> {
         let Self { socket, client, backlog, write_blocked, line, turn_bytes, left, call, paused } =
             self.get_mut();
+        if backlog.is_unread() && has_hung_up(socket) {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
         if *write_blocked {
             return Poll::Pending;
         }

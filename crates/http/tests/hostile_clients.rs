@@ -10,7 +10,7 @@ use axum::body::Bytes;
 use axum::routing::{get, post};
 use tidemark_http::{Limits, listen, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{self, sleep, timeout};
 
 const LARGE: usize = 32 << 20;
@@ -227,14 +227,8 @@ async fn ten_thousand_idle_connections_lock_nobody_out() {
     }
 }
 
-/// How many of 10,000 requests, sent first over 20 HTTP/2 connections, are served before one more,
-/// which has a body of this size.
-async fn served_before_a_latecomer(limits: Limits, bytes: usize) -> usize {
-    let served = Arc::new(AtomicUsize::new(0));
-    let count = get(move || async move { served.fetch_add(1, Ordering::Relaxed).to_string() });
-    let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
-    let address = listener.local_addr().unwrap();
-
+/// 10,000 requests, over 20 HTTP/2 connections.
+async fn flood(address: SocketAddr) -> Vec<TcpStream> {
     // The preface, empty settings, and for each stream `GET http://aaa…/` with nothing to follow.
     let mut flood = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
     for stream in (1..1000_u32).step_by(2) {
@@ -246,15 +240,27 @@ async fn served_before_a_latecomer(limits: Limits, bytes: usize) -> usize {
         floods.push(TcpStream::connect(address).await.unwrap());
         floods.last_mut().unwrap().write_all(&flood).await.unwrap();
     }
+    floods
+}
+
+/// Starts a server that answers each request with the number that it served before.
+fn start_counting(listener: TcpListener, limits: Limits) -> Arc<AtomicUsize> {
+    let served = Arc::new(AtomicUsize::new(0));
+    let counter = served.clone();
+    let count = get(move || async move { counter.fetch_add(1, Ordering::Relaxed).to_string() });
+    let router = Router::new().route("/", count);
+    tokio::spawn(serve(listener, router, limits, |_| {}, std::future::pending()));
+    served
+}
+
+/// How many of a flood's requests are served before one more, which has a body of this size.
+async fn served_before_a_latecomer(limits: Limits, bytes: usize) -> usize {
+    let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let _floods = flood(address).await;
     let head = format!("GET / HTTP/1.1\r\nconnection: close\r\ncontent-length: {bytes}\r\n\r\n");
     let latecomer = send(address, &(head + &"x".repeat(bytes))).await;
-    tokio::spawn(serve(
-        listener,
-        Router::new().route("/", count),
-        limits,
-        |_| {},
-        std::future::pending(),
-    ));
+    start_counting(listener, limits);
     until_closed(latecomer).await.lines().last().unwrap().parse().unwrap()
 }
 
@@ -270,4 +276,20 @@ async fn a_flood_waits_in_its_own_sockets_while_others_go_ahead() {
 async fn one_long_request_does_not_wait_behind_a_flood_for_each_piece_of_its_body() {
     let served = served_before_a_latecomer(patient(), 64 << 10).await;
     assert!(served < 5000, "{served}");
+}
+
+#[tokio::test]
+async fn what_a_client_left_unread_when_it_hung_up_is_not_served() {
+    let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let mut floods = flood(listener.local_addr().unwrap()).await;
+    for socket in &mut floods {
+        socket.shutdown().await.unwrap();
+    }
+    let served = start_counting(listener, patient());
+    for socket in floods {
+        until_closed(socket).await;
+    }
+    // The news that a client has gone may itself wait until the first turn has made room for it.
+    let served = served.load(Ordering::Relaxed);
+    assert!(served < 1500, "{served}");
 }

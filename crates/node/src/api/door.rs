@@ -1,21 +1,37 @@
 //! Refuses at once what the protocol would only refuse later.
 //!
-//! The protocol decides how many submissions may await receipts. But each that it refuses has first
-//! queued for, and taken time from, the one thread that also votes. So when it says that too many
-//! are waiting, the door notes how many that is, and turns away requests while as many wait. Each
-//! receipt raises that ceiling by one, so it doubles in a round trip until the protocol objects again.
+//! The protocol's gate decides how many submissions may await receipts. But each that it refuses has
+//! first queued for, and taken time from, the one thread that also votes. So when the gate is full,
+//! the door notes how many are waiting, and for a short while turns away requests while as many wait.
+//!
+//! A *stale* request, which has waited long in its socket, has probably been sent elsewhere by now.
+//! Those may fill only half of the gate, so that no backlog of them gets a fresh request refused.
+
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_types::api::MAX_SUBMISSIONS;
 use tidemark_types::{BusyReason, Receipt, Refusal};
+use tokio::time::Instant;
 
+/// How long the door goes on refusing before it asks the gate again: about one round trip.
+const TRUST: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
 pub(super) struct Door(Mutex<Crowd>);
 
+#[derive(Default)]
 struct Crowd {
     /// Submissions that were let in, and have no answer yet.
     waiting: usize,
-    ceiling: usize,
-    /// What the protocol advised when it last refused.
+    /// When the gate last refused.
+    full: Option<Full>,
+}
+
+#[derive(Clone, Copy)]
+struct Full {
+    at: Instant,
+    waiting: usize,
     retry_after_ms: u64,
 }
 
@@ -26,17 +42,15 @@ pub(super) struct Inside<'a> {
 }
 
 impl Door {
-    pub fn new() -> Self {
-        Self(Mutex::new(Crowd { waiting: 0, ceiling: usize::MAX, retry_after_ms: 0 }))
-    }
-
-    /// Fails if the protocol has no room, as far as is known.
-    pub fn check(&self) -> Result<(), Refusal> {
-        let Crowd { waiting, ceiling, retry_after_ms } = *self.0.lock();
-        if waiting < ceiling {
-            Ok(())
+    /// Fails if the gate has no room, as far as is known.
+    pub fn check(&self, is_stale: bool) -> Result<(), Refusal> {
+        let Crowd { waiting, full: Some(full) } = *self.0.lock() else { return Ok(()) };
+        if is_stale && waiting >= full.waiting / 2 {
+            Err(BusyReason::StaleRequest.retry_after(full.retry_after_ms))
+        } else if waiting >= full.waiting && full.at.elapsed() < TRUST {
+            Err(BusyReason::AtTheDoor.retry_after(full.retry_after_ms))
         } else {
-            Err(BusyReason::AtTheDoor.retry_after(retry_after_ms))
+            Ok(())
         }
     }
 
@@ -53,12 +67,13 @@ impl Inside<'_> {
         let full = refusals.find(|refusal| {
             matches!(refusal.busy, Some(BusyReason::TooManyWaiting | BusyReason::QueueFull))
         });
-        let mut crowd = self.door.0.lock();
         if let Some(refusal) = full {
-            crowd.ceiling = (crowd.waiting - self.count).max(MAX_SUBMISSIONS);
-            crowd.retry_after_ms = refusal.retry_after_ms.unwrap_or_default();
-        } else {
-            crowd.ceiling = crowd.ceiling.saturating_add(answers.iter().flatten().count());
+            let mut crowd = self.door.0.lock();
+            crowd.full = Some(Full {
+                at: Instant::now(),
+                waiting: (crowd.waiting - self.count).max(MAX_SUBMISSIONS),
+                retry_after_ms: refusal.retry_after_ms.unwrap_or_default(),
+            });
         }
     }
 }
@@ -66,5 +81,28 @@ impl Inside<'_> {
 impl Drop for Inside<'_> {
     fn drop(&mut self) {
         self.door.0.lock().waiting -= self.count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn reason(door: &Door, is_stale: bool) -> Option<BusyReason> {
+        door.check(is_stale).err().and_then(|refusal| refusal.busy)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_door_soon_asks_the_gate_again_but_keeps_half_of_it_for_fresh_requests() {
+        let door = Door::default();
+        let (first_half, _second_half) = (door.enter(500), door.enter(500));
+        assert_eq!(reason(&door, true), None);
+        door.enter(1).leave(&[Err(BusyReason::TooManyWaiting.retry_after(400))]);
+        assert_eq!(reason(&door, false), Some(BusyReason::AtTheDoor));
+
+        tokio::time::advance(TRUST).await;
+        assert_eq!(reason(&door, false), None);
+        drop(first_half);
+        assert_eq!(reason(&door, true), Some(BusyReason::StaleRequest));
     }
 }

@@ -69,7 +69,7 @@ fn router(
         validator,
         addresses,
         reader: reader.clone(),
-        door: Door::new(),
+        door: Door::default(),
         reports: Line::new(1),
         ration: Ration::new(WASTE_PER_THREAD.saturating_mul(threads as u32)),
         receipted: Receipted::new(),

@@ -46,7 +46,7 @@ impl Api {
         account: &'a Account,
         size: usize,
     ) -> std::result::Result<Deposit<'a>, Refusal> {
-        self.door.check()?;
+        self.door.check(account.is_stale())?;
         self.ration.admit(account, size).await
     }
 

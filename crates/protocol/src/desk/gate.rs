@@ -1,192 +1,154 @@
 //! Admission: how many submissions may wait at the desk before the rest are refused as busy.
 //!
 //! A submission costs every validator some work, and a refusal costs one validator very little. So
-//! the mesh stays quick under any load if each desk takes only what gets its receipt promptly. How
-//! much that is depends on every machine and link, so it is measured, in *rounds* of under a second.
-//! The *goal* is the shortest wait for a receipt that has been seen, plus some slack.
+//! the mesh stays quick under any load if each desk takes only what gets its receipt promptly.
 //!
-//! - The gate is open until even the quickest receipt has missed the goal in two rounds running, and
-//!   the queue is not shrinking. That spares a burst, which is better queued than refused.
-//! - It then lets as many wait as are answered in the goal's time. By Little's law, that keeps the
-//!   bottleneck busy and the wait at the goal. Each calm round doubles that number, and an epoch
-//!   without trouble opens the gate.
-//! - Until then, it allows almost no queue just before a cutoff, however calm things have been. What
-//!   is still queued then misses the epoch, has to be sent twice, and holds up the agreement.
-//! - If halving the number that wait does not shorten their wait, the wait is not a queue. The links
-//!   or disks have become slower, so the goal is raised to match.
+//! How much that is depends on every machine and link, so each receipt measures it. If 2,000 were
+//! waiting when a submission came, and it waited for half a second, then 4,000 are being answered a
+//! second (Little's law). The gate lets as many wait as are answered in the time that it allows:
+//!
+//! - While receipts meet the *goal*, which is the wait when nothing queues plus some slack, there is
+//!   no limit.
+//! - While they miss it, the gate allows a deep queue, since a burst is better queued than refused.
+//! - If that queue fills or fails to shrink, the mesh is *jammed*, and the gate allows only the goal.
+//! - For an epoch after a jam, it allows no queue at the cutoff. What is still queued then misses the
+//!   epoch, has to be sent twice, and holds up the agreement.
 
 use crate::context::Context;
 
 /// The gate always lets this many wait: one full request.
 const NARROWEST: u64 = 256;
+/// The longest that a burst may queue.
+const BURST_MS: u64 = 2400;
+/// Heartbeats that take less than this may only be queueing behind our own parcels, in a full uplink.
+const ROUTER_QUEUE_MS: u64 = 1000;
 
 /// However quick the mesh is, this bounds the desk's memory.
 fn widest(cx: &Context) -> u64 {
     2 * u64::from(cx.limits().lead_submissions).max(NARROWEST)
 }
 
-#[derive(Default)]
-pub(super) struct Gate {
-    /// None while it is open.
-    limit: Option<u64>,
-    /// Until when the limit stays, if there is no more trouble.
-    held_until: u64,
-    /// Since the last slow round, how many have refused nobody.
-    calm_rounds: u32,
-    round: Round,
-    /// The mean wait in the last round.
-    wait_ms: u64,
-    /// None before the first round.
-    base: Option<Base>,
-    /// How many were waiting after the last round, if its quickest receipt missed the goal.
-    slow_queue: Option<usize>,
-    /// A round that missed the goal, with which later ones are compared.
-    before_cuts: Option<Load>,
-}
-
-/// The wait when nothing queues.
+/// What the receipt of one submission in our own lane shows.
 #[derive(Clone, Copy)]
-struct Base {
-    now_ms: u64,
-    least_ms: u64,
-}
-
-impl Base {
-    /// A wait that is no cause for refusing, however quick the mesh can be.
-    fn prompt_ms(self, cx: &Context) -> u64 {
-        self.now_ms.max(cx.tuning.slack_ms)
-    }
-
-    fn goal_ms(self, cx: &Context) -> u64 {
-        self.prompt_ms(cx) + cx.tuning.slack_ms.max(self.now_ms / 2)
-    }
-}
-
-/// The mean number that waited in a round, and their mean wait.
-#[derive(Clone, Copy)]
-struct Load {
-    waiting: u64,
-    wait_ms: u64,
+pub(super) struct Sample {
+    /// How many were waiting when it came, itself included.
+    pub waiting: u64,
+    pub wait_ms: u64,
 }
 
 #[derive(Default)]
-struct Round {
-    /// When its first receipt came.
-    began: Option<u64>,
-    /// The waits of every submission that got a receipt, added up.
-    total_ms: u64,
-    /// The same for those packed in our own lane, with their number and the quickest.
-    own_ms: u64,
-    own: u64,
-    quickest_ms: u64,
+pub(super) struct Gate {
+    /// The wait when nothing queues.
+    base_ms: u64,
+    /// The mean of the latest waits.
+    wait_ms: f64,
+    /// How many submissions can be answered in a millisecond.
+    capacity: f64,
+    /// None if the latest receipt met the goal.
+    slow: Option<SlowSpell>,
+    /// The last time at which the mesh was seen to be jammed.
+    jammed_at: Option<u64>,
+    /// Whether anyone has been refused since the latest receipt.
     refused: bool,
+}
+
+/// A run of receipts that have all missed the goal.
+#[derive(Clone, Copy)]
+struct SlowSpell {
+    since: u64,
+    most_waiting: u64,
+    /// How many would make a queue of [`BURST_MS`].
+    limit: u64,
 }
 
 impl Gate {
     /// Whether there is room for one more request.
     pub fn admits(&mut self, cx: &Context, waiting: usize) -> bool {
-        let admits = (waiting as u64) < self.limit_now(cx).unwrap_or(widest(cx));
-        self.round.refused |= !admits;
+        let limit = self.limit(cx).unwrap_or(u64::MAX).clamp(NARROWEST, widest(cx));
+        let admits = (waiting as u64) < limit;
+        self.refused |= !admits;
         admits
-    }
-
-    /// The limit, widened for the calm, or less the part of its queue that would outlast the epoch.
-    fn limit_now(&self, cx: &Context) -> Option<u64> {
-        let (limit, base) = self.limit.zip(self.base)?;
-        let cutoff_ms = cx.genesis.cutoff_ms(cx.genesis.epoch_at(cx.unix_ms));
-        let queue_ms = (cutoff_ms.saturating_sub(cx.unix_ms) + cx.tuning.grace_ms) / 2;
-        let (wait_ms, goal_ms) = (base.prompt_ms(cx) + queue_ms, base.goal_ms(cx));
-        let widened = limit.saturating_mul(2_u64.saturating_pow(self.calm_rounds));
-        let limit = if wait_ms < goal_ms { limit * wait_ms / goal_ms } else { widened };
-        Some(limit.clamp(NARROWEST, widest(cx)))
     }
 
     /// How long receipts have lately taken.
     pub fn wait_ms(&self) -> u64 {
-        self.wait_ms
+        self.wait_ms as u64
     }
 
-    /// Notes a receipt. Only those of our `own` lane show the queues, since others may be ready-made.
-    pub fn on_receipt(&mut self, cx: &Context, wait_ms: u64, own: bool) {
-        let round = &mut self.round;
-        round.began.get_or_insert(cx.now);
-        round.total_ms += wait_ms;
-        if own {
-            round.quickest_ms =
-                if round.own == 0 { wait_ms } else { round.quickest_ms.min(wait_ms) };
-            round.own_ms += wait_ms;
-            round.own += 1;
+    /// Learns from a receipt. `waiting` is how many wait now, and `distance_ms` is the round trip of
+    /// heartbeats to a quorum.
+    pub fn on_receipt(&mut self, cx: &Context, sample: Sample, waiting: u64, distance_ms: u64) {
+        self.update_base(cx, sample, waiting, distance_ms);
+        let (is_slow, was_jammed) = (sample.wait_ms > self.goal_ms(cx), self.is_jammed(cx));
+
+        // These means span one wait, since that is how long it takes to answer all who are waiting.
+        let weight = 1.0 / sample.waiting as f64;
+        let rate = sample.waiting as f64 / sample.wait_ms.max(1) as f64;
+        self.wait_ms += weight * (sample.wait_ms as f64 - self.wait_ms);
+        self.capacity = match (is_slow, was_jammed) {
+            (true, true) => self.capacity + weight * (rate - self.capacity),
+            (true, false) => rate,
+            // Only a queue shows the most that can be answered, so nothing else lowers the capacity.
+            (false, _) => self.capacity.max(rate),
+        };
+
+        let earlier = self.slow.take();
+        self.slow = is_slow.then(|| SlowSpell {
+            since: earlier.map_or(cx.now, |spell| spell.since),
+            most_waiting: earlier.map_or(0, |spell| spell.most_waiting).max(waiting),
+            limit: sample.waiting * BURST_MS / (sample.wait_ms - self.base_ms),
+        });
+        let is_standing = self.slow.is_some_and(|spell| {
+            cx.now >= spell.since + 2 * self.goal_ms(cx) && waiting > spell.most_waiting * 15 / 16
+        });
+        if std::mem::take(&mut self.refused) || is_standing || is_slow && was_jammed {
+            self.jammed_at = Some(cx.now);
         }
     }
 
-    /// Ends the round if it has lasted long enough. `backlog_ms` is the wait for our own workers.
-    pub fn adjust(&mut self, cx: &Context, waiting: usize, backlog_ms: u64) {
-        let slack_ms = cx.tuning.slack_ms;
-        // Under a limit, receipts may come in one bunch for each wait, so a round spans a whole wait.
-        let least_ms = self.limit.map_or(0, |_| self.wait_ms).max(2 * slack_ms);
-        let length_ms = self.round.began.map_or(0, |began| cx.now - began);
-        if self.round.own == 0 || length_ms < least_ms {
-            // Without a parcel of our own on its way, nothing would ever show that there is room again.
-            if length_ms > 8 * least_ms {
-                (self.limit, self.round) = (None, Round::default());
-            }
-            return;
+    /// A slower link or disk looks like a queue, but refusing does not cure it. Heartbeats help to
+    /// tell them apart, since they cross the same links and wait for no signature checks.
+    fn update_base(&mut self, cx: &Context, sample: Sample, waiting: u64, distance_ms: u64) {
+        let is_first = self.capacity == 0.0;
+        if distance_ms > ROUTER_QUEUE_MS.max(self.base_ms * 9 / 8) {
+            (self.base_ms, self.jammed_at, self.refused) = (distance_ms, None, false);
+        } else if is_first || sample.waiting.max(waiting) <= NARROWEST {
+            // Hardly anybody has waited here, though other lanes may have kept our peers busy.
+            self.base_ms = 2 * distance_ms + cx.tuning.slack_ms;
         }
-        let next = Round { began: Some(cx.now), ..Round::default() };
-        let Round { total_ms, own_ms, own, quickest_ms, refused, .. } =
-            std::mem::replace(&mut self.round, next);
-        let load = Load { waiting: total_ms / length_ms, wait_ms: (own_ms / own).max(1) };
-        self.wait_ms = load.wait_ms;
-
-        let mut base = self.base.unwrap_or(Base { now_ms: quickest_ms, least_ms: quickest_ms });
-        base.now_ms = base.now_ms.min(load.wait_ms);
-        base.least_ms = base.least_ms.min(base.now_ms);
-        if refused && load.wait_ms > base.now_ms * 5 / 4 {
-            // A base that was raised in error would otherwise last as long as the overload.
-            base.now_ms -= (base.now_ms - base.least_ms) / 4;
-        }
-        let goal_ms = base.goal_ms(cx);
-
-        let is_slow = quickest_ms > goal_ms;
-        let earlier = std::mem::replace(&mut self.slow_queue, is_slow.then_some(waiting));
-        let is_standing = is_slow && earlier.is_some_and(|it| refused || waiting > it * 15 / 16);
-        if let Some(limit) = self.limit.or(is_standing.then_some(NARROWEST)) {
-            let fitting = load.waiting * goal_ms / load.wait_ms;
-            let limit = if load.wait_ms <= goal_ms {
-                // Only a queue shows how much the bottleneck carries, so nothing else lowers the limit.
-                self.before_cuts = None;
-                let is_needless = load.wait_ms < base.now_ms + cx.tuning.grace_ms / 2;
-                match (refused, is_needless) {
-                    (true, true) => 2 * limit,
-                    (true, false) => limit.max(fitting),
-                    (false, _) => limit,
-                }
-            } else if let Some(before) = self.cut_in_vain(load)
-                && backlog_ms < slack_ms / 2
-            {
-                base.now_ms = load.wait_ms;
-                2 * before.waiting
-            } else {
-                fitting
-            };
-            self.calm_rounds =
-                if load.wait_ms > goal_ms { 0 } else { self.calm_rounds + u32::from(!refused) };
-            if refused || load.wait_ms > goal_ms {
-                self.held_until = cx.now + cx.epoch_ms() * 9 / 8;
-            }
-            self.limit = (cx.now < self.held_until).then_some(limit.clamp(NARROWEST, widest(cx)));
-        }
-        self.base = Some(base);
+        self.base_ms = self.base_ms.min(sample.wait_ms);
     }
 
-    /// The load before the cuts, if they have halved the number that wait and not shortened the wait.
-    fn cut_in_vain(&mut self, load: Load) -> Option<Load> {
-        let before = self.before_cuts.replace(load).filter(|it| load.waiting <= it.waiting)?;
-        if load.waiting > (before.waiting / 2).max(NARROWEST) {
-            self.before_cuts = Some(before);
-            return None;
+    /// How many may wait, if there is any limit.
+    fn limit(&self, cx: &Context) -> Option<u64> {
+        let left_ms = cx.genesis.cutoff_ms(cx.genesis.epoch_at(cx.unix_ms)) - cx.unix_ms;
+        let draining_ms = self.prompt_ms(cx) + (left_ms + cx.tuning.grace_ms) / 2;
+        let goal_ms = self.goal_ms(cx);
+        let answered_in = |ms| Some((self.capacity * ms as f64) as u64);
+        if draining_ms < goal_ms && self.jammed_within(cx, cx.epoch_ms() * 9 / 8) {
+            answered_in(draining_ms)
+        } else if self.is_jammed(cx) {
+            answered_in(goal_ms)
+        } else {
+            self.slow.map(|spell| spell.limit)
         }
-        self.before_cuts.take_if(|_| load.wait_ms > before.wait_ms * 7 / 8).map(|_| before)
+    }
+
+    fn is_jammed(&self, cx: &Context) -> bool {
+        self.jammed_within(cx, 2 * self.goal_ms(cx).max(self.wait_ms()))
+    }
+
+    fn jammed_within(&self, cx: &Context, ms: u64) -> bool {
+        self.jammed_at.is_some_and(|at| cx.now < at + ms)
+    }
+
+    /// A wait that is no cause for refusing, however quick the mesh can be.
+    fn prompt_ms(&self, cx: &Context) -> u64 {
+        self.base_ms.max(cx.tuning.slack_ms)
+    }
+
+    fn goal_ms(&self, cx: &Context) -> u64 {
+        self.prompt_ms(cx) + cx.tuning.slack_ms.max(self.base_ms / 2)
     }
 }
 
@@ -205,8 +167,8 @@ mod tests {
         gate: Gate,
         distance_ms: u64,
         per_second: u64,
-        /// When each parcel was packed and will be acked, and its size.
-        parcels: VecDeque<(u64, u64, u64)>,
+        /// When each parcel was packed and will be acked, its size, and how many were ahead of it.
+        parcels: VecDeque<(u64, u64, u64, u64)>,
         /// When the mesh will have checked all that it has been given.
         free_at: u64,
     }
@@ -230,18 +192,24 @@ mod tests {
             for _ in 0..seconds * 25 {
                 cx.now += 40;
                 cx.unix_ms += 40;
-                while let Some((packed, _, size)) = parcels.pop_front_if(|it| it.1 <= cx.now) {
-                    (0..size).for_each(|_| gate.on_receipt(cx, cx.now - packed, true));
-                    longest = longest.max(cx.now - packed);
+                let mut waiting: usize = parcels.iter().map(|parcel| parcel.2 as usize).sum();
+                while let Some((packed, _, size, ahead)) = parcels.pop_front_if(|it| it.1 <= cx.now)
+                {
+                    let wait_ms = cx.now - packed;
+                    for place in 1..=size {
+                        let sample = Sample { waiting: ahead + place, wait_ms };
+                        gate.on_receipt(cx, sample, waiting as u64, self.distance_ms);
+                    }
+                    waiting -= size as usize;
+                    longest = longest.max(wait_ms);
                 }
-                let waiting = parcels.iter().map(|parcel| parcel.2 as usize).sum();
-                gate.adjust(cx, waiting, 0);
                 let fits = |more: &usize| gate.admits(cx, waiting + more);
                 let size = (0..per_second as usize / 25).take_while(fits).count() as u64;
                 // A parcel's receipts all come at once, when the last of it has been checked.
                 if size > 0 {
                     *free_at = (*free_at).max(1000 * cx.now) + size * 1_000_000 / self.per_second;
-                    parcels.push_back((cx.now, *free_at / 1000 + self.distance_ms, size));
+                    let acked = *free_at / 1000 + self.distance_ms;
+                    parcels.push_back((cx.now, acked, size, waiting as u64));
                 }
                 taken += size;
             }
@@ -285,9 +253,8 @@ mod tests {
     fn a_flood_that_gets_no_receipts_does_not_keep_the_gate_shut_once_receipts_are_quick() {
         let Model { mut cx, mut gate, .. } = Model::new(0, 0);
         let mut round = |wait_ms| {
-            gate.on_receipt(&cx, wait_ms, true);
             cx.now += 1000;
-            gate.adjust(&cx, 2000, 0);
+            gate.on_receipt(&cx, Sample { waiting: 2000, wait_ms }, 2000, 0);
             gate.admits(&cx, 2000)
         };
         assert_eq!([40, 900, 900].map(&mut round), [true, true, false]);
@@ -295,13 +262,13 @@ mod tests {
     }
 
     #[test]
-    fn slow_rounds_keep_the_gate_shut_though_it_is_the_door_that_refuses() {
+    fn slow_receipts_keep_the_gate_shut_though_it_is_the_door_that_refuses() {
         let mut model = Model::new(200, 4000);
         model.offer(20_000, 15);
         model.per_second = 500;
         model.offer(1000, 10);
         model.offer(0, 2);
-        assert!(model.gate.limit.is_some() && !model.gate.admits(&model.cx, 5000));
+        assert!(!model.gate.admits(&model.cx, 5000));
     }
 
     #[test]

@@ -20,7 +20,7 @@ use tidemark_types::{
 };
 
 use self::crowds::Crowds;
-use self::gate::Gate;
+use self::gate::{Gate, Sample};
 use self::requests::{Requests, Slot};
 use crate::context::{Context, Metronome};
 use crate::epoch::{Certified, OpenEpoch, Tails};
@@ -40,6 +40,8 @@ struct Waiter {
     submission: Submission,
     /// The steady time at which it came.
     since: u64,
+    /// How many were waiting then, itself included.
+    waiting: u64,
     /// Its client sent it to this validator only.
     sole: bool,
     /// It has waited for nothing but its turn, so its wait shows how long the queues are.
@@ -112,6 +114,7 @@ impl Desk {
                     slot,
                     submission,
                     since: cx.now,
+                    waiting: self.requests.unanswered() as u64,
                     sole: request.sole,
                     undelayed: true,
                     deferred: false,
@@ -142,13 +145,12 @@ impl Desk {
     }
 
     /// Answers what can be answered, packs on the beat, and closes our lane at each cutoff.
-    pub fn advance(&mut self, cx: &mut Context, space: &mut Workspace, backlog_ms: u64) {
+    pub fn advance(&mut self, cx: &mut Context, space: &mut Workspace) {
         for open in space.epochs.values_mut() {
             self.crowds.observe(open.epoch, open.lanes.take_overlaps());
         }
         self.settle(cx, space);
         self.requests.expire(cx, self.retry_ms(cx));
-        self.gate.adjust(cx, self.requests.unanswered(), backlog_ms);
 
         if let Some(ended) = space.ended(cx) {
             if self.closing.is_none_or(|(noticed, _)| noticed != ended) {
@@ -198,7 +200,10 @@ impl Desk {
         parties.retain(|&(epoch, lane, height), party| {
             let open = space.epochs.get(&epoch);
             if let Some(certified) = open.and_then(|open| open.certified(lane, height)) {
-                self.give_receipts(cx, certified, &party.waiters, lane == cx.me);
+                if lane == cx.me {
+                    self.measure(cx, &party.waiters, space.peers.distance_ms());
+                }
+                self.give_receipts(cx, certified, &party.waiters);
                 return false;
             }
             let Some(open) = open else {
@@ -225,16 +230,24 @@ impl Desk {
         self.parties = parties;
     }
 
+    /// Tells the gate how long these have waited for a parcel of our own.
+    fn measure(&mut self, cx: &Context, waiters: &[(Waiter, u32)], distance_ms: u64) {
+        for (waiter, _) in waiters {
+            if waiter.undelayed && self.requests.awaits(waiter.slot) {
+                let sample = Sample { waiting: waiter.waiting, wait_ms: cx.now - waiter.since };
+                self.gate.on_receipt(cx, sample, self.waiting() as u64, distance_ms);
+            }
+        }
+    }
+
     fn give_receipts(
         &mut self,
         cx: &mut Context,
         certified: &Certified,
         waiters: &[(Waiter, u32)],
-        own_lane: bool,
     ) {
         for (waiter, index) in waiters {
             if self.requests.awaits(waiter.slot) {
-                self.gate.on_receipt(cx, cx.now - waiter.since, own_lane && waiter.undelayed);
                 self.requests.answer(cx, waiter.slot, Ok(certified.receipt(*index)));
             }
         }

@@ -207,7 +207,7 @@ impl Desk {
         }
         let waiter = Waiter { undelayed: false, ..waiter };
         if let Some(certified) = open.certified(lane, height) {
-            return self.give_receipts(cx, certified, &[(waiter, index)], false);
+            return self.give_receipts(cx, certified, &[(waiter, index)]);
         }
         open.seek_certificate(cx, lane, height);
         let new = Party { since: cx.now, waiters: Vec::new(), hedged: false };

@@ -55,11 +55,7 @@ impl Scene {
         loop {
             let (tardy, silent_before) = (ValidatorSet::EMPTY, Epoch(0));
             let (peers, tails) = (&mut shared.peers, &shared.tails);
-            desk.advance(
-                cx,
-                &mut Workspace { epochs, ledger, peers, tails, tardy, silent_before },
-                0,
-            );
+            desk.advance(cx, &mut Workspace { epochs, ledger, peers, tails, tardy, silent_before });
             let open = epochs.get_mut(&Epoch(0)).unwrap();
             open.seal_if_due(cx, shared, (ledger, Lessons::default()), false);
             open.carry(cx, shared);

@@ -242,8 +242,7 @@ impl Validator {
         self.finalize(batches);
 
         let (cx, shared) = (&mut self.cx, &mut self.shared);
-        let (silent_before, backlog_ms) =
-            (self.recovery.silent_before(&self.ledger), shared.queue.backlog_ms(cx));
+        let silent_before = self.recovery.silent_before(&self.ledger);
         let mut space = Workspace {
             epochs: &mut self.epochs,
             ledger: &self.ledger,
@@ -252,7 +251,7 @@ impl Validator {
             tardy: self.lessons.tardy,
             silent_before,
         };
-        self.desk.advance(cx, &mut space, backlog_ms);
+        self.desk.advance(cx, &mut space);
 
         for open in self.epochs.values_mut() {
             // Gaps pass the order on unchanged, so the first open epoch's is settled.

@@ -174,7 +174,7 @@ async fn a_binary_reply_gives_the_same_receipts_in_far_fewer_bytes() {
     assert_eq!(api.post_binary(&[sent[0]; MAX_SUBMISSIONS + 1]).await.status(), 413);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn once_the_protocol_is_full_requests_are_refused_without_it_until_one_is_answered() {
     let api = Fixture::start();
     let one = [api.submission(0)];
