@@ -11,7 +11,7 @@ use tidemark_types::{Genesis, PublicKey, decode, encode};
 use crate::history::History;
 
 /// Raise the number with any change to the encoding of records or of batches.
-const FORMAT: &str = "validator 1";
+const FORMAT: &str = "validator 2";
 /// About an epoch of parcels at 10,000 submissions a second.
 const SEGMENT_BYTES: u64 = 16 << 20;
 

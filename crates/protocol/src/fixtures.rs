@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use tidemark_types::{
-    Acks, Certificate, Charter, Claim, Epoch, Genesis, Hash, Height, Limits, Member, Parcel,
-    ParcelHeader, ProjectId, Quorum, SecretKey, SubmitterId, ValidatorId, ValidatorSet, merkle,
+    Acks, Certificate, Charter, Claim, Domain, Entries, Entry, Epoch, FinalBatch, Genesis, Hash,
+    Height, Limits, Listing, Member, Parcel, ParcelHeader, ProjectId, Quorum, Schedule, SecretKey,
+    SubmitterId, ValidatorId, ValidatorSet, merkle,
 };
 
 use crate::check::Authentic;
 use crate::context::Context;
 use crate::peers::Peers;
+use crate::reduce::gap;
 use crate::{Echo, Heartbeat, Phase, Ping};
 
 pub const LIMITS: Limits = Limits {
@@ -76,6 +78,27 @@ impl Network {
         let (genesis, key) = (Arc::new(self.genesis.clone()), self.validators[me.index()].clone());
         let (tuning, out) = Default::default();
         Context { genesis, me, key, tuning, now: 0, unix_ms: 0, out }
+    }
+
+    /// The chain's first batches, each with one entry, as if they had been agreed.
+    pub fn batches(&self, count: u64) -> Vec<FinalBatch> {
+        let (mut previous, mut schedule) =
+            (self.genesis.hash(), Schedule::at_genesis(&self.genesis));
+        let batch = |epoch| {
+            schedule.agreements += 1;
+            schedule.open.iter_mut().for_each(|terms| terms.epoch = terms.epoch.next());
+            let mut batch = gap(Epoch(epoch), previous, schedule.clone());
+            let entry = Entry { claim: claim(0, epoch, 0), listing: Listing::Conflict };
+            batch.entries = Entries::from_iter([entry]);
+            batch.header.entries = batch.entries.commitment();
+            previous = batch.header.hash();
+            let sign = |id: ValidatorId| {
+                (id, self.validators[id.index()].sign(&self.genesis, Domain::Batch, &previous))
+            };
+            let signatures = self.genesis.committee().members().map(sign).collect();
+            batch.with_signatures(Quorum::gather(&self.genesis, &signatures).unwrap())
+        };
+        (0..count).map(batch).collect()
     }
 
     /// A parcel of lane 0 in epoch 0, with these claims.

@@ -57,6 +57,6 @@ pub use machine::{
 pub use message::{
     Channel, Cursor, Echo, Heartbeat, Holding, Message, Packet, Ping, Pull, Push, Recalled,
 };
-pub use position::{Position, SignedPosition, Standing};
+pub use position::{Archived, Position, SignedPosition, Standing};
 pub use record::Record;
 pub use validator::{Setup, Validator};

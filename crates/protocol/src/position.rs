@@ -29,11 +29,26 @@ pub struct SignedPosition {
 pub struct Standing {
     /// Its position.
     pub position: Position,
-    /// Where its archive ended. With one that ends sooner it has forgotten, which the highest epoch
-    /// here says outright.
-    pub next_epoch: Epoch,
+    /// What it had in its archive.
+    pub archived: Archived,
     /// It takes no part until its ledger has this many agreements.
     pub sit_out: u64,
     /// After a rescue, its lane stays empty in the epochs of this many first agreements.
     pub silent: u64,
+}
+
+/// What a validator's journal says that its archive must hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Archived {
+    /// The archive reached this far. If it now ends sooner, the validator has forgotten something.
+    Before(Epoch),
+    /// The validator had found that it had forgotten something, and had yet to learn from its peers
+    /// how long it must sit out. No archive can make up for that.
+    Forgotten,
+}
+
+impl Default for Archived {
+    fn default() -> Self {
+        Self::Before(Epoch(0))
+    }
 }
