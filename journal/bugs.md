@@ -192,3 +192,6 @@ What was wrong, how it was found, and what changed.
 - **`tidemark verify` rejected the proof that the status page links to** (a first use). The proof did not name its claim. It now does.
 - **`promtool check metrics` failed on every counter** (a first use), because it cannot read OpenMetrics. Validators now serve
   Prometheus's own format.
+- **One rotten record cost an archive everything after it, if every later mark was lost too** (by reading; 900 of 1,000
+  records in the test). Opening took the rot for a torn append. An append now syncs every 128 records, so a sound record 128
+  further on proves that the rotten one was synced. Rot in a record's length still cuts there, since the next cannot be found.

@@ -5,17 +5,22 @@
 //! records, and memory grows by half a byte a record. Marks are written after the records that
 //! they point to are synced, and are not synced themselves: lost ones are found again by reading.
 //!
-//! A mark therefore proves that everything before it was once synced. Only what follows the last
-//! sound mark can be a torn append, and only that is ever cut off when the archive is opened.
+//! A mark therefore proves that everything before it was once synced. So does a sound record that
+//! lies further on than one sync ever reaches. Only what has neither proof can be a torn append, and
+//! only that is ever cut off when the archive is opened.
+
+use std::path::Path;
 
 use parking_lot::{Mutex, RwLock};
 
 use crate::error::{Error, Result};
-use crate::file::File;
+use crate::file::{self, File};
 use crate::{Folder, frame};
 
 const STRIDE: u64 = 16;
 const MARK_BYTES: usize = frame::HEADER + size_of::<u64>();
+/// The most records that are written between two syncs.
+const MOST_UNSYNCED: usize = 128;
 
 /// An archive in a [`Folder`]. Threads may share it, and reads don't wait for an append's sync.
 /// After a failed write it must be dropped and opened again.
@@ -48,14 +53,22 @@ impl Archive {
     /// Opens the archive called `name`, cuts off a torn or damaged end, and syncs the rest. Damage
     /// further back is found by [`read`](Self::read).
     pub fn open(folder: &Folder, name: &str) -> Result<Self> {
+        Self::open_in(folder.path(), name)
+    }
+
+    pub(crate) fn open_in(dir: &Path, name: &str) -> Result<Self> {
         let archive = Self {
-            records: File::open(folder.path().join(format!("{name}.records")))?,
-            marks: File::open(folder.path().join(format!("{name}.marks")))?,
+            records: File::open(dir.join(format!("{name}.records")))?,
+            marks: File::open(dir.join(format!("{name}.marks")))?,
             index: RwLock::default(),
             writing: Mutex::default(),
         };
         let size = archive.records.size()?;
-        *archive.index.write() = archive.rescan(archive.load_marks(size)?, size, u64::MAX)?;
+        let marks = archive.load_marks(size)?;
+        *archive.index.write() = match archive.sealed_count(marks.len(), size)? {
+            Some(count) => Index { marks, count, end: size },
+            None => archive.rescan(marks, size, u64::MAX)?,
+        };
         Ok(archive)
     }
 
@@ -69,9 +82,13 @@ impl Archive {
         self.index.read().end
     }
 
-    /// Appends records with one sync. A crash before it returns may keep any prefix of them.
+    /// Appends records and syncs them. A crash before it returns may keep any prefix of them.
     pub fn append(&self, records: &[impl AsRef<[u8]>]) -> Result<()> {
         let _writing = self.writing.lock();
+        records.chunks(MOST_UNSYNCED).try_for_each(|records| self.append_with_one_sync(records))
+    }
+
+    fn append_with_one_sync(&self, records: &[impl AsRef<[u8]>]) -> Result<()> {
         let mut bytes = Vec::new();
         for (record, place) in records.iter().zip(self.count()..) {
             frame::write(&mut bytes, place, &[record.as_ref()]);
@@ -116,13 +133,36 @@ impl Archive {
         Ok(())
     }
 
+    /// Notes after the marks that all the records so far were synced. Until the next append, opening
+    /// the archive then reads none of them, and does not take rot in the last few for a torn end.
+    pub(crate) fn seal(&self) -> Result<()> {
+        let _writing = self.writing.lock();
+        let (index, mut bytes) = (self.index.read(), Vec::new());
+        frame::write(&mut bytes, index.end, &[&index.count.to_le_bytes()]);
+        self.marks.write((index.marks.len() * MARK_BYTES) as u64, &bytes)
+    }
+
+    /// How many records there are, if a seal follows the marks. A seal is placed by the size of the
+    /// records, so it passes neither for a mark nor for the seal of a longer or shorter archive.
+    fn sealed_count(&self, marks: usize, size: u64) -> Result<Option<u64>> {
+        let offset = (marks * MARK_BYTES) as u64;
+        if self.marks.size()? < offset + MARK_BYTES as u64 {
+            return Ok(None);
+        }
+        let count = parse_number(&self.marks.read(offset, MARK_BYTES)?, size);
+        Ok(count.filter(|count| count.div_ceil(STRIDE) == marks as u64))
+    }
+
+    /// Deletes the files. Those who still hold the archive can go on reading it.
+    pub(crate) fn remove(&self) -> Result<()> {
+        file::remove(&self.marks.path)?;
+        file::remove(&self.records.path)
+    }
+
     /// The marks up to the last sound one. A damaged mark before that is worked out from the mark
     /// before it, so it says nothing about where the archive ends.
     fn load_marks(&self, size: u64) -> Result<Vec<u64>> {
-        let parse = |(bytes, place)| {
-            let offset = u64::from_le_bytes(frame::parse(bytes, place)?.try_into().ok()?);
-            (offset < size).then_some(offset)
-        };
+        let parse = |(bytes, place)| parse_number(bytes, place).filter(|&offset| offset < size);
         let bytes = self.marks.read(0, self.marks.size()? as usize)?;
         let mut stored: Vec<_> = bytes.chunks(MARK_BYTES).zip(0..).map(parse).collect();
         while stored.pop_if(|mark| mark.is_none()).is_some() {}
@@ -151,15 +191,15 @@ impl Archive {
         Ok(offset)
     }
 
-    /// Counts the sound records from the last mark on, up to `limit`, and cuts both files there.
+    /// Counts the records from the last mark on, up to `limit`, and cuts both files there.
     fn rescan(&self, mut marks: Vec<u64>, size: u64, limit: u64) -> Result<Index> {
         let end = marks.pop().unwrap_or(0);
         let written = marks.len();
         let mut index = Index { marks, count: written as u64 * STRIDE, end };
         while index.count < limit
-            && let Some(record) = self.record(index.count, index.end, size)?
+            && let Some(frame_size) = self.size_unless_torn(index.count, index.end, size)?
         {
-            index.push(frame::HEADER + record.len());
+            index.push(frame_size);
         }
         // A mark vouches for the sync of all before it. What follows the last may never have had one.
         self.records.write_again(end..index.end)?;
@@ -168,6 +208,17 @@ impl Archive {
         self.records.cut(index.end)?;
         self.write_marks(&index.marks[written..], written)?;
         Ok(index)
+    }
+
+    /// The size of a record's frame, if it is sound, or if it was synced and has rotted since.
+    fn size_unless_torn(&self, number: u64, offset: u64, end: u64) -> Result<Option<usize>> {
+        let is_sound = |ahead| -> Result<bool> {
+            Ok(self.record(number + ahead, self.hop(offset, ahead, end)?, end)?.is_some())
+        };
+        if is_sound(0)? || is_sound(MOST_UNSYNCED as u64)? {
+            return self.claimed_size(offset, end);
+        }
+        Ok(None)
     }
 
     fn write_marks(&self, marks: &[u64], from: usize) -> Result<()> {
@@ -192,4 +243,9 @@ impl Archive {
         let mut bytes = self.records.read(offset, size)?;
         Ok(frame::parse(&bytes, number).is_some().then(|| bytes.split_off(frame::HEADER)))
     }
+}
+
+/// The number in a mark or a seal.
+fn parse_number(bytes: &[u8], place: u64) -> Option<u64> {
+    Some(u64::from_le_bytes(frame::parse(bytes, place)?.try_into().ok()?))
 }

@@ -1,7 +1,8 @@
 //! The files of a validator and of the anchor log. They hold bytes and know nothing of the protocol.
 //!
 //! A [`Folder`] is locked and says whose it is. In it, a [`Journal`] holds what is needed for a
-//! while, and an [`Archive`] what is kept for good. Both are made of checksummed [`frame`]s.
+//! while, and an [`Archive`] what is kept for good. Both are made of checksummed [`frame`]s. [`Volumes`]
+//! joins several archives into one that can be filled out of order, and can let its oldest records go.
 //!
 //! What may be lost: an append that failed or had not returned, in whole or in part. Whatever of it
 //! the next run finds is written and synced again before it is used. If the disk itself
@@ -14,8 +15,10 @@ mod file;
 mod folder;
 pub mod frame;
 mod journal;
+mod volumes;
 
 pub use archive::Archive;
 pub use error::{Error, Result};
 pub use folder::{Folder, Label};
 pub use journal::Journal;
+pub use volumes::Volumes;

@@ -125,3 +125,19 @@ fn damaged_marks_and_a_rotten_record_cost_only_the_records_near_the_rot() {
         }
     }
 }
+
+#[test]
+fn a_rotten_record_does_not_cost_the_records_after_it_although_every_later_mark_is_lost() {
+    let whole = records(0..1000);
+    let rotten_at = whole[..100].iter().map(|record| 12 + record.len()).sum::<usize>() + 5;
+    for marks_left in [0, 3] {
+        let (dir, folder) = scratch();
+        open(&folder).append(&whole).unwrap();
+        edit(&dir.path().join("a.records"), |bytes| bytes[rotten_at] ^= 1);
+        edit(&dir.path().join("a.marks"), |bytes| bytes.truncate(marks_left * 20));
+        let archive = open(&folder);
+        assert_eq!(archive.count(), 1000);
+        assert!(matches!(archive.read(100), Err(Error::Damaged { index: 100, .. })));
+        assert_eq!(archive.read(101).unwrap().as_ref(), Some(&whole[101]));
+    }
+}

@@ -3,6 +3,7 @@
 mod archive;
 mod folder;
 mod journal;
+mod volumes;
 
 use std::fs;
 use std::path::Path;

@@ -1,0 +1,151 @@
+//! Numbered records with gaps between them, kept as several [`Archive`]s.
+//!
+//! Each archive is a *volume*: a run of consecutive records, named for its first. `NAME` begins with
+//! record 0, and `NAME-000000001000` with record 1,000. A gap is filled by appending to the volume
+//! before it, or by beginning new volumes inside it. Old records go a whole volume at a time.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+
+use crate::error::Result;
+use crate::{Archive, Folder, file};
+
+/// The volumes of one name in a [`Folder`]. One thread may write at the end while another fills gaps
+/// and drops old volumes, and neither waits for the other. After a failed write it must be opened again.
+pub struct Volumes {
+    dir: PathBuf,
+    name: String,
+    /// No volume that is written now goes past a multiple of this.
+    span: NonZeroU64,
+    /// By first record. None is empty.
+    volumes: RwLock<BTreeMap<u64, Arc<Archive>>>,
+}
+
+impl Volumes {
+    /// Opens all the volumes called `name`. New ones will hold up to `span` records each.
+    pub fn open(folder: &Folder, name: &str, span: NonZeroU64) -> Result<Self> {
+        let (dir, name) = (folder.path().to_owned(), name.to_owned());
+        let this = Self { dir, name, span, volumes: RwLock::default() };
+        for first in file::list(&this.dir)?.iter().filter_map(|path| this.first_in(path)) {
+            let volume = this.open_volume(first)?;
+            if volume.count() == 0 {
+                volume.remove()?;
+            } else {
+                this.volumes.write().insert(first, volume);
+            }
+        }
+        this.volumes.read().values().rev().skip(1).try_for_each(|volume| volume.seal())?;
+        Ok(this)
+    }
+
+    /// The number after the last record's.
+    pub fn end(&self) -> u64 {
+        self.volumes.read().last_key_value().map_or(0, |(first, volume)| first + volume.count())
+    }
+
+    /// The runs of records before the end that are not here, in order.
+    pub fn gaps(&self) -> Vec<Range<u64>> {
+        let mut end = 0;
+        let gap_before = |(&first, volume): (&u64, &Arc<Archive>)| {
+            std::mem::replace(&mut end, first + volume.count())..first
+        };
+        self.volumes.read().iter().map(gap_before).filter(|gap| !gap.is_empty()).collect()
+    }
+
+    /// How many bytes the records take.
+    pub fn bytes(&self) -> u64 {
+        self.volumes.read().values().map(|volume| volume.bytes()).sum()
+    }
+
+    /// Whether this record is here, sound or not.
+    pub fn holds(&self, number: u64) -> bool {
+        self.volume_from(number).is_some_and(|(first, volume)| number < first + volume.count())
+    }
+
+    /// The record with this number, or `None` if it is not here. It fails as [`Archive::read`] does.
+    pub fn read(&self, number: u64) -> Result<Option<Vec<u8>>> {
+        self.volume_from(number).map_or(Ok(None), |(first, volume)| volume.read(number - first))
+    }
+
+    /// Writes and syncs consecutive records, in a gap, at the end or beyond it. A crash before it
+    /// returns may keep any prefix of them.
+    pub fn write(&self, mut number: u64, mut records: &[impl AsRef<[u8]>]) -> Result<()> {
+        while !records.is_empty() {
+            let room = self.span.get() - number % self.span;
+            let (now, later) = records.split_at(room.min(records.len() as u64) as usize);
+            self.write_in_one_volume(number, now)?;
+            (number, records) = (number + room, later);
+        }
+        Ok(())
+    }
+
+    fn write_in_one_volume(&self, number: u64, records: &[impl AsRef<[u8]>]) -> Result<()> {
+        assert!(!self.holds(number), "record {number} is written only once");
+        let fills_a_gap = number < self.end();
+        let (first, volume) = match self.volume_from(number) {
+            Some((first, volume)) if first + volume.count() == number && number % self.span > 0 => {
+                (first, volume)
+            }
+            before => {
+                before.map_or(Ok(()), |(_, volume)| volume.seal())?;
+                (number, self.open_volume(number)?)
+            }
+        };
+        volume.append(records)?;
+        if fills_a_gap {
+            volume.seal()?;
+        }
+        self.volumes.write().insert(first, volume);
+        Ok(())
+    }
+
+    /// Drops the record with this number and all after it, and any damaged ones just before it.
+    pub fn cut(&self, number: u64) -> Result<()> {
+        let mut volumes = self.volumes.write();
+        while let Some(last) = volumes.last_entry() {
+            last.get().cut(number.saturating_sub(*last.key()))?;
+            if last.get().count() > 0 {
+                break;
+            }
+            last.remove().remove()?;
+        }
+        Ok(())
+    }
+
+    /// Drops the volumes that hold only records before this one, unless the last is among them.
+    pub fn drop_before(&self, number: u64) -> Result<()> {
+        let take_oldest = || {
+            let mut volumes = self.volumes.write();
+            let is_last = volumes.len() == 1;
+            let oldest = volumes.first_entry()?;
+            (!is_last && oldest.key() + oldest.get().count() <= number).then(|| oldest.remove())
+        };
+        std::iter::from_fn(take_oldest).try_for_each(|volume| volume.remove())
+    }
+
+    /// The last volume that begins with this record or an earlier one.
+    fn volume_from(&self, number: u64) -> Option<(u64, Arc<Archive>)> {
+        let volumes = self.volumes.read();
+        volumes.range(..=number).next_back().map(|(first, volume)| (*first, volume.clone()))
+    }
+
+    fn open_volume(&self, first: u64) -> Result<Arc<Archive>> {
+        Archive::open_in(&self.dir, &self.name_of(first)).map(Arc::new)
+    }
+
+    fn name_of(&self, first: u64) -> String {
+        if first == 0 { self.name.clone() } else { format!("{}-{first:012}", self.name) }
+    }
+
+    /// The first record of the volume whose records are in this file, if it is such a file.
+    fn first_in(&self, path: &Path) -> Option<u64> {
+        let name = path.file_name()?.to_str()?.strip_suffix(".records")?;
+        let first = name.rsplit('-').next()?.parse().unwrap_or(0);
+        (name == self.name_of(first)).then_some(first)
+    }
+}
