@@ -195,3 +195,7 @@ What was wrong, how it was found, and what changed.
 - **One rotten record cost an archive everything after it, if every later mark was lost too** (by reading; 900 of 1,000
   records in the test). Opening took the rot for a torn append. An append now syncs every 128 records, so a sound record 128
   further on proves that the rotten one was synced. Rot in a record's length still cuts there, since the next cannot be found.
+- **Validators went on serving clients that had gone** (the independent checker). After a flood they spent seconds on the unread
+  requests of dead connections, and the stale backlog behind those got fresh requests refused. See [gate.md](gate.md).
+- **On slow links the gate took over a minute to open again** (the test of a 15 s agreement, on another machine). It measured in
+  rounds, and each lasted a round trip. Each receipt now measures.

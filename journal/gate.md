@@ -7,7 +7,7 @@ Heartbeats queue in a full uplink too, so the target rose with the queue. A slow
 was a floor of 1,024 waiting submissions. With that floor it could not hold a wait of 1 s at a capacity of 1,000 a second, and its
 tests had been moved to 4,000.
 
-## What we chose
+## A first answer: rounds
 
 The limit is not searched for but computed. By Little's law, the number that may wait is the rate at which they are being answered times
 the wait that we want. One round gives it, and it is right whether the bottleneck is a processor or an uplink.
@@ -62,17 +62,51 @@ anchor log that shared a machine with the clients added up to 7 s of lag. Both w
 - On separate machines, with 2.9 s more on every link, only 7% were receipted in the second slow epoch, and all from the sixth. That is the
   price of finding out by trying.
 
-## Retries after an overload
+## Refusals that came back after an overload
 
-**This is not cured.** On a machine with little to spare, refusals stop a second after an overload and come back from about 4 to 8 s.
-The independent checker's `overload_ends_with_the_load` allows 6 s. It failed in every run on one machine, and passed in four runs of
-a release build on others. The load's log shows some 10,000 old submissions ending in that window, so we take it for a wave of retries.
+On a machine with little to spare, refusals stopped a second after a flood, and came back from about 4 to 8 s. The independent checker
+allows 6 s. We took it for a wave of retries, and tried three cures for that. All failed.
 
-| tried | the checker |
+| tried | late refusals in the checker |
 |---|---|
-| widen the limit with each calm round (kept) | 14 late refusals, in one run |
-| never shut the gate on a queue of under 1,536 | 1 and 9, on a busy machine, and once lags of 7 s: the bottleneck is shared, so short queues add up |
-| a client that believes the mesh busy does not double its pause | 6 and 9, at the same times, so the pauses are not what times the wave |
+| widen the limit with each calm round | 14, in one run |
+| never shut the gate on a queue of under 1,536 | 1 and 9, and once lags of 7 s: the bottleneck is shared, so short queues add up |
+| a client that believes the mesh busy does not double its pause | 6 and 9, at the same times |
 
-Not yet looked at: which reason the late refusals carry, whether clients wait out a long `retry_after_ms` from the overload's last
-moments, and whether lanes have lost their shares of the tail by then.
+Then we read `tidemark_busy_total` and the sockets once a second, which we should have done first. The gate had little to do with it.
+
+- The flood's clients had died, and left 23,000 connections behind, each with requests unread. The validators served those for five seconds.
+- Meanwhile the living clients' connections waited their turn, with 11,000 old requests in them. Half of those were then served at once.
+- The API's door still had its ceiling from the overload, since only receipts raised it. It refused fresh requests although the gate was open.
+
+Each row adds to the one before. These are single runs of the checker's overload scene: seven validators on one core, in the test build.
+
+| | the dead connections were gone after | the last refusal came after | worst lag in the overload |
+|---|---|---|---|
+| before (two runs) | 6 s | 0.9 s, by luck, and 7.6 s | 6.0 and 3.5 s |
+| a connection whose client has hung up is dropped unread; the gate below | 4 s | 5.4 s | 2.0 s |
+| stale requests may fill only half of the gate; the door soon forgets; a newcomer with a backlog gets no free turn | 2 s | 3.4 s | 1.5 s |
+
+That removed a mechanism: a backlogged connection used to be refused in every other second.
+
+## What we chose in the end: every receipt measures
+
+Rounds were slow in both directions. Three had to pass before the gate shut, which let in two seconds of any flood. And when every link
+became 2.9 s slower, each round lasted 6 s, so that finding out by trying took five epochs or more. The test of a 15 s agreement
+failed on that, with 94% receipted in the eighth slow epoch.
+
+Little's law needs no rounds. A submission knows how many were waiting when it came, and how long it waited, and the quotient is the rate.
+So the gate now shuts with the first slow receipts if the queue is already deep. To tell a longer link from a queue it asks the heartbeats,
+which we had rejected because they queue in a full uplink. But no router holds a packet for over a second, so a round trip above that is
+distance. A smaller change is learnt when the desk is nearly empty and still slow.
+
+| for the wait when nothing queues | |
+|---|---|
+| the shortest wait of the last epoch, relying on the empty queue at each cutoff | built, and dropped: in the model a step from 200 to 500 ms was refused for up to 24 s |
+| any wait at a nearly empty desk, capped by twice the heartbeats' round trip (kept) | it settles in a few round trips |
+
+*Wrong guess: a submission that had few ahead of it met no queue.* The first of a wave shares its parcel with the rest of the wave. The
+desk must be nearly empty when the receipt comes, too.
+
+In the test of a 15 s agreement, on one machine, the clients went without 234,000 receipts with rounds and without 8,700 now. Every
+submission is receipted from the third slow epoch on.
