@@ -79,13 +79,30 @@ missed by 2 ms if the liars hold the best places and also cost the lanes 300 ms.
 
 With nothing wrong the lag is 467 and 469 in turn, where it was 469. With eight crashed it is 666 and 674, where it was 666.
 But after a favourite has crashed, the third epoch took up to 828 where it took 758, as two successors are tried.
-For the same reason **the test's limit of 800 for a sound favourite is missed** if the second in the order has crashed: the
-turn passes to a validator further away, and that epoch takes up to 828. The limit is now held only with both seats sound,
-and another test allows 900 for this case. Withholding the turn from one that calls itself remote did not cure it.
+The next section has what that cost a *sound* favourite.
 
 In the whole simulator, with load and costs, 30 epochs of the review's two attacks gave a median and worst of 671 / 680
 for the pick shown to nine, and 566 / 584 for the false hints. Eight silent liars gave 632 / 638. A liar was still the
 favourite in about half of the epochs of both attacks, which the rule allows for as long as those epochs are fast.
+
+## Proven favourites keep the seat
+
+Taking turns had a price. A sound favourite handed every other epoch to the second in the order, which might be remote
+(828 ms, against the test's limit of 800) or a liar (up to 2 s). The turns exist only because a verdict comes one batch late, so
+they are needed only until the verdict is in. The header had no way to tell a validator that had passed from one never tried.
+
+| rule | a sound favourite among 8 faulty, worst of 400 draws | patient liars in the best places: first 25 epochs | plan `worst`, 25 epochs |
+|---|---|---|---|
+| turns between equals | 828 and more | 1,076 | 1,163 |
+| turns only while the hints name another favourite | 1,293 | 1,076 | not run |
+| **handicap 0 for proven and 1 for untried; a known stand-in** | 666 | 1,025 | 1,135 |
+
+The second row failed for another reason: liars that claimed to be near made a sound favourite seem remote. Remoteness is now
+judged against the (f+1)-th greatest distance. That rule would also have taken turns for ever after the first change of favourite.
+
+The stand-in matters when liars slow every honest epoch, so that all 25 validators get a trial. Back to back, those trials filled the first
+25 epochs. Now every other epoch goes to the best that is known. The trials cost as much in all, and are spread over 50 epochs.
+The price is that a proven favourite which turns slow serves twice before it is judged.
 
 ## Wrong guesses
 

@@ -1,19 +1,23 @@
 //! Whose picks are preferred next time.
 //!
 //! The order decides only how soon an epoch ends, never whether it ends or ends safely. Each
-//! validator has a **handicap**, which is the lag of its slowest recent epoch as the favourite, or
-//! zero if none was slow. The order is sorted by handicap. So a liar can keep the first seat only
-//! by being as fast as the best honest validator is when the liars do their worst against it.
+//! validator has a **handicap**, which is the lag of its slowest recent epoch as the favourite. The
+//! order is sorted by handicap. So a liar can keep the first seat only by being as fast as the best
+//! honest validator is when the liars do their worst against it.
 //!
-//! The digests of one epoch report on the epoch before, so a verdict comes one batch late. If the
-//! first two in the order have equal handicaps they take turns, so that a newcomer to the first
-//! seat is judged before it serves again.
+//! A validator with no slow epoch is [`UNTRIED`] until it has served a fair one. It is then
+//! [`PROVEN`], and keeps the seat for as long as its epochs stay fair. The digests of one epoch report
+//! on the epoch before, so that verdict comes one batch late. Meanwhile the seat goes to a stand-in.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{Committee, Hash, Schedule, ValidatorId, ValidatorSet};
 
 /// The greatest handicap. It falls by a millisecond an epoch, so anything is forgiven in the end.
 const MOST_HANDICAP_MS: u32 = 3000;
+/// The handicap of a validator of which nothing is known, or whose slow epochs are forgiven.
+const UNTRIED: u32 = 1;
+/// The handicap of a favourite whose epochs have been fair. The genesis's favourite starts with it.
+const PROVEN: u32 = 0;
 
 /// A subset, and how it was chosen.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,35 +62,42 @@ impl Outcome {
     pub fn next_order(&self, previous: Order, hints: &[Hint], committee: Committee) -> Order {
         let Order { mut validators, mut handicaps_ms } = previous;
         let favourite = validators[0];
-        let distance_ms = sorted(hints.iter().map(|hint| hint.distance_ms))[committee.faults()];
-        let fair_lag_ms = fair_lag_ms(distance_ms);
+        let distances_ms = sorted(hints.iter().map(|hint| hint.distance_ms));
+        let fair_lag_ms = fair_lag_ms(distances_ms[committee.faults()]);
 
-        // We take the favourite's word for its own distance, since it can only harm itself by it.
+        // We take the favourite's word for its own distance, since it can only harm itself by it. It
+        // is compared with the (f+1)-th greatest, which liars cannot lower by claiming to be near.
+        let usual_ms = distances_ms[distances_ms.len() - 1 - committee.faults()];
         let owners = self.digests.iter().map(|(owner, _)| *owner);
-        let is_remote = owners.clone().zip(hints).any(|(owner, hint)| {
-            owner == favourite && is_far_beyond(hint.distance_ms, distance_ms)
-        });
+        let is_remote = (owners.clone().zip(hints))
+            .any(|(owner, hint)| owner == favourite && is_far_beyond(hint.distance_ms, usual_ms));
 
         for (validator, handicap_ms) in committee.members().zip(&mut handicaps_ms) {
-            let lag_ms = reported_lag_ms(validator, hints, committee);
-            let earned_ms = if lag_ms > fair_lag_ms {
-                lag_ms
-            } else if self.skipped.contains(validator) || (validator == favourite && is_remote) {
-                fair_lag_ms
-            } else {
-                0
+            let earned_ms = match reported_lag_ms(validator, hints, committee) {
+                Some(lag_ms) if lag_ms > fair_lag_ms => lag_ms.min(MOST_HANDICAP_MS),
+                _ if self.skipped.contains(validator) || (validator == favourite && is_remote) => {
+                    fair_lag_ms.min(MOST_HANDICAP_MS)
+                }
+                Some(_) => PROVEN,
+                None if validator == favourite && *handicap_ms == PROVEN => PROVEN,
+                None => UNTRIED,
             };
-            *handicap_ms = handicap_ms.saturating_sub(1).max(earned_ms.min(MOST_HANDICAP_MS));
+            *handicap_ms = handicap_ms.saturating_sub(1).max(earned_ms);
         }
 
         // Among equals, those whose digests came too late for this subset would be poor favourites.
         let prompt: ValidatorSet = owners.collect();
-        validators.sort_by_key(|&it| (handicaps_ms[it.index()], !prompt.contains(it)));
-        if let [first, second, ..] = validators[..]
-            && first == favourite
-            && handicaps_ms[first.index()] == handicaps_ms[second.index()]
-        {
-            validators.swap(0, 1);
+        let handicap_ms = |validator: &ValidatorId| handicaps_ms[validator.index()];
+        validators.sort_by_key(|it| (handicap_ms(it), !prompt.contains(*it)));
+
+        // The best stand-in is one that is known to be only a little slow. Failing that, we try the next.
+        if validators[0] == favourite && handicap_ms(&favourite) == UNTRIED {
+            let passable = UNTRIED + 1..=fair_lag_ms.saturating_mul(3) / 2;
+            let is_passable =
+                |it: &ValidatorId| passable.contains(&handicap_ms(it)) && prompt.contains(*it);
+            let next = (handicap_ms(&validators[1]) == UNTRIED).then_some(1);
+            let seat = validators.iter().position(is_passable).or(next).unwrap_or(0);
+            validators[..=seat].rotate_right(1);
         }
         Order { validators, handicaps_ms }
     }
@@ -103,11 +114,11 @@ fn is_far_beyond(distance_ms: u32, usual_ms: u32) -> bool {
     usual_ms > 0 && distance_ms.saturating_sub(usual_ms) > usual_ms / 8 + 10
 }
 
-/// The greatest lag that f+1 hints lay at this validator's door.
-fn reported_lag_ms(validator: ValidatorId, hints: &[Hint], committee: Committee) -> u32 {
+/// The greatest lag that f+1 hints lay at this validator's door, if so many name it.
+fn reported_lag_ms(validator: ValidatorId, hints: &[Hint], committee: Committee) -> Option<u32> {
     let about = hints.iter().filter(|hint| hint.favourite == Some(validator));
     let lags_ms = sorted(about.map(|hint| hint.lag_ms));
-    lags_ms.into_iter().nth_back(committee.faults()).unwrap_or(0)
+    lags_ms.into_iter().nth_back(committee.faults())
 }
 
 fn sorted(values: impl Iterator<Item = u32>) -> Vec<u32> {
@@ -138,17 +149,32 @@ mod tests {
     }
 
     #[test]
-    fn the_first_two_take_turns_while_their_lags_are_fair() {
-        assert_eq!(next([0; 4], 0, [slow(0, 500); 3]), (vec![0, 2, 3, 1], vec![0; 4]));
+    fn a_proven_favourite_keeps_its_seat_while_its_lags_are_fair() {
+        for hint in [QUIET, slow(2, 500)] {
+            assert_eq!(next([0; 4], 0, [hint; 3]), (vec![2, 0, 3, 1], vec![1, 1, 0, 1]));
+        }
+    }
+
+    #[test]
+    fn an_untried_favourite_gives_way_until_its_epoch_is_found_fair() {
+        assert_eq!(next([1; 4], 0, [QUIET; 3]), (vec![0, 2, 3, 1], vec![1; 4]));
+        assert_eq!(next([1; 4], 0, [slow(0, 500); 3]), (vec![0, 2, 3, 1], vec![0, 1, 1, 1]));
+    }
+
+    #[test]
+    fn one_that_is_known_to_be_only_a_little_slow_stands_in_before_one_that_is_untried() {
+        assert_eq!(next([1, 601, 1, 751], 0, [QUIET; 3]).0, [3, 2, 0, 1]);
+        assert_eq!(next([1, 601, 1, 752], 0, [QUIET; 3]).0, [0, 2, 1, 3]);
     }
 
     #[test]
     fn liars_alone_can_neither_accuse_nor_excuse() {
         let accusing = Hint { distance_ms: 0, ..slow(0, u32::MAX) };
-        assert_eq!(next([0; 4], 0, [accusing, slow(0, 400), slow(0, 400)]).1, [0; 4]);
+        assert_eq!(next([1; 4], 0, [accusing, slow(0, 400), slow(0, 400)]).1, [0, 1, 1, 1]);
         let excusing = Hint { distance_ms: u32::MAX, ..slow(0, 0) };
-        let after = next([0; 4], 0, [excusing, slow(0, 700), slow(0, 800)]);
-        assert_eq!(after, (vec![3, 2, 1, 0], vec![700, 0, 0, 0]));
+        let after = next([1; 4], 0, [excusing, slow(0, 700), slow(0, 800)]);
+        assert_eq!(after.1, [700, 1, 1, 1]);
+        assert_eq!(next([1; 4], 0, [slow(0, 0), QUIET, QUIET]).1, [1; 4]);
     }
 
     #[test]
@@ -160,14 +186,14 @@ mod tests {
 
     #[test]
     fn those_who_were_passed_over_fall_back_at_once() {
-        assert_eq!(next([0; 4], 0b0101, [QUIET; 3]), (vec![3, 1, 2, 0], vec![500, 0, 500, 0]));
+        assert_eq!(next([0; 4], 0b0101, [QUIET; 3]), (vec![3, 1, 2, 0], vec![500, 1, 500, 1]));
     }
 
     #[test]
     fn a_favourite_that_is_far_from_a_quorum_falls_back_and_nobody_else_does() {
         let far = Hint { distance_ms: 150, ..QUIET };
         assert_eq!(next([0; 4], 0, [QUIET, far, QUIET]).0, [0, 3, 1, 2]);
-        assert_eq!(next([0; 4], 0, [far, QUIET, QUIET]).0, [0, 2, 3, 1]);
+        assert_eq!(next([0; 4], 0, [far, QUIET, QUIET]).0, [2, 0, 3, 1]);
     }
 
     #[test]
@@ -175,7 +201,7 @@ mod tests {
         let digests = [1, 2, 3].map(|owner| (ValidatorId(owner), Hash::ZERO)).into();
         let outcome = Outcome { digests, skipped: ValidatorSet::EMPTY };
         let previous =
-            Order { validators: [2, 0, 3, 1].map(ValidatorId).into(), handicaps_ms: vec![0; 4] };
+            Order { validators: [2, 0, 3, 1].map(ValidatorId).into(), handicaps_ms: vec![1; 4] };
         let order = outcome.next_order(previous, &[QUIET; 3], Committee::new(4).unwrap());
         assert_eq!(order.validators, [3, 2, 1, 0].map(ValidatorId));
     }

@@ -26,15 +26,11 @@ enum Trouble {
     TakingTurns,
 }
 
-/// How near the head of the order the faulty may be.
+/// Whether the first epoch's favourite is one of the faulty.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Seats {
-    /// The favourite is one of them.
-    First,
-    /// Anywhere but first.
-    FromSecond,
-    /// Behind the two who take turns at being the favourite.
-    FromThird,
+enum Favourite {
+    Sound,
+    Faulty,
 }
 
 /// Which validators are faulty, and how, from one epoch to the next.
@@ -55,18 +51,14 @@ impl<'a> Run<'a> {
         seed: u64,
         count: usize,
         trouble: Trouble,
-        seats: Seats,
+        favourite: Favourite,
     ) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let order = Order::from(&Schedule::at_genesis(&founders.genesis));
         let mut drawn = order.validators.clone();
-        let fixed = if seats == Seats::FromThird { 2 } else { 1 };
-        drawn[fixed..].shuffle(&mut rng);
-        let faulty: ValidatorSet = drawn
-            .into_iter()
-            .skip(if seats == Seats::First { 0 } else { fixed })
-            .take(count)
-            .collect();
+        drawn[1..].shuffle(&mut rng);
+        let spared = usize::from(favourite == Favourite::Sound);
+        let faulty: ValidatorSet = drawn.into_iter().skip(spared).take(count).collect();
         let mut world = World::new(founders.genesis.committee());
         if trouble == Trouble::Slow {
             faulty.iter().for_each(|id| world.lateness[id.index()] = rng.random_range(0..600));
@@ -121,17 +113,17 @@ impl<'a> Run<'a> {
 }
 
 /// Prints the lags of the first three epochs of a trouble, and returns the worst of each.
-fn worst_lags(count: usize, trouble: Trouble, seats: Seats) -> [Time; 3] {
+fn worst_lags(count: usize, trouble: Trouble, favourite: Favourite) -> [Time; 3] {
     let founders = Founders::new(25);
     let draws = if count == 0 { 0..1 } else { 0..RUNS };
     let runs = in_parallel(&Vec::from_iter(draws), |seed| {
-        let mut run = Run::new(&founders, *seed, count, trouble, seats);
+        let mut run = Run::new(&founders, *seed, count, trouble, favourite);
         [(); 3].map(|()| run.epoch())
     });
     [0, 1, 2].map(|epoch| {
         let (median, worst) = median_and_worst(&Vec::from_iter(runs.iter().map(|it| it[epoch])));
         println!(
-            "{count} {trouble:?}, seats: {seats:?}, epoch {epoch}: \
+            "{count} {trouble:?}, favourite {favourite:?}, epoch {epoch}: \
              median {median} ms, worst {worst} ms"
         );
         worst
@@ -140,37 +132,26 @@ fn worst_lags(count: usize, trouble: Trouble, seats: Seats) -> [Time; 3] {
 
 #[test]
 fn with_all_up_the_lag_is_half_a_second() {
-    assert!(worst_lags(0, Trouble::Crashed, Seats::FromThird).iter().all(|lag| *lag < 500));
+    assert!(worst_lags(0, Trouble::Crashed, Favourite::Sound).iter().all(|lag| *lag < 500));
 }
 
 #[test]
 fn eight_faulty_validators_cannot_slow_a_sound_favourite_much() {
     for trouble in [Trouble::Crashed, Trouble::Slow, Trouble::Splitting] {
-        assert!(worst_lags(8, trouble, Seats::FromThird).iter().all(|lag| *lag < 800));
-    }
-}
-
-/// The turn may pass to a validator that is further away, or to a faulty one.
-#[test]
-fn a_fault_in_the_second_seat_costs_no_more_than_one_in_the_first() {
-    for (trouble, limit) in
-        [(Trouble::Crashed, 900), (Trouble::Slow, 2000), (Trouble::Splitting, 2000)]
-    {
-        let [first, second, third] = worst_lags(8, trouble, Seats::FromSecond);
-        assert!(first < 800 && second.max(third) < limit);
+        assert!(worst_lags(8, trouble, Favourite::Sound).iter().all(|lag| *lag < 800));
     }
 }
 
 #[test]
 fn a_crashed_favourite_costs_one_epoch_and_no_round_of_voting() {
-    let [first, second, _] = worst_lags(8, Trouble::Crashed, Seats::First);
+    let [first, second, _] = worst_lags(8, Trouble::Crashed, Favourite::Faulty);
     assert!(first < 1200 && second < 900);
 }
 
 #[test]
 fn a_slow_favourite_has_lost_its_seat_after_two_epochs() {
     for count in [1, 8] {
-        let [first, second, third] = worst_lags(count, Trouble::Slow, Seats::First);
+        let [first, second, third] = worst_lags(count, Trouble::Slow, Favourite::Faulty);
         assert!(first.max(second) < 2000 && third < 900);
     }
 }
@@ -178,6 +159,6 @@ fn a_slow_favourite_has_lost_its_seat_after_two_epochs() {
 #[test]
 fn a_lying_favourite_does_not_hold_up_an_epoch_for_long() {
     for trouble in [Trouble::Splitting, Trouble::TakingTurns] {
-        assert!(worst_lags(8, trouble, Seats::First).iter().all(|lag| *lag < 2000));
+        assert!(worst_lags(8, trouble, Favourite::Faulty).iter().all(|lag| *lag < 2000));
     }
 }
