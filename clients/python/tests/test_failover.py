@@ -123,6 +123,15 @@ def test_a_failing_home_is_left_at_once_for_one_that_works_and_tried_again_later
     assert snapshotter.requests(2, lambda _: RECEIPT)[-1].asked == ["0"]
 
 
+def test_a_silent_home_keeps_its_client_waiting_once_and_has_it_back_when_it_wakes() -> None:
+    client = Snapshotter(0)
+    requests = client.requests(30, lambda v: HANG if v == "0" else RECEIPT)
+    assert max(request.wait for request in requests[1:]) < PROMPT
+    a_little_slower = 0.6, Heard(receipt=True)
+    requests = client.requests(20, lambda v: a_little_slower if v == "0" else RECEIPT)
+    assert requests[-1].asked == ["0"]
+
+
 def test_a_slow_mesh_gets_copies_only_once_and_is_soon_forgotten() -> None:
     for seed in range(30):
         snapshotter = Snapshotter(seed)

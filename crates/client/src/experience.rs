@@ -58,6 +58,8 @@ pub(crate) struct Experience {
     strikes: u8,
     /// How many more requests are to start somewhere else because of that.
     requests_away: u8,
+    /// Whether it was left because it gave no receipt at all.
+    left_for_failing: bool,
     /// The validator that last gave a prompt receipt in its place.
     substitute: Option<ValidatorId>,
     rng: SmallRng,
@@ -78,6 +80,7 @@ impl Experience {
             budget: FULL_BUDGET,
             strikes: 0,
             requests_away: 0,
+            left_for_failing: false,
             substitute: None,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -113,6 +116,11 @@ impl Experience {
         // In an overload the validators queue what they admit, and a copy would only add to that.
         let usual = self.pace(committee).or((self.convalescence > 0).then_some(PROMPT));
         usual.map_or(PROMPT, |usual| 2 * usual)
+    }
+
+    /// Whether the caller's preferred validator is likely to fail again, and is not worth waiting for.
+    pub fn doubts_home(&self) -> bool {
+        self.left_for_failing && self.strikes > 0
     }
 
     /// Whether f + 1 validators have lately been busy or overdue, so that `busy` is believed.
@@ -183,11 +191,12 @@ impl Experience {
     /// If it did badly, a few requests start elsewhere, twice as many each time.
     pub fn note_home(&mut self, service: Service) {
         let others_are_no_better = match service {
-            Service::Prompt => return self.strikes = 0,
+            Service::Prompt => return (self.strikes, self.requests_away) = (0, 0),
             Service::Busy => self.convalescence > 0 || self.strained.len() > 1,
             Service::Overdue | Service::Failed => self.convalescence > 0,
         };
         self.strikes = MOST_STRIKES.min(self.strikes + 1);
+        self.left_for_failing = service == Service::Failed && !others_are_no_better;
         let again = self.strikes > 1;
         self.requests_away = if others_are_no_better {
             // One request elsewhere is enough to find out whether that is still so.

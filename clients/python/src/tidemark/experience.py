@@ -43,6 +43,8 @@ class Experience:
         self._budget = _FULL_BUDGET
         # How often in a row home has let us down, and how many requests are to start elsewhere.
         self._strikes = self._requests_away = 0
+        # Whether home was left because it gave no receipt at all.
+        self._left_for_failing = False
         # The validator that last gave a prompt receipt in home's place.
         self._substitute: str | None = None
 
@@ -69,6 +71,11 @@ class Experience:
             # At least one honest validator was as slow as this.
             return 2 * sorted(self._slow.values(), reverse=True)[self.faults]
         return 2 * PROMPT if self._convalescence else PROMPT
+
+    @property
+    def doubts_home(self) -> bool:
+        """Whether home is likely to fail again, and is not worth waiting for."""
+        return self._left_for_failing and self._strikes > 0
 
     @property
     def mesh_is_strained(self) -> bool:
@@ -126,9 +133,10 @@ class Experience:
     def note_home(self, service: Service) -> None:
         """Notes how home did. If it did badly, a few requests start elsewhere, more each time."""
         if service is Service.PROMPT:
-            self._strikes = 0
+            self._strikes = self._requests_away = 0
             return
         self._strikes = min(_MOST_STRIKES, self._strikes + 1)
+        self._left_for_failing = service is Service.FAILED and not self._convalescence
         again = self._strikes > 1
         if self._convalescence or (service is Service.BUSY and len(self._strained) > 1):
             # The others are no better. One request is enough to find out whether that is still so.

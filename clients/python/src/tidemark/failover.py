@@ -78,7 +78,7 @@ class Failover:
             request.finish(clock())
         finally:
             for attempt, validator in attempts.items():
-                self._linger(attempt, validator, request.waiting[validator])
+                self._linger(attempt, validator, request)
 
     def _begin(self, errand: Errand, validator: str) -> asyncio.Task[Heard]:
         attempt = asyncio.create_task(errand.ask(validator))
@@ -86,12 +86,16 @@ class Failover:
         attempt.add_done_callback(self._attempts.discard)
         return attempt
 
-    def _linger(self, attempt: asyncio.Task[Heard], validator: str, asked_at: float) -> None:
-        loop = asyncio.get_running_loop()
+    def _linger(self, attempt: asyncio.Task[Heard], validator: str, request: "_Request") -> None:
+        loop, asked_at = asyncio.get_running_loop(), request.waiting[validator]
 
         def note(_: object) -> None:
             if not attempt.cancelled():
-                self._experience.note_wait(validator, loop.time() - asked_at)
+                wait = loop.time() - asked_at
+                self._experience.note_wait(validator, wait)
+                # It has only lost a race, so the next request gives it a fair chance.
+                if request.doubts_home and validator == request.first and wait <= PROMPT:
+                    self._experience.note_home(Service.PROMPT)
 
         attempt.add_done_callback(note)
         loop.call_later(_LINGER_S, attempt.cancel)
@@ -117,6 +121,7 @@ class _Request:
         self._hedge = max(PROMPT, min(experience.hedge, patience * 2 / 3))
         self._pause = experience.jitter(PROMPT)
         self._service_at_home = Service.FAILED if self.first == self._home else None
+        self.doubts_home = self.first == self._home and experience.doubts_home
         self._has_receipt = self._believes_busy = self._too_early = False
 
     def next(self, now: float) -> str | None:
@@ -145,6 +150,8 @@ class _Request:
             ask_the_rest_at = self._started_at + self._hedge * (1 + _SECOND_HEDGE)
             match list(self.waiting.values()):
                 case []:
+                    return self._started_at
+                case [_] if self.doubts_home and self._asks == 1:
                     return self._started_at
                 case [asked_at]:
                     return min(ask_the_rest_at, asked_at + self._hedge)

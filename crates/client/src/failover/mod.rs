@@ -2,7 +2,8 @@
 //!
 //! Any f + 1 validators include an honest one, so a request may ask that many **for free**. One
 //! that fails or refuses is replaced at once. If they are silent instead, a second is asked when
-//! the first is overdue (a *hedge*), and all the rest when the second is.
+//! the first is overdue (a *hedge*), and all the rest when the second is. A submitter that goes
+//! back to a validator that has failed it asks the second at once, so finding out costs it no time.
 //!
 //! Once f + 1 have failed, or have lately said `busy`, the trouble is the whole mesh's, and asking
 //! more adds to it. Each further **retry** waits for a pause that doubles, and is paid for from the
@@ -108,12 +109,17 @@ pub(crate) async fn run<E: Errand>(
         now = Instant::now();
     }
 
+    let doubted = failover.home.filter(|_| failover.doubts_home);
     failover.finish(&mut experience.lock(), now);
     if !attempts.is_empty() {
         let experience = experience.clone();
         tokio::spawn(timeout(LINGER, async move {
             while let Some((validator, _, wait)) = attempts.next().await {
                 experience.lock().note_wait(committee, validator, wait);
+                // It has only lost a race, so the next request gives it a fair chance.
+                if Some(validator) == doubted && wait <= PROMPT {
+                    experience.lock().note_home(Service::Prompt);
+                }
             }
         }));
     }
@@ -126,6 +132,8 @@ struct Failover {
     home: Option<ValidatorId>,
     /// How it has done so far, if the request began there and the others have not all failed too.
     service_at_home: Option<Service>,
+    /// The request began there, although it failed last time.
+    doubts_home: bool,
     started_at: Instant,
     hedge: Duration,
     patience: Duration,
@@ -155,10 +163,12 @@ impl Failover {
     ) -> Self {
         let home = first.iter().next().filter(|_| first.len() == 1);
         let asked = home.map_or(first, |home| ValidatorSet::of(experience.start(committee, home)));
+        let is_at_home = home.is_some() && asked == first;
         Self {
             committee,
             home,
-            service_at_home: home.filter(|_| asked == first).map(|_| Service::Failed),
+            service_at_home: is_at_home.then_some(Service::Failed),
+            doubts_home: is_at_home && experience.doubts_home(),
             started_at: now,
             // However slow the mesh was, there must be time left to try a second validator.
             hedge: experience.hedge(committee).min(patience * 2 / 3).max(PROMPT),
@@ -200,6 +210,7 @@ impl Failover {
             let ask_the_rest_at = self.started_at + self.hedge + self.hedge.mul_f32(SECOND_HEDGE);
             return Some(match self.waiting[..] {
                 [] => self.started_at,
+                [_] if self.doubts_home && self.asked.len() == 1 => self.started_at,
                 [(_, asked_at)] => ask_the_rest_at.min(asked_at + self.hedge),
                 _ => ask_the_rest_at,
             });

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::mesh::{EPOCH, Figures, Mesh, Response, VALIDATORS, Visit, ms};
+use crate::experience::PROMPT;
 
 const SUBMITTERS: u64 = 4_000;
 /// The receipt p99 of the model when nothing is wrong is just under this.
@@ -68,6 +69,20 @@ async fn with_the_eight_busiest_frozen_every_receipt_comes_within_two_seconds() 
     let epochs = Figures::by_epoch(&mesh.load(SUBMITTERS, 30).await);
     assert!(epochs.iter().all(|figures| figures.worst <= ms(2_000)));
     assert!(epochs[2..].iter().all(|figures| figures.packed < 1.25));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_validator_keeps_its_clients_waiting_once_and_has_them_back_when_it_wakes() {
+    const SILENT: Range<usize> = 0..25;
+    let mesh = Mesh::new(|visit| match visit.validator.0 {
+        0..8 if SILENT.contains(&visit.epoch()) => Response::Hang,
+        _ => visit.receipt(if SILENT.contains(&visit.epoch()) { 8 } else { 0 }, ms(0)),
+    });
+    let records = mesh.load(SUBMITTERS, 50).await;
+    let epochs = Figures::by_epoch(&records);
+    assert!(epochs[2..SILENT.end].iter().all(|figures| figures.p99 <= PROMPT));
+    let at_home = records[49].iter().filter(|record| record.asked == [record.home]).count();
+    assert!(at_home as u64 > SUBMITTERS * 95 / 100, "{at_home}");
 }
 
 #[tokio::test(start_paused = true)]
