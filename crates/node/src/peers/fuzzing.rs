@@ -1,13 +1,17 @@
-//! What a peer's bytes go through once QUIC has authenticated them, for the fuzz targets.
+//! The peer port without its socket and QUIC's packets, for the fuzz targets: a stranger's handshake,
+//! and what a peer's bytes go through after its own.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustls::quic::{ClientConnection, Connection, ServerConnection, Version};
+use rustls::{CertificateError, Error};
 use tidemark_protocol::{Channel, Message};
-use tidemark_types::{Genesis, ValidatorId};
+use tidemark_types::{Genesis, SecretKey, ValidatorId};
 
 use super::oversize::Oversize;
 use super::pipe::Pipe;
+use super::tls::Tls;
 use super::wire::Encoder;
 use super::{Arrival, Deliver};
 use crate::metrics::Metrics;
@@ -50,4 +54,88 @@ impl Port {
     pub async fn vouches_for(&self, start: &[u8], length: usize) -> bool {
         self.oversize.admit(start, length).await.is_ok()
     }
+}
+
+/// One validator's side of TLS. QUIC encrypts even its first packet, so changed packets would never
+/// be read. These are the messages inside them, which anyone can encrypt.
+pub struct Handshake(Tls);
+
+/// A side of a handshake.
+#[derive(Clone, Copy, Debug)]
+pub enum Side {
+    /// The one that calls.
+    Caller,
+    /// The one that is called.
+    Called,
+}
+
+/// How far a stranger got.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Reached {
+    /// It was turned away early, or stopped talking.
+    Nothing,
+    /// It showed a validator's key, and could not sign with it.
+    Proof,
+    /// It was taken for a validator.
+    Admission,
+}
+
+impl Handshake {
+    /// The handshakes of the validator with this key.
+    pub fn new(genesis: &Genesis, key: &SecretKey) -> Self {
+        Self(Tls::new(genesis, key))
+    }
+
+    /// All that the caller says in a sound handshake, and all that the other side says.
+    pub fn transcripts(&self) -> [Vec<u8>; 2] {
+        let (mut caller, mut called) = (self.begin(Side::Caller), self.begin(Side::Called));
+        let hello = speak(&mut caller);
+        let answer = hear(&mut called, &hello).expect("the hello is sound");
+        let proof = hear(&mut caller, &answer).expect("the answer is sound");
+        [[hello, proof].concat(), answer]
+    }
+
+    /// Takes one side of a handshake with a stranger who says these bytes.
+    pub fn meet(&self, side: Side, bytes: &[u8]) -> Reached {
+        let mut ours = self.begin(side);
+        speak(&mut ours);
+        match hear(&mut ours, bytes) {
+            _ if !ours.is_handshaking() => Reached::Admission,
+            Err(Error::InvalidCertificate(CertificateError::BadSignature)) => Reached::Proof,
+            _ => Reached::Nothing,
+        }
+    }
+
+    fn begin(&self, side: Side) -> Connection {
+        let (version, parameters) = (Version::V1, Vec::new());
+        let name = "tidemark".try_into().expect("it is a name");
+        let connection = match side {
+            Side::Caller => {
+                ClientConnection::new(self.0.client().into(), version, name, parameters)
+                    .map(Connection::from)
+            }
+            Side::Called => ServerConnection::new(self.0.server().into(), version, parameters)
+                .map(Connection::from),
+        };
+        connection.expect("it is TLS 1.3")
+    }
+}
+
+/// Reads one message at a time, since the keys change between them, and returns what is said in reply.
+fn hear(connection: &mut Connection, mut bytes: &[u8]) -> Result<Vec<u8>, Error> {
+    let mut reply = Vec::new();
+    while let [_kind, a, b, c, ..] = *bytes {
+        let length = 4 + u32::from_be_bytes([0, a, b, c]) as usize;
+        let (message, rest) = bytes.split_at(length.min(bytes.len()));
+        connection.read_hs(message)?;
+        reply.extend(speak(connection));
+        bytes = rest;
+    }
+    Ok(reply)
+}
+
+fn speak(connection: &mut Connection) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    while connection.write_hs(&mut bytes).is_some() {}
+    bytes
 }
