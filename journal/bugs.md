@@ -199,3 +199,16 @@ What was wrong, how it was found, and what changed.
   requests of dead connections, and the stale backlog behind those got fresh requests refused. See [gate.md](gate.md).
 - **On slow links the gate took over a minute to open again** (the test of a 15 s agreement, on another machine). It measured in
   rounds, and each lasted a round trip. Each receipt now measures.
+- **One key could fill every lane, if the genesis let a quota be as large as a lane** (the simulator, seeds 18, 336, 369 and 622). Honest
+  clients were then refused for ever. A submitter now gets no more places in a lane than are left for the others.
+- **A sound favourite gave its seat to the second every other epoch, however remote or faulty that one was** (the subset's model).
+  A favourite whose epochs are fair now [keeps it](favourite.md).
+- **Liars that never checked a parcel were chosen as checkers** (the simulator), for receipts of 630 ms in the first epochs. Only a peer that
+  has checked is chosen now.
+- **Liars' picks could make a validator pull 5,000 made-up tips, and look at each in every step** (a hostile review, by reading). A peer
+  is now asked for about one tip a lane at a time, beyond those of its own digest.
+- **A fork was accepted whatever its length** (the same review), so a favourite could pick a digest that listed a whole lead which only it
+  held. A fork now has the same allowance as any tail.
+- **Liars that withheld a parcel became suspects only one or two an epoch** (the simulator), since nobody noticed their silence once another
+  holder had delivered. It is now noticed when the epoch ends.
+- **A client waited 700 ms each time that it went back to a silent validator** (real processes). It now asks another at the same moment.

@@ -23,6 +23,9 @@ The price is that the last checks come before the digest is sent, and do not ove
   lead. Heartbeats could carry the same news without signatures, but would need a hash for each lane: 0.7 Mbit/s for each validator.
 - **Near the cutoff everyone checks**, from half a round trip before it, since a certificate would come too late.
 - **A checker that stays silent costs one slow receipt.** The owner then asks everyone for the rest of the epoch, and passes over that checker
-  afterwards. In the simulator, eight such liars give a receipt p99 of 575 ms over the first 4 epochs, and 400 to 450 ms over 30.
+  afterwards. At first any near peer could be chosen, and eight liars that never checked gave a receipt p99 of 575 ms
+  over the first 4 epochs. Now a peer must have checked for us before, and until enough have, everyone is asked: 327 ms over 3 epochs.
+  Liars that check honestly and then stop still cost those few slow receipts, for a p99 of 405 ms over 25 epochs (`turncoat-checkers`).
+  We did not shorten the wait for a checker, since honest ones are slow under load, just when asking everyone costs most.
 
 [cost.md](cost.md) has what it saved.

@@ -101,8 +101,8 @@ Figures in bold miss their target.
   silent favourite, for 1.6 s, and in a run of 25 epochs those turns move the median.
 - **`earned-glut`** works again each time that its penalty runs out. It now meets the 3 s limit by only 21 ms, and we
   have not run it for 300 epochs.
-- **Idle checkers** cost each validator a few receipts of up to 630 ms before it suspects them. So the receipt target
-  is missed in runs of under about ten epochs, and met in runs of 25.
+- **Idle checkers** cost each validator a few receipts of up to 630 ms before it suspected them. Checkers must now
+  [earn the job](shared-checks.md), so only liars that first check honestly can do that.
 
 ## Wrong guesses
 

@@ -128,6 +128,18 @@ impl<K: Ord> Fetcher<K> {
         }
     }
 
+    /// Makes suspects of those that were asked after a timeout, and never answered. Nobody waited for
+    /// them if another holder delivered, and each would otherwise cost a timeout of its own later.
+    pub fn suspect_the_silent(&self, cx: &Context, peers: &mut Peers) {
+        let has_had_time = |want: &&Want| {
+            let asked_at = want.pacer.filter(|_| want.timeouts > 0).map(|(_, at)| at);
+            asked_at.is_some_and(|at| cx.now >= at + peers.patience_ms(cx))
+        };
+        let silent = self.wants.values().filter(has_had_time).map(|want| want.wave & want.awaited);
+        let silent = silent.fold(ValidatorSet::EMPTY, |all, some| all | some);
+        silent.iter().for_each(|peer| peers.suspect(cx, peer));
+    }
+
     pub fn retain(&mut self, keep: impl Fn(&K) -> bool) {
         self.wants.retain(|key, _| keep(key));
     }
@@ -210,6 +222,18 @@ mod tests {
         assert_eq!(scene.want(1, 0b11, Urgency::Urgent), 0b10);
         assert_eq!(scene.want(2, 0b01, Urgency::Urgent), 0b01);
         assert_eq!(scene.want(2, 0b11, Urgency::Urgent), 0b10);
+    }
+
+    #[test]
+    fn holders_that_stayed_silent_become_suspects_although_another_delivered() {
+        let mut scene = Scene::new();
+        for _ in 0..2 {
+            scene.want(0, 0b1111, Urgency::Urgent);
+            scene.cx.now += 1000;
+        }
+        scene.fetcher.admit(&0, ValidatorId(3));
+        scene.fetcher.suspect_the_silent(&scene.cx, &mut scene.peers);
+        assert_eq!(scene.peers.suspects(), ValidatorSet(0b0111));
     }
 
     #[test]

@@ -31,6 +31,8 @@ pub(crate) struct Lane {
     chain: Vec<Hash>,
     /// How many of the chain's parcels we are willing to ack and list. The rest are only held.
     accepted: u32,
+    /// How many submissions beyond its last certificate we are willing to accept of a fork.
+    fork_tail: u64,
     /// How many of the chain's parcels are known to be valid.
     valid: u32,
     /// The first of the chain's parcels that was found to hold a forged submission.
@@ -92,6 +94,7 @@ impl Lane {
             held: BTreeMap::new(),
             chain: Vec::new(),
             accepted: 0,
+            fork_tail: 0,
             valid: 0,
             forged: None,
             usage: Usage::default(),
@@ -129,9 +132,10 @@ impl Lane {
         self.accepted < self.next_height().0
     }
 
-    /// Accepts the chain below a height, and up to so many submissions beyond its last certificate.
-    /// What has been accepted stays so.
+    /// Accepts the chain below a height, and any branch up to so many submissions beyond its last
+    /// certificate. What has been accepted stays so.
     pub fn accept(&mut self, below: Height, tail: u64) {
+        self.fork_tail = self.fork_tail.max(tail);
         let certified = self.certified_height();
         self.accepted = self.accepted.max(below.min(self.next_height()).0);
         while self.is_held_back()
@@ -172,7 +176,11 @@ impl Lane {
     /// Whether this parcel and all before it are held, accepted, and known to be valid.
     pub fn holds(&self, tip: Tip) -> bool {
         self.held.get(&tip.hash).is_some_and(|link| {
-            link.parcel.header().height == tip.height && link.rests_on <= self.valid_height().0
+            let is_fork = self.chain.get(tip.height.index()) != Some(&tip.hash);
+            let tail = link.total.submissions - link.shown.submissions;
+            link.parcel.header().height == tip.height
+                && link.rests_on <= self.valid_height().0
+                && !(is_fork && u64::from(tail) > self.fork_tail)
         })
     }
 
@@ -303,6 +311,14 @@ impl Lane {
     /// How many more of a submitter's submissions the chain may carry.
     pub fn quota_left(&self, submitter: SubmitterId) -> u32 {
         self.limits.submitter_quota - self.usage.get(&submitter).copied().unwrap_or(0)
+    }
+
+    /// How many more submissions the chain is sure to have room for, once its next parcel has so many
+    /// `drafted`. Each may come in a beat of its own, so it is no more than the parcels that are left.
+    pub fn places_left(&self, drafted: u32) -> u32 {
+        let used = self.end().map_or_else(Extent::default, |link| link.total);
+        let parcels = self.limits.lane_parcels.saturating_sub(used.parcels);
+        parcels.min(self.limits.lane_submissions - used.submissions - drafted)
     }
 
     fn extend_valid(&mut self) {

@@ -126,7 +126,7 @@ fn try_all(brood: Vec<Tactics>, epochs: u64, threads: usize) -> Vec<Trial> {
 }
 
 fn mutate(tactics: &mut Tactics, mate: &Tactics, allowed: &[Attack], dice: &mut Dice) {
-    let Tactics { liars, attacks, second_crew, second_attacks, aim } = tactics;
+    let Tactics { liars, attacks, second_crew, second_attacks, aim, .. } = tactics;
     let crew = if *second_crew > 0 && dice.percent(40) { &mut *second_attacks } else { attacks };
     match dice.roll(0..=14) {
         0..=3 => crew.push(dice.pick(allowed)),

@@ -12,6 +12,7 @@ use super::{Desk, Party, Waiter, Workspace};
 use crate::context::Context;
 use crate::epoch::{OpenEpoch, Place};
 use crate::event::Mark;
+use crate::lane::Lane;
 
 /// How many certificates of other lanes' old parcels are asked for in one beat. Each must be checked
 /// on the voting thread, and anyone can replay a submission from every parcel of the epoch.
@@ -233,6 +234,7 @@ impl Desk {
             let (claim, lane) = (waiter.submission.claim, &open.lanes[cx.me]);
             let ours = open.lanes.find(&waiter.submission).filter(|place| place.lane == cx.me);
             let used = draft.usage.get(&claim.submitter).copied().unwrap_or(0);
+            let has_its_share = draft.has_its_share(cx, lane, claim.submitter);
             if let Some(&index) = draft.places.get(&claim) {
                 draft.waiters.push((waiter, index));
             } else if let Some(place) = ours {
@@ -240,9 +242,9 @@ impl Desk {
             } else if used == lane.quota_left(claim.submitter) {
                 let refusal = RefusalCode::OverQuota.retry_after(next_epoch_ms);
                 self.requests.answer(cx, waiter.slot, Err(refusal));
-            } else if room > 0 {
+            } else if room > 0 && !has_its_share {
                 draft.add(waiter);
-            } else if lane.is_full() && !close {
+            } else if (has_its_share || lane.is_full()) && !close {
                 let refusal = BusyReason::LaneFull.retry_after(next_epoch_ms);
                 self.requests.answer(cx, waiter.slot, Err(refusal));
             } else {
@@ -264,6 +266,14 @@ impl Desk {
 }
 
 impl Draft {
+    /// Whether a submitter has as many places in our lane as are left for all the others. It gets no
+    /// more, so no submitter can fill the lane alone, however its quota compares with the lane's size.
+    fn has_its_share(&self, cx: &Context, lane: &Lane, submitter: SubmitterId) -> bool {
+        let packed = cx.limits().submitter_quota - lane.quota_left(submitter);
+        let taken = packed + self.usage.get(&submitter).copied().unwrap_or(0);
+        taken > 0 && taken >= lane.places_left(self.submissions.len() as u32)
+    }
+
     fn add(&mut self, waiter: Waiter) {
         let (submission, index) = (waiter.submission, self.submissions.len() as u32);
         self.submissions.push(submission);

@@ -27,6 +27,8 @@ pub(super) struct Certifier {
     epoch: Epoch,
     /// The peers that are asked to check our parcels.
     checkers: ValidatorSet,
+    /// Whether chosen checkers have let us down, so that everyone checks for the rest of the epoch.
+    checkers_failed: bool,
     /// Parcels of our own lane that lack a certificate.
     gathering: BTreeMap<Height, Gathering>,
     /// Other lanes' parcels, whose owners have been asked for their certificates.
@@ -66,7 +68,7 @@ impl Certified {
 impl Certifier {
     pub fn new(epoch: Epoch) -> Self {
         let (checkers, gathering, borrowing, certified) = Default::default();
-        Self { epoch, checkers, gathering, borrowing, certified }
+        Self { epoch, checkers, checkers_failed: false, gathering, borrowing, certified }
     }
 
     pub fn certified(&self, lane: ValidatorId, height: Height) -> Option<&Certified> {
@@ -87,13 +89,14 @@ impl Certifier {
 
     /// Chooses the checkers, unless those already chosen are still fit for it.
     ///
-    /// They are among the nearest quorum, so a receipt need not wait for them. Within that, each
-    /// lane starts somewhere else in each epoch, which spreads the work.
+    /// Only peers that have checked for us before are chosen. Until there are enough of those, as
+    /// after a start, everyone is asked. They are among the nearest quorum, so a receipt need not
+    /// wait for them. Within that, each lane starts somewhere else in each epoch, which spreads the work.
     pub fn choose_checkers(&mut self, cx: &Context, peers: &Peers) {
-        let (committee, fit) = (cx.committee(), peers.reachable(cx) - peers.suspects());
+        let (committee, fit) = (cx.committee(), peers.fit_checkers(cx));
         let wanted = committee.faults() + SPARE_CHECKERS;
-        let is_sound = self.checkers.len() >= wanted && self.checkers.is_subset(fit);
-        if is_sound || self.checkers == cx.peers() {
+        let is_sound = self.checkers.len() == wanted && self.checkers.is_subset(fit);
+        if is_sound || self.checkers_failed {
             return;
         }
         let mut nearest = Vec::from(fit);
@@ -181,9 +184,11 @@ impl Certifier {
                 acks.iter().filter(|(_, ack)| ack.valid).map(|(peer, _)| *peer).collect();
             if !everyone {
                 cx.mark(Mark::CheckersFailed);
-                (self.checkers - vouchers).iter().for_each(|peer| peers.suspect(cx, peer));
+                (self.checkers - vouchers)
+                    .iter()
+                    .for_each(|peer| peers.note_idle_checker(cx, peer));
             }
-            (self.checkers, *widened) = (cx.peers(), true);
+            (self.checkers, self.checkers_failed, *widened) = (cx.peers(), true, true);
             cx.multicast(cx.peers() - vouchers, Message::AskAck(self.epoch, height));
         }
     }

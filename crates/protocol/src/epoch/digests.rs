@@ -144,15 +144,31 @@ impl Digests {
     }
 
     /// What keeps digests from being offered. Those who vouch for a `wanted` one hold its parcels too.
+    ///
+    /// Liars' picks can name hundreds of digests, each with a made-up tip in every lane. So beyond its
+    /// own digest, a holder's word is taken for only about one more tip a lane at a time. An honest
+    /// holder delivers those, and so makes room for the rest.
     pub(super) fn missing(&self, lanes: &Lanes, wanted: &BTreeMap<Hash, ValidatorSet>) -> Missing {
         let mut missing = Missing::new();
+        let mut owed = BTreeMap::<ValidatorId, usize>::new();
         for (hash, known) in self.known.iter().filter(|(_, it)| it.state != State::Offered) {
-            let holders = known.sources | wanted.get(hash).copied().unwrap_or_default();
-            for (lane, tip) in known.signed.digest.listed() {
-                if !lanes[lane].holds(tip) {
-                    let all = missing.entry(lane).or_default().entry(tip).or_default();
-                    *all = *all | holders;
+            let digest = &known.signed.digest;
+            let is_first_hand = self.heard.get(&digest.owner).is_some_and(|it| *it == known.signed);
+            let has_credit =
+                |holder: &ValidatorId| is_first_hand || owed.get(holder) < Some(&digest.tips.len());
+            let vouchers = known.sources | wanted.get(hash).copied().unwrap_or_default();
+            let holders: ValidatorSet = vouchers.iter().filter(has_credit).collect();
+            if holders.is_empty() {
+                continue;
+            }
+            for (lane, tip) in digest.listed().filter(|(lane, tip)| !lanes[*lane].has(&tip.hash)) {
+                let all = missing.entry(lane).or_default().entry(tip).or_default();
+                if !is_first_hand {
+                    (holders - *all)
+                        .iter()
+                        .for_each(|holder| *owed.entry(holder).or_default() += 1);
                 }
+                *all = *all | holders;
             }
         }
         missing

@@ -42,6 +42,9 @@ impl OpenEpoch {
             }
             Message::Ack(_, height, ack) => {
                 self.outflow.on_ack(from, height);
+                if ack.valid {
+                    peers.note_voucher(from);
+                }
                 if let Some(parcel) = own.at(height) {
                     self.certifier.on_ack(cx, from, parcel, ack);
                 }

@@ -390,6 +390,7 @@ impl OpenEpoch {
     /// What there is to learn from the epoch, now that it has become final.
     pub fn conclude(&self, cx: &Context, Shared { peers, tails, .. }: &mut Shared) -> Lessons {
         tails.conclude(cx, &self.lanes);
+        self.repair.conclude(cx, peers);
         let lag_ms = self.cutoff.closed_at().map_or(0, |closed_at| cx.now - closed_at);
         Lessons { tardy: self.cutoff.tardy(), hint: self.subset.hint(lag_ms, peers.distance_ms()) }
     }

@@ -91,6 +91,11 @@ impl Repair {
         self.latest.insert(from, valid);
     }
 
+    /// As the epoch ends, holds it against peers that they never answered.
+    pub fn conclude(&self, cx: &Context, peers: &mut Peers) {
+        self.fetcher.suspect_the_silent(cx, peers);
+    }
+
     /// The peer from which a lane is being pulled while its owner's stream is paused.
     pub fn stand_in(&self, cx: &Context, lane: ValidatorId) -> Option<ValidatorId> {
         self.pauses.get(&lane).filter(|pause| cx.now < pause.until)?.source

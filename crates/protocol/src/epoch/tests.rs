@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_types::{Ack, Acks, Evidence, Signature, encode};
+use tidemark_types::{Ack, Acks, Evidence, Hash, Signature, encode};
 
 use super::*;
 use crate::desk::{Desk, Workspace};
 use crate::fixtures::{Network, claim, exchange_heartbeats};
 use crate::job::Finding;
+use crate::subset::{Ballot, Pick};
 use crate::{Cursor, Fault, Mark, Pull, Push, Request, SignedDigest, Ticket, Tip};
 
 const LANE: ValidatorId = ValidatorId(0);
@@ -328,6 +329,17 @@ fn a_quorum_that_has_only_stored_a_parcel_is_no_certificate_and_is_asked_to_chec
 }
 
 #[test]
+fn everyone_is_asked_to_check_until_enough_peers_have_done_so() {
+    let mut scene = Scene::new(10);
+    scene.pack(&scene.chain(0)[..1]);
+    assert_eq!(scene.open().certifier.checkers(), scene.cx.peers());
+    let working = ValidatorSet(0b1_1111_0000);
+    scene.cx.peers().iter().for_each(|peer| scene.ack(peer, 0, working.contains(peer)));
+    scene.tick(250);
+    assert_eq!(scene.open().certifier.checkers(), working);
+}
+
+#[test]
 fn a_forged_ack_is_blamed_on_its_sender_and_spoils_no_other() {
     let mut scene = Scene::new(4);
     scene.pack(&scene.chain(0)[..1]);
@@ -455,6 +467,30 @@ fn a_few_digests_are_taken_unasked_from_the_favourite_and_none_from_anyone_else(
     };
     assert!(!is_taken(LANE, 0));
     assert_eq!((0..10).filter(|height| is_taken(HONEST, *height)).count(), 4);
+}
+
+#[test]
+fn liars_picks_cannot_make_us_pull_thousands_of_made_up_tips() {
+    let mut scene = Scene::new(25);
+    let [parcel, ..] = scene.chain(0);
+    scene.seal();
+    for liar in (0..8).map(ValidatorId) {
+        let make_up = |number: u8| {
+            let mut digest = scene.digest(liar, 0, &parcel).digest.clone();
+            let hash = Hash::tagged("made up", &(liar, number));
+            digest.tips.fill(Some(Tip { height: Height(0), hash }));
+            Arc::new(digest.sign(&scene.cx.genesis, &scene.network.validators[liar.index()]))
+        };
+        let digests = Vec::from_iter((0..25).map(make_up));
+        let pick = (0..).map(ValidatorId).zip(digests.iter().map(|signed| signed.digest.hash()));
+        let ballot = Ballot { picks: [(liar, Pick(pick.collect()))].into(), ..Ballot::default() };
+        scene.hear(liar, Message::Ballot(Epoch(0), Box::new(ballot)));
+        scene.run(0);
+        digests.into_iter().for_each(|signed| scene.hear(liar, Message::Digest(signed)));
+    }
+    scene.run(0);
+    let pulls = scene.sent(|it| matches!(it, Message::Pull(_)).then_some(())).len();
+    assert!((1..=8 * 3 * 25).contains(&pulls), "{pulls} pulls");
 }
 
 // The desk.

@@ -102,6 +102,19 @@ fn a_certificate_makes_unchecked_parcels_valid_and_a_fork_is_only_as_valid_as_it
 }
 
 #[test]
+fn a_fork_is_held_back_by_the_same_allowance_as_the_chain() {
+    let net = Network::new();
+    let (mut lane, _) = lane_of(&net, [0..1; 1]);
+    let fork = net.parcel(None, &claims(1..5));
+    let tip = Tip { height: Height(0), hash: fork.hash() };
+    lane.add(fork, true).unwrap();
+    lane.accept(Height(0), 3);
+    assert!(!lane.holds(tip));
+    lane.accept(Height(0), 4);
+    assert!(lane.holds(tip));
+}
+
+#[test]
 fn a_tail_that_is_held_back_is_accepted_once_a_certificate_shortens_it() {
     let net = Network::new();
     let (mut lane, [first, second]) = lane_of(&net, [0..2, 2..4]);

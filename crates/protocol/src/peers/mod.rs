@@ -7,6 +7,7 @@
 //!   nothing of its is read for a while, and it counts as unreachable.
 //! - **Whether it is a suspect.** Being slow proves nothing, so a peer that keeps us waiting is only
 //!   asked last. The suspects are the last f to have done so, since no more than that can be lying.
+//! - **Whether it checks our parcels.** We rely on a peer for that only once it has done so.
 
 mod allowance;
 mod round_trip;
@@ -33,6 +34,8 @@ pub(crate) struct Peers {
     stamp_base: u64,
     /// Oldest first.
     suspects: VecDeque<ValidatorId>,
+    /// Those that have acked one of our parcels as valid, and have not failed to since.
+    vouchers: ValidatorSet,
     /// The usual and the longest round trip to the nearest quorum, as of the last heartbeat.
     quorum_usual_ms: u64,
     quorum_longest_ms: u64,
@@ -64,6 +67,7 @@ impl Peers {
             peers: cx.committee().members().map(|_| Peer::default()).collect(),
             stamp_base: nonce.wrapping_mul(0x9e37_79b9_7f4a_7c15),
             suspects: VecDeque::new(),
+            vouchers: ValidatorSet::EMPTY,
             quorum_usual_ms: 0,
             quorum_longest_ms: 0,
             backlog_ms: 0,
@@ -169,6 +173,22 @@ impl Peers {
 
     pub fn suspects(&self) -> ValidatorSet {
         self.suspects.iter().copied().collect()
+    }
+
+    /// Notes that a peer has acked one of our parcels as valid.
+    pub fn note_voucher(&mut self, peer: ValidatorId) {
+        self.vouchers.insert(peer);
+    }
+
+    /// Notes that a peer was asked to check one of our parcels, and did not do so in time.
+    pub fn note_idle_checker(&mut self, cx: &Context, peer: ValidatorId) {
+        self.vouchers.remove(peer);
+        self.suspect(cx, peer);
+    }
+
+    /// The peers that may be relied on to check our parcels.
+    pub fn fit_checkers(&self, cx: &Context) -> ValidatorSet {
+        (self.reachable(cx) & self.vouchers) - self.suspects()
     }
 
     /// The peers that we hear.

@@ -76,9 +76,7 @@ fn due(kit: &Kit, ahead_ms: u64) -> (Epoch, u64) {
     let epoch = kit.genesis.epoch_at(kit.now.unix_ms + ahead_ms);
     let elapsed_ms = (kit.now.unix_ms + ahead_ms).saturating_sub(kit.genesis.start_ms(epoch));
     let limits = kit.genesis.limits();
-    // The attack is on a lane's parcels. A toy lane holds so few submissions that any client can fill it.
-    let most = limits.lane_parcels.min(limits.lane_submissions / 8);
-    let most = most.min(kit.submitters().len() as u32 * limits.submitter_quota);
+    let most = limits.lane_parcels.min(kit.submitters().len() as u32 * limits.submitter_quota);
     (epoch, if epoch > kit.first_epoch() { (elapsed_ms / GAP_MS).min(most.into()) } else { 0 })
 }
 

@@ -44,9 +44,7 @@ pub(super) fn borrow_everything(kit: &mut Kit) {
     if kit.rank() > 0 {
         return;
     }
-    // Under toy limits the trickle alone would fill every lane, which is a flood and another matter.
-    let is_trickle = kit.epoch_ms() / BEAT_MS <= kit.genesis.limits().lead_submissions.into();
-    if is_trickle && !kit.submitters().is_empty() && kit.every("keep packing", BEAT_MS) {
+    if !kit.submitters().is_empty() && kit.every("keep packing", BEAT_MS) {
         let epoch = kit.genesis.epoch_at(kit.now.unix_ms);
         let (beat, size) = (kit.left_ms(epoch) / BEAT_MS, kit.genesis.committee().size() as u64);
         for validator in kit.honest().iter() {

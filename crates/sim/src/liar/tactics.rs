@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use tidemark_types::{ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
 
 use super::Attack;
 use crate::dice::Dice;
@@ -26,6 +26,9 @@ pub struct Tactics {
     /// The attacks that the second crew makes instead.
     #[serde(default)]
     pub second_attacks: Vec<Attack>,
+    /// In the simulator, they are honest until this epoch begins.
+    #[serde(default)]
+    pub from_epoch: Epoch,
     /// Whom they show what, and when.
     pub aim: Aim,
 }

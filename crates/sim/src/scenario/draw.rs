@@ -25,11 +25,17 @@ impl Scenario {
 
     /// The scenario of a seed, for a mesh of this size.
     pub fn draw(size: usize, seed: u64) -> Self {
+        Self::draw_among(size, seed, Attack::ALL)
+    }
+
+    /// The same, if liars know only these attacks. A new attack changes what every seed draws, so a
+    /// test that keeps a seed which once failed must name the attacks that there were then.
+    pub fn draw_among(size: usize, seed: u64, attacks: &[Attack]) -> Self {
         let dice = &mut Dice::new("scenario", (size as u64, seed));
         let committee = Committee::new(size).expect("a mesh may have this size");
         let storm_epochs = dice.pick(&[2, 2, 3, 3, 5]);
         let mut scenario = Self {
-            roles: roles(dice, committee),
+            roles: roles(dice, committee, attacks),
             limits: dice.roll(0..=Founding::VARIANTS - 1),
             skew_ms: dice.pick(&[0, 0, 100, 2_000]),
             tuning: tuning(dice),
@@ -98,19 +104,20 @@ impl Scenario {
     }
 }
 
-fn roles(dice: &mut Dice, committee: Committee) -> Vec<Role> {
+fn roles(dice: &mut Dice, committee: Committee, attacks: &[Attack]) -> Vec<Role> {
     let faults = committee.faults() as u64;
     let some = dice.roll(0..=faults);
     let faulty = dice.pick(&[0, some, faults, faults]);
-    let shared = role(dice);
+    let shared = role(dice, attacks);
     let mut roles = vec![Role::Honest; committee.size()];
     for validator in dice.some_of(committee.everyone(), faulty as usize).iter() {
-        roles[validator.index()] = if dice.percent(70) { shared.clone() } else { role(dice) };
+        roles[validator.index()] =
+            if dice.percent(70) { shared.clone() } else { role(dice, attacks) };
     }
     roles
 }
 
-fn role(dice: &mut Dice) -> Role {
+fn role(dice: &mut Dice, attacks: &[Attack]) -> Role {
     match dice.roll(0..=10) {
         0 => Role::WrongClock,
         1 | 2 => Role::Twins,
@@ -122,7 +129,7 @@ fn role(dice: &mut Dice) -> Role {
         }
         _ => {
             let count = dice.pick(&[1, 2, 2, 3, 4, 8]);
-            Role::Liar(dice.shuffled(Attack::ALL.iter().copied()).into_iter().take(count).collect())
+            Role::Liar(dice.shuffled(attacks.iter().copied()).into_iter().take(count).collect())
         }
     }
 }

@@ -83,7 +83,7 @@ impl World<'_> {
         let plot = Plot {
             seed: self.scenario.seed,
             accomplices: self.liars,
-            from: Epoch(0),
+            from: if let Plan::Fixed(tactics) = &plan { tactics.from_epoch } else { Epoch(0) },
             submitters: founding.liars_submitters(),
             plan,
         };

@@ -3,13 +3,12 @@
 use tidemark_protocol::Mark;
 use tidemark_sim::liar::{Attack, Plan, Tactics};
 use tidemark_sim::scenario::{Aftermath, Blow, Harm, Role, Scale};
-use tidemark_sim::{EPOCH_MS, Outcome, Pace, Scenario, all_cores, sweep};
+use tidemark_sim::{EPOCH_MS, Outcome, Scenario, all_cores, sweep};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 const FULL_EPOCH_MS: u64 = Scale::Full { epochs: 1 }.epoch_ms();
 
-/// Each validator waits in vain a few times before it learns which checkers are idle. The target for
-/// receipts is set for runs of this many epochs or more, and so allows for that.
+/// The targets are set for runs of this many epochs or more.
 const LONG_RUN: u64 = 25;
 
 fn planned(name: &str, epochs: u64) -> Scenario {
@@ -35,15 +34,16 @@ fn keeps_pace(scenario: &Scenario) -> Outcome {
     outcome
 }
 
+/// For how long after the second cutoff a validator is cut off.
+const BLIP_MS: u64 = 950;
+
 /// A validator misses the end of an agreement, and the liars then sign nothing, so no later batch can be
 /// final until it has caught up.
-fn pace_after_a_blip(plan: &str) -> Pace {
+fn after_a_blip(tactics: &Tactics) -> Outcome {
     let cutoff = 2 * FULL_EPOCH_MS;
-    let blip = Blow {
-        span: cutoff - 50..cutoff + 950,
-        harm: Harm::Partition(ValidatorSet::of(Tactics::named()[plan].victim())),
-    };
-    breaks_no_rule(&struck(planned(plan, 6), vec![blip])).pace
+    let harm = Harm::Partition(ValidatorSet::of(tactics.victim()));
+    let scenario = Scenario::full_scale(0, 6, tactics.liars, &Plan::Fixed(tactics.clone()));
+    breaks_no_rule(&struck(scenario, vec![Blow { span: cutoff - 50..cutoff + BLIP_MS, harm }]))
 }
 
 #[test]
@@ -56,12 +56,22 @@ fn bad_quorums_cannot_make_honest_validators_fill_their_lanes() {
 
 #[test]
 fn useless_answers_cannot_keep_a_validator_from_catching_up() {
-    assert!(pace_after_a_blip("starve").lags_ms[2..].iter().all(|lag_ms| *lag_ms <= 1_250));
+    let pace = after_a_blip(&Tactics::named()["starve"]).pace;
+    assert!(pace.lags_ms[2..].iter().all(|lag_ms| *lag_ms <= 1_250));
 }
 
 #[test]
 fn padded_answers_cannot_hold_up_a_validator_that_is_catching_up() {
-    assert!(pace_after_a_blip("pad").worst_lag_ms() <= 3_000);
+    let mut tactics = Tactics::named()["pad"].clone();
+    // These liars sign nothing, so there is no quorum for the second batch until the blip is over.
+    let mut pace = after_a_blip(&tactics).pace;
+    pace.lags_ms[1] -= BLIP_MS;
+    assert!(pace.worst_lag_ms() <= 1_250);
+
+    // These help to finish that batch, so that the victim has to fetch it.
+    tactics.attacks = vec![Attack::Pad, Attack::Starve];
+    let outcome = after_a_blip(&tactics);
+    assert!(outcome.pace.worst_lag_ms() <= 1_250 && outcome.marks.contains_key(&Mark::CaughtUp));
 }
 
 #[test]
@@ -84,12 +94,12 @@ fn forged_endorsements_cannot_fill_a_voting_thread() {
 
 #[test]
 fn forged_answers_cannot_fill_a_validators_workers() {
-    keeps_pace(&planned("forge-answers", LONG_RUN));
+    keeps_pace(&planned("forge-answers", 3));
 }
 
 #[test]
 fn a_favourite_that_shows_its_pick_to_few_does_not_set_the_pace() {
-    keeps_pace(&planned("shy", LONG_RUN));
+    keeps_pace(&planned("shy", 8));
 }
 
 #[test]
@@ -105,10 +115,14 @@ fn liars_that_pose_as_a_submitters_crowd_neither_slow_it_nor_make_it_late() {
 }
 
 #[test]
+fn liars_that_check_nothing_are_never_relied_on() {
+    keeps_pace(&planned("idle-checkers", 3));
+}
+
+#[test]
 fn checkers_that_check_nothing_are_replaced() {
-    assert!(
-        keeps_pace(&planned("idle-checkers", LONG_RUN)).marks.contains_key(&Mark::CheckersFailed)
-    );
+    let outcome = keeps_pace(&planned("turncoat-checkers", LONG_RUN));
+    assert!(outcome.marks.contains_key(&Mark::CheckersFailed));
 }
 
 #[test]

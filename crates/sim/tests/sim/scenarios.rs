@@ -105,6 +105,17 @@ fn no_single_attack_by_f_liars_holds_a_batch_up_for_longer_than_the_targets_allo
 }
 
 #[test]
+fn one_submitter_cannot_fill_the_lanes_under_any_limits() {
+    let sweep = sweep(0..320, all_cores(), 1, |seed| {
+        let mut scenario =
+            Scenario { limits: seed / 2 % 16, ..Scenario::quiet(4, seed, 2 * EPOCH_MS) };
+        scenario.roles[3] = Role::Liar(vec![[Attack::Bait, Attack::BorrowAll][seed as usize % 2]]);
+        scenario
+    });
+    assert!(sweep.failures.is_empty(), "\n{sweep}");
+}
+
+#[test]
 fn a_mesh_that_lost_most_of_its_disks_in_mid_agreement_goes_on_after_a_rescue() {
     let rescue = |at| dealt([(at..at + 5 * EPOCH_MS, Harm::Rescue(ValidatorSet(0b0111)))]);
     let sweep = sweep(0..50, all_cores(), 1, |seed| rescue(2 * EPOCH_MS + 5 * seed));

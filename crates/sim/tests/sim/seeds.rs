@@ -1,6 +1,7 @@
 use std::fmt::Write;
 
 use tidemark_protocol::Mark::*;
+use tidemark_sim::liar::Attack;
 use tidemark_sim::{Scenario, all_cores, sweep};
 
 #[test]
@@ -32,4 +33,19 @@ fn a_seed_replays_line_for_line() {
         assert!(story(seed) == story(seed), "seed {seed} went two ways");
     }
     assert!(story(0) != story(1));
+}
+
+/// In each of these, one submitter's quota is enough to fill every lane.
+#[test]
+fn the_seeds_in_which_a_single_key_once_shut_everyone_out_pass() {
+    for (seed, newest) in [
+        (622, Attack::EarnTrust),
+        (18, Attack::BorrowAll),
+        (336, Attack::BorrowAll),
+        (369, Attack::BorrowAll),
+    ] {
+        let attacks = &Attack::ALL[..=newest as usize];
+        let scenario = Scenario::draw_among(Scenario::usual_size(seed), seed, attacks);
+        assert_eq!(scenario.run().failures, [], "seed {seed}");
+    }
 }
