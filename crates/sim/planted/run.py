@@ -18,12 +18,13 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[2]
 
 SIMULATOR = ["-p", "tidemark-sim", "--test", "sim"]
+PROTOCOL = ["-p", "tidemark-protocol"]
 # The simulator's seeds come first, to see how much they catch alone.
 SUITES = [
     [*SIMULATOR, "thousands_of_seeds"],
     [*SIMULATOR, "scenarios"],
     [*SIMULATOR, "attacks"],
-    ["-p", "tidemark-protocol"],
+    PROTOCOL,
 ]
 
 
@@ -52,7 +53,7 @@ def planted(bug: dict[str, Any]) -> dict[str, str]:
 
 def catcher(scratch: Path, bug: dict[str, Any]) -> str | None:
     """What failed first, or None."""
-    aimed = [[*SIMULATOR, bug["test"]]] if "test" in bug else []
+    aimed = [[*suite, bug["test"]] for suite in (SIMULATOR, PROTOCOL)] if "test" in bug else []
     for suite in aimed + SUITES:
         run = subprocess.run(["cargo", "test", *suite], cwd=scratch, capture_output=True, text=True)
         if seed := re.search(r"FAILED --trace (\d+) --validators (\d+) +([\w()]+):", run.stdout):
