@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustls::quic::{ClientConnection, Connection, ServerConnection, Version};
+use rustls::quic::{ClientConnection, Connection, ServerConnection, Space, Version};
 use rustls::{CertificateError, Error};
 use tidemark_protocol::{Channel, Message};
 use tidemark_types::{Genesis, SecretKey, ValidatorId};
@@ -124,10 +124,12 @@ impl Handshake {
 /// Reads one message at a time, since the keys change between them, and returns what is said in reply.
 fn hear(connection: &mut Connection, mut bytes: &[u8]) -> Result<Vec<u8>, Error> {
     let mut reply = Vec::new();
-    while let [_kind, a, b, c, ..] = *bytes {
+    while let [kind, a, b, c, ..] = *bytes {
         let length = 4 + u32::from_be_bytes([0, a, b, c]) as usize;
         let (message, rest) = bytes.split_at(length.min(bytes.len()));
-        connection.read_hs(message)?;
+        // The two hellos are kinds 1 and 2, and are all that comes before the keys.
+        let space = if kind <= 2 { Space::Initial } else { Space::Handshake };
+        connection.read_hs_in_space(message, space)?;
         reply.extend(speak(connection));
         bytes = rest;
     }
