@@ -68,12 +68,20 @@ pub fn decode<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Result<T, Invalid> {
     borsh::from_slice(bytes).map_err(|_| Invalid::Encoding)
 }
 
-/// Gives a plain data type its binary and JSON forms, and its schema.
-macro_rules! data {
+/// Gives a plain data type its binary and JSON forms.
+macro_rules! encodable {
     ($($item:item)*) => {$(
-        #[derive(Clone, Debug, PartialEq, Eq, utoipa::ToSchema)]
+        #[derive(Clone, Debug, PartialEq, Eq)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize)]
         $item
     )*};
+}
+pub(crate) use encodable;
+
+/// The same, with its schema. The schema of a generic type cannot be derived from inside a macro.
+macro_rules! data {
+    ($($item:item)*) => {
+        crate::encodable! { $(#[derive(utoipa::ToSchema)] $item)* }
+    };
 }
 pub(crate) use data;

@@ -6,10 +6,10 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 
 use crate::merkle::{self, Tree};
-use crate::{Hash, Invalid, data};
+use crate::{Hash, Invalid, data, encodable};
 
 /// The items in every page but the last.
 pub const PAGE: usize = 16;
@@ -25,41 +25,23 @@ data! {
     }
 }
 
-/// One page, and its way to the root.
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    serde::Serialize,
-    serde::Deserialize,
-    utoipa::ToSchema,
-)]
-pub struct Page<T> {
-    /// Its place among the pages.
-    pub index: u32,
-    /// Its items.
-    pub items: Vec<T>,
-    /// Its Merkle path.
-    pub path: Vec<Hash>,
-}
+encodable! {
+    /// One page, and its way to the root.
+    #[derive(utoipa::ToSchema)]
+    pub struct Page<T> {
+        /// Its place among the pages.
+        pub index: u32,
+        /// Its items.
+        pub items: Vec<T>,
+        /// Its Merkle path.
+        pub path: Vec<Hash>,
+    }
 
-/// The page that holds an item, or the one or two between whose items it would be.
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    serde::Serialize,
-    serde::Deserialize,
-    utoipa::ToSchema,
-)]
-#[serde(transparent)]
-pub struct RangeProof<T>(pub Vec<Page<T>>);
+    /// The page that holds an item, or the one or two between whose items it would be.
+    #[derive(utoipa::ToSchema)]
+    #[serde(transparent)]
+    pub struct RangeProof<T>(pub Vec<Page<T>>);
+}
 
 impl Commitment {
     /// The commitment to a list.
