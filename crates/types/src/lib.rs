@@ -6,6 +6,7 @@
 mod ack;
 pub mod api;
 mod batch;
+mod equation;
 mod fate;
 pub mod files;
 mod genesis;
@@ -35,7 +36,7 @@ pub use parcel::{Certificate, Evidence, Parcel, ParcelHeader, SignedParcelHeader
 pub use quorum::Quorum;
 pub use receipt::{AckedParcel, Receipt};
 pub use refusal::{BusyReason, Refusal, RefusalCode};
-pub use signature::{Checks, Domain, PublicKey, SecretKey, Signature};
+pub use signature::{Arithmetic, Checks, Domain, PublicKey, SecretKey, Signature};
 pub use submission::{Claim, Submission};
 
 /// Why something that should prove itself does not.

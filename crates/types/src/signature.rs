@@ -1,8 +1,9 @@
 //! Ed25519 under one exact rule, ZIP-215, so that a signature is valid for everyone or for no one,
-//! singly or in a batch. No other module names the library that does the arithmetic.
+//! singly or in a batch. No other module names the library that does the arithmetic. On
+//! processors for which that library is slow, batches go to [`equation`] instead.
 
 use borsh::BorshSerialize;
-use commonware_codec::DecodeExt;
+use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
 use commonware_parallel::Sequential;
@@ -10,6 +11,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+use crate::equation::{self, Signed};
 use crate::meter::{self, Operation};
 use crate::{Genesis, Hash};
 
@@ -65,10 +67,7 @@ pub struct SecretKey(signing::SigningKey);
 impl SecretKey {
     /// The key with this RFC 8032 seed.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(
-            signing::SigningKey::decode(commonware_codec::Copying(&seed))
-                .expect("any 32 bytes are a seed"),
-        )
+        Self(signing::SigningKey::decode(Copying(&seed)).expect("any 32 bytes are a seed"))
     }
 
     /// A fresh key.
@@ -129,17 +128,37 @@ impl PublicKey {
     }
 }
 
+/// The code that checks a batch. Both kinds run on every processor, and give the same verdicts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arithmetic {
+    /// The Ed25519 library's own, which is the quicker with AVX-512 and on ARM.
+    Library,
+    /// `curve25519-dalek`'s, which is the quicker where the widest vectors are AVX2's.
+    Dalek,
+}
+
+impl Arithmetic {
+    fn quickest() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma") {
+            return Self::Dalek;
+        }
+        Self::Library
+    }
+}
+
 /// Signatures to be checked together, which costs about a quarter as much as one by one.
 pub struct Checks {
     genesis: Hash,
+    arithmetic: Arithmetic,
     checks: Vec<Check>,
     /// Every check's key, signature, domain and message, end to end.
     transcript: Vec<u8>,
 }
 
 struct Check {
-    key: signing::VerifyingKey,
-    signature: signing::Signature,
+    key: PublicKey,
+    signature: Signature,
     domain: Domain,
     message: std::ops::Range<usize>,
     /// Where this check begins in the transcript.
@@ -147,14 +166,20 @@ struct Check {
 }
 
 impl Checks {
-    /// Below this many, a batch saves nothing.
+    /// Below this many, a batch saves the library nothing.
     const SMALLEST_BATCH: usize = 5;
     /// A failed batch is split this many ways. Wide splits bound what sparse forgeries can cost.
     const SPLIT: usize = 8;
 
     /// No checks yet.
     pub fn new(genesis: &Genesis) -> Self {
-        Self { genesis: genesis.hash(), checks: Vec::new(), transcript: Vec::new() }
+        let arithmetic = Arithmetic::quickest();
+        Self { genesis: genesis.hash(), arithmetic, checks: Vec::new(), transcript: Vec::new() }
+    }
+
+    /// Chooses the code that checks batches, so that a test can try both on one processor.
+    pub fn using(self, arithmetic: Arithmetic) -> Self {
+        Self { arithmetic, ..self }
     }
 
     /// Adds one signature to check.
@@ -173,10 +198,8 @@ impl Checks {
         let end = self.transcript.len();
         (end as u64).serialize(&mut self.transcript).expect(write);
         self.checks.push(Check {
-            key: signing::VerifyingKey::decode(commonware_codec::Copying(&key.0))
-                .expect("any 32 bytes decode"),
-            signature: signing::Signature::decode(commonware_codec::Copying(&signature.0))
-                .expect("any 64 bytes decode"),
+            key: *key,
+            signature: *signature,
             domain,
             message: start..end,
             begins,
@@ -226,22 +249,48 @@ impl Checks {
     }
 
     fn verify(&self, checks: &[Check], weights: &mut ChaCha20Rng) -> bool {
-        let message = |check: &Check| &self.transcript[check.message.clone()];
-        if checks.len() < Self::SMALLEST_BATCH {
-            return checks
-                .iter()
-                .all(|c| c.key.verify(c.domain.tag().as_bytes(), message(c), &c.signature));
+        let batch = checks.iter().map(|Check { key, signature, domain, message, .. }| Signed {
+            key,
+            domain: *domain,
+            message: &self.transcript[message.clone()],
+            signature,
+        });
+        match self.arithmetic {
+            Arithmetic::Dalek if checks.len() > 1 => equation::holds(batch, weights),
+            _ => library_accepts(batch, weights),
         }
+    }
+}
+
+/// Unless a batch is large, the library builds 5 kB of tables for each key and each signature. Those
+/// of a few hundred outgrow the processor's cache, so such a batch is checked in pieces.
+const PIECE: usize = 64;
+const LARGE_BATCH: usize = 320;
+
+fn library_accepts<'a>(batch: impl Iterator<Item = Signed<'a>>, weights: &mut ChaCha20Rng) -> bool {
+    let decode = |signed: Signed<'a>| {
+        let key = signing::VerifyingKey::decode(Copying(&signed.key.0));
+        let signature = signing::Signature::decode(Copying(&signed.signature.0));
+        (key.expect("any 32 bytes decode"), signature.expect("any 64 bytes decode"), signed)
+    };
+    let batch: Vec<_> = batch.map(decode).collect();
+    if batch.len() < Checks::SMALLEST_BATCH {
+        return batch.iter().all(|(key, signature, signed)| {
+            key.verify(signed.domain.tag().as_bytes(), signed.message, signature)
+        });
+    }
+    let pieces = if batch.len() < LARGE_BATCH { batch.len().div_ceil(PIECE) } else { 1 };
+    batch.chunks(batch.len().div_ceil(pieces)).all(|piece| {
         signing::VerifyingKey::verify_batch(
             weights,
-            checks,
-            |_, check| BatchEntry {
-                namespace: check.domain.tag().as_bytes(),
-                message: message(check),
-                public_key: &check.key,
-                signature: &check.signature,
+            piece,
+            |_, (public_key, signature, signed)| BatchEntry {
+                namespace: signed.domain.tag().as_bytes(),
+                message: signed.message,
+                public_key,
+                signature,
             },
             &Sequential,
         )
-    }
+    })
 }

@@ -7,11 +7,14 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use serde_json::{Value, json};
 use sha2::{Digest, Sha512};
-use tidemark_types::{Checks, Domain, Genesis, Hash, PublicKey, Signature, encode};
+use tidemark_types::{
+    Arithmetic, Checks, Domain, Genesis, Hash, PublicKey, SecretKey, Signature, encode,
+};
 
 use crate::network;
 
 const PAYLOAD: Hash = Hash([7; 32]);
+const ARITHMETICS: [Arithmetic; 2] = [Arithmetic::Library, Arithmetic::Dalek];
 
 /// The bytes that plain Ed25519 signs, put together as `docs/formats.md` says.
 pub fn message(genesis: &Genesis, domain: Domain, payload: &impl BorshSerialize) -> Vec<u8> {
@@ -157,12 +160,52 @@ fn each_edge_case_gets_the_same_verdict_in_a_batch_of_any_size() {
     let cases = cases(&genesis);
     let valid: Vec<_> = cases.iter().filter(|case| case.valid).collect();
     for (index, case) in cases.iter().enumerate() {
-        for size in [3, 8, 17, 64, 400] {
+        for size in [2, 3, 8, 17, 64, 400] {
             let mut batch: Vec<_> = valid.iter().copied().cycle().skip(index).take(size).collect();
             batch[index % size] = case;
-            assert_eq!(checks(&genesis, batch).all_pass(), case.valid, "{case:?} among {size}");
+            for arithmetic in ARITHMETICS {
+                let passes = checks(&genesis, batch.clone()).using(arithmetic).all_pass();
+                assert_eq!(passes, case.valid, "{case:?} among {size}, by {arithmetic:?}");
+            }
         }
     }
     let expected: Vec<_> = cases.iter().map(|case| case.valid).collect();
-    assert_eq!(checks(&genesis, &cases).verdicts(), expected);
+    for arithmetic in ARITHMETICS {
+        assert_eq!(checks(&genesis, &cases).using(arithmetic).verdicts(), expected);
+    }
+}
+
+/// With equal weights, one `s` that is too large would make up for another that is too small.
+#[test]
+fn two_forgeries_do_not_cancel_in_a_batch() {
+    let (genesis, key) = (network::genesis(), SecretKey::from_seed([1; 32]));
+    let genuine = key.sign(&genesis, Domain::Batch, &PAYLOAD).0;
+    let (r, s) = (*genuine.first_chunk().unwrap(), *genuine.last_chunk().unwrap());
+    let off_by = |error: Scalar| {
+        let s = Scalar::from_bytes_mod_order(s) + error;
+        case("s is off", key.public().0, r, s.to_bytes(), error == Scalar::ZERO)
+    };
+    let errors = [Scalar::ONE, -Scalar::ONE].into_iter().chain([Scalar::ZERO; 6]);
+    let cases: Vec<_> = errors.map(off_by).collect();
+    for arithmetic in ARITHMETICS {
+        assert!(!checks(&genesis, &cases).using(arithmetic).all_pass());
+        assert!(checks(&genesis, &cases[2..]).using(arithmetic).all_pass());
+    }
+}
+
+#[test]
+fn a_change_to_any_bit_of_a_key_or_a_signature_fails_its_batch() {
+    let genesis = network::genesis();
+    let genuine = |seed| {
+        let key = SecretKey::from_seed([seed; 32]);
+        let signature = key.sign(&genesis, Domain::Batch, &PAYLOAD);
+        Case { why: "a bit is changed", key: key.public(), signature, valid: true }
+    };
+    let batch = [1, 1, 2, 3, 4, 5].map(genuine);
+    for (bit, arithmetic) in (0..8 * 96).flat_map(|bit| ARITHMETICS.map(|it| (bit, it))) {
+        let mut batch = batch;
+        let Case { key, signature, .. } = &mut batch[bit % 6];
+        *key.0.iter_mut().chain(&mut signature.0).nth(bit / 8).unwrap() ^= 1 << (bit % 8);
+        assert!(!checks(&genesis, &batch).using(arithmetic).all_pass(), "{bit}, {arithmetic:?}");
+    }
 }
