@@ -2,6 +2,8 @@
 
 mod attacks;
 mod history;
+#[path = "../disks/invented.rs"]
+mod invented;
 #[allow(dead_code, reason = "the tests of disks use the rest")]
 #[path = "../disks/rig.rs"]
 mod rig;
