@@ -86,7 +86,7 @@ pub async fn serve(
     let mut http = Builder::new(TokioExecutor::new());
     http.http1().max_buf_size(MAX_HEAD_BYTES as usize).header_read_timeout(None);
     http.http2().max_header_list_size(MAX_HTTP2_HEAD_BYTES).max_concurrent_streams(MAX_STREAMS);
-    let (turns, stopping) = (Turns::start(limits.turn_bytes), watch::Sender::new(false));
+    let (turns, stopping) = (Turns::start(&limits), watch::Sender::new(false));
     let server = Arc::new(Server {
         http,
         router,

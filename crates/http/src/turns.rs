@@ -18,6 +18,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::Limits;
 use crate::clients::Client;
 
 /// How many requests may wait for their tasks to start before backlogged connections are left unread.
@@ -55,7 +56,7 @@ impl Backlog {
 
 /// The line of connections that have used up a turn. Each stands in it at most once.
 pub(crate) struct Turns {
-    line: mpsc::UnboundedSender<oneshot::Sender<()>>,
+    line: mpsc::Sender<oneshot::Sender<()>>,
     bytes: usize,
     /// Each request that has been read holds a copy of this until its task first runs.
     unstarted: Arc<()>,
@@ -63,8 +64,10 @@ pub(crate) struct Turns {
 
 impl Turns {
     /// Starts a task that calls one connection each time that the server has caught up.
-    pub fn start(bytes: usize) -> Self {
-        let (line, mut waiting) = mpsc::unbounded_channel::<oneshot::Sender<()>>();
+    pub fn start(limits: &Limits) -> Self {
+        // A connection that has closed keeps its place until it is called, so there is room for
+        // as many again as can be open.
+        let (line, mut waiting) = mpsc::channel::<oneshot::Sender<()>>(2 * limits.connections);
         let unstarted = Arc::new(());
         let requests = Arc::downgrade(&unstarted);
         tokio::spawn(async move {
@@ -74,7 +77,7 @@ impl Turns {
                 }
             }
         });
-        Self { line, bytes, unstarted }
+        Self { line, bytes: limits.turn_bytes, unstarted }
     }
 
     /// To be held from when a request is read until its task first runs.
@@ -136,7 +139,7 @@ pub(crate) struct Paced {
     /// Whether the client is not taking what is written. It is then not read either, since each
     /// request would add an answer to those that wait.
     write_blocked: bool,
-    line: mpsc::UnboundedSender<oneshot::Sender<()>>,
+    line: mpsc::Sender<oneshot::Sender<()>>,
     turn_bytes: usize,
     /// What remains of this turn.
     left: usize,
@@ -170,8 +173,7 @@ impl AsyncRead for Paced {
             // Requests are what cost, so one long body need not stand in line again and again.
             if call.is_none() && backlog.asked.swap(false, Ordering::Relaxed) {
                 let (send, called) = oneshot::channel();
-                // The line ends only with the runtime.
-                let _ = line.send(send);
+                line.try_send(send).map_err(|_| io::Error::other("too many wait to be read"))?;
                 *call = Some(called);
             }
             if let Some(called) = call {
