@@ -10,8 +10,9 @@
 
 use tokio::time::Instant;
 
-/// The measured cost of an HTTP/2 connection that has made a few small requests. HTTP/1 costs less.
-const BASE_BYTES: usize = 20 << 10;
+/// What an HTTP/2 connection that has made a few small requests allocates. It touches only two thirds
+/// of that, but when connections come and go the rest was touched by an earlier one. HTTP/1 costs less.
+const BASE_BYTES: usize = 30 << 10;
 /// What a submitter's connection is charged instead. The budget leaves as much again for what the
 /// allocator cannot reuse when memory churns, and a connection that stays open causes no churn.
 const SUBMITTER_BYTES: usize = 9 << 10;

@@ -4,6 +4,9 @@
 //! behind its own address's connections, and then behind the other addresses. So however many
 //! requests a connection makes, and however many connections an address opens, the others wait for
 //! only one turn of theirs.
+//!
+//! The addresses that have several requests in the line also wait behind each other first. A reader
+//! that asks for one thing at a time thus waits for one turn of theirs in all, and not one of each.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -26,12 +29,14 @@ pub struct Line {
     width: u32,
     connections: Arc<Queues<u64>>,
     addresses: Arc<Queues<IpAddr>>,
+    busy_addresses: Arc<Semaphore>,
     everyone: Arc<Semaphore>,
 }
 
 /// Leave to do some work, which the next in line gets when this is dropped.
 pub struct Turn {
     _everyone: OwnedSemaphorePermit,
+    _busy_addresses: Option<OwnedSemaphorePermit>,
     _address: Place<IpAddr>,
     _connection: Place<u64>,
 }
@@ -39,8 +44,9 @@ pub struct Turn {
 impl Line {
     /// A line that lets this much work go on at once.
     pub fn new(width: u32) -> Self {
-        let everyone = Arc::new(Semaphore::new(width as usize));
-        Self { width, connections: Arc::default(), addresses: Arc::default(), everyone }
+        let [busy_addresses, everyone] = [(); 2].map(|()| Arc::new(Semaphore::new(width as usize)));
+        let (connections, addresses) = Default::default();
+        Self { width, connections, addresses, busy_addresses, everyone }
     }
 
     /// Waits for a turn to do this much work, or refuses as busy if that is long in coming.
@@ -49,7 +55,13 @@ impl Line {
         let turn = async {
             let _connection = self.connections.wait(client.id, self.width, work).await;
             let _address = self.addresses.wait(client.address, self.width, work).await;
-            Turn { _everyone: acquire(&self.everyone, work).await, _address, _connection }
+            let _busy_addresses = if _connection.came_alone && _address.came_alone {
+                None
+            } else {
+                Some(acquire(&self.busy_addresses, work).await)
+            };
+            let _everyone = acquire(&self.everyone, work).await;
+            Turn { _everyone, _busy_addresses, _address, _connection }
         };
         Ok(timeout(PATIENCE, turn).await.map_err(|_| BusyReason::Readers.retry_after(RETRY_MS))?)
     }
@@ -70,14 +82,14 @@ impl<K> Default for Queues<K> {
 
 impl<K: Copy + Eq + Hash> Queues<K> {
     async fn wait(self: &Arc<Self>, key: K, width: u32, work: u32) -> Place<K> {
-        let queue = {
+        let (queue, came_alone) = {
             let mut queues = self.0.lock();
             let empty = || (Arc::new(Semaphore::new(width as usize)), 0);
             let (queue, requests) = queues.entry(key).or_insert_with(empty);
             *requests += 1;
-            queue.clone()
+            (queue.clone(), *requests == 1)
         };
-        let mut place = Place { queues: self.clone(), key, _permit: None };
+        let mut place = Place { queues: self.clone(), key, came_alone, _permit: None };
         place._permit = Some(acquire(&queue, work).await);
         place
     }
@@ -87,6 +99,8 @@ impl<K: Copy + Eq + Hash> Queues<K> {
 struct Place<K: Copy + Eq + Hash> {
     queues: Arc<Queues<K>>,
     key: K,
+    /// Whether the queue was empty when this place was taken.
+    came_alone: bool,
     _permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -108,8 +122,13 @@ mod tests {
 
     const WORK: Duration = Duration::from_millis(10);
 
-    /// How many turns pass before one more client from address 1 has its own, behind 300 requests.
     async fn turns_behind(flooder: impl Fn() -> Account) -> u128 {
+        turns_behind_after(1, flooder).await
+    }
+
+    /// How many turns pass before one more client from address 1 has its own, if it comes when so
+    /// many of 300 requests have had theirs.
+    async fn turns_behind_after(turns: u32, flooder: impl Fn() -> Account) -> u128 {
         let (line, mut flood) = (Arc::new(Line::new(1)), JoinSet::new());
         for _ in 0..300 {
             let (line, account) = (line.clone(), flooder());
@@ -118,7 +137,7 @@ mod tests {
                 sleep(WORK).await;
             });
         }
-        sleep(WORK).await;
+        sleep(turns * WORK).await;
         let start = Instant::now();
         drop(line.wait(&Account::stranger([10, 0, 0, 1].into()), 1).await.unwrap());
         let waited = start.elapsed();
@@ -138,6 +157,13 @@ mod tests {
         assert!(turns_behind(|| Account::stranger([10, 0, 0, 2].into())).await <= 1);
         let one_network = || Account::stranger([0x2001, 0xdb8, 0, 0, 0, 0, 0, unique()].into());
         assert!(turns_behind(one_network).await <= 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_busy_addresses_cost_a_quiet_one_a_single_turn_between_them() {
+        let one_of_ten = || Account::stranger([10, 0, 1, (unique() % 10) as u8].into());
+        // The first request of each came alone, so nothing showed yet that its address is busy.
+        assert!(turns_behind_after(20, one_of_ten).await <= 1);
     }
 
     fn unique() -> u16 {
