@@ -8,6 +8,7 @@ use quinn::ConnectionStats;
 use tokio::time::Instant;
 use tracing::warn;
 
+use super::half_speed::to_real;
 use crate::metrics::{Metrics, labelled};
 
 /// How often a connection is looked at. A heartbeat goes out if nothing else did since the last look.
@@ -99,7 +100,7 @@ impl<'a> Health<'a> {
                 peer = self.gauges.name,
                 backlog_bytes = backlog,
                 sent_kbit_s = 8 * sent / BEAT.as_millis() as u64,
-                round_trip_ms = stats.path.rtt.as_millis() as u64,
+                round_trip_ms = to_real(stats.path.rtt).as_millis() as u64,
                 lost_percent = 100 * stats.path.lost_packets / stats.path.sent_packets.max(1),
                 "the link to a peer cannot keep up with what we send"
             );
@@ -109,7 +110,7 @@ impl<'a> Health<'a> {
     /// Whether either direction has stopped. After an outage one direction can be left waiting out a
     /// long back-off while the other speaks again, so both must show life.
     pub fn is_silent(&self) -> bool {
-        self.heard.min(self.acknowledged).elapsed() >= SILENCE + self.last.path.rtt
+        self.heard.min(self.acknowledged).elapsed() >= SILENCE + to_real(self.last.path.rtt)
     }
 
     fn is_behind(&self) -> bool {

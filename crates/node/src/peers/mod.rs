@@ -12,14 +12,15 @@
 //!
 //! From the top down: a [`link`] keeps a connection to one peer, which it gets from [`dial`] or
 //! [`listen`] and watches through [`health`]. For each channel it has a [`pipe`], which turns the
-//! messages in a [`queue`] into the bytes of [`wire`], and back. [`quic`], [`tls`] and [`congestion`]
-//! set up the library underneath.
+//! messages in a [`queue`] into the bytes of [`wire`], and back. [`quic`], [`tls`], [`congestion`]
+//! and [`half_speed`] set up the library underneath.
 
 mod congestion;
 mod dial;
 mod duplicate;
 #[cfg(fuzzing)]
 pub mod fuzzing;
+mod half_speed;
 mod health;
 mod link;
 mod listen;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{
     AckFrequencyConfig, ClientConfig, Connecting, Connection, Endpoint, EndpointConfig, RecvStream,
-    SendStream, ServerConfig, TokioRuntime, TransportConfig,
+    SendStream, ServerConfig, TransportConfig,
 };
 use rustls::pki_types::CertificateDer;
 use socket2::SockRef;
@@ -16,6 +16,7 @@ use tidemark_types::{Genesis, SecretKey, ValidatorId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::congestion;
+use super::half_speed::{HalfSpeed, to_quic};
 use super::tls::Tls;
 
 /// How far a peer may send on one channel beyond what we have read. It allows 100 Mbit/s across the world.
@@ -24,6 +25,8 @@ const STREAM_WINDOW: u32 = 4 << 20;
 const SOCKET_BUFFER: usize = 4 << 20;
 /// A connection ends when nothing at all has come on it for this long.
 const IDLE: Duration = Duration::from_secs(30);
+/// What the round trip is taken to be until it is measured, as the standard advises.
+const FIRST_ROUND_TRIP: Duration = Duration::from_millis(333);
 /// Calls that may wait for [`listen`](super::listen) to look at them, and the bytes that each may hold.
 const WAITING_CALLS: usize = 1024;
 const WAITING_BYTES: u64 = 16 << 10;
@@ -55,7 +58,7 @@ impl Port {
         let mut server = ServerConfig::with_crypto(Arc::new(crypto));
         server.transport_config(transport(2)).migration(false);
         server.max_incoming(WAITING_CALLS).incoming_buffer_size(WAITING_BYTES);
-        let (config, runtime) = (EndpointConfig::default(), Arc::new(TokioRuntime));
+        let (config, runtime) = (EndpointConfig::default(), Arc::new(HalfSpeed::new()));
         let mut endpoint = Endpoint::new(config, Some(server), socket, runtime)?;
 
         let crypto = QuicClientConfig::try_from(tls.client()).expect("it is TLS 1.3");
@@ -124,12 +127,13 @@ impl Session {
 /// The settings of a connection on which the other side may open this many streams.
 fn transport(streams: u8) -> Arc<TransportConfig> {
     let mut acks = AckFrequencyConfig::default();
-    acks.ack_eliciting_threshold(ACK_AFTER_PACKETS.into()).max_ack_delay(Some(ACK_AFTER));
+    acks.ack_eliciting_threshold(ACK_AFTER_PACKETS.into()).max_ack_delay(Some(to_quic(ACK_AFTER)));
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(Arc::new(congestion::Factory))
         .ack_frequency_config(Some(acks))
-        .max_idle_timeout(Some(IDLE.try_into().expect("it is short enough")))
+        .initial_rtt(to_quic(FIRST_ROUND_TRIP))
+        .max_idle_timeout(Some(to_quic(IDLE).try_into().expect("it is short enough")))
         .max_concurrent_bidi_streams(streams.into())
         .max_concurrent_uni_streams(0u8.into())
         .stream_receive_window(STREAM_WINDOW.into())
