@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
-use tidemark_protocol::{Done, Machine, Packet};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tidemark_protocol::{Done, Machine, Message, Packet};
 use tidemark_types::{Epoch, Receipt, Refusal, Submission, ValidatorId, ValidatorSet};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -17,6 +17,8 @@ const MAX_QUEUED: usize = 65_536;
 const MAX_IN_TURN: usize = 8192;
 /// How long a call may be left for the driver to find, to save waking it.
 const CALL_DELAY: Duration = Duration::from_millis(50);
+/// The same for a [routine](is_routine) packet.
+const PACKET_DELAY: Duration = Duration::from_millis(3);
 const MAX_QUESTIONS: usize = 1024;
 
 /// A client's submissions, and where their answers go.
@@ -71,7 +73,15 @@ impl Inbox {
     }
 
     pub fn packet(&self, from: ValidatorId, packet: Packet, credit: OwnedSemaphorePermit) {
-        self.put(|state| state.turn.packets.push((from, packet, credit)));
+        let mut state = self.state.lock();
+        if !state.closed {
+            let can_wait =
+                packet.messages.iter().all(is_routine) && state.wakes_within(PACKET_DELAY);
+            state.turn.packets.push((from, packet, credit));
+            if !can_wait {
+                self.wake(state);
+            }
+        }
     }
 
     pub fn malformed(&self, peer: ValidatorId) {
@@ -102,9 +112,8 @@ impl Inbox {
             state.queued += call.weight();
             state.calls.push_back(call);
             // It would only wait for the next parcel, so a turn that is coming anyway will do.
-            if state.deadline.is_none_or(|deadline| deadline > Instant::now() + CALL_DELAY) {
-                state.pending = true;
-                self.filled.notify_one();
+            if !state.wakes_within(CALL_DELAY) {
+                self.wake(state);
             }
         }
     }
@@ -145,10 +154,31 @@ impl Inbox {
         let mut state = self.state.lock();
         if !state.closed {
             change(&mut state);
-            state.pending = true;
-            drop(state);
-            self.filled.notify_one();
+            self.wake(state);
         }
+    }
+
+    fn wake(&self, mut state: MutexGuard<State>) {
+        state.pending = true;
+        drop(state);
+        self.filled.notify_one();
+    }
+}
+
+impl State {
+    /// Whether the driver is asleep, and will take a turn this soon unprompted.
+    fn wakes_within(&self, delay: Duration) -> bool {
+        self.deadline.is_some_and(|deadline| deadline <= Instant::now() + delay)
+    }
+}
+
+/// Whether it is one of the parcels and acks that come from every peer at every beat. Each only
+/// waits for company, and no agreement waits for it.
+fn is_routine(message: &Message) -> bool {
+    match message {
+        Message::Parcel(parcel, _) => !parcel.header().closes,
+        Message::Ack(..) => true,
+        _ => false,
     }
 }
 
@@ -160,7 +190,10 @@ impl Call {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_types::{Claim, Hash, ProjectId, Signature, SubmitterId};
+    use std::sync::Arc;
+
+    use tidemark_types::{Ack, Claim, Hash, Height, ProjectId, Signature, SubmitterId};
+    use tokio::sync::Semaphore;
     use tokio::sync::oneshot::error::TryRecvError;
 
     use super::*;
@@ -187,6 +220,28 @@ mod tests {
         assert_eq!(turn.calls.len(), MAX_IN_TURN / 256);
         assert_eq!(inbox.take(never).unwrap().calls.len(), MAX_IN_TURN / 256);
         assert!(admits(&inbox));
+    }
+
+    #[test]
+    fn an_ack_is_left_for_a_turn_that_is_about_to_come_and_anything_else_wakes_the_driver() {
+        let wakes = |message, sleep| {
+            let inbox = Inbox::default();
+            inbox.state.lock().deadline = Some(Instant::now() + sleep);
+            let credit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+            inbox.packet(
+                ValidatorId(1),
+                Packet { position: None, messages: vec![message] },
+                credit,
+            );
+            let woken = inbox.state.lock().pending;
+            assert_eq!(inbox.take(Instant::now()).unwrap().packets.len(), 1);
+            woken
+        };
+        let ack = Ack { valid: true, signature: Signature([0; 64]) };
+        let ack = Message::Ack(Epoch(0), Height(0), ack);
+        assert!(!wakes(ack.clone(), PACKET_DELAY));
+        assert!(wakes(ack, Duration::from_secs(3600)));
+        assert!(wakes(Message::AskAck(Epoch(0), Height(0)), PACKET_DELAY));
     }
 
     #[test]

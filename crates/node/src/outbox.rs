@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::thread::{self, Thread};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_protocol::{Envelope, Message, Packet, Serve};
@@ -19,6 +21,12 @@ use crate::peers::{Arrival, Deliver, Peers};
 
 /// How many steps the driver may run ahead of the network's thread.
 const STEPS: usize = 64;
+
+/// Holds the network's thread for a moment whenever it has run out of work, unless the driver has
+/// something to send. Packets come in bursts, and waking for each costs more than reading it does.
+pub fn nap() {
+    thread::park_timeout(Duration::from_millis(1));
+}
 
 /// Decodes what the links deliver, and leaves it for the driver.
 pub fn deliver_to(handle: Handle) -> Deliver {
@@ -42,6 +50,8 @@ pub fn deliver_to(handle: Handle) -> Deliver {
 #[derive(Clone)]
 pub struct Outbox {
     steps: mpsc::Sender<Vec<Envelope>>,
+    /// The thread to rouse from its [`nap`].
+    network: Thread,
     serves: Arc<Serves>,
     mender: mpsc::Sender<Copies>,
 }
@@ -54,7 +64,7 @@ struct Serves {
 }
 
 impl Outbox {
-    /// Starts the tasks that empty it, on the current runtime.
+    /// Starts the tasks that empty it, on the current runtime, which has only this thread.
     pub fn start(peers: Peers, history: Arc<History>, mender: mpsc::Sender<Copies>) -> Self {
         let (peers, serves) = (Arc::new(peers), Arc::<Serves>::default());
         let (steps, mut released) = mpsc::channel::<Vec<Envelope>>(STEPS);
@@ -64,7 +74,7 @@ impl Outbox {
                 envelopes.iter().for_each(|envelope| post(&peers, envelope));
             }
         });
-        Self { steps, serves, mender }
+        Self { steps, network: thread::current(), serves, mender }
     }
 
     /// Hands over a whole step at once, so that the network's thread is woken only once.
@@ -72,6 +82,7 @@ impl Outbox {
         if !envelopes.is_empty() {
             // This fails only while the validator stops.
             let _ = self.steps.blocking_send(envelopes);
+            self.network.unpark();
         }
     }
 

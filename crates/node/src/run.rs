@@ -20,7 +20,7 @@ use crate::disk::{self, Writer};
 use crate::driver::drive;
 use crate::identity::Identity;
 use crate::mender::mend_holes;
-use crate::outbox::{Outbox, deliver_to};
+use crate::outbox::{Outbox, deliver_to, nap};
 use crate::peers::Peers;
 use crate::report::Report;
 use crate::{Config, Handle, anchoring, api};
@@ -67,7 +67,7 @@ pub fn run_machine<M: Machine>(
     let cores = || thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
     let threads = config.threads.unwrap_or_else(cores).max(1);
     // Clients have threads of their own, so that no flood of them can delay a vote.
-    let network = Builder::new_current_thread().enable_all().build()?;
+    let network = Builder::new_current_thread().on_thread_park(nap).enable_all().build()?;
     let mut clients = Builder::new_multi_thread();
     let clients =
         clients.worker_threads(threads.div_ceil(2)).thread_name("api").enable_all().build()?;

@@ -97,7 +97,7 @@ impl CheckQueue {
     pub fn dispatch(&mut self, cx: &mut Context, distance_ms: u64) {
         let Some((since, urgent)) = self.gathering else { return };
         // Far apart, the parcels of one beat come spread out, and a few milliseconds matter little.
-        let gather_ms = (distance_ms / 32).clamp(cx.tuning.fill_ms / 12, cx.tuning.fill_ms / 4);
+        let gather_ms = (distance_ms / 32).clamp(cx.tuning.fill_ms / 8, cx.tuning.fill_ms / 4);
         if !self.light_running && (urgent || cx.due(since + gather_ms)) {
             self.dispatch_light(cx);
         }

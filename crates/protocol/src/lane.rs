@@ -12,7 +12,6 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -26,7 +25,7 @@ use crate::message::Pull;
 pub(crate) struct Lane {
     limits: Limits,
     barred: bool,
-    held: BTreeMap<Hash, Link>,
+    held: HashMap<Hash, Link>,
     /// The one chain that this validator acks and lists: the first parcel that it got at each height.
     chain: Vec<Hash>,
     /// How many of the chain's parcels we are willing to ack and list. The rest are only held.
@@ -91,7 +90,7 @@ impl Lane {
         Self {
             limits,
             barred,
-            held: BTreeMap::new(),
+            held: HashMap::default(),
             chain: Vec::new(),
             accepted: 0,
             fork_tail: 0,
