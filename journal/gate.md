@@ -110,3 +110,7 @@ desk must be nearly empty when the receipt comes, too.
 
 In the test of a 15 s agreement, on one machine, the clients went without 234,000 receipts with rounds and without 8,700 now. Every
 submission is receipted from the third slow epoch on.
+
+**The hold had to go.** We had kept the rule that leaves no queue at the cutoff for an epoch after any jam, which had won us the row with
+narrow uplinks. But its own refusals counted as a jam, so it renewed itself for ever, and refused exactly the votes that matter most.
+With a rush at each cutoff it refused 25,000 an epoch, and with slow disks 26,000, with no overload at all. It now lasts only as long as the jam.

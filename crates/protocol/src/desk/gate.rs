@@ -11,8 +11,8 @@
 //!   no limit.
 //! - While they miss it, the gate allows a deep queue, since a burst is better queued than refused.
 //! - If that queue fills or fails to shrink, the mesh is *jammed*, and the gate allows only the goal.
-//! - For an epoch after a jam, it allows no queue at the cutoff. What is still queued then misses the
-//!   epoch, has to be sent twice, and holds up the agreement.
+//!   Near a cutoff it allows even less, since what is still queued then misses the epoch, has to be
+//!   sent twice, and holds up the agreement.
 
 use crate::context::Context;
 
@@ -79,7 +79,8 @@ impl Gate {
     /// heartbeats to a quorum.
     pub fn on_receipt(&mut self, cx: &Context, sample: Sample, waiting: u64, distance_ms: u64) {
         self.update_base(cx, sample, waiting, distance_ms);
-        let (is_slow, was_jammed) = (sample.wait_ms > self.goal_ms(cx), self.is_jammed(cx));
+        let goal_ms = self.goal_ms(cx);
+        let (is_slow, was_jammed) = (sample.wait_ms > goal_ms, self.is_jammed(cx));
 
         // These means span one wait, since that is how long it takes to answer all who are waiting.
         let weight = 1.0 / sample.waiting as f64;
@@ -99,7 +100,8 @@ impl Gate {
             limit: sample.waiting * BURST_MS / (sample.wait_ms - self.base_ms),
         });
         let is_standing = self.slow.is_some_and(|spell| {
-            cx.now >= spell.since + 2 * self.goal_ms(cx) && waiting > spell.most_waiting * 15 / 16
+            let is_long = cx.now >= spell.since + 2 * goal_ms && sample.wait_ms > goal_ms * 3 / 2;
+            is_long && waiting > spell.most_waiting * 15 / 16
         });
         if std::mem::take(&mut self.refused) || is_standing || is_slow && was_jammed {
             self.jammed_at = Some(cx.now);
@@ -121,25 +123,17 @@ impl Gate {
 
     /// How many may wait, if there is any limit.
     fn limit(&self, cx: &Context) -> Option<u64> {
+        if !self.is_jammed(cx) {
+            return self.slow.map(|spell| spell.limit);
+        }
         let left_ms = cx.genesis.cutoff_ms(cx.genesis.epoch_at(cx.unix_ms)) - cx.unix_ms;
         let draining_ms = self.prompt_ms(cx) + (left_ms + cx.tuning.grace_ms) / 2;
-        let goal_ms = self.goal_ms(cx);
-        let answered_in = |ms| Some((self.capacity * ms as f64) as u64);
-        if draining_ms < goal_ms && self.jammed_within(cx, cx.epoch_ms() * 9 / 8) {
-            answered_in(draining_ms)
-        } else if self.is_jammed(cx) {
-            answered_in(goal_ms)
-        } else {
-            self.slow.map(|spell| spell.limit)
-        }
+        Some((self.capacity * self.goal_ms(cx).min(draining_ms) as f64) as u64)
     }
 
+    /// A jam is over once two waits have passed with no refusal and no slow receipt.
     fn is_jammed(&self, cx: &Context) -> bool {
-        self.jammed_within(cx, 2 * self.goal_ms(cx).max(self.wait_ms()))
-    }
-
-    fn jammed_within(&self, cx: &Context, ms: u64) -> bool {
-        self.jammed_at.is_some_and(|at| cx.now < at + ms)
+        self.jammed_at.is_some_and(|at| cx.now < at + 2 * self.goal_ms(cx).max(self.wait_ms()))
     }
 
     /// A wait that is no cause for refusing, however quick the mesh can be.
@@ -292,6 +286,19 @@ mod tests {
         assert!(gate.admits(cx, 1300));
         cx.unix_ms = cutoff_ms - 1;
         assert!(gate.admits(cx, 800) && !gate.admits(cx, 1300));
+    }
+
+    #[test]
+    fn a_rush_at_every_cutoff_is_taken_whole_even_after_an_overload() {
+        let mut model = Model::new(200, 6000);
+        let into_epoch_ms =
+            |cx: &Context| cx.unix_ms - cx.genesis.start_ms(cx.genesis.epoch_at(cx.unix_ms));
+        model.cx.unix_ms -= into_epoch_ms(&model.cx);
+        model.offer(30_000, 12);
+        for _ in 0..5 {
+            model.offer(1000, 11);
+            assert_eq!(model.offer(15_000, 1).0, 15_000);
+        }
     }
 
     #[test]
