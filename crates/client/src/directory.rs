@@ -22,7 +22,7 @@ pub struct Directory {
 /// A `mesh.json` as it is written.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct File {
+struct MeshFile {
     genesis: PathBuf,
     validators: Urls,
     anchor: String,
@@ -39,7 +39,7 @@ impl Directory {
     /// Reads a `mesh.json`, which gives the validators' URLs by name or in the order of the genesis.
     pub fn load(path: &Path) -> Result<Self, Error> {
         let json = fs::read(path).map_err(|error| unusable(path, error))?;
-        let File { genesis, validators, anchor } =
+        let MeshFile { genesis, validators, anchor } =
             serde_json::from_slice(&json).map_err(|error| unusable(path, error))?;
         let genesis = path.with_file_name("").join(genesis);
         let validators = match validators {

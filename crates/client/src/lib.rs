@@ -3,20 +3,11 @@
 //! Whatever a [`Client`] returns has been verified against the genesis. A server that is down,
 //! hangs or lies costs time, and the client goes on to another.
 //!
-//! ```no_run
-//! # use tidemark_client::{Client, Directory};
-//! # use tidemark_types::{Hash, ProjectId, SecretKey};
-//! # async fn snapshot(key: SecretKey) -> Result<(), Box<dyn std::error::Error>> {
-//! let client = Client::open(&Directory::load("mesh.json".as_ref())?)?;
-//! let submitter = client.submitter(key)?;
-//! let epoch = client.current_epoch();
-//! let submission = submitter.sign(ProjectId(7), epoch, Hash::of(b"my snapshot"));
-//! let receipt = submitter.submit(&[submission]).await.remove(0)?;
+//! This is `examples/snapshotter.rs`, which the tests run against a real mesh:
 //!
-//! client.follow(receipt.deadline()).next().await?;
-//! println!("{:?}", client.check_promise(&receipt).await?);
-//! # Ok(()) }
-//! ```
+//! ````no_run
+#![doc = include_str!("../examples/snapshotter.rs")]
+//! ````
 
 mod client;
 mod connection;

@@ -37,10 +37,9 @@ pub(crate) struct Selection {
 
 /// One line of a stream.
 #[derive(ToSchema)]
-#[schema(as = StreamLine)]
 #[serde(untagged)]
 #[expect(dead_code, reason = "it only describes the lines, which are written elsewhere")]
-enum Line {
+enum StreamLine {
     Batch(BatchReply),
     Result(ResultReply),
 }
@@ -50,7 +49,7 @@ enum Line {
 /// One JSON object a line, and an empty line after 5 s of silence. If the stream ends early, ask again
 /// from the epoch after the last whole line.
 #[utoipa::path(get, path = "/v1/stream", params(Selection, Detail), responses(
-    (status = 200, description = "Batches, or one project's results.", body = Line, content_type = "application/x-ndjson"),
+    (status = 200, description = "Batches, or one project's results.", body = StreamLine, content_type = "application/x-ndjson"),
     (status = "default", description = "`malformed` or `unknown_project`.", body = Problem),
 ))]
 pub(crate) async fn stream(

@@ -9,7 +9,7 @@ use crate::output::Output;
 /// How many results fit a screen beside their batch's summary.
 const SHOWN: usize = 10;
 
-/// Show a batch, or one project's result in it, verified against the genesis.
+/// Show an epoch's results, after checking the validators' signatures on them.
 #[derive(clap::Args)]
 pub struct Batch {
     /// The epoch [default: the latest].

@@ -19,19 +19,19 @@ pub struct ValidatorFlags {
     /// This validator's secret key [default: validator.key].
     #[arg(long, env = "TIDEMARK_KEY", value_name = "FILE")]
     key: Option<PathBuf>,
-    /// This validator's share of the coin's key [default: coin.share].
+    /// The secret share that `ceremony finish` wrote [default: coin.share].
     #[arg(long, env = "TIDEMARK_COIN_SHARE", value_name = "FILE")]
     coin_share: Option<PathBuf>,
-    /// The folder for the journal and the archive [default: data].
+    /// The folder for this validator's data [default: data].
     #[arg(long, env = "TIDEMARK_DATA_DIR", value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// The UDP address for peers [default: 0.0.0.0:7400].
+    /// Where to listen for the other validators, on UDP [default: 0.0.0.0:7400].
     #[arg(long, env = "TIDEMARK_PEER_LISTEN", value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
     /// Where to listen for clients [default: 127.0.0.1:7401].
     #[arg(long, env = "TIDEMARK_API_LISTEN", value_name = "IP:PORT")]
     api_listen: Option<SocketAddr>,
-    /// The anchor log [default: http://127.0.0.1:7402].
+    /// The anchor log's URL [default: http://127.0.0.1:7402].
     #[arg(long, env = "TIDEMARK_ANCHOR", value_name = "URL")]
     anchor: Option<String>,
     /// A mesh.json whose URLs to publish, so that a client need know only this validator's.
@@ -40,7 +40,7 @@ pub struct ValidatorFlags {
     /// The most threads that check signatures [default: one a core, up to 4].
     #[arg(long, env = "TIDEMARK_THREADS", value_name = "N")]
     threads: Option<usize>,
-    /// Peers' addresses, separated by commas. Peers that are not named keep the file's.
+    /// The other validators' addresses, separated by commas. They add to those in the file.
     #[arg(long, env = "TIDEMARK_PEERS", value_name = "NAME=HOST:PORT", value_delimiter = ',', value_parser = peer)]
     peers: Vec<(String, String)>,
 }

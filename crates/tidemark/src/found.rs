@@ -29,13 +29,16 @@ impl Keygen {
     }
 }
 
-/// Found a network with other operators, by passing public files.
+/// Found a new network together with the other validators' operators.
 ///
-/// Each takes these steps in order, and waits for everyone's file before the next. Any step can be
-/// repeated.
+/// The ceremony makes the genesis, which is the file that defines the network. It also gives each
+/// validator a secret share of one joint key, the coin's, with which validators break tied votes.
+///
+/// Every operator takes these steps in order. Each of the first four writes a public file: send
+/// yours to the others, and wait for all of theirs before the next step. Any step can be repeated.
 #[derive(clap::Subcommand)]
 pub enum Ceremony {
-    /// Step 1: write this operator's card.
+    /// Step 1: write your card, which has your validator's name and public keys.
     Card {
         /// The validator's name: lower-case letters, digits and hyphens.
         #[arg(long)]
@@ -43,13 +46,13 @@ pub enum Ceremony {
         #[command(flatten)]
         desk: Desk,
     },
-    /// Step 2: deal a part of the coin's key to everyone who has a card.
+    /// Step 2: make your part of the coin's key, and encrypt a piece of it for each operator.
     Deal(Desk),
-    /// Step 3: check what everyone dealt to this operator.
+    /// Step 3: check the pieces that the others made for you, and sign that they are good.
     Accept(Desk),
-    /// Step 4: gather everyone's acceptance of this operator's dealing.
+    /// Step 4: collect the others' signatures on your pieces.
     Close(Desk),
-    /// Step 5: write the genesis, and this operator's share of the coin's key.
+    /// Step 5: write the genesis, and your secret share of the coin's key.
     Finish(Finish),
 }
 
@@ -68,7 +71,7 @@ pub struct Desk {
 
 #[derive(clap::Args)]
 pub struct Finish {
-    /// The registry: one submitter's public key on each line.
+    /// The keys that may submit: one public key on each line.
     #[arg(long, value_name = "FILE")]
     submitters: PathBuf,
     /// How many projects there are.
@@ -229,7 +232,7 @@ fn read_registry(path: &Path) -> Result<Vec<PublicKey>> {
     (1..).zip(String::from_utf8_lossy(&text).trim_end().lines()).map(key).collect()
 }
 
-/// Check a genesis, and print its hash and what it holds.
+/// Check a network's genesis file, and print its hash, its validators and its start time.
 #[derive(clap::Args)]
 pub struct ShowGenesis {
     /// The genesis.

@@ -8,8 +8,8 @@ use tidemark_types::Hash;
 
 #[derive(clap::Args)]
 pub struct Mesh {
-    /// The file that names the genesis, the validators' URLs and the anchor log's. Or one
-    /// validator's URL, together with --network.
+    /// Where to find the network: a file with its servers' URLs, or one validator's URL together
+    /// with --network.
     #[arg(long, env = "TIDEMARK_MESH", value_name = "FILE|URL", default_value = "mesh.json")]
     mesh: PathBuf,
     /// The hash of the network's genesis, as `tidemark genesis` prints it.

@@ -46,7 +46,7 @@ impl Validator {
     }
 }
 
-/// Run the anchor log, until SIGTERM or Ctrl-C.
+/// Run the anchor log, which publishes the final batches, until SIGTERM or Ctrl-C.
 #[derive(clap::Args)]
 pub struct Anchor {
     #[command(flatten)]

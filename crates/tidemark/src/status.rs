@@ -11,9 +11,9 @@ use tidemark_types::{Hash, Member, ValidatorId};
 use crate::mesh::Mesh;
 use crate::output::Output;
 
-/// Show what each validator and the anchor log say of themselves.
+/// Show the state of each validator and of the anchor log.
 ///
-/// Exits with 0 if a quorum of validators is ready, and 1 otherwise.
+/// Exits with 0 if a quorum (over two thirds) of the validators is ready, and 1 otherwise.
 #[derive(clap::Args)]
 pub struct Status {
     #[command(flatten)]

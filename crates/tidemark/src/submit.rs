@@ -11,26 +11,31 @@ use crate::mesh::Mesh;
 use crate::output::{Output, create_json, read};
 use crate::verify;
 
-/// Sign a content hash, and get a receipt for it from any validator.
+/// Sign a hash for a project, send it to a validator, and get a receipt.
+///
+/// The receipt is the validators' signed promise that a batch will list the submission.
 #[derive(clap::Args)]
 pub struct Submit {
     /// The submitter's secret key.
     #[arg(long, env = "TIDEMARK_SUBMITTER_KEY", value_name = "FILE")]
     key: PathBuf,
-    /// The project that was snapshotted.
+    /// The number of the project that the hash is for.
     #[arg(long, value_name = "N")]
     project: ProjectId,
     #[command(flatten)]
     content: Content,
-    /// The epoch of the snapshot [default: the one in progress].
+    /// The epoch that the hash is for [default: the one in progress].
     #[arg(long, value_name = "N")]
     epoch: Option<Epoch>,
     /// Keep the receipt in this new file, for `tidemark verify`.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Then wait for the anchored batch, and say what became of the submission.
+    /// Then wait for the epoch's batch, and say what became of the submission.
     #[arg(long)]
     wait: bool,
+    /// Send nothing: print the signed submission as JSON, ready to be posted to /v1/submission.
+    #[arg(long, conflicts_with_all = ["out", "wait"])]
+    sign_only: bool,
     #[command(flatten)]
     mesh: Mesh,
     #[command(flatten)]
@@ -61,6 +66,10 @@ impl Submit {
         let submitter = client.submitter(read_key(&self.key)?)?;
         let epoch = self.epoch.unwrap_or(client.current_epoch());
         let submission = submitter.sign(self.project, epoch, hash);
+        if self.sign_only {
+            self.output.show(&submission, serde_json::to_string(&submission)?)?;
+            return Ok(ExitCode::SUCCESS);
+        }
         let receipt = match submitter.submit(&[submission]).await.remove(0) {
             Err(Failure::Unanswered) => return Err(why_unanswered(&client).await),
             answer => answer?,
@@ -84,7 +93,7 @@ async fn why_unanswered(client: &Client) -> Error {
     let validators = client.genesis().committee().members();
     let statuses = join_all(validators.map(|validator| client.validator(validator).status())).await;
     match statuses.into_iter().find_map(Result::err) {
-        Some(cause) => Error::new(cause).context(Failure::Unanswered),
+        Some(cause) => Error::new(cause).context("no validator gave a usable answer"),
         None => Failure::Unanswered.into(),
     }
 }

@@ -33,7 +33,7 @@ pub struct Verify {
     /// Use no network: check only the signatures and proofs, against this genesis.
     #[arg(long, value_name = "GENESIS")]
     offline: Option<PathBuf>,
-    /// Wait until the batch that will tell is anchored.
+    /// If the receipt's batch is not in the anchor log yet, wait for it.
     #[arg(long, conflicts_with = "offline")]
     wait: bool,
     #[command(flatten)]

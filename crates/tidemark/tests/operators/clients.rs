@@ -1,4 +1,5 @@
 use serde_json::Value;
+use tidemark_types::Fate;
 
 use crate::desk::{Desk, error_of, eventually};
 use crate::network::{Network, get, terminate};
@@ -165,4 +166,14 @@ fn a_mesh_file_may_give_the_urls_by_name_and_says_whose_is_missing() {
     mesh["validators"].as_object_mut().unwrap().remove("cedar");
     desk.write("mesh.json", mesh.to_string());
     assert!(error_of(&mut desk.command("status")).contains("no URL for the validator cedar"));
+}
+
+#[tokio::test]
+async fn the_rust_clients_example_gets_a_receipt_and_learns_its_fate() {
+    let network = Network::founded();
+    let (folder, _processes) = (&network.outsider.folder, network.start());
+    let (mesh, key) = (folder.join("mesh.json"), folder.join("0.key"));
+    let fate = crate::example::snapshot(&mesh, &key, b"my snapshot").await.unwrap();
+    // It is late if the epoch happened to end just then.
+    assert!(matches!(fate, Fate::Backed | Fate::Late), "{fate:?}");
 }

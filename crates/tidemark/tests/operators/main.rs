@@ -3,6 +3,9 @@
 mod clients;
 mod deploy;
 mod desk;
+#[expect(dead_code, reason = "the test calls what `main` calls")]
+#[path = "../../../client/examples/snapshotter.rs"]
+mod example;
 mod founding;
 mod network;
 mod settings;
