@@ -146,6 +146,12 @@ def test_a_mesh_that_is_busy_all_over_is_soon_asked_only_once_for_each_request()
     assert counts[2:] == [1, 1, 1]
 
 
+def test_a_mesh_that_proves_a_jam_is_asked_once_and_then_at_random() -> None:
+    requests = Snapshotter(0).requests(20, lambda _: (0.01, Heard(busy=True, jammed=True)))
+    assert asks(requests) == [1] * 20
+    assert sum(request.asked == ["0"] for request in requests) < 5
+
+
 def test_a_long_outage_leaves_no_retries_waiting_and_receipts_earn_the_budget_back() -> None:
     snapshotter = Snapshotter(0)
     counts = asks(snapshotter.requests(5, lambda _: NO_QUORUM))

@@ -35,6 +35,10 @@ from tidemark import (
     dump,
     to_cid,
 )
+from tidemark.codec import U64, encode
+from tidemark.hashes import tagged
+from tidemark.keys import SecretKey
+from tidemark.shapes import JamProof, Quorum
 
 A, B = b"a" * 32, b"b" * 32
 # What a lying server answers in order to send a space every 0.1 s, for ever.
@@ -83,6 +87,8 @@ def liar() -> Iterator[Liar]:
             def reply(self, body: Any) -> None:
                 line = json.dumps(body).encode() + b"\n"
                 self.send_response(body.get("status", 200))
+                if "jam" in body:
+                    self.send_header("Tidemark-Jam", body["jam"])
                 self.send_header("Content-Length", str(len(line)))
                 self.end_headers()
                 self.wfile.write(line)
@@ -289,3 +295,22 @@ def test_servers_that_drip_bytes_are_left_by_followers_and_readers(
     assert next(misled.follow(0)).epoch == 0
     assert misled.result(0, 0).project == 0
     assert time.monotonic() - start < 5
+
+
+@pytest.mark.parametrize(
+    ("age", "signers", "is_believed"), [(0, 3, True), (5, 3, False), (0, 2, False)]
+)
+def test_only_a_fresh_proof_of_a_jam_from_a_quorum_ends_a_request(
+    devnet: Path, submitters: list[Submitter], liar: Liar, age: int, signers: int, is_believed: bool
+) -> None:
+    client = Client.open(devnet / "mesh.json")
+    genesis, second = client.genesis, int(time.time()) - age
+    keys = [SecretKey.read(devnet / f"validator-{v}" / "validator.key") for v in range(signers)]
+    signed = genesis.message("jam", tagged("jam", second, U64))
+    proof = JamProof(second, Quorum(list(range(signers)), [key.sign(signed) for key in keys]))
+    jam = base64.b64encode(encode(proof)).decode()
+    busy = liar(lambda _: {"status": 503, "code": "busy", "retry_after_ms": 400, "jam": jam})
+
+    refused = Client(genesis, [busy, *client.validators], client.anchor)
+    with pytest.raises(Unavailable) if is_believed else contextlib.nullcontext():
+        refused.send(submitters[0].sign(7, A))

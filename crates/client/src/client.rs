@@ -4,7 +4,9 @@ use std::time::{Duration, SystemTime};
 
 use quick_cache::sync::Cache;
 use tidemark_types::api::Addresses;
-use tidemark_types::{Epoch, Genesis, Hash, Invalid, Receipt, SignedHeader, ValidatorId};
+use tidemark_types::{
+    Epoch, Genesis, Hash, Invalid, JamProof, Receipt, SignedHeader, ValidatorId, ValidatorSet,
+};
 
 use crate::{Directory, Error, Server};
 
@@ -120,6 +122,14 @@ impl Client {
             Receipt::Listed { batch, .. } => Hash::tagged("listed", batch),
         };
         self.verified.get_or_insert_async(&key, async { receipt.verify(&self.genesis) }).await
+    }
+
+    /// The validators that are overloaded, if a reply's header proves that a quorum of them are now.
+    pub(crate) async fn jammed(&self, genesis: &Genesis, header: &[u8]) -> Option<ValidatorSet> {
+        let proof = JamProof::from_header(header).ok().filter(|it| it.is_fresh(unix_ms()))?;
+        let key = Hash::tagged("jam-proof", &proof);
+        self.verified.get_or_insert_async(&key, async { proof.verify(genesis) }).await.ok()?;
+        Some(proof.signatures.signers)
     }
 
     /// Verifies the signatures on a batch's header, unless these very ones have been verified.

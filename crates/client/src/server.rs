@@ -10,10 +10,10 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request, Uri};
+use hyper::{Method, Request, Response, Uri};
 use serde::de::DeserializeOwned;
 use tidemark_types::api::{
-    AnchorReply, AnchorStatus, BINARY, BatchReply, Offer, Problem, RequestCode, Status,
+    AnchorReply, AnchorStatus, BINARY, BatchReply, JAM_HEADER, Offer, Problem, RequestCode, Status,
 };
 use tidemark_types::{Epoch, Invalid, SignedHeader, encode};
 use tokio::time::timeout;
@@ -39,6 +39,13 @@ struct Shared {
     submissions: Uri,
     connections: Vec<Connection>,
     turn: AtomicUsize,
+}
+
+/// A validator's reply to submissions.
+pub(crate) struct Submitted {
+    pub body: Result<Bytes, Error>,
+    /// What it offers as proof that the whole mesh is overloaded.
+    pub jam: Option<HeaderValue>,
 }
 
 impl Server {
@@ -117,12 +124,17 @@ impl Server {
     }
 
     /// Posts a `SubmitRequest` of so many submissions. The caller decides how long to wait.
-    pub(crate) async fn submit(&self, body: Bytes, count: usize) -> Result<Bytes, Error> {
+    pub(crate) async fn submit(&self, body: Bytes, count: usize) -> Submitted {
         let mut request = Request::new(Full::new(body));
         *request.method_mut() = Method::POST;
         *request.uri_mut() = self.0.submissions.clone();
         request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
-        self.read_all(self.exchange(request).await?, count * MAX_RECEIPT_BYTES).await
+        let response = self.send(request).await;
+        let jam = response.as_ref().ok().and_then(|it| it.headers().get(JAM_HEADER).cloned());
+        let body = async {
+            self.read_all(self.body_of(response?).await?, count * MAX_RECEIPT_BYTES).await
+        };
+        Submitted { body: body.await, jam }
     }
 
     /// Posts an `OutcomesRequest` in the binary encoding, and waits this long for the reply.
@@ -165,11 +177,18 @@ impl Server {
         Request::get(&url).body(Full::default()).map_err(|_| Error::Url(url))
     }
 
-    /// The body of a success, or the problem that any other reply states.
     async fn exchange(&self, request: Request<Full<Bytes>>) -> Result<Incoming, Error> {
+        self.body_of(self.send(request).await?).await
+    }
+
+    async fn send(&self, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Error> {
         let turn = self.0.turn.fetch_add(1, Ordering::Relaxed);
         let connection = &self.0.connections[turn % self.0.connections.len()];
-        let response = connection.request(request).await.map_err(|error| self.failed(&*error))?;
+        connection.request(request).await.map_err(|error| self.failed(&*error))
+    }
+
+    /// The body of a success, or the problem that any other reply states.
+    async fn body_of(&self, response: Response<Incoming>) -> Result<Incoming, Error> {
         let status = response.status();
         if status.is_success() {
             return Ok(response.into_body());

@@ -10,6 +10,7 @@ use tidemark_types::{Receipt, RefusalCode, Submission, ValidatorId, ValidatorSet
 
 use crate::failover::{self, Errand, Heard};
 use crate::item::Item;
+use crate::server::Submitted;
 use crate::{Client, Error, Failure, Suspects};
 
 impl Client {
@@ -54,7 +55,7 @@ struct Request {
 struct Reply {
     /// Which of the items it is about.
     places: Arc<[usize]>,
-    body: Result<Bytes, Error>,
+    submitted: Submitted,
 }
 
 impl Errand for Submitting<'_> {
@@ -68,7 +69,9 @@ impl Errand for Submitting<'_> {
         let (places, body) = (request.places.clone(), request.body.clone());
         self.request = Some(request);
         let server = self.client.validator(validator).clone();
-        Box::pin(async move { Reply { body: server.submit(body, places.len()).await, places } })
+        Box::pin(
+            async move { Reply { submitted: server.submit(body, places.len()).await, places } },
+        )
     }
 
     async fn take(&mut self, validator: ValidatorId, reply: Reply) -> Heard {
@@ -98,7 +101,8 @@ impl Submitting<'_> {
     /// Applies a validator's reply to the items that it is about. Gives an error if the validator
     /// is down or dishonest.
     async fn judge(&mut self, validator: ValidatorId, reply: Reply) -> Result<Heard, Error> {
-        let (Reply { places, body }, genesis) = (reply, self.client.genesis());
+        let (Reply { places, submitted: Submitted { body, jam } }, genesis) =
+            (reply, self.client.genesis());
         let sent: Vec<_> = places.iter().map(|&place| *self.items[place].submission).collect();
         let answers = match body {
             Err(Error::Problem(problem)) => {
@@ -122,9 +126,15 @@ impl Submitting<'_> {
         }
         let refused_as = |code| refusals.iter().any(|refusal| refusal.code == code);
         let retry_ms = refusals.iter().filter_map(|refusal| refusal.retry_after_ms).min();
+        let busy = refused_as(RefusalCode::Busy);
+        let jammed = match jam.filter(|_| busy) {
+            Some(header) => self.client.jammed(genesis, header.as_bytes()).await,
+            None => None,
+        };
         Ok(Heard {
             receipt,
-            busy: refused_as(RefusalCode::Busy),
+            busy,
+            jammed,
             too_early: refused_as(RefusalCode::TooEarly),
             retry_after: Duration::from_millis(retry_ms.unwrap_or(0)),
         })

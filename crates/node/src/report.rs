@@ -6,10 +6,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::HeaderValue;
 use parking_lot::Mutex;
 use tidemark_protocol::{self as protocol, Event, Phase};
 use tidemark_types::api::{EpochSummary, PeerStatus, State, Status};
-use tidemark_types::{BatchHeader, BusyReason, Epoch, Genesis, RefusalCode, ValidatorId};
+use tidemark_types::{BatchHeader, BusyReason, Epoch, Genesis, JamProof, RefusalCode, ValidatorId};
 use tokio::time::{Instant, sleep};
 use tracing::{debug, info, warn};
 
@@ -33,6 +34,8 @@ const STATES: [(State, &str); 5] = [
 pub struct Report {
     pub genesis: Arc<Genesis>,
     pub metrics: Metrics,
+    /// Proof that the whole mesh is overloaded, ready to be sent.
+    pub jam: Mutex<Option<HeaderValue>>,
     status: Mutex<Status>,
     recent: Mutex<VecDeque<EpochSummary>>,
 }
@@ -64,7 +67,13 @@ impl Report {
             labelled(&metrics.forks, "lane", &member.name);
             labelled(&metrics.peer_faults, "peer", &member.name);
         }
-        Self { genesis, metrics, status: Mutex::new(status), recent: Mutex::default() }
+        Self {
+            genesis,
+            metrics,
+            jam: Mutex::default(),
+            status: Mutex::new(status),
+            recent: Mutex::default(),
+        }
     }
 
     pub fn state(&self) -> State {
@@ -128,6 +137,9 @@ impl Report {
 
     /// Takes in how the protocol stands after a synced step.
     pub fn stands(&self, now: &protocol::Status) {
+        let header = |proof: &JamProof| proof.to_header().try_into().expect("it is base64");
+        *self.jam.lock() = now.jam.as_ref().map(header);
+        self.metrics.mesh_jammed.set(now.jam.is_some().into());
         let state = match now.phase {
             Phase::Starting => State::Starting,
             Phase::Recovering => State::Recovering,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_types::{
-    Claim, Epoch, Evidence, FinalBatch, Receipt, Refusal, Submission, Terms, ValidatorId,
+    Claim, Epoch, Evidence, FinalBatch, JamProof, Receipt, Refusal, Submission, Terms, ValidatorId,
     ValidatorSet,
 };
 
@@ -271,6 +271,8 @@ pub struct Status {
     pub open: Vec<Terms>,
     /// How many clients' submissions await an answer.
     pub waiting: usize,
+    /// Proof that the whole mesh is overloaded, if it is.
+    pub jam: Option<JamProof>,
     /// Every other validator.
     pub peers: Vec<PeerStatus>,
 }

@@ -43,6 +43,8 @@ pub enum Domain {
     Position,
     /// The hash of an echo of the favourite's pick.
     Echo,
+    /// The hash of a second in which the signer was overloaded.
+    Jam,
 }
 
 impl Domain {
@@ -56,6 +58,7 @@ impl Domain {
             Self::Batch => "tidemark/v1/batch",
             Self::Position => "tidemark/v1/position",
             Self::Echo => "tidemark/v1/echo",
+            Self::Jam => "tidemark/v1/jam",
         }
     }
 }

@@ -2,7 +2,8 @@
 
 The rules are those of the Rust client, and are listed under "Failing over" in `docs/api.md`. In
 short, a request may ask f + 1 validators for free. Each further retry waits for a pause that
-doubles, and is paid for from a budget.
+doubles, and is paid for from a budget. A `busy` with proof that a quorum are overloaded ends the
+request at once.
 """
 
 import asyncio
@@ -25,6 +26,8 @@ class Heard:
 
     receipt: bool = False
     busy: bool = False
+    # With that, it proves that the whole mesh is overloaded.
+    jammed: bool = False
     too_early: bool = False
     retry_after: float = 0
 
@@ -122,7 +125,7 @@ class _Request:
         self._pause = experience.jitter(PROMPT)
         self._service_at_home = Service.FAILED if self.first == self._home else None
         self.doubts_home = self.first == self._home and experience.doubts_home
-        self._has_receipt = self._believes_busy = self._too_early = False
+        self._has_receipt = self._believes_busy = self._too_early = self._is_hopeless = False
 
     def next(self, now: float) -> str | None:
         """A validator to ask now, if any. Call it until there is none."""
@@ -145,6 +148,8 @@ class _Request:
 
     def wake_at(self) -> float:
         """When the next validator is to be asked, if no answer comes first."""
+        if self._is_hopeless:
+            return math.inf
         if self._is_free():
             # This counts from the start, so that no answer can put it off.
             ask_the_rest_at = self._started_at + self._hedge * (1 + _SECOND_HEDGE)
@@ -179,6 +184,10 @@ class _Request:
                 experience.note_trouble_everywhere()
                 self._service_at_home = None
             service = Service.BUSY if heard.busy else Service.FAILED
+        if heard.jammed:
+            for other in [*self._not_before, *self.waiting, *self._unasked]:
+                experience.note_strain(other)
+            self._is_hopeless = True
         if heard.busy:
             experience.note_strain(validator)
             self._believes_busy |= experience.mesh_is_strained

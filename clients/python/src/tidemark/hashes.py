@@ -30,9 +30,9 @@ def to_cid(content_hash: bytes) -> str:
     return "b" + base64.b32encode(_CID_PREFIX + content_hash).decode().rstrip("=").lower()
 
 
-def tagged(tag: str, value: Any) -> bytes:
+def tagged(tag: str, value: Any, shape: Any = None) -> bytes:
     """The hash of a value's encoding, behind a tag that keeps kinds of value apart."""
-    return sha256(encode(f"tidemark/v1/{tag}") + encode(value)).digest()
+    return sha256(encode(f"tidemark/v1/{tag}") + encode(value, shape)).digest()
 
 
 def merkle_root(leaves: list[bytes]) -> bytes:

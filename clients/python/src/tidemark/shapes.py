@@ -62,6 +62,14 @@ class Quorum:
 
 
 @dataclass(frozen=True)
+class JamProof:
+    """A quorum's word that they were overloaded in one second of Unix time."""
+
+    second: U64
+    signatures: Quorum
+
+
+@dataclass(frozen=True)
 class ParcelHeader:
     epoch: U64
     lane: U8

@@ -9,7 +9,7 @@ from typing import Any
 
 from .codec import Bytes32, Invalid, decode, dump, load
 from .failover import Heard
-from .shapes import AckedParcel, AckedReceipt, ListedReceipt, Receipt, Submission
+from .shapes import AckedParcel, AckedReceipt, JamProof, ListedReceipt, Receipt, Submission
 from .transport import FAILURES, Http, Refused, Unavailable
 from .verify import Genesis
 
@@ -33,18 +33,19 @@ class Submitting:
         request = {"submissions": [dump(item.submission) for item in items], "sole": True}
         try:
             url, limit = f"{validator}/v1/submissions", len(items) * _MAX_RECEIPT_BYTES
-            answers = self._verified(await self._http.fetch(url, request, limit), items)
-        except Refused as refusal:
-            answers = [refusal] * len(items)
+            reply, headers = await self._http.post(url, request, limit)
+            answers = self._verified(reply, items)
         except FAILURES as failure:
             self._last_failure = f"{validator}: {failure}"
             return Heard()
         for item, answer in zip(items, answers, strict=True):
             item.add(validator, answer)
         refusals = [answer for answer in answers if isinstance(answer, Refused)]
+        busy = any(refusal.code == "busy" for refusal in refusals)
         return Heard(
             receipt=len(refusals) < len(answers),
-            busy=any(refusal.code == "busy" for refusal in refusals),
+            busy=busy,
+            jammed=busy and self._proves_jam(headers.get("tidemark-jam", "")),
             too_early=any(refusal.code == "too_early" for refusal in refusals),
             retry_after=min((refusal.retry_after or 0 for refusal in refusals), default=0),
         )
@@ -55,7 +56,16 @@ class Submitting:
     def answers(self) -> list[Answer]:
         return [item.answer(self._last_failure) for item in self._items]
 
+    def _proves_jam(self, header: str) -> bool:
+        try:
+            self._genesis.verify_jam(decode(JamProof, base64.b64decode(header)))
+        except (Invalid, ValueError):
+            return False
+        return True
+
     def _verified(self, reply: Any, items: list["_Item"]) -> list[Receipt | Refused]:
+        if isinstance(reply, Refused):
+            return [reply] * len(items)
         try:
             answers = [
                 _unpack(outcome, reply["parcels"], item.submission)

@@ -5,7 +5,7 @@ wait a deadline that no trickle of bytes can put off.
 """
 
 import json
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Mapping
 from typing import Any
 
 import aiohttp
@@ -28,6 +28,7 @@ class Refused(Exception):
         self.code = code
         self.retry_after = retry_after
         """In how many seconds the same server may say otherwise, if it ever may."""
+        self.headers: Mapping[str, str] = {}
 
     @classmethod
     def from_problem(cls, problem: Any) -> "Refused":
@@ -62,6 +63,14 @@ class Http:
         async with await self._open(url, body) as reply:
             return _parse(await _read(reply, limit))
 
+    async def post(self, url: str, body: Any, limit: int) -> tuple[Any, Mapping[str, str]]:
+        """The reply's JSON or its refusal, and its headers."""
+        try:
+            async with await self._open(url, body) as reply:
+                return _parse(await _read(reply, limit)), reply.headers
+        except Refused as refusal:
+            return refusal, refusal.headers
+
     async def lines(self, url: str) -> AsyncGenerator[Any, None]:
         """Each line of a stream as JSON, leaving out the blank ones."""
         async with await self._open(url, None) as reply:
@@ -89,7 +98,9 @@ class Http:
         if reply.status == 200:
             return reply
         async with reply:
-            raise Refused.from_problem(_parse(await _read(reply, _MAX_PROBLEM_BYTES)))
+            refusal = Refused.from_problem(_parse(await _read(reply, _MAX_PROBLEM_BYTES)))
+            refusal.headers = reply.headers
+            raise refusal
 
 
 def _new_session() -> aiohttp.ClientSession:

@@ -7,7 +7,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any, TypeVar
 
-from .codec import U32, Invalid, encode, load
+from .codec import U32, U64, Invalid, encode, load
 from .hashes import check_path, merkle_root, tagged
 from .keys import SecretKey, is_valid
 from .shapes import (
@@ -20,6 +20,7 @@ from .shapes import (
     Entry,
     Fate,
     FateProof,
+    JamProof,
     Listing,
     Outcomes,
     Page,
@@ -32,6 +33,7 @@ from .shapes import (
 
 T = TypeVar("T")
 _PAGE = 16
+_JAM_BELIEVED_FOR_S = 3
 
 
 class Genesis:
@@ -91,6 +93,13 @@ class Genesis:
     def verify_header(self, signed: SignedHeader) -> None:
         domains = ["batch"] * len(signed.signatures.signers)
         self._verify_quorum(signed.signatures, domains, tagged("batch-header", signed.header))
+
+    def verify_jam(self, proof: JamProof) -> None:
+        """Checks that a quorum of validators have just said that they are overloaded."""
+        if int(time.time()) > proof.second + _JAM_BELIEVED_FOR_S:
+            raise Invalid("that jam may be over")
+        domains = ["jam"] * len(proof.signatures.signers)
+        self._verify_quorum(proof.signatures, domains, tagged("jam", proof.second, U64))
 
     def verify_batch(self, batch: Batch) -> None:
         self.verify_header(batch.batch)

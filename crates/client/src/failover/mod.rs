@@ -10,6 +10,8 @@
 //! submitter's budget. A submitter that has spent its budget gives up, so that no backlog of old
 //! requests is waiting for the mesh when it recovers.
 //!
+//! A `busy` that comes with proof that a quorum are overloaded ends the request at once.
+//!
 //! [`Experience`] holds what a submitter carries from one request to the next.
 
 #[cfg(test)]
@@ -57,6 +59,8 @@ pub(crate) struct Heard {
     pub receipt: bool,
     /// It refuses something as `busy`.
     pub busy: bool,
+    /// With that, it proves that these validators, a quorum, are overloaded.
+    pub jammed: Option<ValidatorSet>,
     /// It refuses something because its epoch has not begun.
     pub too_early: bool,
     /// The soonest of its refusals' retry times.
@@ -145,6 +149,8 @@ struct Failover {
     has_receipt: bool,
     /// A `busy` came that the submitter believes.
     believes_busy: bool,
+    /// The whole mesh is proved to be overloaded, so nobody else is to be asked.
+    is_hopeless: bool,
     /// The latest answer was that the epoch has not begun. Waiting for it is no retry.
     too_early: bool,
     last_asked_at: Instant,
@@ -178,6 +184,7 @@ impl Failover {
             not_before: BTreeMap::new(),
             has_receipt: false,
             believes_busy: false,
+            is_hopeless: false,
             too_early: false,
             last_asked_at: now,
             pause: None,
@@ -205,6 +212,9 @@ impl Failover {
 
     /// When the next validator is to be asked, if no answer comes first.
     fn wake_at(&mut self, experience: &mut Experience) -> Option<Instant> {
+        if self.is_hopeless {
+            return None;
+        }
         if self.is_free() {
             // This counts from the start, so that no answer can put it off.
             let ask_the_rest_at = self.started_at + self.hedge + self.hedge.mul_f32(SECOND_HEDGE);
@@ -250,6 +260,10 @@ impl Failover {
                 experience.note_trouble_everywhere();
                 self.service_at_home = None;
             }
+        }
+        if let Some(jammed) = heard.jammed {
+            jammed.iter().for_each(|validator| experience.note_strain(self.committee, validator));
+            self.is_hopeless = true;
         }
         if heard.busy {
             experience.note_strain(self.committee, validator);

@@ -15,7 +15,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidemark_client::{Client, Directory, Options, Submitter, unix_ms};
-use tidemark_types::api::{CompactReply, Problem, SubmitRequest};
+use tidemark_types::api::{CompactReply, JAM_HEADER, Problem, SubmitRequest};
 use tidemark_types::merkle::Tree;
 use tidemark_types::*;
 use tokio::net::{TcpListener, TcpSocket};
@@ -40,6 +40,8 @@ pub enum Reply {
     Body(u16, String),
     Answers(Vec<Result<Receipt, Refusal>>),
     Binary(Vec<u8>),
+    /// `busy`, with this as proof that all are.
+    Jammed(JamProof),
     Hang,
 }
 
@@ -86,6 +88,12 @@ impl Network {
         let signatures = self.keys.iter().map(|key| key.sign(&self.genesis, domain, &hash));
         let signatures = self.genesis.committee().members().zip(signatures).collect();
         Quorum::gather(&self.genesis, &signatures).unwrap()
+    }
+
+    /// Proof that the mesh was jammed so many seconds ago.
+    pub fn jam(&self, seconds_ago: u64) -> JamProof {
+        let second = unix_ms() / 1000 - seconds_ago;
+        JamProof { second, signatures: self.quorum(Domain::Jam, JamProof::hash(second)) }
     }
 
     /// Sound receipts from one parcel of `epoch`.
@@ -236,6 +244,11 @@ async fn answer(
             Ok(Response::new(encode(&reply).into()))
         }
         Reply::Binary(body) => Ok(Response::new(body.into())),
+        Reply::Jammed(proof) => {
+            let problem = serde_json::to_string(&Problem::from(RefusalCode::Busy.retry_after(400)));
+            let reply = Response::builder().status(503).header(JAM_HEADER, proof.to_header());
+            Ok(reply.body(problem.unwrap().into()).unwrap())
+        }
         Reply::Hang => std::future::pending().await,
     }
 }

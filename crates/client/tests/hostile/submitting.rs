@@ -281,3 +281,21 @@ async fn a_swamped_validator_is_sent_no_more_and_the_rest_go_elsewhere_at_once()
     let (answer, took) = submit_one(&submitter).await;
     assert!(answer.is_ok() && took < AT_ONCE, "{answer:?} after {took:?}");
 }
+
+#[tokio::test]
+async fn only_a_fresh_and_genuine_proof_of_a_jam_ends_a_request() {
+    type Prove = fn(&Network) -> JamProof;
+    let cases: [(Prove, bool); 3] = [
+        (|network| network.jam(0), true),
+        (|network| network.jam(5), false),
+        (|network| JamProof { second: network.jam(0).second, ..network.jam(5) }, false),
+    ];
+    for (prove, is_believed) in cases {
+        let mesh = Mesh::start(network(4), &[], move |network, asked| match asked.server {
+            0 => Reply::Jammed(prove(network)),
+            _ => sound(network, asked),
+        });
+        let (answer, _) = submit_one(&mesh.submitter()).await;
+        assert_eq!((answer.is_err(), mesh.log().len() == 1), (is_believed, is_believed));
+    }
+}

@@ -5,11 +5,14 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
+use axum::http::HeaderValue;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tidemark_http::{Account, Deposit, Format, Json, Query, Result, malformed};
-use tidemark_types::api::{CompactReply, MAX_SUBMISSIONS, Problem, SubmitReply, SubmitRequest};
+use tidemark_types::api::{
+    CompactReply, JAM_HEADER, MAX_SUBMISSIONS, Problem, SubmitReply, SubmitRequest,
+};
 use tidemark_types::{Receipt, Refusal, RefusalCode, Submission, decode};
 use utoipa::IntoParams;
 
@@ -38,6 +41,11 @@ impl Api {
             self.validator.count_refusal(refusal.code);
         }
         problem
+    }
+
+    /// The header that spares a refused client from trying the other validators, if there is one.
+    fn jam_header(&self) -> Option<[(&'static str, HeaderValue); 1]> {
+        self.validator.report.jam.lock().clone().map(|proof| [(JAM_HEADER, proof)])
     }
 
     /// Lets a request of about this many submissions in, or says why it is `busy`.
@@ -83,11 +91,12 @@ pub(super) async fn submit_many(
     Extension(account): Extension<Account>,
     format: Format,
     body: Bytes,
-) -> Result<Response> {
-    match format {
-        Format::Binary => submit_binary(&api, &account, body).await,
-        Format::Json => Ok(submit_json(&api, &account, body).await?.into_response()),
-    }
+) -> Response {
+    let reply = match format {
+        Format::Binary => submit_binary(&api, &account, body).await.into_response(),
+        Format::Json => submit_json(&api, &account, body).await.into_response(),
+    };
+    (api.jam_header(), reply).into_response()
 }
 
 fn too_many() -> Problem {
@@ -150,10 +159,15 @@ pub(super) async fn submit_one(
     Query(options): Query<Options>,
     Extension(account): Extension<Account>,
     body: Bytes,
-) -> Result<Json> {
-    let deposit = api.admit(&account, body.len() / JSON_SUBMISSION_BYTES).await;
+) -> Response {
+    let reply = submit_alone(&api, &account, body, options.sole == Some(true)).await;
+    (api.jam_header(), reply).into_response()
+}
+
+async fn submit_alone(api: &Api, account: &Account, body: Bytes, sole: bool) -> Result<Json> {
+    let deposit = api.admit(account, body.len() / JSON_SUBMISSION_BYTES).await;
     let submission = serde_json::from_slice(&body).map_err(|why| api.refuse(malformed(why)))?;
     let deposit = deposit.map_err(|busy| api.refuse(busy))?;
-    let mut answers = api.submit(deposit, 1, vec![submission], options.sole == Some(true)).await;
+    let mut answers = api.submit(deposit, 1, vec![submission], sole).await;
     Ok(Json::of(&answers.pop().expect("an answer for each")?))
 }

@@ -48,6 +48,8 @@ pub(super) struct Gate {
     slow: Option<SlowSpell>,
     /// The last time at which the mesh was seen to be jammed.
     jammed_at: Option<u64>,
+    /// When that jam began.
+    jammed_since: u64,
     /// Whether anyone has been refused since the latest receipt.
     refused: bool,
 }
@@ -68,6 +70,11 @@ impl Gate {
         let admits = (waiting as u64) < limit;
         self.refused |= !admits;
         admits
+    }
+
+    /// Whether the jam has lasted longer than a burst may queue. Until then, clients do well to retry.
+    pub fn has_long_been_jammed(&self, cx: &Context) -> bool {
+        self.is_jammed(cx) && self.jammed_at >= Some(self.jammed_since + BURST_MS)
     }
 
     /// How long receipts have lately taken.
@@ -104,6 +111,7 @@ impl Gate {
             is_long && waiting > spell.most_waiting * 15 / 16
         });
         if std::mem::take(&mut self.refused) || is_standing || is_slow && was_jammed {
+            self.jammed_since = if was_jammed { self.jammed_since } else { cx.now };
             self.jammed_at = Some(cx.now);
         }
     }
@@ -299,6 +307,17 @@ mod tests {
             model.offer(1000, 11);
             assert_eq!(model.offer(15_000, 1).0, 15_000);
         }
+    }
+
+    #[test]
+    fn a_jam_counts_as_long_from_a_few_seconds_into_an_overload_until_its_end() {
+        let mut model = Model::new(200, 6000);
+        model.offer(1000, 2);
+        assert!(model.offer(18_000, 3).0 < 18_000 && !model.gate.has_long_been_jammed(&model.cx));
+        model.offer(18_000, 2);
+        assert!(model.gate.has_long_been_jammed(&model.cx));
+        model.offer(1000, 2);
+        assert!(!model.gate.has_long_been_jammed(&model.cx));
     }
 
     #[test]

@@ -10,6 +10,7 @@
 
 mod crowds;
 mod gate;
+mod jams;
 mod requests;
 mod route;
 
@@ -21,6 +22,7 @@ use tidemark_types::{
 
 use self::crowds::Crowds;
 use self::gate::{Gate, Sample};
+use self::jams::Jams;
 use self::requests::{Requests, Slot};
 use crate::context::{Context, Metronome};
 use crate::epoch::{Certified, OpenEpoch, Tails};
@@ -78,6 +80,7 @@ pub(crate) struct Workspace<'a> {
 #[derive(Default)]
 pub(crate) struct Desk {
     gate: Gate,
+    pub jams: Jams,
     requests: Requests,
     unchecked: Vec<Waiter>,
     /// By the number of the job that is checking them.
@@ -151,6 +154,9 @@ impl Desk {
         }
         self.settle(cx, space);
         self.requests.expire(cx, self.retry_ms(cx));
+        if self.gate.has_long_been_jammed(cx) {
+            self.jams.announce(cx);
+        }
 
         if let Some(ended) = space.ended(cx) {
             if self.closing.is_none_or(|(noticed, _)| noticed != ended) {

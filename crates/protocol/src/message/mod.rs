@@ -82,6 +82,9 @@ pub enum Message {
     Recall(u64),
     /// Answers a recall.
     Recalled(Box<Recalled>),
+
+    /// The sender is overloaded in this second of Unix time, and signs that it is.
+    Jammed(u64, Signature),
 }
 
 /// Something that a peer makes us spend.
@@ -123,6 +126,7 @@ impl Message {
             | Self::AskDigest(epoch, _)
             | Self::Ballot(epoch, _) => Some(*epoch),
             Self::Heartbeat(_)
+            | Self::Jammed(..)
             | Self::BatchSignatures(_)
             | Self::AskBatches(_)
             | Self::Batches(_)
@@ -147,6 +151,7 @@ impl Message {
     pub(crate) fn cost(&self) -> Cost {
         Cost::Micros(match self {
             Self::Recall(_) | Self::Recalled(_) => 2000,
+            Self::Jammed(..) => 1000,
             Self::Quorum(_, _, acks) => 20 * acks.signatures.len() as u64,
             // A coin share is checked once, however often an honest peer repeats it.
             Self::Ballot(_, ballot) => ballot.cost_us().min(10_000),

@@ -148,6 +148,7 @@ mod tests {
             Message::AskDigest(epoch, hash),
             Message::BatchSignatures(vec![(hash, signature); Message::MOST_SIGNATURES].into()),
             Message::AskBatches(epoch),
+            Message::Jammed(0, signature),
             Message::Recall(0),
             Message::Recalled(Box::new(recalled)),
         ]

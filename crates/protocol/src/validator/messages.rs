@@ -35,6 +35,9 @@ impl Validator {
         let cx = &mut self.cx;
         match message {
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, *heartbeat),
+            Message::Jammed(second, signature) => {
+                self.desk.jams.on_jammed(cx, from, second, signature)
+            }
             Message::Recall(nonce) => {
                 // The answer may tell the peer that its new incarnation is stored.
                 self.witness.write_moved(cx);

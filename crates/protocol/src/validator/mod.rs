@@ -438,6 +438,7 @@ impl Machine for Validator {
             clock_correction_ms: self.clock_error_ms,
             open: self.ledger.schedule().open.clone(),
             waiting: self.desk.waiting(),
+            jam: self.desk.jams.proof(cx),
             peers: cx.peers().iter().map(peer_status).collect(),
         }
     }

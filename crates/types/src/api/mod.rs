@@ -21,6 +21,9 @@ pub use read::{
 pub use status::{AnchorStatus, EpochSummary, PeerStatus, State, Status};
 pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
 
+/// The header that carries a [`JamProof`](crate::JamProof) in the replies to submissions.
+pub const JAM_HEADER: &str = "tidemark-jam";
+
 /// The content type with which a request is sent, and so answered, in the binary encoding.
 pub const BINARY: &str = "application/x-borsh";
 

@@ -114,6 +114,13 @@ async fn a_mesh_that_is_busy_all_over_is_soon_asked_only_once_for_each_request()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_mesh_that_proves_a_jam_is_asked_once_and_then_at_random() {
+    let records = requests(&Mesh::new(|_| Response::Jammed), &newcomer(0), 20).await;
+    assert!(records.iter().all(|record| record.asked.len() == 1));
+    assert!(records.iter().filter(|record| record.asked == [HOME]).count() < 5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn retry_times_are_honoured_but_f_liars_cannot_stretch_them() {
     let times = Arc::new(Mutex::new(Vec::new()));
     let noted = times.clone();

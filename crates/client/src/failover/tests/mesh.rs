@@ -69,6 +69,8 @@ pub enum Response {
     /// It packs the request, and answers after this long.
     Receipt(Duration),
     Busy,
+    /// It is busy, and proves that all are.
+    Jammed,
     /// It refuses for another reason, and names this retry time.
     Refusal(Duration),
     Hang,
@@ -153,6 +155,9 @@ impl Errand for Request<'_> {
         let (work, heard) = match response {
             Response::Receipt(work) => (work, Heard { receipt: true, ..failure }),
             Response::Busy => (ms(0), Heard { busy: true, retry_after: ms(500), ..failure }),
+            Response::Jammed => {
+                (ms(0), Heard { busy: true, jammed: Some(committee().everyone()), ..failure })
+            }
             Response::Refusal(retry_after) => (ms(0), Heard { retry_after, ..failure }),
             Response::Hang => return Box::pin(std::future::pending()),
         };

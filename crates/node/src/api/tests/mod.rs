@@ -81,6 +81,7 @@ impl Fixture {
             clock_epoch: Epoch(0),
             clock_correction_ms: 0,
             open: Vec::new(),
+            jam: None,
             waiting: 0,
             peers: Vec::new(),
         });

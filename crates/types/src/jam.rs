@@ -1,0 +1,44 @@
+use data_encoding::BASE64;
+
+use crate::{Domain, Genesis, Hash, Invalid, Quorum, data, decode, encode};
+
+/// For how many seconds a client believes a proof. Its clock may be a little ahead.
+const BELIEVED_FOR: u64 = 3;
+
+data! {
+    /// Proof that the whole mesh was overloaded at some moment: a quorum of validators each signed
+    /// that it was *jammed*. A client that is refused with such a proof need not try the others.
+    pub struct JamProof {
+        /// The Unix time, in seconds.
+        pub second: u64,
+        /// The validators' signatures on [`JamProof::hash`].
+        pub signatures: Quorum,
+    }
+}
+
+impl JamProof {
+    /// What a validator signs if it is jammed in this second.
+    pub fn hash(second: u64) -> Hash {
+        Hash::tagged("jam", &second)
+    }
+
+    /// Checks that a quorum signed it.
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
+        self.signatures.verify(genesis, Domain::Jam, Self::hash(self.second))
+    }
+
+    /// Whether it still says anything about the mesh. A liar may have saved it from an earlier jam.
+    pub fn is_fresh(&self, unix_ms: u64) -> bool {
+        unix_ms / 1000 <= self.second.saturating_add(BELIEVED_FOR)
+    }
+
+    /// Its form in the [`JAM_HEADER`](crate::api::JAM_HEADER).
+    pub fn to_header(&self) -> String {
+        BASE64.encode(&encode(self))
+    }
+
+    /// Reads that form, without verifying it.
+    pub fn from_header(value: &[u8]) -> Result<Self, Invalid> {
+        decode(&BASE64.decode(value).map_err(|_| Invalid::Encoding)?)
+    }
+}
