@@ -114,3 +114,27 @@ submission is receipted from the third slow epoch on.
 **The hold had to go.** We had kept the rule that leaves no queue at the cutoff for an epoch after any jam, which had won us the row with
 narrow uplinks. But its own refusals counted as a jam, so it renewed itself for ever, and refused exactly the votes that matter most.
 With a rush at each cutoff it refused 25,000 an epoch, and with slow disks 26,000, with no overload at all. It now lasts only as long as the jam.
+
+That has a price where a validator's own uplink is the bottleneck. There, refusing a rush helps, since other validators can take it. With
+uplinks of 50 Mbit/s the worst lag rose from 760 to 1,122 ms, and the receipt p99 from 598 to 1,101. A rush is over before its first
+receipt comes, so only a memory of the last cutoff could tell the two cases apart, and liars can shape that memory. `9953f9b` has the hold.
+
+## A refusal that proves itself
+
+Up to f validators may say `busy` falsely, so a client tried nine, and then five more from its budget. Before building anything we measured
+what it would be worth to believe the first, on separate machines at three times the capacity. These are single runs.
+
+| the client | on-time receipts in the first five epochs, as a share of the capacity | worst lag |
+|---|---|---|
+| as it was | 73, 56, 43, 33, 57% | 5.3 s |
+| believes the first `busy`, and retries once | 96, 96, 93, 92, 90% | 2.8 s |
+| believes it, and gives up | 103, 118, 119, 117, 114% | 3.3 s |
+
+Believing without proof would let one liar deny its clients all service, and it lost 1 to 3% of submissions even at 0.7 times the capacity. So
+validators that have been jammed for 2.4 s sign that once a second, and a refusal carries a quorum of those signatures.
+
+| option | |
+|---|---|
+| f + 1 signatures | not built: eight liars and one honest validator with a narrow uplink could prove a jam |
+| a flag in the batch's header, which is signed anyway | not built: it comes an epoch late, and the first epoch is the worst |
+| a quorum's signatures in a reply's header (kept) | 1.5 kB, which HTTP/2 sends once for each connection and second; nothing while there is no jam |
