@@ -212,3 +212,5 @@ What was wrong, how it was found, and what changed.
 - **Liars that withheld a parcel became suspects only one or two an epoch** (the simulator), since nobody noticed their silence once another
   holder had delivered. It is now noticed when the epoch ends.
 - **A client waited 700 ms each time that it went back to a silent validator** (real processes). It now asks another at the same moment.
+- **The line of connections that wait to be read had no bound** (by reading). A closed connection kept its place until it was
+  called, so connections that came and went could lengthen it. It now holds twice as many as can be open.

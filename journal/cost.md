@@ -66,17 +66,86 @@ On a Xeon with AVX-512, a few commits earlier, the same three threads had about 
 work to give a count of cores. In neither profile do the journal's encoding or the hash that seeds a
 batch's weights reach 1%, so we left them alone.
 
-## The next step, measured but not taken
+## From 13.5 cores to 7.9, without AVX-512
 
-Without AVX-512 our Ed25519 library falls back to plain 64-bit arithmetic, while `ed25519-zebra` uses
-AVX2. These are microseconds a signature on one busy Xeon core, best of 40.
+One build, with a switch for each change, ran `quarry` with no delays on 32 virtual EPYC cores. Each row is one run of two
+epochs, and the same settings gave 8.93 and 8.82 in two runs. The threads' columns are cores, summed over the 25 validators
+during one epoch. The switches were never committed to `main`.
 
-| batch of | 1 | 4 | 17 | 64 | 400 | 4,096 |
-|---|---|---|---|---|---|---|
-| ours, with AVX-512 | 22 | 31 | 14 | 4.5 | 3.8 | 2.8 |
-| ours, with AVX-512 switched off | 36 | 46 | 33 | 19 | 13 | 11 |
-| `ed25519-zebra` | 37 | 25 | 20 | 12 | 11 | 10 |
+| | `validator_cores` | workers | driver | network | packets a second, each | lag, ms | receipt p50, p99 |
+|---|---|---|---|---|---|---|---|
+| before | 13.5 | 5.9 | 3.0 | 3.0 | 1,347 | 320, 298 | 52, 225 |
+| with 1, 2 and 3 below | 8.9 | 3.4 | 2.1 | 2.3 | 1,210 | 180, 161 | 42, 112 |
+| the same without 1 | 12.7 | 6.8 | 2.7 | 2.5 | 1,205 | 256, 209 | 51, 177 |
+| the same without 2 | 9.2 | 3.4 | 2.2 | 2.7 | 1,447 | 177, 183 | 42, 115 |
+| the same without 3 | 9.4 | 3.5 | 2.4 | 2.7 | 1,200 | 198, 152 | 43, 124 |
+| with 4 as well | 8.3 | 3.4 | 2.1 | 1.9 | 1,212 | 188, 173 | 42, 122 |
+| with 5 as well, at 6 ms | **7.9** | 3.1 | 2.0 | 1.9 | 1,212 | 179, 174 | 45, 125 |
 
-Using it on such machines would save perhaps a quarter of the signatures' half, or 1.5 cores of 12. That
-would still miss the aim. It would also let validators decide validity with two different programs, which
-needs much more differential testing than we have.
+Other work on the host held up the first five rows' runs, so the gains of 2 and 3 may be smaller than they look.
+
+1. **Batches are checked with AVX2** ([`equation.rs`](../crates/types/src/equation.rs)). Without AVX-512 our Ed25519 library falls back
+   to plain 64-bit arithmetic. We now add up the batch equation on `curve25519-dalek`, and keep each key's decoded point. We had
+   guessed that this would save 1.5 cores, from timings in a loop. It saved 3.9, probably because the library's
+   tables (see the next section) also cost far more in a cold cache than in a loop. The price is that two programs now decide
+   validity. The tests give both every edge case of ZIP-215 in batches of six sizes, and every single changed bit.
+2. **QUIC runs on a clock at half speed** ([`half_speed.rs`](../crates/node/src/peers/half_speed.rs)). We had asked for
+   acknowledgements to wait 50 ms, and the library silently allows no more than 25 ms or the round trip. So on short paths they
+   missed the next parcel and went alone. Long paths gain nothing. One side effect is that after heavy loss, the part
+   of CUBIC's recovery that goes by the clock takes twice as long. That was not measured.
+3. **An ack or a parcel does not wake a driver that will wake within 3 ms anyway.**
+4. **The network's thread naps for 1 ms when it runs out of work,** unless the driver has something to send. We had
+   [tried this before](fill-grace-lead.md) and seen no gain, on a machine whose noise was larger than the gain.
+5. **Parcels wait at least 5 ms for company, and not 3.** More of a beat's parcels then share one batch and one sync.
+
+These showed no gain: a nap for the driver too (8.9 against 8.8 without), a nap of 0.5 ms for the network's thread, and one API thread in place of two.
+
+Microseconds a signature, in a loop on one busy Xeon core. The second row is from an earlier day.
+
+| batch of | 1 | 4 | 17 | 64 | 200 to 400 |
+|---|---|---|---|---|---|
+| the library, with AVX-512 | 18 | 17 | 11 | 4.6 | 4.0 |
+| the library, with AVX-512 switched off | 36 | 46 | 33 | 19 | 13 |
+| our equation, with AVX2 | 45 | 25 | 20 | 12 | 11 |
+| the same, with the keys' points kept | 41 | 21 | 16 | 11 | 10 |
+
+## With AVX-512, the checks were faulting in pages
+
+Page faults, and giving the pages back, took 8% of the validators' CPU. For a batch of under about 300 signatures the library builds 5 kB
+of tables for each point, which is a megabyte or more. The allocator [gives freed pages back after 200 ms](read-budget.md), and each
+of the four workers had its own arena and its turn only now and then. So such a batch is now checked in pieces of 64, and all threads share one arena.
+These figures are for a batch of 60 to 300 signatures every 40 ms, on four threads in turn:
+
+| | µs a signature | page faults a batch |
+|---|---|---|
+| before | 11.6 | 259 |
+| one arena | 9.6 | 121 |
+| pieces of 64 | 8.5 | 78 |
+| **both** | **8.1** | **34** |
+| both, with pieces of 32 | 8.8 | 17 |
+| neither, with thread caches for buffers of up to 4 MB | 12.2 | 251 |
+
+In the mesh, a validator's workers went from 5,400 faults a second to 1,800.
+
+## What is left
+
+With AVX-512, `quarry` took 7.2 to 7.4 cores before all this and 6.3 after. That machine was saturated by other work in every run, which makes
+each core slower, so only the difference means much. We had no quiet machine with AVX-512. The profile at `d5a9664` is flat:
+
+| share of the validators' CPU | |
+|---|---|
+| 24% | curve arithmetic: 18% for submissions, headers and certificates, and 6% for acks |
+| 18% | QUIC, its encryption and its system calls |
+| 14% | the rest of the network's thread: tasks, wake-ups, packing and unpacking |
+| 10% | the API |
+| 7% | the protocol's own logic |
+| 6% | the journal's writes and syncs |
+| 21% | allocation, copying, Merkle trees, page faults and wake-ups |
+
+About 3.3 of those cores do not depend on the load: at a tenth of it, with world round trips, the mesh still took that. They are the price of a beat every 40 ms,
+in which each validator sends and receives 48 packets, signs 24 acks and syncs twice. We did not build these ways to lower it:
+
+- **Acks that ride on the next parcel** would halve the packets, and add up to 40 ms to every receipt.
+- **Asking only a quorum and two more for acks** would save an eighth of the packets and a quarter of the signing, or about 5%.
+  Each liar among those asked would then cost a round trip.
+- **One signature for all the acks of a step** would save under 3%, and change the receipt's format.

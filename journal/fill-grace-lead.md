@@ -16,7 +16,7 @@ Beyond 40 ms little is saved, and with no delays a receipt's p99 is the fill and
 adapts, but validators save most by packing at the *same* moments of the day, so that their parcels are checked in
 one batch and synced in one write, and that needs one period for all. So the fill is fixed, and an idle validator
 packs its first request at once. Two things around it do adapt to the measured round trip: how long a peer's parcel
-waits for company (3 to 10 ms), and the patience with peers ([lanes.md](lanes.md)).
+waits for company (5 to 10 ms), and the patience with peers ([lanes.md](lanes.md)).
 
 ### Where the cores go
 

@@ -5,6 +5,7 @@ We write the protocol, and take the rest from others.
 | need | choice | why |
 |---|---|---|
 | Ed25519 | `commonware-cryptography-curve25519`, pinned | ZIP-215, so single and batch verdicts agree; see below. It is marked alpha, so only `signature.rs` names it, and a test holds its verdicts against `ed25519-zebra`'s |
+| | `curve25519-dalek`, for batches without AVX-512 | it has AVX2, which saves 30% of all CPU there; we only add up the equation ([cost.md](cost.md)) |
 | | not `ed25519-dalek`'s batch | its batch and single verdicts differ on edge cases, which would split validators |
 | coin and ceremony | `commonware-cryptography` | threshold BLS with a ceremony that has no dealer: [ceremony.md](ceremony.md) |
 | encoding | `borsh` | one encoding for each value, derived, and a page of code in any language |

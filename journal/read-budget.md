@@ -39,8 +39,17 @@ In the last of those runs the validator was back within 33 MB of its start after
 a receipt and 3.0 s for an old batch. The anchor log grew by 296 MB, and was back within 47 MB after 7 s. Those are
 narrow margins. The review's own 1,500 requests, against a validator under a light load, cost 5 MB and were all answered.
 
+Three changes then widened them. In one run after those, the greatest growth was 240 MB and the longest wait 0.5 s. Just
+before, the same machine had shown 296 MB and 1.7 s, and with only the first change 317 MB, which fails the test.
+
+- All threads share one arena, [to save processor time](cost.md).
+- A connection that earns no receipts is charged 30 kB and not 20. We had measured the pages that a new connection touches, but
+  when connections come and go, it is given pages that others have touched. So about 4,700 idle readers fit, and not 7,000.
+- A reader with one request waits for one turn of all the busy addresses together, and not one of each. In a flood a turn is
+  slow to start, because its task waits behind thousands of others.
+
 Keeping no pages at all makes a system call for each large buffer that is freed, in the protocol too, so it was not chosen.
-What 200 ms costs in processor time was not measured.
+Even 200 ms [cost 8% of the processor time](cost.md) at first.
 
 ## Wrong guesses
 
