@@ -205,3 +205,36 @@ tests:
           - exp_labels: { severity: warning, instance: ash, peer: birch }
             exp_annotations:
               summary: "The validator birch sent ash a forged or malformed message, and is being ignored for a while."
+
+  # Ash gets no batches. Birch gets some all the time.
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_history_missing_batches{instance="ash"}', values: 0x19 500x100 }
+      - { series: 'tidemark_history_missing_batches{instance="birch"}', values: 9000-10x120 }
+    alert_rule_test:
+      - { alertname: TidemarkHistoryIncomplete, eval_time: 19m }
+      - alertname: TidemarkHistoryIncomplete
+        eval_time: 85m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "ash lacks 500 old batches, and is not getting them from anyone."
+
+  # Ash's disk is nearly full. Birch's is not, but soon will be.
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_disk_size_bytes{instance="ash"}', values: 1e12x60 }
+      - { series: 'tidemark_disk_free_bytes{instance="ash"}', values: 5e11x19 5e10x40 }
+      - { series: 'tidemark_disk_size_bytes{instance="birch"}', values: 1e12x60 }
+      - { series: 'tidemark_disk_free_bytes{instance="birch"}', values: 5e11x19 5e11-1e9x40 }
+    alert_rule_test:
+      - { alertname: TidemarkDiskFilling, eval_time: 19m }
+      - alertname: TidemarkDiskFilling
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "The disk of ash is filling up, and has 50GB left."
+          - exp_labels: { severity: warning, instance: birch }
+            exp_annotations:
+              summary: "The disk of birch is filling up, and has 470GB left."

@@ -62,6 +62,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found its disk empty, old or damaged. It does not vote until it has recovered."
 
+      - alert: TidemarkHistoryIncomplete
+        expr: tidemark_history_missing_batches > 0 and changes(tidemark_history_missing_batches[10m]) == 0
+        for: 50m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} old batches, and is not getting them from anyone."
+
+      - alert: TidemarkDiskFilling
+        expr: >-
+          tidemark_disk_free_bytes < 0.1 * tidemark_disk_size_bytes
+          or tidemark_disk_free_bytes and predict_linear(tidemark_disk_free_bytes[6h], 7 * 86400) < 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is filling up, and has {{ $value | humanize }}B left."
+
       - alert: TidemarkSlowBatches
         expr: histogram_quantile(0.9, rate(tidemark_lag_seconds_bucket[10m])) > 4
         for: 10m

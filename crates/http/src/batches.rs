@@ -25,11 +25,16 @@ pub trait Source: Send + Sync + 'static {
     /// The network's genesis.
     fn genesis(&self) -> &Genesis;
 
-    /// The first epoch whose batch is not on the disk. It moves the moment one is.
+    /// The epoch after the last batch on the disk. It moves the moment that another is there.
     fn next(&self) -> watch::Receiver<Epoch>;
 
     /// The header and results of a batch before [`next`](Self::next). It may block.
     fn outline(&self, epoch: Epoch) -> Result<Offer>;
+
+    /// Fails, saying why, if this epoch is before [`next`](Self::next) and its batch is not here.
+    fn require_kept(&self, _: Epoch) -> Result<()> {
+        Ok(())
+    }
 
     /// Fails if the service may lack batches that it once reported, or that its peers have.
     fn vouch(&self) -> Result<()>;
@@ -67,7 +72,7 @@ impl ToSchema for EpochOrLatest {}
 
 /// Reads batches for clients, within bounds.
 pub struct Reader {
-    source: Box<dyn Source>,
+    pub(crate) source: Box<dyn Source>,
     /// For whatever reads the disk at a client's whim.
     pub pool: Pool,
     /// Everyone wants the newest batch at once, and their wait is the lag. So it is written once,
@@ -97,7 +102,7 @@ impl Reader {
     /// Fails, saying when to ask again, unless this epoch's batch is here.
     pub fn require(&self, epoch: Epoch) -> Result<()> {
         if epoch < *self.next().borrow() {
-            return Ok(());
+            return self.source.require_kept(epoch);
         }
         self.source.vouch()?;
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -194,7 +199,7 @@ async fn genesis(
 /// One epoch's batch, or the latest that this server has.
 #[utoipa::path(get, path = "/v1/batches/{epoch}", params(("epoch" = inline(EpochOrLatest), Path), Detail), responses(
     (status = 200, description = "The batch.", body = BatchReply),
-    (status = "default", description = "`not_final`, `recovering` or `busy`.", body = Problem),
+    (status = "default", description = "`not_final`, `not_kept`, `recovering` or `busy`.", body = Problem),
 ))]
 async fn batch(
     State(reader): State<Arc<Reader>>,

@@ -50,7 +50,7 @@ enum StreamLine {
 /// from the epoch after the last whole line.
 #[utoipa::path(get, path = "/v1/stream", params(Selection, Detail), responses(
     (status = 200, description = "Batches, or one project's results.", body = StreamLine, content_type = "application/x-ndjson"),
-    (status = "default", description = "`malformed` or `unknown_project`.", body = Problem),
+    (status = "default", description = "`malformed`, `unknown_project`, `not_kept` or `recovering`.", body = Problem),
 ))]
 pub(crate) async fn stream(
     State(reader): State<Arc<Reader>>,
@@ -60,6 +60,7 @@ pub(crate) async fn stream(
 ) -> Result<impl IntoResponse> {
     project.map(|project| reader.require_project(project)).transpose()?;
     let epoch = from.unwrap_or_else(|| *reader.next().borrow());
+    reader.source.require_kept(epoch)?;
     let last = to.unwrap_or(Epoch(u64::MAX));
     let follower = Follower { reader, account, epoch, last, project, results: detail.results() };
     let chunks = futures_util::stream::unfold(follower, |mut follower| async {

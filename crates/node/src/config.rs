@@ -18,6 +18,9 @@ pub struct Config {
     pub coin_share: PathBuf,
     /// The folder for the journal and the archive.
     pub data_dir: PathBuf,
+    /// How many of the latest epochs' batches to keep. By default, all are kept.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keep_epochs: Option<u64>,
     /// The UDP address on which to call peers and be called by them.
     pub peer_listen: SocketAddr,
     /// Where to listen for clients.
@@ -42,6 +45,7 @@ impl Default for Config {
             key: "validator.key".into(),
             coin_share: "coin.share".into(),
             data_dir: "data".into(),
+            keep_epochs: None,
             peer_listen: ([0, 0, 0, 0], 7400).into(),
             api_listen: ([127, 0, 0, 1], 7401).into(),
             anchor: "http://127.0.0.1:7402".into(),

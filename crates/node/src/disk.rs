@@ -3,23 +3,40 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tidemark_protocol::{Disk, Record, Writes};
 use tidemark_store::{Error, Folder, Journal, Label};
 use tidemark_types::{Genesis, PublicKey, decode, encode};
 
+use crate::Config;
 use crate::history::History;
 
 /// Raise the number with any change to the encoding of records or of batches.
 const FORMAT: &str = "validator 2";
 /// About an epoch of parcels at 10,000 submissions a second.
 const SEGMENT_BYTES: u64 = 16 << 20;
+/// The fewest epochs that may be kept. Peers that are a little behind need the last few.
+const FEWEST_KEPT: u64 = 20;
 
 /// Locks a validator's data folder, and opens its archive.
-pub fn open(path: &Path, genesis: &Genesis, key: PublicKey) -> Result<(Folder, Arc<History>)> {
+pub fn open(config: &Config, genesis: &Genesis, key: PublicKey) -> Result<(Folder, Arc<History>)> {
     let label = Label { format: FORMAT, genesis: genesis.hash().0, key: Some(key.0) };
+    open_labelled(&config.data_dir, label, genesis, config.keep_epochs)
+}
+
+/// Locks any data folder with an archive, and opens that.
+pub fn open_labelled(
+    path: &Path,
+    label: Label,
+    genesis: &Genesis,
+    keep_epochs: Option<u64>,
+) -> Result<(Folder, Arc<History>)> {
+    ensure!(
+        keep_epochs.is_none_or(|keep| keep >= FEWEST_KEPT),
+        "`keep_epochs` must be at least {FEWEST_KEPT}: raise it, or leave it out to keep everything"
+    );
     let folder = Folder::open(path, label)?;
-    let history = History::open(&folder, genesis)?;
+    let history = History::open(&folder, genesis, keep_epochs)?;
     Ok((folder, Arc::new(history)))
 }
 

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use parking_lot::Mutex;
 use tidemark_protocol::{
-    Disk, Event, Input, Machine, Now, Output, Packet, Record, Reply, Request, Status, Step, Ticket,
-    Writes,
+    Disk, Event, Input, Machine, Now, Output, Packet, Phase, Record, Reply, Request, Status, Step,
+    Ticket, Writes,
 };
 use tidemark_store::Folder;
 use tidemark_types::{Epoch, FinalBatch, Receipt, Refusal};
@@ -58,6 +58,7 @@ pub fn drive<M: Machine>(
             handle,
             workers: pool("worker", workers)?,
             urgent_workers: pool("reducer", URGENT_WORKERS)?,
+            idle_worker: pool("backfill", 1)?,
             packets: PeerQueues::new(),
             origin: Instant::now(),
             tickets: 0,
@@ -80,6 +81,8 @@ struct Driver<'a, 'b, M> {
     workers: Runtime,
     /// The same, for the jobs that must not wait behind signature checks.
     urgent_workers: Runtime,
+    /// The same, for the jobs that signature checks must not wait behind.
+    idle_worker: Runtime,
     packets: PeerQueues<(Packet, OwnedSemaphorePermit)>,
     origin: Instant,
     tickets: u64,
@@ -125,7 +128,11 @@ impl<M: Machine> Driver<'_, '_, M> {
         self.handle.report.metrics.steps.inc();
         for job in jobs {
             let inbox = self.handle.inbox.clone();
-            let pool = if job.is_urgent() { &self.urgent_workers } else { &self.workers };
+            let pool = match &job {
+                job if job.is_urgent() => &self.urgent_workers,
+                job if job.is_idle() => &self.idle_worker,
+                _ => &self.workers,
+            };
             pool.spawn_blocking(move || inbox.done(job.run()));
         }
 
@@ -153,8 +160,8 @@ impl<M: Machine> Driver<'_, '_, M> {
         for peer in turn.malformed.iter() {
             self.machine.handle(now, Input::Malformed(peer));
         }
-        if let Some(epoch) = turn.old_batch {
-            self.machine.handle(now, Input::WantOldBatch(epoch));
+        if let Some(epochs) = turn.old_batches {
+            self.machine.handle(now, Input::WantOldBatches(epochs));
         }
         for done in turn.done {
             self.machine.handle(now, Input::Done(done));
@@ -200,6 +207,9 @@ impl Sink for Outlet<'_> {
 
         let report = &self.handle.report;
         for StepNotes { status, events, unix_ms, answers } in steps {
+            if status.as_ref().is_some_and(|status| status.phase == Phase::Recovering) {
+                self.handle.history.distrust();
+            }
             status.iter().for_each(|status| report.stands(status));
             events.into_iter().for_each(|event| report.event(event, unix_ms));
             answers.into_iter().for_each(|answer| answer());
@@ -211,12 +221,11 @@ impl Disk for Outlet<'_> {
     type Error = tidemark_store::Error;
 
     fn sync(&mut self, writes: &Writes) -> Result<(), Self::Error> {
-        let Handle { history, report, .. } = self.handle;
+        let report = &self.handle.report;
         let start = Instant::now();
         self.writer.sync(writes)?;
         report.metrics.sync_seconds.observe(start.elapsed().as_secs_f64());
         report.metrics.journal_bytes.set(self.writer.journal_size() as i64);
-        report.metrics.archive_bytes.set(history.size() as i64);
         writes.batches.iter().for_each(|batch| report.finalized(batch.header(), Some(unix_ms())));
         Ok(())
     }

@@ -86,12 +86,17 @@ impl Handle {
 
     /// The validator's view of itself and of the mesh.
     pub fn status(&self) -> Status {
-        Status { next: self.history.next(), ..self.report.status() }
+        let (status, history) = (self.report.status(), self.history.status());
+        let state = match status.state {
+            State::Ready if !history.complete => State::Voting,
+            state => state,
+        };
+        Status { state, history, next: self.history.next(), ..status }
     }
 
     /// The metrics, in Prometheus's text format.
     pub fn metrics(&self) -> String {
-        self.report.render()
+        self.report.render(&self.status())
     }
 
     /// Follows the first epoch that has no batch here.

@@ -40,8 +40,8 @@ pub struct Turn {
     pub connected: ValidatorSet,
     /// The peers that sent something that could not be decoded.
     pub malformed: ValidatorSet,
-    /// A change in which old batch is wanted.
-    pub old_batch: Option<Option<Epoch>>,
+    /// A change in which old batches are wanted.
+    pub old_batches: Option<Vec<Epoch>>,
     pub packets: Vec<(ValidatorId, Packet, OwnedSemaphorePermit)>,
     pub done: Vec<Done>,
     pub calls: Vec<Call>,
@@ -88,8 +88,8 @@ impl Inbox {
         self.put(|state| state.turn.malformed.insert(peer));
     }
 
-    pub fn want_old_batch(&self, epoch: Option<Epoch>) {
-        self.put(|state| state.turn.old_batch = Some(epoch));
+    pub fn want_old_batches(&self, epochs: Vec<Epoch>) {
+        self.put(|state| state.turn.old_batches = Some(epochs));
     }
 
     pub fn mute(&self, muted: ValidatorSet) {

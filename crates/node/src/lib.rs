@@ -27,6 +27,8 @@ mod peers;
 mod report;
 mod rescue;
 mod run;
+mod sources;
+mod upkeep;
 
 pub use config::Config;
 pub use handle::Handle;

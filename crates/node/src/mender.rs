@@ -1,60 +1,145 @@
-//! Replaces the old batches that the archive cannot give back with peers' copies.
+//! Puts back the old batches that the archive lacks: those that the validator skipped so as to vote
+//! sooner, and those that have rotted.
 //!
 //! The protocol only fetches them, and goes on voting. It needs just the last few batches, and a
 //! validator that sat out for rot in older ones could stop the mesh: rot builds up unseen on many
 //! disks, and one client reading history finds it on all of them at once.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
+use tidemark_client::Server;
+use tidemark_protocol::OldBatch;
 use tidemark_store::Error;
-use tidemark_types::FinalBatch;
+use tidemark_types::Epoch;
+use tidemark_types::api::State;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
-use tracing::info;
+use tokio::time::{Instant, sleep};
 
-use crate::Handle;
 use crate::history::History;
+use crate::{Handle, sources};
 
-/// After this long without a copy, a hole is left until a reader finds it again, and the next is tried.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+/// How many stretches are fetched at a time, each from a different peer.
+pub const AT_ONCE: usize = 4;
+/// How long a stretch may go without an answer, in epochs, before the next has its turn.
+const PATIENCE_EPOCHS: u64 = 5;
+const LEAST_PATIENCE: Duration = Duration::from_secs(5);
+const TICK: Duration = Duration::from_secs(1);
+/// How many batches are taken from the anchor log before peers get another chance.
+const FROM_THE_ANCHOR_LOG: usize = 16_384;
 
-/// Consecutive old batches from a peer, checked.
-pub type Copies = Vec<Arc<FinalBatch>>;
-
-/// Has a copy fetched for each hole in turn, until the disk fails.
-pub async fn mend_holes(handle: Handle, mut fetched: mpsc::Receiver<Copies>) -> Error {
+/// Has all that the archive wants fetched, and stores it, until the disk fails.
+pub async fn mend(
+    handle: Handle,
+    log: Server,
+    mut fetched: mpsc::Receiver<Vec<OldBatch>>,
+) -> Error {
+    let Handle { history, inbox, report } = &handle;
+    let epoch_ms = u64::from(report.genesis.charter().epoch_ms);
+    let patience = Duration::from_millis(PATIENCE_EPOCHS * epoch_ms).max(LEAST_PATIENCE);
+    let mut turns = Turns::default();
     loop {
-        let hole = handle.history.next_hole().await;
-        handle.report.metrics.archive_holes.inc();
-        handle.inbox.want_old_batch(Some(hole));
-        match timeout(GIVE_UP_AFTER, fetched.recv()).await {
-            Ok(Some(copies)) => {
-                let history = handle.history.clone();
-                if let Ok(Err(error)) = spawn_blocking(move || patch(&history, &copies)).await {
+        let wanted = history.wanted();
+        let was_idle = turns.asked.is_empty();
+        // Silence says nothing about what peers have, unless a quorum of them can be heard.
+        if report.state() != State::Ready {
+            turns.asked.values_mut().for_each(|began| *began = Instant::now());
+        }
+        let unanswered = turns.take(&wanted, Instant::now(), patience);
+        if !(was_idle && turns.asked.is_empty()) {
+            inbox.want_old_batches(turns.asked.keys().copied().collect());
+        }
+        for stretch in unanswered {
+            if let Err(error) = take_from_anchor_log(&handle, &log, stretch).await {
+                return error;
+            }
+        }
+        tokio::select! {
+            Some(run) = fetched.recv() => {
+                if let Err(error) = restore(history, run).await {
                     return error;
                 }
             }
-            Ok(None) => std::future::pending().await,
-            Err(_) => {
-                handle.inbox.want_old_batch(None);
-                handle.history.close_hole(hole);
-            }
+            () = history.more_is_wanted() => {}
+            () = sleep(TICK) => {}
         }
     }
 }
 
-/// Patches the first batch's hole, and any that follow it without a break.
-fn patch(history: &History, copies: &Copies) -> Result<(), Error> {
-    for batch in copies {
-        let epoch = batch.epoch();
-        if epoch >= history.next() || history.bytes(epoch).is_some() {
-            history.close_hole(epoch);
+/// Stores a run of old batches, away from the network's thread, and says how many were kept.
+pub async fn restore(history: &Arc<History>, run: Vec<OldBatch>) -> Result<usize, Error> {
+    let history = history.clone();
+    spawn_blocking(move || history.restore(&run)).await.unwrap_or(Ok(0))
+}
+
+/// After a rescue that gave up lost entries, keeps the anchor log's part of batches that no peer has.
+async fn take_from_anchor_log(
+    handle: &Handle,
+    log: &Server,
+    stretch: Range<u64>,
+) -> Result<(), Error> {
+    let end = stretch.end.min(handle.history.entries_given_up_before().0);
+    let epochs = (stretch.start..end).take(FROM_THE_ANCHOR_LOG).map(Epoch);
+    let batches = stream::iter(epochs).map(|epoch| sources::anchored(log, handle.genesis(), epoch));
+    let mut groups = batches.buffered(sources::AT_ONCE).chunks(128);
+    while let Some(group) = groups.next().await {
+        let run = group.iter().map_while(|batch| batch.as_ref().ok().map(OldBatch::from)).collect();
+        if restore(&handle.history, run).await? < group.len() {
             break;
         }
-        history.patch(epoch, &batch.to_bytes())?;
-        info!(%epoch, "replaced a damaged batch with a peer's copy");
     }
     Ok(())
+}
+
+/// Which of the wanted stretches are being asked for. One that nobody has must not keep its turn.
+#[derive(Default)]
+struct Turns {
+    /// By first epoch, with the time at which the turn began.
+    asked: BTreeMap<Epoch, Instant>,
+    /// Those that have had their turn. They get another once all the rest have had one.
+    passed: BTreeSet<Epoch>,
+}
+
+impl Turns {
+    /// Ends the turns that are over, begins others, and gives the stretches that went unanswered.
+    fn take(&mut self, wanted: &[Range<u64>], now: Instant, patience: Duration) -> Vec<Range<u64>> {
+        let stretches: BTreeMap<_, _> = wanted.iter().map(|it| (Epoch(it.start), it)).collect();
+        self.asked.retain(|epoch, _| stretches.contains_key(epoch));
+        self.passed.retain(|epoch| stretches.contains_key(epoch));
+
+        let is_over = |_: &Epoch, began: &mut Instant| now - *began >= patience;
+        let over: Vec<_> = self.asked.extract_if(.., is_over).map(|(epoch, _)| epoch).collect();
+        self.passed.extend(&over);
+        if self.passed.len() + self.asked.len() == stretches.len() {
+            self.passed.clear();
+        }
+        for epoch in wanted.iter().map(|stretch| Epoch(stretch.start)) {
+            if self.asked.len() < AT_ONCE && !self.passed.contains(&epoch) {
+                self.asked.entry(epoch).or_insert(now);
+            }
+        }
+        over.iter().map(|epoch| stretches[epoch].clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stretches_that_nobody_has_do_not_keep_the_others_from_their_turn() {
+        let wanted: Vec<_> = (0..6).rev().map(|epoch| epoch..epoch + 1).collect();
+        let (mut turns, start) = (Turns::default(), Instant::now());
+        let mut asked_after = |ticks| {
+            turns.take(&wanted, start + ticks * TICK, 2 * TICK);
+            Vec::from_iter(turns.asked.keys().map(|epoch| epoch.0))
+        };
+        assert_eq!([asked_after(0), asked_after(1)], [[2, 3, 4, 5]; 2]);
+        assert_eq!(asked_after(2), [0, 1]);
+        assert_eq!(asked_after(3), [0, 1, 4, 5]);
+    }
 }

@@ -109,8 +109,14 @@ metrics! {
     journal_bytes: Gauge,
     /// The size of the archive.
     archive_bytes: Gauge,
-    /// Times that an old batch was found damaged, and asked of peers.
-    archive_holes: Counter,
+    /// How many old batches are still to be fetched, because they were skipped or are damaged.
+    history_missing_batches: Gauge,
+    /// How many old batches are still to be read back from a disk that was found old or damaged.
+    history_unchecked_batches: Gauge,
+    /// The room that is left on the disk with the data folder.
+    disk_free_bytes: Gauge,
+    /// The size of that disk.
+    disk_size_bytes: Gauge,
 
     /// The first epoch that the anchor log lacks, as of its last answer.
     anchor_next_epoch: Gauge,

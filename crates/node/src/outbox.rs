@@ -9,14 +9,13 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_protocol::{Envelope, Message, Packet, Serve};
+use tidemark_protocol::{Envelope, Message, OldBatch, Packet, Serve};
 use tidemark_types::ValidatorId;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_blocking;
 
 use crate::Handle;
 use crate::history::History;
-use crate::mender::Copies;
 use crate::peers::{Arrival, Deliver, Peers};
 
 /// How many steps the driver may run ahead of the network's thread.
@@ -53,19 +52,19 @@ pub struct Outbox {
     /// The thread to rouse from its [`nap`].
     network: Thread,
     serves: Arc<Serves>,
-    mender: mpsc::Sender<Copies>,
+    mender: mpsc::Sender<Vec<OldBatch>>,
 }
 
-/// Each peer's latest request for batches.
+/// Each peer's last two requests for batches: it may be catching up and filling a gap at once.
 #[derive(Default)]
 struct Serves {
-    waiting: Mutex<BTreeMap<ValidatorId, Serve>>,
+    waiting: Mutex<BTreeMap<ValidatorId, [Option<Serve>; 2]>>,
     asked: Notify,
 }
 
 impl Outbox {
     /// Starts the tasks that empty it, on the current runtime, which has only this thread.
-    pub fn start(peers: Peers, history: Arc<History>, mender: mpsc::Sender<Copies>) -> Self {
+    pub fn start(peers: Peers, history: Arc<History>, mender: mpsc::Sender<Vec<OldBatch>>) -> Self {
         let (peers, serves) = (Arc::new(peers), Arc::<Serves>::default());
         let (steps, mut released) = mpsc::channel::<Vec<Envelope>>(STEPS);
         tokio::spawn(serve_in_turn(serves.clone(), peers.clone(), history));
@@ -86,15 +85,15 @@ impl Outbox {
         }
     }
 
-    /// Hands peers' copies of old batches to the mender, which asks for one lot at a time.
-    pub fn mend(&self, copies: Copies) {
-        if !copies.is_empty() {
-            let _ = self.mender.try_send(copies);
-        }
+    /// Hands peers' copies of old batches to the mender. It asks again for any that it has no room for.
+    pub fn mend(&self, runs: Vec<Vec<OldBatch>>) {
+        runs.into_iter().for_each(|run| _ = self.mender.try_send(run));
     }
 
     pub fn serve(&self, serve: Serve) {
-        self.serves.waiting.lock().insert(serve.to, serve);
+        let mut waiting = self.serves.waiting.lock();
+        let [earlier, latest] = waiting.entry(serve.to).or_default();
+        *earlier = latest.replace(serve);
         self.serves.asked.notify_one();
     }
 }
@@ -113,7 +112,8 @@ async fn serve_in_turn(serves: Arc<Serves>, peers: Arc<Peers>, history: Arc<Hist
     loop {
         serves.asked.notified().await;
         let round = std::mem::take(&mut *serves.waiting.lock());
-        for serve in round.into_values().filter(|serve| peers.has_room_for_batches(serve.to)) {
+        let round = round.into_values().flatten().flatten();
+        for serve in round.filter(|serve| peers.has_room_for_batches(serve.to)) {
             let (peers, history) = (peers.clone(), history.clone());
             let answer = move || post(&peers, &serve.answer(|epoch| history.bytes(epoch)));
             let _ = spawn_blocking(answer).await;

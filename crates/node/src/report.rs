@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::http::HeaderValue;
 use parking_lot::Mutex;
 use tidemark_protocol::{self as protocol, Event, Phase};
-use tidemark_types::api::{EpochSummary, PeerStatus, State, Status};
+use tidemark_types::api::{EpochSummary, HistoryStatus, PeerStatus, State, Status};
 use tidemark_types::{BatchHeader, BusyReason, Epoch, Genesis, JamProof, RefusalCode, ValidatorId};
 use tokio::time::{Instant, sleep};
 use tracing::{debug, info, warn};
@@ -22,11 +22,12 @@ pub const RECENT: usize = 50;
 /// How long a validator that has just started may take to reach a quorum before it warns.
 const TIME_TO_CONNECT: Duration = Duration::from_secs(15);
 
-const STATES: [(State, &str); 5] = [
+const STATES: [(State, &str); 6] = [
     (State::Starting, "starting"),
     (State::Recovering, "recovering"),
     (State::Behind, "behind"),
     (State::NoQuorum, "no_quorum"),
+    (State::Voting, "voting"),
     (State::Ready, "ready"),
 ];
 
@@ -51,6 +52,7 @@ impl Report {
             epoch: Epoch(0),
             next: Epoch(0),
             anchor_next: None,
+            history: HistoryStatus::default(),
             open: Vec::new(),
             peers: Vec::new(),
             duplicate_key_reporters: Vec::new(),
@@ -76,6 +78,11 @@ impl Report {
         }
     }
 
+    pub fn anchor_next(&self) -> Option<Epoch> {
+        self.status.lock().anchor_next
+    }
+
+    /// The state as the protocol sees it. That knows nothing of the history, so it is never `Voting`.
     pub fn state(&self) -> State {
         self.status.lock().state
     }
@@ -113,8 +120,8 @@ impl Report {
     }
 
     /// The metrics, with those that mirror the status brought up to date.
-    pub fn render(&self) -> String {
-        let (status, metrics) = (self.status(), &self.metrics);
+    pub fn render(&self, status: &Status) -> String {
+        let metrics = &self.metrics;
         for (state, name) in STATES {
             labelled(&metrics.state, "state", name).set((state == status.state).into());
         }
@@ -130,6 +137,8 @@ impl Report {
         }
         let reachable = status.peers.iter().filter(|peer| peer.reachable);
         metrics.peers_reachable.set(reachable.count() as i64);
+        metrics.history_missing_batches.set(status.history.missing as i64);
+        metrics.history_unchecked_batches.set(status.history.unchecked as i64);
         metrics.next_epoch.set(status.next.0 as i64);
         metrics.clock_epoch.set(status.epoch.0 as i64);
         metrics.render()
@@ -170,7 +179,7 @@ impl Report {
             _ if was == state => {}
             (State::Ready, State::NoQuorum) => warn!("lost the quorum: refusing submissions"),
             (_, State::Recovering) => warn!("the disk is empty, old or damaged: recovering"),
-            (State::Recovering, State::Ready) => info!("whole again, and ready"),
+            (State::Recovering, State::Ready) => info!("its memory is whole again, and it votes"),
             _ => info!(?state, "changed state"),
         }
     }

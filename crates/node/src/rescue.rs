@@ -6,16 +6,21 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, stream};
 use tidemark_client::Server;
 use tidemark_protocol::Record;
-use tidemark_types::api::BatchReply;
-use tidemark_types::{Epoch, FinalBatch, Genesis, SignedHeader};
+use tidemark_types::{Epoch, FinalBatch, Genesis};
 
 use crate::Config;
 use crate::anchoring::backlog;
 use crate::disk::{self, Writer};
 use crate::history::History;
 use crate::identity::Identity;
+use crate::sources::{self, Sources};
+
+/// The most batches that a rescue fetches, while the mesh stands still. Voting needs only the last
+/// few. The rest are for submitters who check their recent receipts as soon as it is back.
+const MOST_FETCHED: u32 = 256;
 
 /// What a rescue did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -26,22 +31,28 @@ pub struct Rescue {
     pub fetched: u64,
     /// How many of those lack their entries.
     pub hollow: u64,
+    /// How many older batches the validator will fetch from its peers once it runs.
+    pub left: u64,
 }
 
-/// Rescues a stopped validator. Batches that it lacks come from the validators' APIs at `sources`;
+/// Rescues a stopped validator. Recent batches that it lacks come from the validators' APIs at `sources`;
 /// one that none of them has is kept without its entries, if `allow_hollow`. It is safe to repeat.
 pub fn rescue(config: &Config, sources: &[String], allow_hollow: bool) -> Result<Rescue> {
     let Identity { genesis, key, .. } = Identity::read(config)?;
     let log = Server::at(&config.anchor)?;
     let sources = sources.iter().map(|url| Server::at(url)).collect::<Result<_, _>>()?;
-    let (folder, history) = disk::open(&config.data_dir, &genesis, key.public())?;
-    let fetcher = Fetcher { genesis: &genesis, log: &log, sources };
+    let sources = Sources::new(genesis.clone(), sources, Vec::new());
+    let (folder, history) = disk::open(config, &genesis, key.public())?;
+    let fetcher = Fetcher { genesis: &genesis, log: &log, sources, allow_hollow };
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let rescue = runtime.block_on(async {
         let next = anchor_surplus(&log, &history).await.context("cannot use the anchor log")?;
-        fetcher.fill(&history, next, allow_hollow).await
+        fetcher.fill(&history, next).await
     })?;
+    if allow_hollow {
+        history.give_up_entries_before(rescue.next)?;
+    }
     Writer::open(&folder, history)?.0.write(Record::Rescued)?;
     Ok(rescue)
 }
@@ -60,63 +71,52 @@ async fn anchor_surplus(log: &Server, history: &History) -> Result<Epoch> {
 struct Fetcher<'a> {
     genesis: &'a Genesis,
     log: &'a Server,
-    sources: Vec<Server>,
+    sources: Sources,
+    allow_hollow: bool,
 }
 
 impl Fetcher<'_> {
-    async fn fill(&self, history: &History, next: Epoch, allow_hollow: bool) -> Result<Rescue> {
-        let mut previous = self.genesis.hash();
-        if let Some(last) = history.latest().last() {
-            previous = last.header().hash();
+    /// Makes the archive end just before `next`.
+    async fn fill(&self, history: &History, next: Epoch) -> Result<Rescue> {
+        let mut last = history.latest().pop();
+        if let Some(last) = &last {
+            let anchored = sources::anchored(self.log, self.genesis, last.epoch()).await?;
             ensure!(
-                self.anchored(last.epoch()).await?.hash == previous,
+                anchored.header() == last.header(),
                 "this validator's epoch {} is not the anchor log's: move its data folder aside, \
                  and rescue it again",
                 last.epoch()
             );
         }
-        let mut rescue = Rescue { next, fetched: 0, hollow: 0 };
-        for epoch in (history.next().0..next.0).map(Epoch) {
-            let BatchReply { hash, batch, results, .. } = self.anchored(epoch).await?;
-            let linked = (batch.header.epoch, batch.header.previous) == (epoch, previous);
+        let mut rescue = Rescue { next, fetched: 0, hollow: 0, left: 0 };
+        let epochs = (history.next().max(next.minus(MOST_FETCHED)).0..next.0).map(Epoch);
+        let mut batches = stream::iter(epochs).map(|it| self.batch(it)).buffered(sources::AT_ONCE);
+        while let Some(batch) = batches.next().await {
+            let batch = Arc::new(batch?);
+            let epoch = batch.epoch();
+            let before = last.replace(batch.clone()).filter(|it| it.epoch().next() == epoch);
+            let linked = before.is_none_or(|it| it.header().hash() == batch.header().previous);
             ensure!(linked, "the anchor log's epoch {epoch} does not follow the one before it");
-            let mut batch = FinalBatch::hollow(batch, results.context("results are missing")?);
-            if batch.is_hollow() {
-                match self.whole(&batch.signed).await {
-                    Some(whole) => batch = whole,
-                    None if allow_hollow => rescue.hollow += 1,
-                    None => bail!(
-                        "no validator gave the entries of epoch {epoch}: name one that has them \
-                         with --from or, only if every copy is lost, pass --without-entries"
-                    ),
-                }
-            }
-            history.append(&[Arc::new(batch)])?;
-            (previous, rescue.fetched) = (hash, rescue.fetched + 1);
+            rescue.fetched += 1;
+            rescue.hollow += u64::from(batch.is_hollow());
+            history.append(&[batch])?;
         }
-        Ok(rescue)
+        Ok(Rescue { left: history.status().missing, ..rescue })
     }
 
-    async fn anchored(&self, epoch: Epoch) -> Result<BatchReply> {
-        let read = async {
-            let reply = self.log.batch(epoch).await?;
-            reply.verify(self.genesis)?;
-            anyhow::Ok(reply)
-        };
-        read.await.with_context(|| format!("cannot read epoch {epoch} from the anchor log"))
-    }
-
-    /// The batch with this header and all its entries, from whoever has it. No source is trusted.
-    async fn whole(&self, signed: &SignedHeader) -> Option<FinalBatch> {
-        for source in &self.sources {
-            if let Ok(body) = source.bytes_of(signed).await
-                && let Ok(batch) = FinalBatch::from_untrusted(self.genesis, &body)
-                && *batch.header() == signed.header
-                && !batch.is_hollow()
-            {
-                return Some(batch);
-            }
+    /// The anchor log's batch for an epoch, with its entries from whoever has them.
+    async fn batch(&self, epoch: Epoch) -> Result<FinalBatch> {
+        let anchored = sources::anchored(self.log, self.genesis, epoch).await?;
+        if !anchored.is_hollow() {
+            return Ok(anchored);
         }
-        None
+        match self.sources.batch(epoch, epoch.0 as usize).await {
+            Some(whole) if whole.header() == anchored.header() => Ok(whole),
+            _ if self.allow_hollow => Ok(anchored),
+            _ => bail!(
+                "no validator gave the entries of epoch {epoch}: name one that has them with \
+                 --from or, only if every copy is lost, pass --without-entries"
+            ),
+        }
     }
 }

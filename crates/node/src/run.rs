@@ -19,11 +19,10 @@ use tracing::info;
 use crate::disk::{self, Writer};
 use crate::driver::drive;
 use crate::identity::Identity;
-use crate::mender::mend_holes;
 use crate::outbox::{Outbox, deliver_to, nap};
 use crate::peers::Peers;
 use crate::report::Report;
-use crate::{Config, Handle, anchoring, api};
+use crate::{Config, Handle, anchoring, api, mender, upkeep};
 
 /// More threads than this would only be woken more often.
 const MAX_THREADS: usize = 4;
@@ -32,7 +31,7 @@ const MAX_THREADS: usize = 4;
 /// disk, and the validator recovers before it takes part.
 pub fn init(config: &Config) -> Result<()> {
     let identity = Identity::read(config)?;
-    let (folder, history) = disk::open(&config.data_dir, &identity.genesis, identity.key.public())?;
+    let (folder, history) = disk::open(config, &identity.genesis, identity.key.public())?;
     let (mut writer, records) = Writer::open(&folder, history.clone())?;
     ensure!(
         records.is_empty() && history.next().0 == 0,
@@ -81,19 +80,19 @@ pub fn run_machine<M: Machine>(
     let peer_port = listen(UdpSocket::bind, config.peer_listen, "peer_listen")?;
     let api_port = clients
         .block_on(async { listen(tidemark_http::listen, config.api_listen, "api_listen") })?;
-    let (folder, history) = disk::open(&config.data_dir, genesis, key.public())?;
+    let (folder, history) = disk::open(config, genesis, key.public())?;
     info!(validator = %me, genesis = %genesis.hash(), next = %history.next(), "starting");
 
     let report = Arc::new(Report::new(genesis.clone(), *me));
     let handle = Handle { inbox: Arc::default(), history: history.clone(), report: report.clone() };
     let (outbox, mending) = network.block_on(async {
-        tokio::spawn(anchoring::fill(anchor_log, history.clone(), report.clone()));
+        tokio::spawn(anchoring::fill(anchor_log.clone(), history.clone(), report.clone()));
         tokio::spawn(report.clone().warn_until_connected());
-        let (mender, copies) = mpsc::channel(1);
+        let (to_mender, copies) = mpsc::channel(2 * mender::AT_ONCE);
         let deliver = deliver_to(handle.clone());
         let peers = Peers::start(genesis, key, &addresses, peer_port, deliver, &report.metrics)?;
-        let outbox = Outbox::start(peers, history, mender);
-        io::Result::Ok((outbox, mend_holes(handle.clone(), copies)))
+        let outbox = Outbox::start(peers, history, to_mender);
+        io::Result::Ok((outbox, mender::mend(handle.clone(), anchor_log, copies)))
     })?;
     let (serving, stop_serving) = oneshot::channel::<()>();
     let stop_serving = async { _ = stop_serving.await };
@@ -111,6 +110,7 @@ pub fn run_machine<M: Machine>(
                 () = stop => info!("stopping"),
                 _ = driver_ended => {}
                 error = mending => return Err(error),
+                error = upkeep::keep_up(handle.clone(), config.data_dir.clone()) => return Err(error),
             }
             Ok(())
         });

@@ -1,16 +1,14 @@
-//! Taking final batches from peers. Signed batches are all that a returning validator needs. An old
-//! one that has rotted in the archive is fetched in the same way.
-
-use std::sync::Arc;
+//! Taking final batches from peers. Signed batches are all that a returning validator needs.
+//!
+//! It needs only the last `late_window` of them to vote. So one that is far behind may **skip** to
+//! those, and leave the rest to the [backfill](crate::backfill).
 
 use tidemark_types::{Epoch, FinalBatch, Invalid, ValidatorId, ValidatorSet};
 
 use crate::context::Context;
 use crate::event::{Fault, Mark};
 use crate::fetch::{Fetcher, Urgency};
-use crate::job::Work;
 use crate::ledger::Ledger;
-use crate::machine::Serve;
 use crate::message::Message;
 use crate::peers::Peers;
 
@@ -20,56 +18,91 @@ pub(crate) struct CatchUp {
     fetcher: Fetcher<Epoch>,
     /// The epoch that peers have and we lack, and since when.
     behind: Option<(Epoch, u64)>,
-    /// Peers that have that epoch's batch only as a hollow one.
+    /// A later epoch that we are asking for in its place.
+    skip_to: Option<Epoch>,
+    /// Peers that have the batch that we are asking for only as a hollow one.
     hollow: ValidatorSet,
-    /// An earlier epoch whose batch the archive cannot give back.
-    old: Option<Epoch>,
+    /// Peers that do not have it at all.
+    lacking: ValidatorSet,
+}
+
+/// How soon a validator should ask for the batches that its peers have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Haste {
+    /// It is voting, and is usually just about to finish the batch itself, so it waits a little first.
+    Voting,
+    /// It asks at once, for every batch in order.
+    Behind,
+    /// It asks at once, and skips what it does not need.
+    FarBehind,
 }
 
 impl CatchUp {
-    pub fn want_old(&mut self, epoch: Option<Epoch>) {
-        let before = std::mem::replace(&mut self.old, epoch);
-        self.fetcher.retain(|wanted| Some(*wanted) != before);
-    }
-
-    /// Asks the peers that are ahead. A validator that is `voting` is usually just about to finish
-    /// the batch itself, so it waits a little first.
-    pub fn advance(&mut self, cx: &mut Context, peers: &mut Peers, ledger: &Ledger, voting: bool) {
-        let epoch = ledger.next_epoch();
-        if self.behind.take_if(|(lacked, _)| *lacked != epoch).is_some() {
-            self.hollow = ValidatorSet::EMPTY;
-            self.fetcher.retain(|wanted| *wanted >= epoch || Some(*wanted) == self.old);
+    /// Asks the peers that are ahead.
+    pub fn advance(&mut self, cx: &mut Context, peers: &mut Peers, ledger: &Ledger, haste: Haste) {
+        let next = ledger.next_epoch();
+        if self.behind.take_if(|(lacked, _)| *lacked != next).is_some() {
+            self.aim_at(None);
+            self.fetcher.retain(|wanted| *wanted >= next);
         }
-        if let Some(old) = self.old {
-            self.ask(cx, peers, old);
-        }
-        if peers.past(cx, epoch).is_empty() {
+        if peers.past(cx, next).is_empty() {
             return;
         }
-        let (_, since) = *self.behind.get_or_insert((epoch, cx.now));
-        if !voting || cx.due(since + peers.patience_ms(cx)) {
-            self.ask(cx, peers, epoch);
+        let (_, since) = *self.behind.get_or_insert((next, cx.now));
+        if haste == Haste::Voting && !cx.due(since + peers.patience_ms(cx)) {
+            return;
         }
-    }
 
-    fn ask(&mut self, cx: &mut Context, peers: &mut Peers, epoch: Epoch) {
+        // Just after a start, too few heartbeats have come to say where to skip to.
+        let faults = cx.committee().faults();
+        if haste == Haste::FarBehind && peers.heard(cx).len() <= faults {
+            return;
+        }
+
+        // An epoch that was chosen is kept while it can be had, or a slow link would never get one.
+        let is_out_of_reach = self.skip_to.is_some_and(|to| peers.past(cx, to).len() <= faults);
+        let is_not_kept = self.lacking.len() > faults;
+        if is_out_of_reach || is_not_kept || haste == Haste::FarBehind && self.skip_to.is_none() {
+            let late_window = cx.limits().late_window;
+            let first_needed = peers.next_epoch_of_some_honest(cx).minus(late_window);
+            // A short way is not worth a gap in the archive.
+            let least = if is_not_kept { next } else { next.plus(late_window) };
+            let skip_to = (first_needed > least).then_some(first_needed);
+            if skip_to != self.skip_to {
+                self.fetcher.retain(|wanted| *wanted == next);
+                self.aim_at(skip_to);
+            }
+        }
+
+        let epoch = self.skip_to.unwrap_or(next);
         let holders = peers.past(cx, epoch);
         let ask = self.fetcher.want(cx, peers, epoch, holders, Urgency::Background);
         cx.multicast(ask, Message::AskBatches(epoch));
     }
 
-    /// Has an answer checked in a job of its own, so that no answer waits for another's.
-    pub fn on_batches(&mut self, cx: &mut Context, from: ValidatorId, batches: Vec<Vec<u8>>) {
-        let first = batches.first().and_then(|bytes| FinalBatch::epoch_of(bytes));
-        // Entries grow about twentyfold as they are read, and a liar can repeat a real batch at will.
-        if !Serve::fits(&batches) {
-            cx.blame(from, Fault::BadHistory);
-        } else if first.is_some_and(|epoch| self.fetcher.admit(&epoch, from)) {
-            cx.start(Work::CheckBatches(from, batches));
+    fn aim_at(&mut self, skip_to: Option<Epoch>) {
+        self.skip_to = skip_to;
+        (self.hollow, self.lacking) = (ValidatorSet::EMPTY, ValidatorSet::EMPTY);
+    }
+
+    /// The epoch that we are asking for.
+    fn aim(&self) -> Option<Epoch> {
+        self.skip_to.or(self.behind.map(|(next, _)| next))
+    }
+
+    /// Whether an answer that begins with this epoch was asked for.
+    pub fn admit(&mut self, first: Epoch, from: ValidatorId) -> bool {
+        self.fetcher.admit(&first, from)
+    }
+
+    pub fn on_lacking(&mut self, from: ValidatorId, epoch: Epoch) {
+        if self.fetcher.admit(&epoch, from) && Some(epoch) == self.aim() {
+            self.lacking.insert(from);
+            self.fetcher.pass_over(&epoch, from);
         }
     }
 
-    /// The checked batches that follow the ledger.
+    /// The checked batches that follow the ledger, or that begin at the epoch that we skip to.
     pub fn on_checked(
         &mut self,
         cx: &mut Context,
@@ -81,16 +114,11 @@ impl CatchUp {
             cx.blame(from, Fault::BadHistory);
             return Vec::new();
         };
-        if batches
-            .first()
-            .is_some_and(|first| Some(first.epoch()) == self.old && !first.is_hollow())
-        {
-            self.want_old(None);
-            let whole = batches.into_iter().take_while(|batch| !batch.is_hollow());
-            cx.out.old_batches.extend(whole.map(Arc::new));
-            return Vec::new();
-        }
-        let mut previous = ledger.previous();
+        let skips = |first: &&FinalBatch| {
+            Some(first.epoch()) == self.skip_to && first.epoch() > ledger.next_epoch()
+        };
+        let landing = batches.first().filter(skips);
+        let mut previous = landing.map_or(ledger.previous(), |first| first.header().previous);
         let mut run = Vec::new();
         for batch in batches.into_iter().skip_while(|batch| batch.epoch() < ledger.next_epoch()) {
             if batch.header().previous != previous {
@@ -98,11 +126,12 @@ impl CatchUp {
             }
             // Anyone can strip a batch of its entries. Only an honest peer's word says that they are lost.
             if batch.is_hollow() {
-                if run.is_empty() {
-                    self.hollow.insert(from);
-                    self.fetcher.pass_over(&batch.epoch(), from);
+                if !run.is_empty() || Some(batch.epoch()) != self.aim() {
+                    break;
                 }
-                if !run.is_empty() || self.hollow.len() <= cx.committee().faults() {
+                self.hollow.insert(from);
+                self.fetcher.pass_over(&batch.epoch(), from);
+                if self.hollow.len() <= cx.committee().faults() {
                     break;
                 }
             }
@@ -118,35 +147,77 @@ impl CatchUp {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
-    use crate::fixtures::{Network, exchange_heartbeats};
+    use crate::fixtures::{Network, exchange_heartbeats, hear_next_epochs};
 
-    /// A validator that has asked all three of its peers for epoch 0, and had no answer.
-    fn asking_everyone() -> (Context, CatchUp) {
-        let (mut cx, mut catch_up) = (Network::new().context(), CatchUp::default());
-        let (mut peers, ledger) = (Peers::new(&cx, 0), Ledger::new(&cx.genesis));
-        for _ in 0..2 {
+    struct Scene {
+        cx: Context,
+        peers: Peers,
+        ledger: Ledger,
+        catch_up: CatchUp,
+    }
+
+    impl Scene {
+        /// A validator with no batches, whose three peers say that they have got this far.
+        fn among(next_epochs: [u64; 3]) -> Self {
+            let mut cx = Network::new().context();
+            let (mut peers, ledger) = (Peers::new(&cx, 0), Ledger::new(&cx.genesis));
             exchange_heartbeats(&mut cx, &mut peers, &[10; 3], 8);
-            catch_up.advance(&mut cx, &mut peers, &ledger, false);
+            hear_next_epochs(&cx, &mut peers, &next_epochs);
+            Self { cx, peers, ledger, catch_up: CatchUp::default() }
         }
-        (cx, catch_up)
+
+        /// Whom it asks now, and for which epoch.
+        fn asks(&mut self, haste: Haste) -> (ValidatorId, Epoch) {
+            self.catch_up.advance(&mut self.cx, &mut self.peers, &self.ledger, haste);
+            match self.cx.out.messages.pop() {
+                Some((to, Message::AskBatches(epoch))) => (to.iter().next().unwrap(), epoch),
+                other => panic!("it sent {other:?}"),
+            }
+        }
     }
 
     #[test]
-    fn an_answer_is_checked_although_another_is_being_checked() {
-        let (mut cx, mut catch_up) = asking_everyone();
-        for peer in cx.peers().iter() {
-            catch_up.on_batches(&mut cx, peer, vec![vec![0; 100]]);
+    fn it_skips_to_the_late_window_before_an_honest_peers_end_whatever_a_liar_says() {
+        for (liar, epoch) in [(u64::MAX, 98), (0, 97)] {
+            assert_eq!(Scene::among([liar, 100, 99]).asks(Haste::FarBehind).1, Epoch(epoch));
         }
-        assert_eq!(cx.out.jobs.len(), 3);
+        assert_eq!(Scene::among([u64::MAX, 4, 4]).asks(Haste::FarBehind).1, Epoch(0));
     }
 
     #[test]
-    fn no_more_batches_are_checked_than_an_honest_answer_holds() {
-        let (mut cx, mut catch_up) = asking_everyone();
-        for (batches, jobs) in [(3, 0), (2, 1)] {
-            catch_up.on_batches(&mut cx, ValidatorId(0), vec![vec![0; 1 << 20]; batches]);
-            assert_eq!(cx.out.jobs.len(), jobs);
+    fn the_first_heartbeat_after_a_start_does_not_send_it_to_the_beginning_of_the_history() {
+        let Scene { mut cx, ledger, mut catch_up, .. } = Scene::among([100; 3]);
+        let mut peers = Peers::new(&cx, 0);
+        hear_next_epochs(&cx, &mut peers, &[100]);
+        catch_up.advance(&mut cx, &mut peers, &ledger, Haste::FarBehind);
+        assert!(cx.out.messages.is_empty());
+    }
+
+    #[test]
+    fn one_that_is_only_behind_skips_once_an_honest_peer_no_longer_keeps_its_next_batch() {
+        let mut scene = Scene::among([100; 3]);
+        for _ in 0..2 {
+            let (peer, epoch) = scene.asks(Haste::Behind);
+            assert_eq!(epoch, Epoch(0));
+            scene.catch_up.on_lacking(peer, epoch);
         }
+        assert_eq!(scene.asks(Haste::Behind).1, Epoch(98));
+    }
+
+    #[test]
+    fn only_the_epoch_that_was_chosen_is_skipped_to_and_the_ledger_is_whole_a_late_window_later() {
+        let (mut scene, batches) = (Scene::among([10; 3]), Network::new().batches(10));
+        let (peer, _) = scene.asks(Haste::FarBehind);
+        let Scene { cx, ledger, catch_up, .. } = &mut scene;
+        assert_eq!(catch_up.on_checked(cx, ledger, peer, Ok(batches[7..].to_vec())), []);
+        let run = catch_up.on_checked(cx, ledger, peer, Ok(batches[8..].to_vec()));
+        let is_whole_after = |batch| {
+            ledger.push(Arc::new(batch));
+            ledger.is_whole()
+        };
+        assert_eq!(Vec::from_iter(run.into_iter().map(is_whole_after)), [false, true]);
     }
 }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use tidemark_types::{
-    Committee, Domain, FinalBatch, Genesis, Limits, SecretKey, Signature, ValidatorId, ValidatorSet,
+    Committee, Domain, Genesis, Limits, SecretKey, Signature, ValidatorId, ValidatorSet,
 };
 
 use crate::event::{Event, Fault, Mark};
 use crate::job::{Job, Work};
-use crate::machine::{Reply, Serve, Writes};
+use crate::machine::{OldBatch, Reply, Serve, Writes};
 use crate::message::Message;
 use crate::record::Record;
 
@@ -68,7 +68,7 @@ pub(crate) struct Effects {
     pub messages: Vec<(ValidatorSet, Message)>,
     pub replies: Vec<Reply>,
     pub serves: Vec<Serve>,
-    pub old_batches: Vec<Arc<FinalBatch>>,
+    pub old_batches: Vec<Vec<OldBatch>>,
     pub jobs: Vec<Job>,
     pub events: Vec<Event>,
     /// The peers that have been blamed and are not muted yet.

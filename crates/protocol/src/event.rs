@@ -125,6 +125,10 @@ pub enum Mark {
     Gap,
     /// A final batch was taken from a peer.
     CaughtUp,
+    /// The validator went on from a recent batch, and left a gap in its archive.
+    Skipped,
+    /// Old batches were taken from a peer, for a gap or in place of damaged ones.
+    Backfilled,
     /// The validator found that it had forgotten something.
     Forgot,
 }

@@ -18,6 +18,8 @@ use crate::peers::Peers;
 
 /// After this many timeouts in a row, the wait stops doubling.
 const MOST_DOUBLINGS: u32 = 2;
+/// How many doublings the wait for something [idle](Urgency::Idle) has from the start.
+const IDLE_DOUBLINGS: u32 = 4;
 
 /// How much is at stake, which decides how many copies are worth risking.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,6 +29,9 @@ pub(crate) enum Urgency {
     Urgent,
     /// It is large, and can wait. Holders take turns, and each timeout doubles the number asked.
     Background,
+    /// Nothing waits for it, and it may fill our own link. One holder is asked at a time, with a long
+    /// timeout, since more copies would only be slower.
+    Idle,
 }
 
 pub(crate) struct Fetcher<K> {
@@ -160,6 +165,7 @@ impl Want {
         let enough = cx.committee().faults() + 1;
         match urgency {
             Urgency::Urgent if self.timeouts > 0 => enough,
+            Urgency::Idle => 1,
             _ => 2usize.saturating_pow(self.timeouts).min(enough),
         }
     }
@@ -167,9 +173,13 @@ impl Want {
     /// Whether the wave's time is up. If not, asks for a step when it will be. The timeout is read
     /// afresh each time, so a question asked during an outage does not outwait its end.
     fn is_overdue(&self, cx: &mut Context, peers: &Peers, urgency: Urgency) -> bool {
-        let doublings = self.timeouts.saturating_add((urgency == Urgency::Background).into());
+        let doublings = match urgency {
+            Urgency::Urgent => self.timeouts.min(MOST_DOUBLINGS),
+            Urgency::Background => self.timeouts.saturating_add(1).min(MOST_DOUBLINGS),
+            Urgency::Idle => IDLE_DOUBLINGS,
+        };
         self.pacer.is_some_and(|(peer, asked_at)| {
-            cx.due(asked_at + (peers.timeout_ms(cx, peer) << doublings.min(MOST_DOUBLINGS)))
+            cx.due(asked_at + (peers.timeout_ms(cx, peer) << doublings))
         })
     }
 }

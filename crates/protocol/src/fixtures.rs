@@ -160,6 +160,15 @@ pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u
     }
 }
 
+/// Has the first peers say how far each has finalized.
+pub fn hear_next_epochs(cx: &Context, peers: &mut Peers, next_epochs: &[u64]) {
+    for (peer, next) in cx.peers().iter().zip(next_epochs) {
+        let (phase, next_epoch) = (Phase::Serving, Epoch(*next));
+        let ping = Ping { stamp: 0, unix_ms: cx.unix_ms, echo: None };
+        peers.on_heartbeat(cx, peer, &Heartbeat { phase, next_epoch, ping, holdings: Vec::new() });
+    }
+}
+
 pub fn no_signatures() -> Quorum {
     Quorum { signers: ValidatorSet::EMPTY, signatures: Vec::new() }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidemark_types::{Batch, Checks, Epoch, FinalBatch, Genesis, Invalid, Submission, ValidatorId};
 
 use crate::check::{self, Checked, Task, Track};
+use crate::machine::OldBatch;
 use crate::reduce::{Merge, Reduction, SortedClaims};
 use crate::subset::Outcome;
 
@@ -19,6 +20,7 @@ pub(crate) enum Work {
     CheckSubmissions(u64, Vec<Submission>),
     CheckParcels(Track, Vec<Task>),
     CheckBatches(ValidatorId, Vec<Vec<u8>>),
+    CheckOldBatches(ValidatorId, Vec<Vec<u8>>),
     Presort(Epoch, Merge),
     Reduce(Outcome, Box<Reduction>),
     /// Something large that is no longer needed. Freeing an epoch's parcels takes a while.
@@ -33,6 +35,7 @@ pub(crate) enum Finding {
     Submissions(u64, Vec<bool>),
     Parcels(Track, Vec<Checked>),
     Batches(ValidatorId, Result<Vec<FinalBatch>, Invalid>),
+    OldBatches(ValidatorId, Result<Vec<OldBatch>, Invalid>),
     Presorted(Epoch, Box<SortedClaims>),
     Reduced {
         outcome: Outcome,
@@ -52,6 +55,11 @@ impl Job {
         matches!(self.work, Work::Reduce(..))
     }
 
+    /// Whether nothing waits for this job, so that it must never keep a worker from another.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.work, Work::CheckOldBatches(..))
+    }
+
     /// Does the work.
     pub fn run(self) -> Done {
         let genesis = &self.genesis;
@@ -68,6 +76,13 @@ impl Job {
                 peer,
                 batches.iter().map(|bytes| FinalBatch::from_untrusted(genesis, bytes)).collect(),
             ),
+            Work::CheckOldBatches(peer, batches) => {
+                let check = |bytes: Vec<u8>| {
+                    let batch = FinalBatch::from_untrusted(genesis, &bytes)?;
+                    Ok(OldBatch::from(&batch))
+                };
+                Finding::OldBatches(peer, batches.into_iter().map(check).collect())
+            }
             Work::Presort(epoch, merge) => Finding::Presorted(epoch, Box::new(merge.run())),
             Work::Reduce(outcome, reduction) => {
                 let (batch, forked) = reduction.run(genesis);
@@ -88,7 +103,7 @@ impl std::fmt::Debug for Job {
                 write!(f, "check {} submissions", submissions.len())
             }
             Work::CheckParcels(_, tasks) => write!(f, "check {} sets of parcels", tasks.len()),
-            Work::CheckBatches(peer, batches) => {
+            Work::CheckBatches(peer, batches) | Work::CheckOldBatches(peer, batches) => {
                 write!(f, "check {} batches from {peer}", batches.len())
             }
             Work::Presort(epoch, _) => write!(f, "presort epoch {epoch}"),
@@ -103,7 +118,7 @@ impl std::fmt::Debug for Done {
         f.write_str(match self.0 {
             Finding::Submissions(..) => "submissions checked",
             Finding::Parcels(..) => "parcels checked",
-            Finding::Batches(..) => "batches checked",
+            Finding::Batches(..) | Finding::OldBatches(..) => "batches checked",
             Finding::Presorted(..) => "presorted",
             Finding::Reduced { .. } => "reduced",
             Finding::Freed => "freed",

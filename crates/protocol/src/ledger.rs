@@ -33,7 +33,11 @@ impl Ledger {
         self.rescued_at = agreements;
     }
 
+    /// Takes the next batch, or a later one if the validator [skips](crate::catch_up).
     pub fn push(&mut self, batch: Arc<FinalBatch>) {
+        if batch.epoch() != self.next_epoch {
+            self.recent.clear();
+        }
         self.next_epoch = batch.epoch().next();
         self.previous = batch.header().hash();
         self.schedule = batch.header().schedule.clone();
@@ -41,6 +45,11 @@ impl Ledger {
         if self.recent.len() > self.keep {
             self.recent.pop_front();
         }
+    }
+
+    /// Whether it has all the batches that the next reduction reads. Just after a skip it has not.
+    pub fn is_whole(&self) -> bool {
+        self.recent.len() as u64 == self.next_epoch.0.min(self.keep as u64)
     }
 
     /// The first epoch that is not final.

@@ -17,8 +17,9 @@
 //! | `reduce` | their union becomes a batch |
 //! | `finality`, `ledger` | the batch is signed, and opens another epoch |
 //! | `peers`, `fetch`, `clock` | peers are timed, charged and judged; what is missing is asked for; the time is agreed |
-//! | `evidence`, `catch_up`, `recovery` | forks, absence and lost disks are dealt with |
+//! | `evidence`, `catch_up`, `backfill`, `recovery` | forks, absence and lost disks are dealt with |
 
+mod backfill;
 mod catch_up;
 mod check;
 mod check_queue;
@@ -51,8 +52,8 @@ pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};
 pub use job::{Done, Job};
 pub use machine::{
-    Disk, Envelope, Input, Machine, Now, Output, PeerStatus, Reply, Request, Serve, Status, Step,
-    Ticket, Unsynced, Writes,
+    Disk, Envelope, Input, Machine, Now, OldBatch, Output, PeerStatus, Reply, Request, Serve,
+    Status, Step, Ticket, Unsynced, Writes,
 };
 pub use message::{
     Channel, Cursor, Echo, Heartbeat, Holding, Message, Packet, Ping, Pull, Push, Recalled,

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_types::{
-    Claim, Epoch, Evidence, FinalBatch, JamProof, Receipt, Refusal, Submission, Terms, ValidatorId,
-    ValidatorSet,
+    Claim, Epoch, Evidence, FinalBatch, JamProof, Receipt, Refusal, SignedHeader, Submission,
+    Terms, ValidatorId, ValidatorSet,
 };
 
 use crate::{Channel, Done, Event, Job, Message, Packet, Phase, Record};
@@ -54,8 +54,9 @@ pub enum Input {
     Connected(ValidatorId),
     /// A client wants receipts. Every request gets exactly one [`Reply`].
     Submit(Request),
-    /// The archive cannot give back this old batch, so a peer's copy is wanted; or none is any more.
-    WantOldBatch(Option<Epoch>),
+    /// The archive lacks the old batches that begin at each of these few epochs, or cannot read them.
+    /// An epoch is wanted until the next such input, or until its batch is in [`Output::old_batches`].
+    WantOldBatches(Vec<Epoch>),
     /// A job has been run.
     Done(Done),
 }
@@ -177,7 +178,8 @@ pub trait Disk {
 /// One step's writes.
 #[derive(Clone, Debug, Default)]
 pub struct Writes {
-    /// The next final batches, in order, for the archive. Once synced they may be reported and anchored.
+    /// The next final batches, in order, for the archive. If the validator has skipped some epochs,
+    /// they leave a gap there. Once synced they may be reported and anchored.
     pub batches: Vec<Arc<FinalBatch>>,
     /// For the journal. A crash may keep any prefix of them.
     pub records: Vec<Record>,
@@ -196,10 +198,40 @@ pub struct Output {
     pub replies: Vec<Reply>,
     /// For peers that are behind, from the archive.
     pub serves: Vec<Serve>,
-    /// For the archive: the old batch that was wanted and some that follow it, checked and whole.
-    pub old_batches: Vec<Arc<FinalBatch>>,
+    /// For the archive: runs of consecutive batches, each of which begins at an epoch that was wanted.
+    pub old_batches: Vec<Vec<OldBatch>>,
     /// The peers whose packets will be ignored for now, and so need not be decoded.
     pub muted: ValidatorSet,
+}
+
+/// A batch that has been checked, in the form in which the archive keeps it. A [`FinalBatch`] takes
+/// twenty times the memory.
+#[derive(Clone, Debug)]
+pub struct OldBatch {
+    /// Its header and signatures.
+    pub signed: Arc<SignedHeader>,
+    /// Whether it [lacks its entries](FinalBatch::is_hollow).
+    pub is_hollow: bool,
+    /// Its [compact form](FinalBatch::to_bytes).
+    pub bytes: Vec<u8>,
+}
+
+impl OldBatch {
+    /// Its epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.signed.header.epoch
+    }
+
+    /// Whether it comes straight after another in the chain.
+    pub fn follows(&self, other: &Self) -> bool {
+        self.signed.header.previous == other.signed.header.hash()
+    }
+}
+
+impl From<&FinalBatch> for OldBatch {
+    fn from(batch: &FinalBatch) -> Self {
+        Self { signed: batch.signed.clone(), is_hollow: batch.is_hollow(), bytes: batch.to_bytes() }
+    }
 }
 
 /// An addressed packet.
@@ -245,7 +277,12 @@ impl Serve {
             batches.push(batch);
             epoch = epoch.next();
         }
-        let packet = Packet { position: None, messages: vec![Message::Batches(batches)] };
+        let message = if batches.is_empty() {
+            Message::NoBatches(self.from)
+        } else {
+            Message::Batches(batches)
+        };
+        let packet = Packet { position: None, messages: vec![message] };
         Envelope { to: self.to, channel: Channel::Bulk, packet }
     }
 }

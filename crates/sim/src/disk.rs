@@ -1,10 +1,11 @@
 //! A disk in memory, which keeps no more than the [`Disk`] contract obliges it to.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use tidemark_protocol::{Disk, Output, Position, Record, Unsynced, Writes};
-use tidemark_types::{FinalBatch, ValidatorId};
+use tidemark_types::{Epoch, FinalBatch, ValidatorId};
 
 use crate::dice::Dice;
 
@@ -29,14 +30,15 @@ pub(crate) fn pry_open(unsynced: Unsynced) -> (Writes, Output) {
 /// What has been synced.
 #[derive(Clone, Default)]
 pub(crate) struct Platter {
-    pub archive: Vec<Arc<FinalBatch>>,
+    /// It has gaps where the validator has skipped, and lacks what its operator does not keep.
+    pub archive: BTreeMap<Epoch, Arc<FinalBatch>>,
     pub journal: Vec<Record>,
 }
 
 impl Platter {
     /// A disk as `init` leaves it.
     pub fn first_start() -> Self {
-        Self { archive: Vec::new(), journal: vec![Record::first_start()] }
+        Self { archive: BTreeMap::new(), journal: vec![Record::first_start()] }
     }
 
     /// How far the journal is synced, unless the disk is as good as empty.
@@ -49,7 +51,36 @@ impl Platter {
 
     /// How many agreements its archive holds.
     pub fn agreements(&self) -> u64 {
-        self.archive.last().map_or(0, |batch| batch.header().schedule.agreements)
+        self.last_batch().map_or(0, |batch| batch.header().schedule.agreements)
+    }
+
+    pub fn last_batch(&self) -> Option<&Arc<FinalBatch>> {
+        self.archive.values().next_back()
+    }
+
+    /// The epoch after its last batch.
+    pub fn next_epoch(&self) -> Epoch {
+        self.last_batch().map_or(Epoch(0), |batch| batch.epoch().next())
+    }
+
+    /// Its last few batches, or as many of them as follow its last gap, oldest first.
+    pub fn recent(&self, count: u32) -> Vec<Arc<FinalBatch>> {
+        let epochs = (self.next_epoch().minus(count).0..self.next_epoch().0).rev();
+        let mut recent: Vec<_> =
+            epochs.map_while(|it| self.archive.get(&Epoch(it))).cloned().collect();
+        recent.reverse();
+        recent
+    }
+
+    /// The first epoch of each gap in its archive.
+    pub fn gaps(&self) -> Vec<Epoch> {
+        let after_each = self.archive.keys().map(|epoch| epoch.next());
+        let expected = [Epoch(0)].into_iter().chain(after_each).zip(self.archive.keys());
+        expected.filter(|(expected, found)| expected != *found).map(|(first, _)| first).collect()
+    }
+
+    pub fn keep<'a>(&mut self, batches: impl IntoIterator<Item = &'a Arc<FinalBatch>>) {
+        self.archive.extend(batches.into_iter().map(|batch| (batch.epoch(), batch.clone())));
     }
 
     /// The furthest position that it remembers for a peer.
@@ -67,7 +98,7 @@ impl Platter {
             let zeal = dice.pick(&[100, 100, 50, 0]);
             self.journal.retain(|record| record.epoch() >= Some(floor) || !dice.percent(zeal));
         }
-        self.archive.extend_from_slice(&writes.batches);
+        self.keep(&writes.batches);
         self.journal.extend_from_slice(&writes.records);
     }
 

@@ -25,6 +25,9 @@ pub struct ValidatorFlags {
     /// The folder for this validator's data [default: data].
     #[arg(long, env = "TIDEMARK_DATA_DIR", value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    /// How many of the latest epochs' batches to keep [default: all].
+    #[arg(long, env = "TIDEMARK_KEEP_EPOCHS", value_name = "N")]
+    keep_epochs: Option<u64>,
     /// Where to listen for the other validators, on UDP [default: 0.0.0.0:7400].
     #[arg(long, env = "TIDEMARK_PEER_LISTEN", value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
@@ -54,6 +57,7 @@ impl ValidatorFlags {
             key: self.key.unwrap_or(home.join(file.key)),
             coin_share: self.coin_share.unwrap_or(home.join(file.coin_share)),
             data_dir: self.data_dir.unwrap_or(home.join(file.data_dir)),
+            keep_epochs: self.keep_epochs.or(file.keep_epochs),
             peer_listen: self.peer_listen.unwrap_or(file.peer_listen),
             api_listen: self.api_listen.unwrap_or(file.api_listen),
             anchor: self.anchor.unwrap_or(file.anchor),

@@ -70,10 +70,10 @@ impl Anchor {
 pub struct Rescue {
     #[command(flatten)]
     flags: ValidatorFlags,
-    /// The API of a validator that may still have old batches. Repeat it for each.
+    /// The API of a validator or an observer that has the recent batches. Repeat it for each.
     #[arg(long, value_name = "URL")]
     from: Vec<String>,
-    /// Keep just the anchor log's part of any batch whose entries none of those has.
+    /// Keep just the anchor log's part of any batch whose entries nobody has.
     #[arg(long)]
     without_entries: bool,
     /// Go ahead. Without this it only says what is at risk.
@@ -94,10 +94,11 @@ impl Rescue {
         );
         let rescue =
             tidemark_node::rescue(&self.flags.resolve()?, &self.from, self.without_entries)?;
-        let tidemark_node::Rescue { next, fetched, hollow } = rescue;
+        let tidemark_node::Rescue { next, fetched, hollow, left } = rescue;
         let text = format!(
-            "Fetched {fetched} batches, {hollow} of them without entries. This validator will go on \
-             from epoch {next}: start it once every operator has seen that same number."
+            "Fetched {fetched} batches, {hollow} of them without entries, and left {left} older ones \
+             for later. This validator will go on from epoch {next}: start it once every operator has \
+             seen that same number."
         );
         self.output.show(&rescue, text)
     }

@@ -5,7 +5,7 @@ use futures_util::future::{join, join_all};
 use serde::Serialize;
 use serde_json::json;
 use tidemark_client::Client;
-use tidemark_types::api::{self, AnchorStatus, State};
+use tidemark_types::api::{self, AnchorStatus, HistoryStatus, State};
 use tidemark_types::{Hash, Member, ValidatorId};
 
 use crate::mesh::Mesh;
@@ -13,7 +13,7 @@ use crate::output::Output;
 
 /// Show the state of each validator and of the anchor log.
 ///
-/// Exits with 0 if a quorum (over two thirds) of the validators is ready, and 1 otherwise.
+/// Exits with 0 if a quorum (over two thirds) of the validators is ready or voting, and 1 otherwise.
 #[derive(clap::Args)]
 pub struct Status {
     #[command(flatten)]
@@ -47,7 +47,8 @@ impl Status {
         let members = &genesis.charter().validators;
         let width =
             members.iter().map(|member| member.name.len()).fold("anchor log".len(), usize::max);
-        let mut lines = vec![format!("{:width$}  state       peers  next epoch  last lag", "")];
+        let mut lines =
+            vec![format!("{:width$}  state       peers  next epoch  last lag  history", "")];
         for (member, answer) in members.iter().zip(&validators) {
             lines.push(format!("{:width$}  {}", member.name, answer.describe(row)));
         }
@@ -57,7 +58,7 @@ impl Status {
         };
         lines.push(format!("{:width$}  {}", "anchor log", anchor.describe(log)));
 
-        let is_ready = |answer: &&Answer<api::Status>| matches!(answer, Answer::Given(status) if status.state == State::Ready);
+        let is_ready = |answer: &&Answer<api::Status>| matches!(answer, Answer::Given(status) if matches!(status.state, State::Ready | State::Voting));
         let (ready, quorum) =
             (validators.iter().filter(is_ready).count(), genesis.committee().quorum());
         lines.push(format!(
@@ -122,13 +123,27 @@ fn row(status: &api::Status) -> String {
         State::Recovering => "recovering",
         State::Behind => "behind",
         State::NoQuorum => "no quorum",
+        State::Voting => "voting",
         State::Ready => "ready",
     };
     let peers = status.peers.iter().filter(|peer| peer.reachable).count();
     let lag = status.recent.last().and_then(|epoch| epoch.lag_ms);
     format!(
-        "{state:10}{peers:>7}{:>12}{:>10}",
+        "{state:10}{peers:>7}{:>12}{:>10}  {}",
         status.next,
-        lag.map_or("-".into(), |ms| format!("{ms} ms"))
+        lag.map_or("-".into(), |ms| format!("{ms} ms")),
+        history(status),
     )
+}
+
+fn history(status: &api::Status) -> String {
+    let HistoryStatus { complete, kept_from, missing, unchecked } = status.history;
+    match status.state {
+        // It does not know yet how much there is.
+        State::Starting | State::Recovering | State::Behind if complete => "-".into(),
+        _ if complete && kept_from.0 == 0 => "complete".into(),
+        _ if complete => format!("complete from epoch {kept_from}"),
+        _ if unchecked == 0 => format!("{missing} batches to fetch"),
+        _ => format!("{missing} batches to fetch, {unchecked} to check"),
+    }
 }

@@ -20,6 +20,7 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use tidemark_client::{Client, Directory, Options, unix_ms};
 use tidemark_types::Epoch;
+use tidemark_types::api::{State, Status};
 use tokio::time::{Instant, sleep};
 
 use self::clock::Clocks;
@@ -249,7 +250,7 @@ impl Mesh {
     /// Waits until a process says that it is whole, up to date and within reach of a quorum.
     pub async fn until_ready(&self, node: Node, patience: Duration) -> Result<()> {
         let deadline = Instant::now() + patience;
-        while self.get(node, "/readyz").await.is_err() {
+        while !self.is_ready(node).await {
             self.notice_deaths();
             if self.process_id(node).is_none() {
                 bail!("{node} is not running: {}", self.last_words(node));
@@ -258,6 +259,14 @@ impl Mesh {
             sleep(POLL).await;
         }
         Ok(())
+    }
+
+    async fn is_ready(&self, node: Node) -> bool {
+        let has_all_history = async || {
+            let status = self.get(node, "/v1/status").await.unwrap_or_default();
+            serde_json::from_str(&status).is_ok_and(|status: Status| status.state == State::Ready)
+        };
+        self.get(node, "/readyz").await.is_ok() && (node == Node::Anchor || has_all_history().await)
     }
 
     /// Reads a page from a process directly, past any link.

@@ -60,7 +60,7 @@ pub(super) async fn evidence(State(api): State<Arc<Api>>) -> Result<Json> {
 ))]
 pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Result<&'static str> {
     match api.validator.state() {
-        api::State::Ready => Ok("ready\n"),
+        api::State::Ready | api::State::Voting => Ok("ready\n"),
         api::State::NoQuorum => Err(RefusalCode::NoQuorum.retry_after(1000).into()),
         _ => Err(RefusalCode::Recovering.retry_after(1000).into()),
     }

@@ -23,7 +23,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// The proofs go as far as this validator's final batches do, so check how far that is.
 #[utoipa::path(post, path = "/v1/outcomes", request_body = OutcomesRequest, responses(
     (status = 200, description = "The proofs.", body = OutcomesReply),
-    (status = "default", description = "`malformed`, `too_large`, `recovering` or `busy`.", body = Problem),
+    (status = "default", description = "`malformed`, `too_large`, `not_kept`, `recovering` or `busy`.", body = Problem),
 ))]
 pub(super) async fn outcomes(
     State(api): State<Arc<Api>>,
@@ -50,6 +50,7 @@ pub(super) async fn outcomes(
         api.validator.vouch()?;
         let _ = timeout(LONGEST_WAIT, next.wait_for(|&next| next > epoch)).await;
     }
+    api.validator.require_kept(first.epoch)?;
     let window = first.window(api.validator.genesis());
     let end = window.end().next().min(*next.borrow());
     let count = claims.len();

@@ -16,6 +16,7 @@ use utoipa::IntoParams;
 use super::Api;
 use super::shelf::Batches;
 use crate::Handle;
+use crate::history::Lack;
 
 /// The most entries in one reply: about 1.5 MB.
 const MAX_ENTRIES: u32 = 10_000;
@@ -33,9 +34,24 @@ impl Source for Handle {
         self.outline(epoch).ok_or_else(unreadable)
     }
 
+    fn require_kept(&self, epoch: Epoch) -> Result<()> {
+        let problem = match self.history.lack(epoch) {
+            None => return Ok(()),
+            Some(Lack::KeptOnlyFrom(first)) => {
+                let advice = format!("This server keeps only epochs from {first} on; ask another.");
+                Problem::new(RequestCode::NotKept, advice)
+            }
+            Some(Lack::NotFetched) => {
+                let advice = format!("This server has yet to fetch epoch {epoch}; ask another.");
+                Problem::new(RefusalCode::Recovering, advice).retry_after(1000)
+            }
+        };
+        Err(problem.into())
+    }
+
     fn vouch(&self) -> Result<()> {
         match self.state() {
-            api::State::Ready | api::State::NoQuorum => Ok(()),
+            api::State::Ready | api::State::Voting | api::State::NoQuorum => Ok(()),
             api::State::Starting | api::State::Recovering | api::State::Behind => {
                 Err(RefusalCode::Recovering.retry_after(1000).into())
             }
@@ -51,7 +67,7 @@ fn unreadable() -> Error {
 /// What became of a submission, with proofs.
 ///
 /// `absent` comes only with a proof from every batch that could have listed it. A validator that
-/// lacks one of those says `unknown`.
+/// lacks one of those says `unknown`, or `not_kept` if its operator keeps less than that.
 #[utoipa::path(
     get,
     path = "/v1/submissions/{epoch}/{project}/{submitter}/{hash}",
@@ -63,7 +79,7 @@ fn unreadable() -> Error {
     ),
     responses(
         (status = 200, description = "The fate.", body = FateReply),
-        (status = "default", description = "`malformed` or `busy`.", body = Problem),
+        (status = "default", description = "`malformed`, `not_kept` or `busy`.", body = Problem),
     ),
 )]
 pub(super) async fn fate(
@@ -71,6 +87,9 @@ pub(super) async fn fate(
     Extension(account): Extension<Account>,
     Path(claim): Path<Claim>,
 ) -> Result<Json> {
+    if let Some(Lack::KeptOnlyFrom(_)) = api.validator.history.lack(claim.epoch) {
+        api.validator.require_kept(claim.epoch)?;
+    }
     // In this order: a validator that was current had by then every batch that it knew of.
     let current = api.validator.vouch().is_ok();
     let next = *api.validator.next().borrow();

@@ -85,6 +85,9 @@ pub enum Message {
 
     /// The sender is overloaded in this second of Unix time, and signs that it is.
     Jammed(u64, Signature),
+
+    /// Answers a request for batches: the sender's archive lacks this epoch, or cannot read it.
+    NoBatches(Epoch),
 }
 
 /// Something that a peer makes us spend.
@@ -105,9 +108,11 @@ impl Message {
     /// The connection that it travels on.
     pub fn channel(&self) -> Channel {
         match self {
-            Self::Parcel(..) | Self::Pushed(_) | Self::Pulled(..) | Self::Batches(_) => {
-                Channel::Bulk
-            }
+            Self::Parcel(..)
+            | Self::Pushed(_)
+            | Self::Pulled(..)
+            | Self::Batches(_)
+            | Self::NoBatches(_) => Channel::Bulk,
             _ => Channel::Control,
         }
     }
@@ -130,6 +135,7 @@ impl Message {
             | Self::BatchSignatures(_)
             | Self::AskBatches(_)
             | Self::Batches(_)
+            | Self::NoBatches(_)
             | Self::Recall(_)
             | Self::Recalled(_) => None,
         }
@@ -159,7 +165,7 @@ impl Message {
             Self::Digest(_) | Self::AskAck(..) | Self::Pull(_) | Self::Pulled(..) => 200,
             Self::Parcel(..) | Self::AskQuorum(..) | Self::AskDigest(..) => 100,
             Self::Heartbeat(_) | Self::Ack(..) | Self::Pushed(_) | Self::Rewind(_) => 50,
-            Self::AskBatches(_) | Self::Batches(_) => 50,
+            Self::AskBatches(_) | Self::Batches(_) | Self::NoBatches(_) => 50,
         })
     }
 }

@@ -149,6 +149,7 @@ mod tests {
             Message::BatchSignatures(vec![(hash, signature); Message::MOST_SIGNATURES].into()),
             Message::AskBatches(epoch),
             Message::Jammed(0, signature),
+            Message::NoBatches(epoch),
             Message::Recall(0),
             Message::Recalled(Box::new(recalled)),
         ]

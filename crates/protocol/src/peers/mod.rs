@@ -217,6 +217,14 @@ impl Peers {
         self.select(cx, |last| last.next_epoch > epoch)
     }
 
+    /// The highest epoch that f + 1 peers have reached, and so at least one honest peer.
+    pub fn next_epoch_of_some_honest(&self, cx: &Context) -> Epoch {
+        let heard = cx.peers().iter().filter_map(|peer| self.fresh(cx, peer));
+        let mut epochs: Vec<_> = heard.map(|last| last.next_epoch).collect();
+        epochs.sort_unstable_by(|a, b| b.cmp(a));
+        epochs.get(cx.committee().faults()).copied().unwrap_or_default()
+    }
+
     /// A fresh reading of each wall clock for which there is one.
     pub fn clocks(&self, cx: &Context) -> Vec<Reading> {
         cx.peers().iter().filter_map(|peer| self.fresh(cx, peer)?.clock).collect()

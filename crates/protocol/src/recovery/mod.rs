@@ -26,6 +26,10 @@ use crate::message::{Message, Recalled};
 use crate::position::{Archived, Position, SignedPosition, Standing};
 use crate::record::Record;
 
+/// A validator with a sound disk that has missed more agreements than this skips them, and fills them
+/// in later. One that has missed fewer fetches them in order, so that its archive never has a gap.
+const MOST_MISSED: u64 = 100;
+
 pub(crate) struct Recovery {
     stage: Stage,
     memory: Memory,
@@ -75,7 +79,8 @@ struct Goal {
 impl Goal {
     fn is_reached_by(&self, ledger: &Ledger) -> bool {
         // Only its signers' word says that the highest batch shown can be had. The one before it can.
-        ledger.schedule().agreements + 1 >= self.agreements
+        ledger.is_whole()
+            && ledger.schedule().agreements + 1 >= self.agreements
             && ledger.next_epoch() >= self.next_epoch
     }
 }
@@ -126,6 +131,12 @@ impl Recovery {
     pub fn has_forgotten(&self, ledger: &Ledger) -> bool {
         let is_sitting_out = ledger.schedule().agreements < self.standing.sit_out;
         is_sitting_out || self.memory == Memory::Forgotten && !self.has_started()
+    }
+
+    /// Whether it should get to the present first, and fetch what it has missed afterwards.
+    pub fn is_far_behind(&self, ledger: &Ledger) -> bool {
+        self.has_forgotten(ledger)
+            || ledger.schedule().agreements + MOST_MISSED < self.goal.agreements
     }
 
     /// How many agreements there were at the last rescue, or none if there has been no rescue.

@@ -1,8 +1,10 @@
 //! Charges each message to its sender, and hands it to the part that it is for.
 
-use tidemark_types::{ValidatorId, ValidatorSet};
+use tidemark_types::{FinalBatch, ValidatorId, ValidatorSet};
 
 use super::Validator;
+use crate::event::Fault;
+use crate::job::Work;
 use crate::machine::Serve;
 use crate::message::{Cost, Heartbeat, Message, Packet, Recalled};
 
@@ -53,7 +55,11 @@ impl Validator {
                     cx.out.serves.push(Serve { to: from, from: epoch });
                 }
             }
-            Message::Batches(batches) => self.catch_up.on_batches(cx, from, batches),
+            Message::Batches(batches) => self.on_batches(from, batches),
+            Message::NoBatches(epoch) => {
+                self.catch_up.on_lacking(from, epoch);
+                self.backfill.on_lacking(cx, from, epoch);
+            }
             Message::BatchSignatures(signatures) => {
                 self.finality.on_signatures(cx, from, signatures)
             }
@@ -69,6 +75,20 @@ impl Validator {
         }
     }
 
+    /// Has an answer checked in a job of its own, so that no answer waits for another's.
+    fn on_batches(&mut self, from: ValidatorId, batches: Vec<Vec<u8>>) {
+        // Entries grow about twentyfold as they are read, and a liar can repeat a real batch at will.
+        if !Serve::fits(&batches) {
+            return self.cx.blame(from, Fault::BadHistory);
+        }
+        let Some(first) = batches.first().and_then(|it| FinalBatch::epoch_of(it)) else { return };
+        if self.catch_up.admit(first, from) {
+            self.cx.start(Work::CheckBatches(from, batches));
+        } else if self.backfill.admit(first, from) {
+            self.cx.start(Work::CheckOldBatches(from, batches));
+        }
+    }
+
     fn on_heartbeat(&mut self, from: ValidatorId, heartbeat: Heartbeat) {
         // Until a peer serves, it drops most of what we send it.
         if self.shared.peers.on_heartbeat(&self.cx, from, &heartbeat) {
@@ -79,6 +99,49 @@ impl Validator {
             if let Some(open) = self.epochs.get_mut(&holding.epoch) {
                 open.on_holding(&mut self.cx, &self.shared, from, holding);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catch_up::Haste;
+    use crate::fixtures::{Network, exchange_heartbeats};
+    use crate::subset::CoinKey;
+    use crate::validator::Setup;
+
+    /// A validator that has asked all three of its peers for epoch 0, and had no answer.
+    fn asking_everyone() -> Validator {
+        let network = Network::new();
+        let cx = network.context();
+        let coin = CoinKey::new(&cx.genesis, cx.me, &network.coin_shares[cx.me.index()]).unwrap();
+        let (genesis, key, tuning) = (cx.genesis, cx.key, cx.tuning);
+        let setup = Setup { genesis, key, coin, nonce: 0, workers: 1, tuning };
+        let mut validator = Validator::new(setup, Vec::new(), []);
+        let Validator { cx, shared, ledger, catch_up, .. } = &mut validator;
+        for _ in 0..2 {
+            exchange_heartbeats(cx, &mut shared.peers, &[10; 3], 8);
+            catch_up.advance(cx, &mut shared.peers, ledger, Haste::Behind);
+        }
+        validator
+    }
+
+    #[test]
+    fn an_answer_is_checked_although_another_is_being_checked() {
+        let mut validator = asking_everyone();
+        for peer in validator.cx.peers().iter() {
+            validator.on_batches(peer, vec![vec![0; 100]]);
+        }
+        assert_eq!(validator.cx.out.jobs.len(), 3);
+    }
+
+    #[test]
+    fn no_more_batches_are_checked_than_an_honest_answer_holds() {
+        let mut validator = asking_everyone();
+        for (batches, jobs) in [(3, 0), (2, 1)] {
+            validator.on_batches(ValidatorId(0), vec![vec![0; 1 << 20]; batches]);
+            assert_eq!(validator.cx.out.jobs.len(), jobs);
         }
     }
 }

@@ -10,7 +10,8 @@ use tidemark_types::{
     ValidatorSet,
 };
 
-use crate::catch_up::CatchUp;
+use crate::backfill::Backfill;
+use crate::catch_up::{CatchUp, Haste};
 use crate::check_queue::CheckQueue;
 use crate::clock::Clock;
 use crate::context::{Context, Effects, Metronome};
@@ -66,11 +67,13 @@ pub struct Validator {
     lessons: Lessons,
     finality: Finality,
     catch_up: CatchUp,
+    backfill: Backfill,
     ledger: Ledger,
 }
 
 impl Validator {
-    /// Restores a validator from its disk: the archive's last `late_window` batches, and the whole journal.
+    /// Restores a validator from its disk: the whole journal, and the archive's last `late_window`
+    /// batches, or as many of those as follow its last gap.
     ///
     /// # Panics
     /// If the key is not a validator's in this genesis.
@@ -122,6 +125,7 @@ impl Validator {
             lessons: Lessons::default(),
             finality: Finality::default(),
             catch_up: CatchUp::default(),
+            backfill: Backfill::default(),
             ledger,
             cx,
         };
@@ -227,6 +231,7 @@ impl Validator {
                 self.finality.on_reduced(cx, &self.ledger, &outcome, (*batch, forked));
             }
             Finding::Reduced { .. } | Finding::Freed => {}
+            Finding::OldBatches(from, batches) => self.backfill.on_checked(cx, from, batches),
             Finding::Batches(from, batches) => {
                 let batches = self.catch_up.on_checked(cx, &self.ledger, from, batches);
                 if self.recovery.has_started() {
@@ -274,6 +279,13 @@ impl Validator {
         }
         let cx = &mut self.cx;
         for batch in batches.into_iter().map(Arc::new) {
+            if batch.epoch() > self.ledger.next_epoch() {
+                cx.mark(Mark::Skipped);
+                let later = self.epochs.split_off(&batch.epoch());
+                for skipped in std::mem::replace(&mut self.epochs, later).into_values() {
+                    cx.start(Work::Free(Box::new(skipped)));
+                }
+            }
             if let Some(done) = self.epochs.remove(&batch.epoch()) {
                 self.lessons = done.conclude(cx, &mut self.shared);
                 cx.start(Work::Free(Box::new(done)));
@@ -293,6 +305,28 @@ impl Validator {
             .for_each(|evidence| cx.write(Record::Evidence(Box::new(evidence))));
         cx.out.writes.prune_below = Some(self.ledger.next_epoch());
         self.open_epochs();
+    }
+
+    /// Asks for the batches that we have missed, and once we are up to date, for older ones.
+    fn fetch_batches(&mut self) {
+        let (cx, peers, ledger) = (&mut self.cx, &mut self.shared.peers, &self.ledger);
+        let haste = match self.phase {
+            Phase::Serving if peers.past(cx, ledger.first_open().next()).is_empty() => {
+                Haste::Voting
+            }
+            _ if self.recovery.is_far_behind(ledger) => Haste::FarBehind,
+            _ => Haste::Behind,
+        };
+        self.catch_up.advance(cx, peers, ledger, haste);
+        if !self.is_behind() {
+            self.backfill.advance(&mut self.cx, &mut self.shared.peers);
+        }
+    }
+
+    /// Whether f + 1 peers are more than one batch ahead.
+    fn is_behind(&self) -> bool {
+        let ahead = self.shared.peers.past(&self.cx, self.ledger.next_epoch().next());
+        ahead.len() > self.cx.committee().faults()
     }
 
     /// Tells each peer how we stand, and chases whatever is overdue.
@@ -382,7 +416,7 @@ impl Machine for Validator {
                 let refusal = self.refusal();
                 self.desk.admit(&mut self.cx, request, refusal);
             }
-            Input::WantOldBatch(epoch) => self.catch_up.want_old(epoch),
+            Input::WantOldBatches(epochs) => self.backfill.want(&epochs),
             Input::Done(done) => self.on_done(done.0),
         }
         self.mute_blamed();
@@ -412,10 +446,7 @@ impl Machine for Validator {
             self.serve();
         }
         if self.recovery.has_started() {
-            let (cx, peers) = (&mut self.cx, &mut self.shared.peers);
-            let voting = phase == Phase::Serving
-                && peers.past(cx, self.ledger.first_open().next()).is_empty();
-            self.catch_up.advance(cx, peers, &self.ledger, voting);
+            self.fetch_batches();
         }
         self.mute_blamed();
         self.wrap_up()
@@ -432,7 +463,7 @@ impl Machine for Validator {
             validator: cx.me,
             phase: self.phase,
             quorum: self.has_quorum(),
-            behind: peers.past(cx, self.ledger.next_epoch().next()).len() > cx.committee().faults(),
+            behind: self.is_behind(),
             next_epoch: self.ledger.next_epoch(),
             clock_epoch: cx.genesis.epoch_at(self.clock.unix_ms(now)),
             clock_correction_ms: self.clock_error_ms,

@@ -106,7 +106,7 @@ impl Watch {
         }
         let genesis = &self.founding.genesis;
         let first = Schedule::at_genesis(genesis);
-        let schedule = disk.archive.last().map_or(&first, |batch| &batch.header().schedule);
+        let schedule = disk.last_batch().map_or(&first, |batch| &batch.header().schedule);
         if let Some(bar) = schedule.bars.iter().find(|bar| self.trusts(bar.lane)) {
             log.fail(Rule::NoSlander, format_args!("v{id} archives a batch with {bar:?}"));
         }
@@ -182,7 +182,7 @@ impl Watch {
                     }
                 }
                 Message::BatchSignatures(signatures) => {
-                    let epochs = (disk.archive.len() as u64..).map(Epoch);
+                    let epochs = (disk.next_epoch().0..).map(Epoch);
                     for (epoch, (hash, _)) in epochs.zip(signatures.iter()) {
                         self.quorums.signed(id, epoch, *hash);
                     }
@@ -208,7 +208,7 @@ impl Watch {
             Some(earlier) if earlier == word => {}
             Some(earlier) => log.fail(Rule::OneVoice, format_args!("{says}, after {earlier:?}")),
             // It will never speak again of an epoch that is in its archive.
-            None if self.is_backed(id, journal, word) || epoch.0 < disk.archive.len() as u64 => {}
+            None if self.is_backed(id, journal, word) || epoch < disk.next_epoch() => {}
             None => {
                 log.fail(Rule::SyncFirst, format_args!("{says}, and its disk does not back it"))
             }

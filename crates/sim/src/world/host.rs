@@ -16,6 +16,8 @@ pub(super) struct Host {
     /// If it is a twin, the part of the mesh that it talks to.
     pub reach: Option<ValidatorSet>,
     pub platter: Platter,
+    /// How many of the latest batches its operator keeps, if not all.
+    pub keep_epochs: Option<u32>,
     /// Earlier states of the disk, to roll back to.
     pub backups: Vec<Platter>,
     /// What its clock showed when epoch 0 began.
@@ -91,6 +93,7 @@ impl Host {
             id,
             reach: None,
             platter: Platter::first_start(),
+            keep_epochs: None,
             backups: vec![Platter::first_start()],
             origin_ms,
             stepped_ms: 0,

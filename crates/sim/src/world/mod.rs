@@ -2,6 +2,7 @@
 
 mod agenda;
 mod clients;
+mod history;
 mod host;
 mod inbox;
 mod load;
@@ -47,6 +48,8 @@ pub struct Outcome {
     pub longest_wait_ms: u64,
     /// The longest that one step occupied an honest validator's voting thread.
     pub longest_step_ms: u64,
+    /// The longest that an honest validator took from its start until it served.
+    pub longest_start_ms: u64,
     /// How often an honest validator's queue to a peer filled, and ended the connection.
     pub overflows: u64,
     /// For each batch, whether a liar was the favourite in its agreement.
@@ -105,6 +108,7 @@ struct World<'a> {
     rescued_at: Option<Epoch>,
     marks: BTreeMap<Mark, u64>,
     longest_step_ms: u64,
+    longest_start_ms: u64,
     overflows: u64,
     log: Log<'a>,
 }
@@ -129,6 +133,7 @@ impl<'a> World<'a> {
             rescued_at: None,
             marks: BTreeMap::new(),
             longest_step_ms: 0,
+            longest_start_ms: 0,
             overflows: 0,
             scenario,
             founding,
@@ -171,6 +176,7 @@ impl<'a> World<'a> {
         Outcome {
             longest_wait_ms: self.clients.longest_wait_ms,
             longest_step_ms: self.longest_step_ms,
+            longest_start_ms: self.longest_start_ms,
             overflows: self.overflows,
             lying_favourites: schedules.map(|it| self.liars.contains(it.order[0])).collect(),
             pace: Pace::of(&self.record, &self.anchored_ms),
@@ -220,7 +226,10 @@ fn hosts(scenario: &Scenario, founding: &Founding, dice: &mut Dice) -> Vec<Host>
     let mut host = |id| {
         let between = dice.roll(0..=scenario.skew_ms);
         let origin_ms = earliest_ms + dice.pick(&[0, between, scenario.skew_ms]);
-        Host::new(id, origin_ms)
+        Host {
+            keep_epochs: history::keep_epochs(scenario, founding, id),
+            ..Host::new(id, origin_ms)
+        }
     };
     let twins = scenario.cast(|role| *role == Role::Twins);
     let mut hosts: Vec<_> = committee.members().chain(twins.iter()).map(&mut host).collect();

@@ -173,8 +173,8 @@ impl World<'_> {
         match aftermath {
             Aftermath::RolledBack => host.platter = self.dice.pick(&host.backups),
             Aftermath::Damaged if self.dice.percent(30) => {
-                let kept = self.dice.roll(0..=host.platter.archive.len() as u64);
-                host.platter.archive.truncate(kept as usize);
+                let kept = self.dice.roll(0..=host.platter.next_epoch().0);
+                host.platter.archive.retain(|epoch, _| epoch.0 < kept);
             }
             Aftermath::Damaged => {
                 let lost = self.dice.magnitude(host.platter.journal.len() as u64) as usize;

@@ -15,15 +15,18 @@ impl World<'_> {
     /// Does to the disks of a stopped mesh what `tidemark rescue` does, and lets the judges forget
     /// exactly what a rescue is documented to give up.
     pub(super) fn rescue(&mut self, lost: ValidatorSet) {
+        let next = Epoch(self.anchor_log.len() as u64);
+        // The real one fetches more than this, but voting must not depend on that.
+        let late_window = self.founding.genesis.limits().late_window;
         for host in &mut self.hosts {
             if lost.contains(host.id) {
                 host.platter = Platter::default();
             }
-            host.platter.archive.clone_from(&self.anchor_log);
+            host.platter.archive.retain(|epoch, _| *epoch < next);
+            host.platter.keep(&self.anchor_log[next.minus(late_window).0 as usize..]);
             host.platter.journal.push(Record::Rescued);
             host.backups = vec![host.platter.clone()];
         }
-        let next = Epoch(self.anchor_log.len() as u64);
         self.rescued_at = Some(next);
         for sent in &mut self.clients.sends {
             if matches!(sent.outcome, Outcome::Receipt { deadline, .. } if deadline >= next) {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use tidemark_protocol::{Event, Input, Output, Request, Setup, Step, Validator, Writes};
+use tidemark_protocol::{Event, Input, Output, Phase, Request, Setup, Step, Validator, Writes};
 use tidemark_types::Epoch;
 
 use super::host::{Local, Process, Program, Steps, Syncing};
@@ -50,6 +50,7 @@ impl World<'_> {
             backlog: Vec::new(),
         });
         self.later(now, index, Local::Step);
+        self.tend_archive(index);
         for peer in (0..self.hosts.len()).filter(|&peer| peer != index) {
             let (peer_id, at) = (self.hosts[peer].id, now + self.dice.magnitude(200));
             if peer_id != id && self.hosts[peer].process.is_some() {
@@ -69,9 +70,8 @@ impl World<'_> {
             workers,
             tuning: self.scenario.tuning,
         };
-        let archive = &host.platter.archive;
-        let recent = archive.len().saturating_sub(founding.genesis.limits().late_window as usize);
-        let (recent, records) = (archive[recent..].to_vec(), host.platter.journal.clone());
+        let recent = host.platter.recent(founding.genesis.limits().late_window);
+        let records = host.platter.journal.clone();
         let plan = match &self.scenario.roles[host.id.index()] {
             Role::Honest | Role::WrongClock => {
                 return Program::Honest(Box::new(Validator::new(setup, recent, records)));
@@ -228,15 +228,17 @@ impl World<'_> {
         host.platter.write(writes, &mut self.dice);
         self.watch.writes(host.id, &host.platter, writes, &mut self.log);
         writes.batches.iter().for_each(|batch| self.report(index, batch));
+        if !writes.batches.is_empty() {
+            self.tend_archive(index);
+        }
     }
 
     fn release(&mut self, index: usize, events: Vec<Event>, output: Output) {
         events.into_iter().for_each(|event| self.observe(index, event));
+        output.old_batches.iter().for_each(|run| self.fill_gap(index, run));
         let now = self.agenda.now();
         let host = &self.hosts[index];
-        let read = |epoch: Epoch| {
-            Some(host.platter.archive.get(usize::try_from(epoch.0).ok()?)?.to_bytes())
-        };
+        let read = |epoch| host.platter.archive.get(&epoch).map(|batch| batch.to_bytes());
         let served: Vec<_> = output.serves.iter().map(|serve| serve.answer(read)).collect();
         for envelope in output.packets.into_iter().chain(served) {
             let host = &self.hosts[index];
@@ -259,6 +261,9 @@ impl World<'_> {
         self.log.note(id, format_args!("{event:?}"));
         self.watch.event(id, event, &mut self.log);
         self.follow_recovery(id, event);
+        if event == Event::Phase(Phase::Serving) {
+            self.begins_to_serve(index);
+        }
         if let Event::Mark(mark) = event
             && !self.liars.contains(id)
         {

@@ -87,6 +87,9 @@ impl World<'_> {
         if let Some((id, ticket)) = self.clients.unanswered() {
             return Some((Rule::Replies, format!("v{id} has not answered {ticket:?}")));
         }
+        if let Some((id, epoch)) = self.unfilled_gap() {
+            return Some((Rule::Recovery, format!("v{id} lacks batch {epoch}, which a peer has")));
+        }
         let deadlines = self.clients.sends.iter().filter_map(|sent| match sent.outcome {
             Outcome::Receipt { deadline, .. } => Some(deadline.next()),
             _ => None,
@@ -96,7 +99,7 @@ impl World<'_> {
             let host = &mut self.hosts[id.index()];
             let clocks = host.now(self.agenda.now());
             let status = host.process.as_mut()?.program.machine().status(clocks);
-            let held = host.platter.archive.len() as u64;
+            let held = host.platter.next_epoch().0;
             (held < owed.0 || status.phase != Phase::Serving).then(|| {
                 (
                     Rule::Recovery,

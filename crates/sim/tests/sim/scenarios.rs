@@ -63,6 +63,22 @@ fn every_disk_may_be_replaced_in_turn() {
 }
 
 #[test]
+fn a_new_disk_votes_within_five_epochs_after_a_long_history_whatever_a_liar_serves() {
+    let lies = [Attack::FalseHistory, Attack::Pad, Attack::Silent];
+    for (seed, lie) in (0..9).zip(lies.into_iter().cycle()) {
+        let at = 40 * EPOCH_MS + seed / 3 * EPOCH_MS / 3;
+        let harm = Harm::Crash(ValidatorSet(1), Aftermath::Wiped);
+        let blows = vec![Blow { span: at..at + 100, harm }];
+        let mut scenario = Scenario { blows, ..Scenario::quiet(7, seed, at + 100) };
+        (scenario.roles[6], scenario.traffic.errands) = (Role::Liar(vec![lie]), 1);
+        let Outcome { marks, longest_start_ms, .. } = passes(&scenario);
+        assert!(marks.contains_key(&Mark::Skipped), "seed {seed} fetched all the history first");
+        println!("{lie:?}, wiped at {at} ms: it voted after {longest_start_ms} ms");
+        assert!(longest_start_ms < 5 * EPOCH_MS, "seed {seed} took {longest_start_ms} ms");
+    }
+}
+
+#[test]
 fn a_validator_notices_a_disk_rolled_back_in_mid_agreement() {
     let ambush = Harm::Ambush(ValidatorId(0), Trigger::Votes, Aftermath::RolledBack);
     let sweep = sweep(0..100, all_cores(), 1, |seed| Scenario {

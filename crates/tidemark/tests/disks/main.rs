@@ -2,6 +2,7 @@
 
 mod damage;
 mod failing;
+mod history;
 mod invented;
 mod large;
 mod platter;

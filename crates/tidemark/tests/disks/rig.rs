@@ -33,6 +33,11 @@ impl Rig {
         Self::start_with(|_| {}).await
     }
 
+    /// The same, on a genesis that began this many epochs ago. Those all get empty batches.
+    pub async fn start_after_gaps(epochs: u64) -> Self {
+        Self::start_with(|charter| charter.start_ms -= epochs * u64::from(charter.epoch_ms)).await
+    }
+
     /// The same, on a genesis changed to order.
     pub async fn start_with(change: impl FnOnce(&mut Charter)) -> Self {
         let folder = TempDir::new().unwrap();
@@ -88,6 +93,15 @@ impl Rig {
             hashes.push(batch.hash);
         }
         hashes
+    }
+
+    /// Checks that a server streams every batch up to this one, and that they are the anchor log's.
+    pub async fn assert_has_history_until(&self, server: &Server, last: Epoch) {
+        let mut ours = server.stream(Epoch(0)).await.unwrap();
+        let mut anchored = self.client.anchor().stream(Epoch(0)).await.unwrap();
+        for _ in 0..=last.0 {
+            assert_eq!(ours.next().await.unwrap().hash, anchored.next().await.unwrap().hash);
+        }
     }
 
     /// Starts these validators, and waits until all four are whole.

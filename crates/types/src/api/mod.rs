@@ -18,7 +18,7 @@ pub use problem::{Code, Problem, RequestCode};
 pub use read::{
     AnchorReply, BatchReply, EntriesReply, FateReply, MAX_OFFER_BYTES, Offer, ResultReply, Rival,
 };
-pub use status::{AnchorStatus, EpochSummary, PeerStatus, State, Status};
+pub use status::{AnchorStatus, EpochSummary, HistoryStatus, PeerStatus, State, Status};
 pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
 
 /// The header that carries a [`JamProof`](crate::JamProof) in the replies to submissions.

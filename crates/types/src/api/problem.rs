@@ -42,6 +42,8 @@ json! {
         TooSlow,
         /// This server has no batch for that epoch yet.
         NotFinal,
+        /// This server's operator keeps only later epochs. Another server may have that one.
+        NotKept,
         /// The batch's entries were lost with more than f disks.
         EntriesLost,
         /// This server's disk would not give back the batch.
@@ -71,7 +73,7 @@ impl Code {
             Self::Request(RequestCode::WrongMethod) => 405,
             Self::Request(RequestCode::TooSlow) => 408,
             Self::Request(RequestCode::OutOfOrder | RequestCode::Rival) => 409,
-            Self::Request(RequestCode::EntriesLost) => 410,
+            Self::Request(RequestCode::NotKept | RequestCode::EntriesLost) => 410,
             Self::Request(RequestCode::InvalidBatch) => 422,
             Self::Request(RequestCode::Unreadable) => 503,
         }

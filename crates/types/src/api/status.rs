@@ -18,10 +18,12 @@ json! {
         pub state: State,
         /// The epoch in progress by its clock.
         pub epoch: Epoch,
-        /// The first epoch for which it has no final batch.
+        /// The epoch after its last final batch.
         pub next: Epoch,
         /// The first epoch that the anchor log lacks, as of its last answer.
         pub anchor_next: Option<Epoch>,
+        /// How much of the history it holds.
+        pub history: HistoryStatus,
         /// The epochs that are open.
         pub open: Vec<Epoch>,
         /// The other validators.
@@ -40,14 +42,29 @@ json! {
     pub enum State {
         /// It is asking a quorum whether its disk is up to date.
         Starting,
-        /// Its disk was empty, old or damaged, and it is not yet whole again.
+        /// Its disk was empty, old or damaged, and it does not vote yet.
         Recovering,
         /// It is fetching batches that its peers have.
         Behind,
         /// It cannot reach a quorum.
         NoQuorum,
-        /// It can.
+        /// It votes and gives receipts, but its history is not complete yet.
+        Voting,
+        /// It votes and gives receipts, and its history is complete.
         Ready,
+    }
+
+    /// How much of the history a server holds.
+    #[derive(Copy, Default)]
+    pub struct HistoryStatus {
+        /// Whether it has every batch from `kept_from` on, and doubts none of them.
+        pub complete: bool,
+        /// The first epoch that its operator wants kept. By default that is epoch 0.
+        pub kept_from: Epoch,
+        /// How many of those batches it has yet to fetch, because it skipped them or found them damaged.
+        pub missing: u64,
+        /// How many it has yet to read back, after finding its disk old or damaged.
+        pub unchecked: u64,
     }
 
     /// Another validator, as this one sees it.

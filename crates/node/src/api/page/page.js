@@ -7,9 +7,10 @@ const TABLE_ROWS = 6;
 
 const STATES = {
   ready: ["good", ""],
+  voting: ["warn", "This validator votes and gives receipts, and is still completing its history."],
   starting: ["warn", "This validator is asking a quorum whether its disk is up to date."],
   behind: ["warn", "This validator is fetching batches that its peers already have."],
-  recovering: ["warn", "This validator’s disk was empty, old or damaged. It is not yet whole again."],
+  recovering: ["warn", "This validator’s disk was empty, old or damaged. It does not vote yet."],
   no_quorum: ["bad", "This validator cannot reach a quorum, so it gives no receipts."],
   unreachable: ["bad", "This validator is not answering. What is shown may be out of date."],
 };

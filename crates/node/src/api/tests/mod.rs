@@ -17,7 +17,7 @@ use tidemark_types::*;
 
 use crate::inbox::Turn;
 use crate::report::Report;
-use crate::{Handle, disk};
+use crate::{Config, Handle, disk};
 
 struct Fixture {
     handle: Handle,
@@ -31,6 +31,10 @@ struct Fixture {
 
 impl Fixture {
     fn start() -> Self {
+        Self::keeping(None)
+    }
+
+    fn keeping(keep_epochs: Option<u64>) -> Self {
         let mut keys: Vec<_> = (0..4).map(|i| SecretKey::from_seed([i; 32])).collect();
         keys.sort_by_key(SecretKey::public);
         let member = |key: &SecretKey| Member { name: key.public().to_string(), key: key.public() };
@@ -45,7 +49,8 @@ impl Fixture {
         };
         let genesis = Arc::new(Genesis::new(charter).unwrap());
         let scratch = TempDir::new().unwrap();
-        let (folder, history) = disk::open(scratch.path(), &genesis, keys[0].public()).unwrap();
+        let config = Config { data_dir: scratch.path().into(), keep_epochs, ..Config::default() };
+        let (folder, history) = disk::open(&config, &genesis, keys[0].public()).unwrap();
         let report = Arc::new(Report::new(genesis, ValidatorId(0)));
         let handle = Handle { inbox: Arc::default(), history, report };
 

@@ -118,3 +118,31 @@ async fn the_description_defines_every_schema_that_it_names() {
         assert!(description.pointer(reference).is_some(), "{reference} is not defined");
     }
 }
+
+#[tokio::test]
+async fn a_batch_that_is_not_kept_or_not_fetched_yet_is_called_that_on_every_route() {
+    let api = Fixture::keeping(Some(20));
+    for epoch in [100, 101] {
+        let mut batch = api.batch(&[], &[]);
+        Arc::make_mut(&mut batch.signed).header.epoch = Epoch(epoch);
+        api.archive(batch);
+    }
+    let fate = |epoch| format!("/v1/submissions/{epoch}/0/0/{}", Hash::ZERO);
+    for (epoch, code) in [(0, RequestCode::NotKept.into()), (99, RefusalCode::Recovering.into())] {
+        let routes = ["", "/results/0", "/entries", "/binary"];
+        let routes = routes.map(|rest| format!("/v1/batches/{epoch}{rest}"));
+        for route in routes.into_iter().chain([format!("/v1/stream?from={epoch}")]) {
+            assert_eq!(api.get::<()>(&route).await.unwrap_err().code, code, "{route}");
+        }
+        let claims = [Claim { epoch: Epoch(epoch), ..claim(0, 0, 0) }];
+        let reply = api.post("/v1/outcomes", serde_json::json!({ "claims": claims })).await;
+        assert_eq!(parse::<()>(reply).await.unwrap_err().code, code);
+    }
+    assert!(api.get::<()>(&fate(0)).await.unwrap_err().is(RequestCode::NotKept));
+    // It has two of the three batches that could list this one, and neither does.
+    assert_eq!(api.get::<FateReply>(&fate(99)).await.unwrap().fate, Fate::Unknown);
+
+    let status = api.handle.status();
+    assert_eq!((status.state, status.history.missing), (tidemark_types::api::State::Voting, 18));
+    assert!(api.request("/readyz").await.status().is_success());
+}

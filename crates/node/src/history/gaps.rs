@@ -1,0 +1,182 @@
+//! The old batches that are not here: which are wanted, how they are put back, and which may go.
+
+use std::num::NonZeroU64;
+use std::ops::Range;
+
+use tidemark_protocol::OldBatch;
+use tidemark_store::Error;
+use tidemark_types::api::HistoryStatus;
+use tidemark_types::{BatchHeader, Epoch};
+use tracing::{error, info};
+
+use super::History;
+
+/// The most epochs in one of the archive's volumes: 18 days of 12 s epochs.
+const LARGEST_VOLUME: u64 = 1 << 17;
+/// A gap is not cut into pieces that are shorter than this.
+const SHORTEST_PIECE: u64 = 256;
+/// How much [`History::check_some`] reads at a time.
+const CHECKED_BYTES: usize = 8 << 20;
+const CHECKED_BATCHES: usize = 4096;
+
+/// How many epochs a volume holds. Old batches go a volume at a time, so an operator who keeps less
+/// gets volumes of about an eighth of that.
+pub(super) fn volume_epochs(keep_epochs: Option<u64>) -> NonZeroU64 {
+    let eighth = keep_epochs.map_or(LARGEST_VOLUME, |keep| (keep / 8).clamp(1, LARGEST_VOLUME));
+    NonZeroU64::new(1 << eighth.ilog2()).expect("it is a power of two")
+}
+
+/// Why the archive has no batch for an epoch that is final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lack {
+    /// The operator keeps only the batches from this epoch on.
+    KeptOnlyFrom(Epoch),
+    /// The batch was skipped, and has yet to be fetched.
+    NotFetched,
+}
+
+impl History {
+    /// Why this epoch's batch is not here, if it is final and is not.
+    pub fn lack(&self, epoch: Epoch) -> Option<Lack> {
+        (epoch < self.next() && !self.archive.holds(epoch.0)).then(|| match self.kept_from() {
+            first if epoch < first => Lack::KeptOnlyFrom(first),
+            _ => Lack::NotFetched,
+        })
+    }
+
+    /// The first epoch that the operator wants kept. It moves a volume at a time.
+    fn kept_from(&self) -> Epoch {
+        let oldest = self.keep_epochs.map_or(0, |keep| self.next().0.saturating_sub(keep));
+        Epoch(oldest - oldest % volume_epochs(self.keep_epochs))
+    }
+
+    /// The stretches that the archive should hold and does not, the newest first.
+    fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
+        let (gaps, first) = (self.archive.gaps(), self.kept_from().0);
+        gaps.into_iter()
+            .rev()
+            .map(move |gap| gap.start.max(first)..gap.end)
+            .filter(|it| !it.is_empty())
+    }
+
+    /// The batches that were found damaged, as far as they are still kept.
+    fn damaged_epochs(&self) -> Vec<Epoch> {
+        let mut damaged = self.damaged.lock();
+        damaged.retain(|epoch| self.archive.holds(epoch.0));
+        damaged.range(self.kept_from()..).copied().collect()
+    }
+
+    /// All that should be fetched, the most pressing first: each damaged batch, and then the gaps.
+    /// A long gap comes in several pieces, so that as many peers can fill it at once.
+    pub fn wanted(&self) -> Vec<Range<u64>> {
+        let longest = (self.next().0 / 8).next_power_of_two().max(SHORTEST_PIECE);
+        let longest = longest.min(LARGEST_VOLUME);
+        let pieces = |gap: Range<u64>| {
+            let starts = (gap.start / longest..gap.end.div_ceil(longest)).rev();
+            starts.map(move |it| gap.start.max(it * longest)..gap.end.min((it + 1) * longest))
+        };
+        let damaged = self.damaged_epochs().into_iter().map(|epoch| epoch.0..epoch.0 + 1);
+        damaged.chain(self.gaps().flat_map(pieces)).collect()
+    }
+
+    /// Waits until more may be [wanted](Self::wanted) than before. One task calls this.
+    pub async fn more_is_wanted(&self) {
+        self.more_is_wanted.notified().await;
+    }
+
+    pub fn status(&self) -> HistoryStatus {
+        // In this order, a batch that is found damaged meanwhile is counted as one or the other.
+        let unchecked = self.unchecked.lock().as_ref().map_or(0, |it| it.end - it.start);
+        let damaged = self.damaged_epochs().len() as u64;
+        let missing = damaged + self.gaps().map(|gap| gap.end - gap.start).sum::<u64>();
+        let complete = missing == 0 && unchecked == 0;
+        HistoryStatus { complete, kept_from: self.kept_from(), missing, unchecked }
+    }
+
+    /// Keeps as many of these consecutive, verified batches as fill a gap or replace damaged ones,
+    /// and says how many those were.
+    pub fn restore(&self, run: &[OldBatch]) -> Result<usize, Error> {
+        let _restoring = self.restoring.lock();
+        let Some(first) = run.first().map(OldBatch::epoch) else { return Ok(0) };
+        let Some(gap) = self.gaps().find(|gap| gap.contains(&first.0)) else {
+            return self.patch_damaged(run);
+        };
+        let run = &run[..run.len().min((gap.end - first.0) as usize)];
+        if !self.fits_the_chain(run) {
+            // A rescue may replace a batch that was never anchored, and a liar may still have that one.
+            error!(epoch = %first, "refused old batches that a quorum signed, but for another chain");
+            return Ok(0);
+        }
+        self.archive.write(first.0, &Vec::from_iter(run.iter().map(|batch| &batch.bytes)))?;
+        Ok(run.len())
+    }
+
+    /// Whether a run is one chain with the batches on each side of it, as far as those are here.
+    fn fits_the_chain(&self, run: &[OldBatch]) -> bool {
+        let header = |epoch: Epoch| self.outline(epoch).map(|outline| outline.batch.header);
+        let before = run[0].epoch().0.checked_sub(1).and_then(|epoch| header(Epoch(epoch)));
+        let after = header(run[run.len() - 1].epoch().next());
+        let headers = run.iter().map(|batch| &batch.signed.header);
+        let chain: Vec<&BatchHeader> = before.iter().chain(headers).chain(&after).collect();
+        chain.windows(2).all(|pair| pair[1].previous == pair[0].hash())
+    }
+
+    /// Keeps copies of the first batches of a run, for as long as the archive's own are damaged.
+    fn patch_damaged(&self, run: &[OldBatch]) -> Result<usize, Error> {
+        for (done, batch) in run.iter().enumerate() {
+            let epoch = batch.epoch();
+            let is_damaged = self.archive.holds(epoch.0) && self.bytes(epoch).is_none();
+            if is_damaged {
+                let number = self.patches.count();
+                self.patches.append(&[&batch.bytes])?;
+                self.patched.write().insert(epoch, number);
+                info!(%epoch, "replaced a damaged batch with a peer's copy");
+            }
+            self.damaged.lock().remove(&epoch);
+            if !is_damaged {
+                return Ok(done);
+            }
+        }
+        Ok(run.len())
+    }
+
+    /// Deletes the volumes that the operator does not want kept, but no batch that the anchor log is
+    /// about to need from us.
+    pub fn drop_unwanted(&self, anchor_next: Epoch) -> Result<(), Error> {
+        let _restoring = self.restoring.lock();
+        let needed = if self.archive.holds(anchor_next.0) { anchor_next } else { self.next() };
+        self.archive.drop_before(self.kept_from().min(needed).0)
+    }
+
+    /// Notes that this disk has turned out old or damaged. The history then counts as complete only
+    /// once every batch that was on it has been read back.
+    pub fn distrust(&self) {
+        self.unchecked.lock().get_or_insert(0..self.found_until.0);
+    }
+
+    /// Reads back the next few [distrusted](Self::distrust) batches. One thread calls this.
+    pub fn check_some(&self) {
+        let Some(unchecked) = self.unchecked.lock().clone() else { return };
+        let held = unchecked.clone().filter(|epoch| self.archive.holds(*epoch));
+        let (mut bytes, mut rest) = (0, unchecked.end..unchecked.end);
+        for (count, epoch) in held.enumerate() {
+            if count == CHECKED_BATCHES || bytes >= CHECKED_BYTES {
+                rest.start = epoch;
+                break;
+            }
+            bytes += self.bytes(Epoch(epoch)).map_or(0, |batch| batch.len());
+        }
+        *self.unchecked.lock() = Some(rest);
+    }
+
+    /// Before this epoch, the operator has agreed to go without the entries that no peer has.
+    pub fn entries_given_up_before(&self) -> Epoch {
+        let last = self.given_up.count().checked_sub(1);
+        let bytes = last.and_then(|last| self.given_up.read(last).ok()?);
+        Epoch(bytes.and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes))
+    }
+
+    pub fn give_up_entries_before(&self, epoch: Epoch) -> Result<(), Error> {
+        self.given_up.append(&[epoch.0.to_le_bytes()])
+    }
+}

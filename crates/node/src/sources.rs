@@ -1,0 +1,91 @@
+//! Fetching batches through the public API, for a process that is not connected to peers. No server
+//! is trusted: whatever comes is checked against a quorum's signatures.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tidemark_client::Server;
+use tidemark_types::{Epoch, FinalBatch, Genesis};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+/// How many batches of a run are fetched at a time.
+pub const AT_ONCE: usize = 8;
+/// How long a server may take before the next is asked as well.
+const HEDGE: Duration = Duration::from_secs(2);
+
+/// The servers that may have whole batches.
+pub struct Sources {
+    genesis: Arc<Genesis>,
+    /// The servers that the operator has named, which are asked first.
+    named: Vec<Server>,
+    /// The validators. Those that have kept us waiting are at the back.
+    validators: Mutex<Vec<Server>>,
+}
+
+impl Sources {
+    pub fn new(genesis: Arc<Genesis>, named: Vec<Server>, mut validators: Vec<Server>) -> Self {
+        validators.shuffle(&mut rand::rng());
+        Self { genesis, named, validators: Mutex::new(validators) }
+    }
+
+    /// An epoch's batch, from the first server that gives it whole. It is hollow only if none does and
+    /// f + 1 validators, of which one is honest, have it that way.
+    ///
+    /// Calls with different `turn`s begin with different servers.
+    pub async fn batch(&self, epoch: Epoch, turn: usize) -> Option<FinalBatch> {
+        let in_turn = |mut servers: Vec<Server>| {
+            let first = turn.checked_rem(servers.len()).unwrap_or(0);
+            servers.rotate_left(first);
+            servers.into_iter()
+        };
+        let named = in_turn(self.named.clone()).map(|server| (server, false));
+        let validators = in_turn(self.validators.lock().clone()).map(|server| (server, true));
+        let (mut servers, mut asking) = (named.chain(validators), FuturesUnordered::new());
+        let (mut hollow, mut last_asked) = (Vec::new(), None);
+        loop {
+            if let Some((server, is_validator)) = servers.next() {
+                last_asked = Some(server.clone());
+                asking.push(async move { (self.download(&server, epoch).await, is_validator) });
+            }
+            match timeout(HEDGE, asking.next()).await {
+                Ok(Some((Ok(batch), _))) if !batch.is_hollow() => return Some(batch),
+                Ok(Some((Ok(batch), true))) => hollow.push(batch),
+                Ok(Some(_)) => {}
+                Ok(None) => break,
+                Err(_) => last_asked.take().iter().for_each(|slow| self.ask_last(slow)),
+            }
+        }
+        hollow.into_iter().nth(self.genesis.committee().faults())
+    }
+
+    fn ask_last(&self, slow: &Server) {
+        self.validators.lock().sort_by_key(|server| server.url() == slow.url());
+    }
+
+    /// The header comes first, since only a signed header can say how large the rest may be.
+    async fn download(&self, server: &Server, epoch: Epoch) -> Result<FinalBatch> {
+        let signed = server.header(epoch).await?.context("it is not final there")?.batch;
+        signed.verify(&self.genesis)?;
+        let (bytes, genesis) = (server.bytes_of(&signed).await?, self.genesis.clone());
+        let batch = spawn_blocking(move || FinalBatch::from_untrusted(&genesis, &bytes)).await??;
+        ensure!(batch.epoch() == epoch, "it gave another epoch's batch");
+        Ok(batch)
+    }
+}
+
+/// The anchor log's part of a batch, which is all but the entries.
+pub async fn anchored(log: &Server, genesis: &Genesis, epoch: Epoch) -> Result<FinalBatch> {
+    let read = async {
+        let reply = log.batch(epoch).await?;
+        reply.verify(genesis)?;
+        ensure!(reply.epoch == epoch, "it gave epoch {}", reply.epoch);
+        Ok(FinalBatch::hollow(reply.batch, reply.results.context("results are missing")?))
+    };
+    read.await.with_context(|| format!("cannot read epoch {epoch} from the anchor log"))
+}
