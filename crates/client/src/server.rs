@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use tidemark_types::api::{
     AnchorReply, AnchorStatus, BINARY, BatchReply, JAM_HEADER, Offer, Problem, RequestCode, Status,
 };
-use tidemark_types::{Epoch, Invalid, SignedHeader, encode};
+use tidemark_types::{Epoch, Evidence, Invalid, SignedHeader, encode};
 use tokio::time::timeout;
 
 use crate::Error;
@@ -71,6 +71,11 @@ impl Server {
     /// A validator's status.
     pub async fn status(&self) -> Result<Status, Error> {
         self.get_json("status").await
+    }
+
+    /// A validator's or an observer's proofs of forks.
+    pub async fn evidence(&self) -> Result<Vec<Evidence>, Error> {
+        self.get_json("evidence").await
     }
 
     /// The anchor log's status.

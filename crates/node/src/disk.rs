@@ -8,8 +8,8 @@ use tidemark_protocol::{Disk, Record, Writes};
 use tidemark_store::{Error, Folder, Journal, Label};
 use tidemark_types::{Genesis, PublicKey, decode, encode};
 
-use crate::Config;
 use crate::history::History;
+use crate::{Config, ObserverConfig};
 
 /// Raise the number with any change to the encoding of records or of batches.
 const FORMAT: &str = "validator 2";
@@ -24,8 +24,16 @@ pub fn open(config: &Config, genesis: &Genesis, key: PublicKey) -> Result<(Folde
     open_labelled(&config.data_dir, label, genesis, config.keep_epochs)
 }
 
-/// Locks any data folder with an archive, and opens that.
-pub fn open_labelled(
+/// The same for an observer, whose folder has the same archive, and belongs to no key.
+pub fn open_for_observer(
+    config: &ObserverConfig,
+    genesis: &Genesis,
+) -> Result<(Folder, Arc<History>)> {
+    let label = Label { format: FORMAT, genesis: genesis.hash().0, key: None };
+    open_labelled(&config.data_dir, label, genesis, config.keep_epochs)
+}
+
+fn open_labelled(
     path: &Path,
     label: Label,
     genesis: &Genesis,

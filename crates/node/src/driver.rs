@@ -14,7 +14,7 @@ use tidemark_protocol::{
     Ticket, Writes,
 };
 use tidemark_store::Folder;
-use tidemark_types::{Epoch, FinalBatch, Receipt, Refusal};
+use tidemark_types::{FinalBatch, Receipt, Refusal};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -24,7 +24,6 @@ use crate::disk::Writer;
 use crate::fair::PeerQueues;
 use crate::inbox::{Answer, Turn};
 use crate::outbox::Outbox;
-use crate::report::RECENT;
 
 /// How stale the published status may be, if no event or batch refreshes it.
 const STATUS_MS: u64 = 100;
@@ -40,9 +39,7 @@ pub fn drive<M: Machine>(
     make: impl FnOnce(Vec<Arc<FinalBatch>>, Vec<Record>) -> M,
 ) -> Result<()> {
     let Handle { inbox, history, report } = handle;
-    let next = history.next();
-    let recent = (next.minus(RECENT as u32).0..next.0).map(|epoch| history.outline(Epoch(epoch)));
-    recent.flatten().for_each(|outline| report.finalized(&outline.batch.header, None));
+    report.recall(history);
 
     let (writer, records) = Writer::open(folder, history.clone())?;
     let machine = make(history.latest(), records);

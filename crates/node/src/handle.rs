@@ -21,7 +21,7 @@ fn queue_full() -> Refusal {
     BusyReason::QueueFull.retry_after(250)
 }
 
-/// A running validator. Whatever it shows is on disk.
+/// A running validator or observer. Whatever it shows is on disk.
 #[derive(Clone)]
 pub struct Handle {
     pub(crate) inbox: Arc<Inbox>,
@@ -76,7 +76,10 @@ impl Handle {
 
     /// The newest evidence against each validator that has forked.
     pub async fn evidence(&self) -> Result<Vec<Evidence>, Refusal> {
-        self.ask(|machine| machine.evidence()).await
+        match self.report.observed_forks() {
+            Some(forks) => Ok(forks),
+            None => self.ask(|machine| machine.evidence()).await,
+        }
     }
 
     /// Whether the validator can give receipts.

@@ -22,6 +22,7 @@ mod identity;
 mod inbox;
 mod mender;
 mod metrics;
+mod observer;
 mod outbox;
 mod peers;
 mod report;
@@ -32,6 +33,7 @@ mod upkeep;
 
 pub use config::Config;
 pub use handle::Handle;
+pub use observer::{ObserverConfig, observe};
 pub use peers::Port as PeerPort;
 #[cfg(fuzzing)]
 pub use peers::fuzzing;

@@ -2,7 +2,7 @@
 //!
 //! A warning means that something is wrong: a sound mesh logs none.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,25 +10,30 @@ use axum::http::HeaderValue;
 use parking_lot::Mutex;
 use tidemark_protocol::{self as protocol, Event, Phase};
 use tidemark_types::api::{EpochSummary, HistoryStatus, PeerStatus, State, Status};
-use tidemark_types::{BatchHeader, BusyReason, Epoch, Genesis, JamProof, RefusalCode, ValidatorId};
+use tidemark_types::{
+    BatchHeader, BusyReason, Epoch, Evidence, Genesis, JamProof, RefusalCode, ValidatorId,
+    ValidatorSet,
+};
 use tokio::time::{Instant, sleep};
 use tracing::{debug, info, warn};
 
+use crate::history::History;
 use crate::metrics::{Metrics, labelled};
 
 /// How many epochs a status shows.
-pub const RECENT: usize = 50;
+const RECENT: usize = 50;
 
 /// How long a validator that has just started may take to reach a quorum before it warns.
 const TIME_TO_CONNECT: Duration = Duration::from_secs(15);
 
-const STATES: [(State, &str); 6] = [
+const STATES: [(State, &str); 7] = [
     (State::Starting, "starting"),
     (State::Recovering, "recovering"),
     (State::Behind, "behind"),
     (State::NoQuorum, "no_quorum"),
     (State::Voting, "voting"),
     (State::Ready, "ready"),
+    (State::Observing, "observing"),
 ];
 
 /// What is known of a validator outside its driver.
@@ -39,13 +44,27 @@ pub struct Report {
     pub jam: Mutex<Option<HeaderValue>>,
     status: Mutex<Status>,
     recent: Mutex<VecDeque<EpochSummary>>,
+    /// If this is an observer, the newest evidence that it has verified against each validator.
+    observed_forks: Option<Mutex<BTreeMap<ValidatorId, Evidence>>>,
 }
 
 impl Report {
     pub fn new(genesis: Arc<Genesis>, me: ValidatorId) -> Self {
+        let name = genesis.charter().validators[me.index()].name.clone();
+        Self::named(genesis, Some(me), name)
+    }
+
+    pub fn for_observer(genesis: Arc<Genesis>) -> Self {
+        Self {
+            observed_forks: Some(Mutex::default()),
+            ..Self::named(genesis, None, "observer".into())
+        }
+    }
+
+    fn named(genesis: Arc<Genesis>, validator: Option<ValidatorId>, name: String) -> Self {
         let status = Status {
-            validator: me,
-            name: genesis.charter().validators[me.index()].name.clone(),
+            validator,
+            name,
             version: env!("CARGO_PKG_VERSION").into(),
             genesis: genesis.hash(),
             state: State::Starting,
@@ -75,6 +94,53 @@ impl Report {
             jam: Mutex::default(),
             status: Mutex::new(status),
             recent: Mutex::default(),
+            observed_forks: None,
+        }
+    }
+
+    /// Takes in the last batches that were on the disk at the start.
+    pub fn recall(&self, history: &History) {
+        let next = history.next();
+        let recent =
+            (next.minus(RECENT as u32).0..next.0).map(|epoch| history.outline(Epoch(epoch)));
+        recent.flatten().for_each(|outline| self.finalized(&outline.batch.header, None));
+    }
+
+    pub fn is_observer(&self) -> bool {
+        self.observed_forks.is_some()
+    }
+
+    /// The evidence that an observer has collected. A validator's is kept by its protocol.
+    pub fn observed_forks(&self) -> Option<Vec<Evidence>> {
+        Some(self.observed_forks.as_ref()?.lock().values().copied().collect())
+    }
+
+    /// Takes in evidence that an observer has verified.
+    pub fn observed_fork(&self, fork: Evidence) {
+        let Some(mut forks) = self.observed_forks.as_ref().map(Mutex::lock) else { return };
+        let header = fork.first.header;
+        if forks.get(&header.lane).is_none_or(|known| known.first.header.epoch < header.epoch) {
+            forks.insert(header.lane, fork);
+            self.event(Event::Forked(header.lane, header.epoch), 0);
+        }
+    }
+
+    /// Takes in how an observer stands, and which validators answer it.
+    pub fn observes(&self, state: State, clock_epoch: Epoch, answering: ValidatorSet) {
+        let peer = |validator| PeerStatus {
+            validator,
+            name: self.name(validator).into(),
+            reachable: answering.contains(validator),
+            muted: false,
+            round_trip_ms: None,
+            backlog: 0,
+            lane_source: validator,
+        };
+        let mut status = self.status.lock();
+        status.peers = self.genesis.committee().members().map(peer).collect();
+        status.epoch = clock_epoch;
+        if std::mem::replace(&mut status.state, state) != state {
+            info!(?state, "changed state");
         }
     }
 

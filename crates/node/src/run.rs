@@ -128,7 +128,7 @@ pub fn run_machine<M: Machine>(
     outcome
 }
 
-fn listen<S>(
+pub fn listen<S>(
     bind: fn(SocketAddr) -> io::Result<S>,
     address: SocketAddr,
     setting: &str,

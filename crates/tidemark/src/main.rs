@@ -39,6 +39,7 @@ enum Command {
     Genesis(found::ShowGenesis),
     Init(serve::Init),
     Validator(serve::Validator),
+    Observer(serve::Observer),
     Anchor(serve::Anchor),
     Rescue(serve::Rescue),
 
@@ -67,6 +68,7 @@ impl Command {
             Self::Genesis(args) => args.run().map(success),
             Self::Init(args) => args.run().map(success),
             Self::Validator(args) => args.run().map(success),
+            Self::Observer(args) => args.run().map(success),
             Self::Anchor(args) => args.run().map(success),
             Self::Rescue(args) => args.run().map(success),
             #[cfg(feature = "lab")]

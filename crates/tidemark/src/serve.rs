@@ -1,6 +1,8 @@
-//! Running a validator or the anchor log.
+//! Running a validator, an observer or the anchor log.
 
 use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -8,6 +10,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::config::{AnchorFlags, ValidatorFlags};
+use crate::mesh::Mesh;
 use crate::output::Output;
 
 /// Prepare a validator's data folder, once, before the network's first start.
@@ -43,6 +46,53 @@ impl Validator {
     pub fn run(self) -> Result<()> {
         self.logs.start();
         tidemark_node::run(&self.flags.resolve()?)
+    }
+}
+
+/// Follow and verify a mesh, and serve its batches to readers, until SIGTERM or Ctrl-C.
+///
+/// An observer needs no key and nobody's permission. It answers every read that a validator does.
+#[derive(clap::Args)]
+pub struct Observer {
+    #[command(flatten)]
+    mesh: Mesh,
+    /// The folder for the archive.
+    #[arg(long, env = "TIDEMARK_DATA_DIR", value_name = "DIR", default_value = "observer-data")]
+    data_dir: PathBuf,
+    /// Where to listen for readers.
+    #[arg(
+        long,
+        env = "TIDEMARK_API_LISTEN",
+        value_name = "IP:PORT",
+        default_value = "127.0.0.1:7403"
+    )]
+    api_listen: SocketAddr,
+    /// How many of the latest epochs' batches to keep [default: all].
+    #[arg(long, env = "TIDEMARK_KEEP_EPOCHS", value_name = "N")]
+    keep_epochs: Option<u64>,
+    /// Another observer, to ask for each batch before any validator. Repeat it for each.
+    #[arg(long, value_name = "URL")]
+    from: Vec<String>,
+    /// Offer the anchor log the batches that it lacks, as validators do.
+    #[arg(long)]
+    refill_anchor_log: bool,
+    #[command(flatten)]
+    logs: Logs,
+}
+
+impl Observer {
+    pub fn run(self) -> Result<()> {
+        let Self { mesh, data_dir, api_listen, keep_epochs, from, refill_anchor_log, logs } = self;
+        logs.start();
+        let config = tidemark_node::ObserverConfig {
+            data_dir,
+            api_listen,
+            keep_epochs,
+            from,
+            refill_anchor_log,
+        };
+        let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+        runtime.block_on(async { tidemark_node::observe(mesh.client().await?, &config).await })
     }
 }
 

@@ -89,7 +89,7 @@ async fn validator(client: &Client, id: ValidatorId) -> Result<api::Status> {
     let status = client.validator(id).status().await?;
     same_network(client, status.genesis)?;
     ensure!(
-        status.validator == id,
+        status.validator == Some(id),
         "its URL leads to {}: correct the URLs in mesh.json",
         status.name
     );
@@ -125,6 +125,7 @@ fn row(status: &api::Status) -> String {
         State::NoQuorum => "no quorum",
         State::Voting => "voting",
         State::Ready => "ready",
+        State::Observing => "observing",
     };
     let peers = status.peers.iter().filter(|peer| peer.reachable).count();
     let lag = status.recent.last().and_then(|epoch| epoch.lag_ms);

@@ -64,6 +64,12 @@ fn router(
     addresses: Option<Addresses>,
     threads: usize,
 ) -> Router {
+    let (title, submitting) = if validator.report.is_observer() {
+        ("Tidemark observer", OpenApiRouter::new())
+    } else {
+        let many = OpenApiRouter::new().routes(routes!(submit::submit_many));
+        ("Tidemark validator", many.routes(routes!(submit::submit_one)))
+    };
     let api = Api {
         shelf: Shelf::new(validator.clone(), reader.clone()),
         validator,
@@ -74,9 +80,7 @@ fn router(
         ration: Ration::new(WASTE_PER_THREAD.saturating_mul(threads as u32)),
         receipted: Receipted::new(),
     };
-    let routes = OpenApiRouter::new()
-        .routes(routes!(submit::submit_many))
-        .routes(routes!(submit::submit_one))
+    let routes = submitting
         .routes(routes!(outcomes::outcomes))
         .routes(routes!(read::fate))
         .routes(routes!(read::entries))
@@ -88,5 +92,5 @@ fn router(
         .routes(routes!(operate::metrics))
         .with_state(Arc::new(api))
         .merge(tidemark_http::batch_routes(reader));
-    tidemark_http::finish("Tidemark validator", routes.merge(page::routes().into()))
+    tidemark_http::finish(title, routes.merge(page::routes().into()))
 }

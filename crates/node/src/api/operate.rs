@@ -53,14 +53,14 @@ pub(super) async fn evidence(State(api): State<Arc<Api>>) -> Result<Json> {
     Ok(Json::of(&api.validator.evidence().await?))
 }
 
-/// Whether this validator can give receipts.
+/// Whether this validator can give receipts, or this observer is up to date.
 #[utoipa::path(get, path = "/readyz", responses(
     (status = 200, description = "It can.", body = String),
     (status = 503, description = "`recovering` or `no_quorum`.", body = Problem),
 ))]
 pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Result<&'static str> {
     match api.validator.state() {
-        api::State::Ready | api::State::Voting => Ok("ready\n"),
+        api::State::Ready | api::State::Voting | api::State::Observing => Ok("ready\n"),
         api::State::NoQuorum => Err(RefusalCode::NoQuorum.retry_after(1000).into()),
         _ => Err(RefusalCode::Recovering.retry_after(1000).into()),
     }

@@ -51,7 +51,10 @@ impl Source for Handle {
 
     fn vouch(&self) -> Result<()> {
         match self.state() {
-            api::State::Ready | api::State::Voting | api::State::NoQuorum => Ok(()),
+            api::State::Ready
+            | api::State::Voting
+            | api::State::Observing
+            | api::State::NoQuorum => Ok(()),
             api::State::Starting | api::State::Recovering | api::State::Behind => {
                 Err(RefusalCode::Recovering.retry_after(1000).into())
             }

@@ -5,6 +5,7 @@ mod failing;
 mod history;
 mod invented;
 mod large;
+mod observer;
 mod platter;
 mod rescue;
 mod rig;

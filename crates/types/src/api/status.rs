@@ -6,8 +6,8 @@ use crate::{BatchHeader, Epoch, Hash, Totals, ValidatorId, ValidatorSet};
 json! {
     /// A validator's view of itself and of the mesh.
     pub struct Status {
-        /// Its index in the genesis.
-        pub validator: ValidatorId,
+        /// Its index in the genesis. An observer has none.
+        pub validator: Option<ValidatorId>,
         /// Its name in the genesis.
         pub name: String,
         /// The version of its program.
@@ -52,6 +52,8 @@ json! {
         Voting,
         /// It votes and gives receipts, and its history is complete.
         Ready,
+        /// It does not vote, and is up to date with the validators.
+        Observing,
     }
 
     /// How much of the history a server holds.

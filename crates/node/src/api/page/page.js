@@ -7,6 +7,7 @@ const TABLE_ROWS = 6;
 
 const STATES = {
   ready: ["good", ""],
+  observing: ["good", ""],
   voting: ["warn", "This validator votes and gives receipts, and is still completing its history."],
   starting: ["warn", "This validator is asking a quorum whether its disk is up to date."],
   behind: ["warn", "This validator is fetching batches that its peers already have."],
@@ -86,12 +87,12 @@ function drawSummary() {
   const { name, validator, version, genesis, epoch, next, anchor_next, peers, recent } = view.status;
   document.title = `${name} · Tidemark`;
   $("name").textContent = name;
-  $("identity").replaceChildren(`validator ${validator} · genesis `, hash(genesis, 12), ` · v${version}`);
+  $("identity").replaceChildren(validator == null ? "genesis " : `validator ${validator} · genesis `, hash(genesis, 12), ` · v${version}`);
 
   const lags = recent.map((batch) => batch.lag_ms).filter((lag) => lag != null).sort((a, b) => a - b);
-  const size = peers.length + 1;
+  const size = validators().length;
   const quorum = size - Math.floor((size - 1) / 3);
-  const reachable = 1 + peers.filter((peer) => peer.reachable).length;
+  const reachable = size - peers.filter((peer) => !peer.reachable).length;
   const before = (first) => (first ? `${first - 1}` : "–");
   const waiting = next - anchor_next;
   const anchoring = waiting > 0 ? `${count(waiting)} waiting to be anchored` : "every final batch is anchored";
@@ -148,7 +149,8 @@ function drawEpochs() {
 
 function validators() {
   const { validator, name, peers } = view.status;
-  return [{ validator, name, self: true }, ...peers].sort((a, b) => a.validator - b.validator);
+  const own = validator == null ? [] : [{ validator, name, self: true }];
+  return [...own, ...peers].sort((a, b) => a.validator - b.validator);
 }
 
 function drawValidators() {

@@ -1,0 +1,81 @@
+//! An observer, as a real process beside a mesh.
+
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+
+use tidemark_client::{Client, Directory, Error, Options, Server};
+use tidemark_types::api::State;
+use tidemark_types::{Epoch, Fate, RefusalCode, ValidatorId};
+
+use crate::rig::{PROGRAM, Rig, VALIDATORS, until};
+
+struct Observer {
+    process: Child,
+    server: Server,
+}
+
+impl Observer {
+    /// Starts one, and waits until it is up to date and has all the history.
+    async fn start(rig: &Rig, flags: &[&str]) -> Self {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let mut command = Command::new(PROGRAM);
+        command.args(["observer", "--api-listen", &address]).args(flags).stdin(Stdio::null());
+        command.arg("--mesh").arg(rig.mesh.network.directory_file());
+        command.arg("--data-dir").arg(rig.folder.path().join("observer"));
+        let server = Server::at(&format!("http://{address}")).unwrap();
+        let observer = Self { process: command.args(["--log", "warn"]).spawn().unwrap(), server };
+        let status = async || observer.server.status().await.ok();
+        let is_whole = async || {
+            status().await.filter(|it| it.state == State::Observing && it.history.complete)
+        };
+        assert_eq!(until("all the history", is_whole).await.validator, None);
+        observer
+    }
+
+    /// A client that knows no server but this one, and verifies all that it says.
+    fn client(&self, rig: &Rig) -> Client {
+        let url = self.server.url().to_owned();
+        let directory = Directory {
+            validators: vec![url.clone(); 4],
+            anchor: url,
+            ..rig.mesh.directory.clone()
+        };
+        Client::new(rig.client.genesis().clone(), &directory, Options::default()).unwrap()
+    }
+}
+
+impl Drop for Observer {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_observer_serves_the_past_and_the_present_and_believes_no_server_without_proof() {
+    let (rig, other_network) = tokio::join!(Rig::start_after_gaps(300), Rig::start_after_gaps(400));
+    let before = rig.save().await;
+    // It is asked first for every batch, and has them all, signed for another genesis.
+    let observer = Observer::start(&rig, &["--from", other_network.server(0).url()]).await;
+    drop(other_network);
+    rig.mesh.kill(&VALIDATORS[..1]);
+    let after = rig.save().await;
+
+    let (reader, claims) = (observer.client(&rig), [*before.claim(), *after.claim()]);
+    let fates = reader.outcomes(&claims, ValidatorId(0)).await.unwrap();
+    assert!(fates.iter().all(|fate| matches!(fate, Fate::Backed | Fate::Late)), "{fates:?}");
+    assert_eq!(observer.server.evidence().await.unwrap(), []);
+
+    // What it has it keeps through a kill, and serves without the mesh. It then vouches for no more.
+    drop(observer);
+    let observer = Observer::start(&rig, &[]).await;
+    rig.mesh.kill(&VALIDATORS);
+    let reader = observer.client(&rig);
+    let is_doubt = |error| matches!(error, Error::Problem(it) if it.is(RefusalCode::Recovering));
+    until("it to notice", async || {
+        observer.server.latest_header().await.is_err_and(is_doubt).then_some(())
+    })
+    .await;
+    assert_eq!(reader.fate(&claims[0]).await.unwrap().fate, fates[0]);
+    assert!(reader.result(Epoch(0), claims[0].project).await.unwrap().is_some());
+    rig.assert_has_history_until(&observer.server, before.deadline()).await;
+}
