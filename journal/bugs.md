@@ -214,3 +214,5 @@ What was wrong, how it was found, and what changed.
 - **A client waited 700 ms each time that it went back to a silent validator** (real processes). It now asks another at the same moment.
 - **The line of connections that wait to be read had no bound** (by reading). A closed connection kept its place until it was
   called, so connections that came and went could lengthen it. It now holds twice as many as can be open.
+- **A new disk sometimes asked for epoch 0 and not for the last batches** (its first test on real processes, never released). It had
+  heard one heartbeat, which is too few to choose where to skip to. It now waits for f + 1.
