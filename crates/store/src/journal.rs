@@ -96,7 +96,8 @@ impl Journal {
     fn begin_segment(&mut self) -> Result<()> {
         let path = path_of(&self.dir, self.end);
         if let Some(spare) = self.spares.pop() {
-            file::rename(&spare, &path)?;
+            // Opening it makes the new name durable. On a slow disk, a second sync would be felt.
+            fs::rename(&spare, &path).map_err(failed("rename", &spare))?;
         }
         self.file = File::open(path)?;
         self.segments.push_back(Segment { start: self.end, expiry: 0 });
