@@ -91,6 +91,19 @@ enough if the client's own clock agrees. The run at full size, with clients on m
   strained too, a client now leaves for one request, and only after a second refusal.
 - *Wrong guess: a fixed number of requests away.* All of a frozen validator's clients came back in the same epoch.
 
+## Going back to a validator that failed
+
+A client leaves a silent validator for 1 or 2 requests, then for 2 to 4, and so on up to 16. Each return used to cost the full 700 ms before
+the hedge, which is about five of its first 25 requests. Now the client asks its substitute at the same moment. In the model, with the eight
+busiest validators silent, the p99 of all clients is 1.68 s in the first epoch and at most 700 ms in each later one.
+
+The first version judged the old validator by the race alone. A healthy one that lost by a few milliseconds was left again, and 6% of clients
+were still not settled at home 25 epochs after it woke. A prompt answer now counts even if it comes second.
+
+**This does not reach 500 ms.** The first meeting with a silent validator still costs a hedge, and so does each meeting with a liar that
+serves one request and sits on the next. A substitute is also drawn at random, to spread the load, and may be 300 ms away. Only asking several
+validators every time would cure the first two, and that multiplies the mesh's work. We did not measure this change on real processes.
+
 ## Readers, and Python
 
 Readers waited for each server in turn: eight that hung cost a read 4 s and a follower 40 s, and a server that gave

@@ -104,6 +104,24 @@ Figures in bold miss their target.
 - **Idle checkers** cost each validator a few receipts of up to 630 ms before it suspected them. Checkers must now
   [earn the job](shared-checks.md), so only liars that first check honestly can do that.
 
+## Tests that were eased, and put back
+
+Five tests had been eased after they failed. Each failure was a real weakness, but for the last.
+
+| test | why it failed | cure |
+|---|---|---|
+| `Bait` uncapped (seed 622), and `BorrowAll`'s trickle under tight limits (seeds 18, 336, 369) | one key's quota could fill every lane | a submitter gets no more places than are left for the others |
+| a sound favourite at 800 ms | the seat passed to the second every other epoch | [proven favourites keep it](favourite.md) |
+| `shy` for 8 epochs, and `forge-answers` for 3 | liars that never check were chosen as checkers | [checkers earn the job](shared-checks.md) |
+| `pad` at 1.25 s | it counted 950 ms in which no quorum existed | that batch is timed from the end of the blip |
+
+The rule for places is the "dynamic threshold" of packet switches that share one buffer. We chose it over refusing a genesis whose quota
+can fill a lane, since a trickle uses up parcels as well as submissions, and over a fixed reserve, which needs a size. Under the default
+limits it binds only in a lane's last 64 places, so it is no defence against thousands of keys.
+
+In `pad` the liars sign nothing, so the batch needs the validator that is cut off until 950 ms after the cutoff. That also meant that nobody
+was ever behind, and the padded answers were never needed. The test now plays a second run, in which the victim does have to catch up.
+
 ## Wrong guesses
 
 - **That the review's attacks would work as soon as they were ported.** `bait` did nothing three times: a validator
