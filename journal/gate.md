@@ -138,3 +138,32 @@ validators that have been jammed for 2.4 s sign that once a second, and a refusa
 | f + 1 signatures | not built: eight liars and one honest validator with a narrow uplink could prove a jam |
 | a flag in the batch's header, which is signed anyway | not built: it comes an epoch late, and the first epoch is the worst |
 | a quorum's signatures in a reply's header (kept) | 1.5 kB, which HTTP/2 sends once for each connection and second; nothing while there is no jam |
+
+### What the proof bought, and what it did not
+
+The same mesh, whose capacity was 20,000 a second, and again single runs. Each figure is one epoch of overload.
+
+| | at 3 times | worst lag | at 5 times | worst lag |
+|---|---|---|---|---|
+| no proof (`214bc26`; the second run was at 5.25 times) | 73, 56, 43, 33, 57% | 5.3 s | 61, 33, 14, 22, 33% | 4.6 s |
+| the experiment above, with one retry | 96, 96, 93, 92, 90% | 2.8 s | 76, 59, 53, 51, 54% | 5.2 s |
+| the experiment above, with none | 103, 118, 119, 117, 114% | 3.3 s | 77, 100, 99, 101, 101% | 2.8 s |
+| a proof after 2.4 s of jam (kept; `15c9138`) | 65, 66, 106, 116% | 4.9 s | 72, 57, 57, 54% | 4.5 s |
+| a proof as soon as the gate is jammed | 80, 110, 117% | 3.8 s | 74, 61, 56% | 5.5 s |
+| that, with a burst queue of 1.2 s | 87, 89, 124% | 4.3 s | | |
+| that, with the usual queue, and clients that wait 5 s before a hedge once they have seen a proof | | | 73, 60, 66, 65% | 5.3 s |
+
+The variants were a few lines each, and were not committed. Figures over 100% are possible because the capacity is the most at which nobody is
+refused, and in a jam clients start at random, which spreads them better than their own choice does.
+
+**The proof buys much less than the experiment promised, because it comes late.** All 25 validators had it 4 to 6 s into the flood, and it
+then stayed. But by that time the first tries had backed up the sockets, and a request that is not read gets no proof. Its client hears only
+silence, and asks nine validators. At 5 times, the validators were still reading and refusing such copies three epochs later: about 2.7
+tries for each request in all. Answering clients then took 40% of their processors' time, against 20% in the experiment at 3 times, and 28% at 5.
+
+Signing at once gains one epoch at 3 times, and nothing at 5. We did not keep it, since a short jam is what a burst looks like. Under `burst`
+on this mesh it left 89.8% receipted, against 96.4%. It would also let liars turn any slow moment into a proof.
+
+*Wrong guess: it is the submitters who have seen a proof that go on hedging.* Slowing their hedges changed little. We now believe that it is the
+ones who have not yet had any answer. One cure is untried: to drop a connection whose backlog is seconds old, and so refuse all of it for nothing.
+The load shares each connection among many submitters, so real clients may fare differently.
