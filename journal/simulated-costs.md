@@ -115,6 +115,23 @@ Five tests had been eased after they failed. Each failure was a real weakness, b
 | `shy` for 8 epochs, and `forge-answers` for 3 | liars that never check were chosen as checkers | [checkers earn the job](shared-checks.md) |
 | `pad` at 1.25 s | it counted 950 ms in which no quorum existed | that batch is timed from the end of the blip |
 
+After these cures, at `700513e`, each of these plans ran for 300 epochs with every submission on time. The other plans ran only for
+as long as their tests do. `earned-glut` did not finish its 300 epochs in the time that we had, and its run had grown to over 8 GB.
+
+| plan | median lag | worst lag | receipt p99 |
+|---|---|---|---|
+| `silent` | 627 ms | 636 ms | 382 ms |
+| `worst` | 1,130 ms | 1,890 ms | 387 ms |
+| `worst-for-receipts` | 574 ms | 1,585 ms | 381 ms |
+| `long-timeouts` | 1,109 ms | 1,614 ms | 341 ms |
+| `usurp` | 613 ms | 1,586 ms | 377 ms |
+| `shy` | 478 ms | 678 ms | 379 ms |
+| `idle-checkers` | 473 ms | 479 ms | 340 ms |
+| `turncoat-checkers` | 473 ms | 480 ms | 340 ms |
+
+Over 25 epochs and seven placements of the liars, `worst` now has a median of 1,019 to 1,155 ms. Its lasting lag is no better, since the fetch
+after the digests remains. Seeds 4,000 to 15,999 passed just before `69581e5`, and 16,000 to 17,499 at `700513e`.
+
 The rule for places is the "dynamic threshold" of packet switches that share one buffer. We chose it over refusing a genesis whose quota
 can fill a lane, since a trickle uses up parcels as well as submissions, and over a fixed reserve, which needs a size. Under the default
 limits it binds only in a lane's last 64 places, so it is no defence against thousands of keys.

@@ -81,7 +81,11 @@ and this many of its runs reached each path:
 
 ## Planted bugs
 
-All 28 in `crates/sim/planted/bugs.toml` were caught, in one pass at `1bac269`. The table gives the first seed that failed and the
+`crates/sim/planted/bugs.toml` had 40 at `173b7fe`. We ran 38 of them there or just before, and each was caught. Time ran out for
+"a first-round 0 counts only for those who may cast one" and "the favourite's batch is signed on a guess". The unrelayed BVALs were noticed only
+because no run reached that rare path.
+
+The first 28 were caught in one pass at `1bac269`. The table gives the first seed that failed and the
 rule that it broke or, where the seeds of a test run did not, the scenario that failed. Seeds shift
 whenever the protocol or the simulator changes.
 
