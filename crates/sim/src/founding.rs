@@ -29,12 +29,16 @@ impl Founding {
     pub const VARIANTS: u64 = 16;
 
     pub fn of(scenario: &Scenario) -> Arc<Self> {
-        type Founded = BTreeMap<(usize, bool), Vec<Arc<Founding>>>;
+        type Founded = BTreeMap<(usize, u32), Vec<Arc<Founding>>>;
         static FOUNDED: LazyLock<Mutex<Founded>> = LazyLock::new(Mutex::default);
         let (size, scale) = (scenario.roles.len(), scenario.scale);
+        let submitters = match (scenario.workload, scale) {
+            (Some(workload), _) => workload.spec(size, 1).submitters,
+            (None, Scale::Toy) => 8,
+            (None, Scale::Full { .. }) => 48,
+        };
         let mut founded = FOUNDED.lock();
-        let all =
-            founded.entry((size, scale == Scale::Toy)).or_insert_with(|| Self::all(size, scale));
+        let all = founded.entry((size, submitters)).or_insert_with(|| Self::all(size, scale, submitters));
         all[scenario.limits as usize].clone()
     }
 
@@ -44,10 +48,10 @@ impl Founding {
         all.skip(self.honest_submitters as usize).collect()
     }
 
-    fn all(size: usize, scale: Scale) -> Vec<Arc<Self>> {
-        let (honest_submitters, lying_submitters, projects, variants) = match scale {
-            Scale::Toy => (8, 1, 3, Self::VARIANTS),
-            Scale::Full { .. } => (48, 200, 2_000, 1),
+    fn all(size: usize, scale: Scale, honest_submitters: u32) -> Vec<Arc<Self>> {
+        let (lying_submitters, projects, variants) = match scale {
+            Scale::Toy => (1, 3, Self::VARIANTS),
+            Scale::Full { .. } => (200, 2_000, 1),
         };
         let mut dice = Dice::new("keys", size as u64);
         let mut key = |_| SecretKey::from_seed(dice.bytes());

@@ -36,6 +36,11 @@ pub struct Share {
 }
 
 impl Share {
+    fn add(&mut self, is_late: bool) {
+        self.sent += 1;
+        self.late += usize::from(is_late);
+    }
+
     /// The share that was on time.
     pub fn on_time(self) -> f64 {
         1.0 - self.late as f64 / self.sent.max(1) as f64
@@ -65,12 +70,12 @@ impl Pace {
         for (claim, tries) in tries {
             let first = tries[0];
             let left_ms = genesis.cutoff_ms(claim.epoch).saturating_sub(first.at_ms);
-            let share = match left_ms {
-                LAST_MOMENT_MS.. => &mut pace.in_good_time,
-                _ => &mut pace.last_moment,
-            };
-            share.sent += 1;
-            share.late += usize::from(listed.get(&claim) != Some(&claim.epoch));
+            let is_late = listed.get(&claim) != Some(&claim.epoch);
+            match left_ms {
+                0 => {}
+                1..LAST_MOMENT_MS => pace.last_moment.add(is_late),
+                _ => pace.in_good_time.add(is_late),
+            }
             if !record.conditions.liars.contains(first.first) {
                 let held_ms = tries.iter().filter_map(|sent| receipted_ms(sent)).min();
                 pace.waits_ms.push(held_ms.unwrap_or(record.ended_ms) - first.at_ms);

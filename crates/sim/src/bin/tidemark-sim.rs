@@ -6,10 +6,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
+use tidemark_lab::workload::Workload;
 use tidemark_sim::liar::{Attack, Plan, Tactics};
+use tidemark_sim::scenario::MBIT_PER_S;
 use tidemark_sim::search::{Goal, Search};
 use tidemark_sim::{Scenario, all_cores, sweep};
-use tidemark_types::ValidatorId;
+use tidemark_types::{ValidatorId, ValidatorSet};
 
 /// Runs Tidemark's protocol under simulated faults. Exits non-zero if any run breaks a rule.
 #[derive(Parser)]
@@ -37,8 +39,14 @@ struct Args {
 enum Command {
     /// Measures 25 validators around the world, of which 8 lie. Exits non-zero if a target is missed.
     Pace {
-        /// What the liars do, as `tidemark-liar --plan` takes it.
-        plan: Plan,
+        /// What the liars do, as `tidemark-liar --plan` takes it. Without a plan, nobody lies.
+        plan: Option<Plan>,
+        /// Play one of the benchmark's workloads, in place of a light load.
+        #[arg(long, value_name = "NAME")]
+        workload: Option<Workload>,
+        /// Each machine's bandwidth.
+        #[arg(long, default_value_t = MBIT_PER_S)]
+        mbit_per_s: u64,
         /// How many epochs to run.
         #[arg(long, default_value_t = 25)]
         epochs: u64,
@@ -85,13 +93,15 @@ fn main() -> ExitCode {
     let size = |seed| args.validators.map_or(Scenario::usual_size(seed), usize::from);
     let scenario = |seed| Scenario::draw(size(seed), seed);
     let passed = match (args.command, args.trace) {
-        (Some(Command::Pace { plan, epochs, liars, seed, trace: traced }), _) => {
+        (Some(Command::Pace { plan, workload, mbit_per_s, epochs, liars, seed, trace: traced }), _) => {
             let liars = match &plan {
                 _ if !liars.is_empty() => liars.into_iter().collect(),
-                Plan::Fixed(tactics) => tactics.liars,
-                _ => Tactics::SPREAD,
+                Some(Plan::Fixed(tactics)) => tactics.liars,
+                Some(_) => Tactics::SPREAD,
+                None => ValidatorSet::EMPTY,
             };
-            let scenario = Scenario::full_scale(seed, epochs, liars, &plan);
+            let scenario = Scenario::full_scale(seed, epochs, liars, &plan.unwrap_or(Plan::Mix));
+            let scenario = Scenario { workload, mbit_per_s, ..scenario };
             if traced { trace(&scenario) } else { pace(&scenario) }
         }
         (Some(Command::Search { goal, generations, brood, epochs, without, seed }), _) => {
@@ -118,6 +128,7 @@ fn pace(scenario: &Scenario) -> bool {
         outcome.lying_favourites.iter().filter(|lying| **lying).count(),
         outcome.batches
     );
+    println!("rare paths: {:?}", outcome.marks);
     outcome.failures.iter().for_each(|failure| println!("FAILED {failure}"));
     misses.iter().for_each(|target| println!("MISSED {target}"));
     outcome.failures.is_empty() && misses.is_empty()

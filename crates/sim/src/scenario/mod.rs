@@ -7,6 +7,7 @@ mod draw;
 
 use std::ops::Range;
 
+use tidemark_lab::workload::Workload;
 use tidemark_protocol::{Channel, Tuning};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
@@ -15,6 +16,9 @@ use crate::liar::{Attack, Plan};
 
 /// How long after the storm the mesh must be as good as new.
 pub(crate) const RESUME_MS: u64 = 2 * EPOCH_MS;
+
+/// The bandwidth that an operator is told to provide.
+pub const MBIT_PER_S: u64 = 200;
 
 /// Everything about a run but the dice that are thrown during it.
 #[derive(Clone, Debug)]
@@ -39,6 +43,10 @@ pub struct Scenario {
     pub traffic: Traffic,
     /// When it ends.
     pub calm_at: u64,
+    /// One of the benchmark's workloads, to be played at full scale in place of the light load.
+    pub workload: Option<Workload>,
+    /// How many megabits each machine can send in a second, and how many it can receive.
+    pub mbit_per_s: u64,
 }
 
 /// What a run is for.
@@ -217,6 +225,8 @@ impl Scenario {
             blows: Vec::new(),
             traffic: Traffic { errands: 6, ..Traffic::default() },
             calm_at,
+            workload: None,
+            mbit_per_s: MBIT_PER_S,
         }
     }
 

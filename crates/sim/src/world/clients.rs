@@ -11,6 +11,7 @@ use tidemark_types::{
 };
 
 use super::load;
+use super::replay::Replay;
 use crate::dice::Dice;
 use crate::founding::{EPOCH_MS, Founding};
 use crate::log::{Log, Rule};
@@ -33,7 +34,11 @@ pub(super) struct Call {
 
 impl Call {
     pub fn new(to: ValidatorId, submission: Submission, sole: bool) -> Self {
-        Self { to, submissions: vec![(submission, false)], sole, failovers: 0, hedge: false }
+        Self::of_many(to, vec![(submission, false)], sole)
+    }
+
+    pub fn of_many(to: ValidatorId, submissions: Vec<(Submission, bool)>, sole: bool) -> Self {
+        Self { to, submissions, sole, failovers: 0, hedge: false }
     }
 
     pub fn into_hedge(self) -> Self {
@@ -57,6 +62,7 @@ pub(super) struct Clients {
     dice: Dice,
     traffic: Traffic,
     scale: Scale,
+    replay: Option<Replay>,
     calm_at: u64,
     last_errand_at: u64,
     tight_limits: bool,
@@ -79,6 +85,7 @@ impl Clients {
             dice: Dice::new("clients", scenario.seed),
             traffic: scenario.traffic,
             scale: scenario.scale,
+            replay: scenario.workload.map(|workload| Replay::new(scenario, workload)),
             calm_at: scenario.calm_at,
             last_errand_at: scenario.last_errand_at(),
             receipted: BTreeSet::new(),
@@ -96,9 +103,10 @@ impl Clients {
 
     /// One submitter's errand: its calls and their times, and when the next errand is.
     pub fn errand(&mut self, now: u64) -> (Vec<(u64, Call)>, Option<u64>) {
-        let (calls, next_at) = match self.scale {
-            Scale::Toy => self.unruly_errand(now),
-            Scale::Full { .. } => load::errand(&self.founding, self.liars, &mut self.dice, now),
+        let (calls, next_at) = match (&mut self.replay, self.scale) {
+            (Some(replay), _) => replay.errand(&self.founding),
+            (None, Scale::Toy) => self.unruly_errand(now),
+            (None, Scale::Full { .. }) => load::errand(&self.founding, self.liars, &mut self.dice, now),
         };
         (calls, (next_at < self.last_errand_at).then_some(next_at))
     }

@@ -9,6 +9,7 @@ mod load;
 mod nemesis;
 mod network;
 mod processor;
+mod replay;
 mod rescue;
 mod shell;
 mod verdict;

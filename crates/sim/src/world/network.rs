@@ -15,8 +15,6 @@ use crate::scenario::{Blow, Harm, Scale, Scenario, Weather};
 
 /// The largest message that a link carries, unless it is an answer with batches.
 pub(super) const LARGEST_MESSAGE: usize = 8 << 20;
-/// Each machine sends, and receives, 200 Mbit/s: what an operator is told to provide.
-const BYTES_PER_US: u64 = 25;
 /// The most that a packet is delayed beyond the table of round trips.
 const JITTER_MS: u64 = 4;
 /// How long a link that has lost its connection waits before it calls again.
@@ -74,6 +72,7 @@ pub(super) struct Network {
     chokes: Vec<Blow>,
     calm_at: u64,
     size: usize,
+    mbit_per_s: u64,
     links: Vec<Link>,
     /// For each link, the microsecond until which it is sending.
     busy_until: Vec<u64>,
@@ -95,6 +94,7 @@ impl Network {
             weather: scenario.weather,
             chokes: chokes.cloned().collect(),
             calm_at: scenario.calm_at,
+            mbit_per_s: scenario.mbit_per_s,
             partitions: Vec::new(),
             size,
             dice: Dice::new("network", scenario.seed),
@@ -174,7 +174,7 @@ impl Network {
     /// stays busy. Traffic that begins later does not slow a packet that is already queued.
     fn transmit(&mut self, now: u64, route @ (from, to, _): Route, bytes: usize) -> u64 {
         let (index, now_us) = (self.index(route), now * 1000);
-        let alone_us = bytes as u64 / BYTES_PER_US;
+        let alone_us = 8 * bytes as u64 / self.mbit_per_s;
         let overlap_us = |rival: Route| match rival == route {
             true => 0,
             false => self.busy_until[self.index(rival)].saturating_sub(now_us).min(alone_us),
