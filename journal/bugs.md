@@ -220,3 +220,6 @@ What was wrong, how it was found, and what changed.
   released). It was served for ever. Old batches are now kept only if a later batch in the archive, or the anchor log, vouches for them.
 - **A validator that keeps less could drop batches that were not anchored, or call its history complete without them** (the same
   reading). It now keeps, and fetches, everything from where the anchor log stands.
+- **After a partition, every epoch took twice as long for minutes** (25 separate machines). The far side pulled what an honest lane had
+  packed during the outage, which looks like a liar's glut, so the lane lost its long tail for 12 epochs. Nothing counts now in an
+  epoch in which the quorum was lost, and a first offence before the cutoff earns only a warning.

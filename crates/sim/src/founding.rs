@@ -38,7 +38,8 @@ impl Founding {
             (None, Scale::Full { .. }) => 48,
         };
         let mut founded = FOUNDED.lock();
-        let all = founded.entry((size, submitters)).or_insert_with(|| Self::all(size, scale, submitters));
+        let all =
+            founded.entry((size, submitters)).or_insert_with(|| Self::all(size, scale, submitters));
         all[scenario.limits as usize].clone()
     }
 

@@ -16,6 +16,7 @@
 //! cargo run -p tidemark-sim -- --seeds 0..10000
 //! cargo run -p tidemark-sim -- --trace 1234 | less
 //! cargo run -p tidemark-sim -- pace worst --epochs 300
+//! cargo run -p tidemark-sim -- pace --workload cutoff --epochs 4
 //! cargo run -p tidemark-sim -- search lag
 //! ```
 //!

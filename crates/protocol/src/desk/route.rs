@@ -104,8 +104,16 @@ impl Desk {
         for (epoch, waiters) in to_pack {
             let open = space.epochs.get_mut(&epoch).expect("only open epochs are packed");
             let allowance = space.tails.allowance(cx, epoch, cx.me, space.peers.distance_ms());
-            let waiters = self.hold_back_the_greedy(cx, open, waiters, allowance);
-            self.pack(cx, open, waiters, closes(epoch));
+            let spare = open.spare_room(cx, allowance / 2);
+            let (mut going, mut greedy) = self.set_aside_the_greedy(cx, open, waiters, spare);
+            // At the close no room need be kept. The greedy go last, where they hold up nobody's acks.
+            if closes(epoch) && !greedy.is_empty() {
+                self.pack(cx, open, going, false);
+                let spare = open.spare_room(cx, allowance) as usize;
+                going = greedy.drain(..spare.min(greedy.len())).collect();
+            }
+            self.queue.extend(greedy);
+            self.pack(cx, open, going, closes(epoch));
         }
     }
 
@@ -119,20 +127,20 @@ impl Desk {
             && !self.parties.contains_key(&(open.epoch, lane, height))
     }
 
-    /// Puts back in the queue what is past its submitter's [first few](FIRST_FEW) and finds no spare
-    /// room. What is past its quota too is refused, so that no more than that can wait.
-    fn hold_back_the_greedy(
+    /// Parts those who may go now from those who are past their submitter's [first few](FIRST_FEW) and
+    /// find no `spare` room. What is past its quota too is refused, so that no more than that can wait.
+    fn set_aside_the_greedy(
         &mut self,
         cx: &mut Context,
         open: &OpenEpoch,
         waiters: Vec<Waiter>,
-        allowance: u64,
-    ) -> Vec<Waiter> {
-        let (spare, quota) = (open.spare_room(cx, allowance), cx.limits().submitter_quota);
+        spare: u64,
+    ) -> (Vec<Waiter>, Vec<Waiter>) {
         if waiters.len() as u64 <= spare {
-            return waiters;
+            return (waiters, Vec::new());
         }
-        let (mut usage, mut going) = (HashMap::default(), Vec::new());
+        let quota = cx.limits().submitter_quota;
+        let (mut usage, mut going, mut greedy) = (HashMap::default(), Vec::new(), Vec::new());
         for waiter in waiters {
             let submitter = waiter.submission.claim.submitter;
             let packed = || quota - open.lanes[cx.me].quota_left(submitter);
@@ -141,14 +149,14 @@ impl Desk {
             if *used <= FIRST_FEW || (going.len() as u64) < spare {
                 going.push(waiter);
             } else if *used <= quota {
-                self.queue.push(waiter);
+                greedy.push(waiter);
             } else {
                 let next_epoch_ms = cx.genesis.cutoff_ms(open.epoch).saturating_sub(cx.unix_ms);
                 let refusal = RefusalCode::OverQuota.retry_after(next_epoch_ms);
                 self.requests.answer(cx, waiter.slot, Err(refusal));
             }
         }
-        going
+        (going, greedy)
     }
 
     fn choose(&self, cx: &Context, space: &Workspace, beat: &Beat, waiter: &Waiter) -> Route {

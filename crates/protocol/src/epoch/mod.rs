@@ -175,13 +175,13 @@ impl OpenEpoch {
         self.lanes[cx.me].room(self.to_show(cx, WORTH_SHOWING).map(|shown| shown.parcel))
     }
 
-    /// How many more submissions our lane can take before its [tail](tails) is half of `allowance`.
-    pub fn spare_room(&self, cx: &Context, allowance: u64) -> u64 {
+    /// How many more submissions our lane can take before its [tail](tails) is `limit` long.
+    pub fn spare_room(&self, cx: &Context, limit: u64) -> u64 {
         let lane = &self.lanes[cx.me];
         let shown = self.to_show(cx, WORTH_SHOWING).and(self.certifier.latest(cx.me));
         let start = shown.map_or(lane.certified_height(), |(height, _)| Height(height.0 + 1));
         // A shorter limit would stop the lane before any certificate was worth showing.
-        let limit = (allowance / 2).max(WORTH_SHOWING.into());
+        let limit = limit.max(WORTH_SHOWING.into());
         limit.saturating_sub(lane.submissions_between(start, lane.next_height()).into())
     }
 

@@ -9,7 +9,9 @@
 //! - more, in proportion to the lane's share of what has lately been certified;
 //! - and, unless the cutoff is near, whatever a quorum say that they have stored.
 //!
-//! A lane loses its share for some epochs if more than f validators had to pull much of it.
+//! It is an *offence* if more than f validators had to pull much of a lane, and the lane then loses its
+//! share for some epochs. But bad links do that to honest lanes too. So nothing counts in an epoch in
+//! which we lost our quorum, and a first offence before the cutoff, which delays no batch, earns a warning.
 //!
 //! This is each validator's own policy. What it holds back is not refused: it is accepted as soon as a
 //! later parcel shows a certificate, or a digest has listed it for a while.
@@ -23,7 +25,7 @@ use crate::context::Context;
 
 /// The lanes' shares add up to this much of a lead, which fits a rush of a quarter of an epoch's load.
 const SHARED_PERCENT: u64 = 260;
-/// For how many epochs a lane loses its share.
+/// For how many epochs a lane loses its share, and for how many a warning stands.
 const PENALTY_EPOCHS: u32 = 12;
 /// The cutoff is near in the last of this many parts of an epoch.
 const EPOCH_PARTS: u64 = 6;
@@ -34,6 +36,8 @@ pub(crate) struct Tails {
     records: Vec<LaneRecord>,
     /// The sum of every lane's volume.
     total: u64,
+    /// The epoch after the last one in which we heard no quorum.
+    excused_until: Epoch,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -41,6 +45,7 @@ struct LaneRecord {
     /// Certified submissions: in the last epoch to become final, and in the open ones.
     before: u64,
     open: u64,
+    warned_in: Option<Epoch>,
     penalized_until: Epoch,
 }
 
@@ -55,7 +60,8 @@ pub(super) struct Spread {
 
 impl Tails {
     pub fn new(cx: &Context) -> Self {
-        Self { records: vec![LaneRecord::default(); cx.committee().size()], total: 0 }
+        let records = vec![LaneRecord::default(); cx.committee().size()];
+        Self { records, total: 0, excused_until: Epoch(0) }
     }
 
     /// How many submissions a lane's tail may have. `distance_ms` is the round trip to a quorum.
@@ -90,8 +96,22 @@ impl Tails {
         }
     }
 
-    fn penalize(&mut self, epoch: Epoch, lane: ValidatorId) {
-        self.records[lane.index()].penalized_until = epoch.plus(PENALTY_EPOCHS);
+    /// Notes that we hear no quorum. What is packed meanwhile reaches few, through no fault of its lane.
+    pub fn excuse_outage(&mut self, cx: &Context) {
+        self.excused_until = cx.genesis.epoch_at(cx.unix_ms).next();
+    }
+
+    fn note_offence(&mut self, cx: &Context, epoch: Epoch, lane: ValidatorId) {
+        if epoch < self.excused_until {
+            return;
+        }
+        let record = &mut self.records[lane.index()];
+        let warned_in = record.warned_in.filter(|it| epoch < it.plus(PENALTY_EPOCHS));
+        if cx.unix_ms < cx.genesis.cutoff_ms(epoch) && warned_in.is_none_or(|it| it == epoch) {
+            record.warned_in = Some(epoch);
+        } else {
+            record.penalized_until = epoch.plus(PENALTY_EPOCHS);
+        }
     }
 }
 
@@ -129,7 +149,7 @@ impl Spread {
         let (pulled, _) = self.pulled.entry(lane).or_default();
         *pulled += if lacking > cx.committee().faults() { count } else { 0 };
         if *pulled > 2 * least(cx) {
-            tails.penalize(epoch, lane);
+            tails.note_offence(cx, epoch, lane);
         }
     }
 
@@ -145,7 +165,7 @@ impl Spread {
         let (_, pullers) = self.pulled.entry(lane).or_default();
         if count > 2 * least(cx) && pullers.insert(peer) && pullers.len() > cx.committee().faults()
         {
-            tails.penalize(epoch, lane);
+            tails.note_offence(cx, epoch, lane);
         }
     }
 }

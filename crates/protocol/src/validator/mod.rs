@@ -180,14 +180,16 @@ impl Validator {
             >= self.cx.committee().quorum()
     }
 
+    fn hears_quorum(&self) -> bool {
+        self.shared.peers.heard(&self.cx).len() + 1 >= self.cx.committee().quorum()
+    }
+
     /// Why no client can have a receipt just now.
     fn refusal(&self) -> Option<Refusal> {
         // A validator that is starting and hears no quorum is held up by that, and by nothing of its own.
-        let hears_quorum =
-            self.shared.peers.heard(&self.cx).len() + 1 >= self.cx.committee().quorum();
         let code = match self.is_serving() {
             true if self.has_quorum() => return None,
-            false if hears_quorum => RefusalCode::Recovering,
+            false if self.hears_quorum() => RefusalCode::Recovering,
             _ => RefusalCode::NoQuorum,
         };
         Some(code.retry_after(2 * self.cx.tuning.heartbeat_ms))
@@ -436,6 +438,9 @@ impl Machine for Validator {
         }
         if let Some(refusal) = self.refusal() {
             self.desk.refuse_all(&mut self.cx, refusal);
+        }
+        if phase == Phase::Serving && !self.hears_quorum() {
+            self.shared.tails.excuse_outage(&self.cx);
         }
         // This may set the clock, and all that follows must ask for its wake-ups by the new time.
         let period_ms = self.cx.tuning.heartbeat_ms;

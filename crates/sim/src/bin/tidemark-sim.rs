@@ -93,7 +93,10 @@ fn main() -> ExitCode {
     let size = |seed| args.validators.map_or(Scenario::usual_size(seed), usize::from);
     let scenario = |seed| Scenario::draw(size(seed), seed);
     let passed = match (args.command, args.trace) {
-        (Some(Command::Pace { plan, workload, mbit_per_s, epochs, liars, seed, trace: traced }), _) => {
+        (
+            Some(Command::Pace { plan, workload, mbit_per_s, epochs, liars, seed, trace: traced }),
+            _,
+        ) => {
             let liars = match &plan {
                 _ if !liars.is_empty() => liars.into_iter().collect(),
                 Some(Plan::Fixed(tactics)) => tactics.liars,

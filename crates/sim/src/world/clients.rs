@@ -106,7 +106,9 @@ impl Clients {
         let (calls, next_at) = match (&mut self.replay, self.scale) {
             (Some(replay), _) => replay.errand(&self.founding),
             (None, Scale::Toy) => self.unruly_errand(now),
-            (None, Scale::Full { .. }) => load::errand(&self.founding, self.liars, &mut self.dice, now),
+            (None, Scale::Full { .. }) => {
+                load::errand(&self.founding, self.liars, &mut self.dice, now)
+            }
         };
         (calls, (next_at < self.last_errand_at).then_some(next_at))
     }
