@@ -9,6 +9,7 @@ won, and our wrong guesses.
 | [lanes.md](lanes.md) | lanes against flooding, and clients that send to many |
 | [streams.md](streams.md) | lanes streamed by cursor, in place of timers that send again |
 | [liars-costs.md](liars-costs.md) | one allowance, one verdict and one fetcher, and gluts at the cutoff |
+| [rushes.md](rushes.md) | where a rush at the cutoff lost its votes, and how they are counted now |
 | [clock.md](clock.md) | closing epochs by a clock that f validators cannot move |
 | [receipts.md](receipts.md) | receipts in one round trip |
 | [common-subset.md](common-subset.md) | "vote on each" against "pick one" |

@@ -223,3 +223,5 @@ What was wrong, how it was found, and what changed.
 - **After a partition, every epoch took twice as long for minutes** (25 separate machines). The far side pulled what an honest lane had
   packed during the outage, which looks like a liar's glut, so the lane lost its long tail for 12 epochs. Nothing counts now in an
   epoch in which the quorum was lost, and a first offence before the cutoff earns only a warning.
+- **Submissions that were held back for a long tail were left out at the cutoff, though there was room** (the simulator, under
+  `cutoff`: 0.2% of the last moment). The desk kept half of its peers' allowance free for clients who could no longer come.

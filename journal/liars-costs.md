@@ -46,8 +46,7 @@ fake a rush. We have no clean measurement of a gain, so it was not kept.
 
 - A lane that carried nothing and is suddenly given thousands waits for a round of heartbeats before they are acked. In the last sixth
   of an epoch it gets only a few hundred acked for each round trip, and the rest are late.
-- The shares also hold back an honest rush. Under the `cutoff` workload only 55 to 59% of the last moment's submissions were on time,
-  on busy machines.
+- We blamed the shares for the `cutoff` workload's late votes. That was wrong: see [rushes.md](rushes.md).
 - A liar that forks its lane escapes the rule for tails. It is barred for it, so it can do that only rarely.
 - The median under `worst` has little room. Each liar gets one turn as a silent favourite, and those turns fall in the first 25 epochs.
   Merely sealing a digest after a step's sending, and not before, moved that run's median from 1,163 ms to 1,289.

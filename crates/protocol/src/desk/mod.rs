@@ -95,7 +95,9 @@ pub(crate) struct Desk {
     beat_pending: bool,
     /// When somebody last waited here.
     busy_at: Option<u64>,
-    /// The last epoch that has ended with our lane open, and when it did.
+    /// When a submission last came for the epoch that is the next to close.
+    admitted_at: u64,
+    /// The last epoch that has ended with our lane open, and when we began to close it.
     closing: Option<(Epoch, u64)>,
 }
 
@@ -110,6 +112,11 @@ impl Desk {
         let refusal =
             refusal.or(full.then(|| BusyReason::TooManyWaiting.retry_after(self.retry_ms(cx))));
         let slots = self.requests.open(cx, request.ticket, request.submissions.len());
+        let closing_next = cx.genesis.epoch_at(cx.unix_ms.saturating_sub(closing_ms(cx)));
+        if refusal.is_none() && request.submissions.iter().any(|it| it.claim.epoch == closing_next)
+        {
+            self.admitted_at = cx.now;
+        }
         for (slot, submission) in slots.zip(request.submissions) {
             match screen(cx, &submission).or(refusal) {
                 Some(refusal) => self.requests.answer(cx, slot, Err(refusal)),
@@ -158,13 +165,13 @@ impl Desk {
             self.jams.announce(cx);
         }
 
-        if let Some(ended) = space.ended(cx) {
+        if let Some(ended) = space.ended(cx).filter(|it| !self.is_rushed(cx, space, *it)) {
             if self.closing.is_none_or(|(noticed, _)| noticed != ended) {
                 self.closing = Some((ended, cx.now));
                 self.check(cx);
             }
             // What came before the cutoff gets into the closing parcel, unless checking it takes too long.
-            let give_up_at = self.closing.map_or(0, |(_, since)| since + 2 * cx.tuning.grace_ms);
+            let give_up_at = self.closing.map_or(0, |(_, since)| since + closing_ms(cx));
             if self.checking.is_empty() || cx.due(give_up_at) {
                 self.stop_borrowing(cx, space, ended);
                 self.route(cx, space, Some(ended));
@@ -187,6 +194,22 @@ impl Desk {
         if self.checking.is_empty() && std::mem::take(&mut self.beat_pending) {
             self.route(cx, space, None);
         }
+    }
+
+    /// Whether our lane should stay open a little past its cutoff, because a rush is still coming in.
+    ///
+    /// In a rush, much that reached this machine in time is still in its sockets at the cutoff. So the
+    /// lane closes at the first pause in arrivals. The pause is a small part of the round trip to a
+    /// quorum, and next to nothing at a desk where few are waiting.
+    fn is_rushed(&self, cx: &mut Context, space: &Workspace, ended: Epoch) -> bool {
+        let cutoff_ms = cx.genesis.cutoff_ms(ended);
+        let pause_ms = (space.peers.distance_ms() / 6).min(self.waiting() as u64);
+        // Anyone can keep a rush going, and liars that withhold their lanes leave less lag to spare.
+        let longest_ms = if space.tardy.is_empty() { closing_ms(cx) } else { closing_ms(cx) / 2 };
+        self.closing.is_none_or(|(noticed, _)| noticed != ended)
+            && cx.unix_ms >= cutoff_ms
+            && !cx.due_by_clock(cutoff_ms + longest_ms)
+            && !cx.due(self.admitted_at + pause_ms)
     }
 
     fn check(&mut self, cx: &mut Context) {
@@ -317,6 +340,11 @@ impl Workspace<'_> {
         let open = self.epochs.range(self.silent_before..).map(|(_, open)| open);
         open.rev().find(|open| open.is_packing(cx) && open.has_ended(cx)).map(|open| open.epoch)
     }
+}
+
+/// How long our closing parcel waits for a rush to end, and then again for the last checks.
+fn closing_ms(cx: &Context) -> u64 {
+    2 * cx.tuning.grace_ms
 }
 
 /// The time between parcels. However long an epoch is, beats use only half of a lane's parcels. And

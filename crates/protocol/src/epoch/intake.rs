@@ -1,9 +1,9 @@
 //! Peers' parcels, from their arrival until it is known whether they are valid.
 //!
 //! A pushed parcel is taken only in its turn. Its submitters' signatures are checked on arrival if
-//! the owner asks us to, or if the cutoff is near. Otherwise the parcel is held unchecked, and
-//! usually a certificate soon shows it to be valid. If none comes, it is *audited*: its signatures
-//! are checked after all.
+//! the owner asks us to. Otherwise the parcel is held unchecked, and usually a certificate soon shows
+//! it to be valid. If none comes, or the lane closes first, it is *audited*: its signatures are
+//! checked after all.
 
 use std::sync::Arc;
 

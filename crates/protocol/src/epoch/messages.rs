@@ -6,7 +6,7 @@ use super::{OpenEpoch, Shared, Tails};
 use crate::check::{Checked, Purpose, Task};
 use crate::context::Context;
 use crate::event::{Fault, Mark};
-use crate::message::{Cost, Holding, Message, Pull, Push};
+use crate::message::{Cost, Holding, Message, Pull};
 use crate::peers::Peers;
 
 impl OpenEpoch {
@@ -29,9 +29,8 @@ impl OpenEpoch {
                 return Err(Fault::InvalidParcel);
             }
             Message::Parcel(parcel, push) => {
-                let check = push.check || self.is_ending(cx, peers);
                 let tail = tails.allowance(cx, self.epoch, from, peers.distance_ms());
-                self.intake.on_push(cx, &self.lanes, queue, parcel, Push { check, ..push }, tail);
+                self.intake.on_push(cx, &self.lanes, queue, parcel, push, tail);
             }
             Message::Pushed(cursor) => self.intake.on_pushed(cx, &self.lanes, from, cursor),
             Message::Rewind(cursor) => self.outflow.on_rewind(cx, peers, own, from, cursor),
@@ -75,13 +74,6 @@ impl OpenEpoch {
             _ => {}
         }
         Ok(())
-    }
-
-    /// Whether a parcel that comes now is too late for a certificate to follow it before the cutoff.
-    fn is_ending(&self, cx: &Context, peers: &Peers) -> bool {
-        let ahead_ms = peers.distance_ms() / 2 + cx.tuning.fill_ms;
-        cx.unix_ms.saturating_add(ahead_ms) >= cx.genesis.cutoff_ms(self.epoch)
-            || self.lanes.closed().contains(cx.me)
     }
 
     fn on_pull(

@@ -178,3 +178,39 @@ fn least(cx: &Context) -> u64 {
 fn certified(lanes: &Lanes, lane: ValidatorId) -> u64 {
     lanes[lane].submissions_between(Height(0), lanes[lane].certified_height()).into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::Network;
+
+    /// Whether a lane has its share in epoch 5, after offences in these epochs. Each is noticed so many
+    /// milliseconds after its epoch began.
+    fn keeps_its_share(outage: Option<u64>, offences: &[(u64, u64)]) -> bool {
+        let (cx, lane) = (&mut Network::new().context(), ValidatorId(0));
+        let mut tails = Tails::new(cx);
+        tails.records[lane.index()].before = cx.limits().lane_submissions.into();
+        if let Some(epoch) = outage {
+            cx.unix_ms = cx.genesis.start_ms(Epoch(epoch));
+            tails.excuse_outage(cx);
+        }
+        for &(epoch, after_ms) in offences {
+            cx.unix_ms = cx.genesis.start_ms(Epoch(epoch)) + after_ms;
+            tails.note_offence(cx, Epoch(epoch), lane);
+        }
+        tails.allowance(cx, Epoch(5), lane, 0) > least(cx)
+    }
+
+    #[test]
+    fn an_offence_after_the_cutoff_costs_the_share_unless_the_quorum_had_been_lost() {
+        assert!(!keeps_its_share(None, &[(1, 60_000)]));
+        assert!(keeps_its_share(Some(2), &[(1, 60_000), (2, 60_000)]));
+        assert!(!keeps_its_share(Some(2), &[(3, 60_000)]));
+    }
+
+    #[test]
+    fn offences_before_the_cutoff_cost_the_share_once_they_come_in_a_second_epoch() {
+        assert!(keeps_its_share(None, &[(1, 10), (1, 20)]));
+        assert!(!keeps_its_share(None, &[(1, 10), (3, 10)]));
+    }
+}

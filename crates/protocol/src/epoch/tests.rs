@@ -1,5 +1,6 @@
 //! One validator's open epoch, among peers that lie.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use tidemark_types::{Ack, Acks, Evidence, Hash, Signature, encode};
@@ -555,6 +556,37 @@ fn a_submission_that_waits_on_another_lane_at_the_cutoff_goes_into_our_closing_p
     scene.run(100);
     let me = scene.cx.me;
     assert_eq!(scene.open().lanes[me].at(Height(0)).unwrap().submissions, parcel.submissions);
+}
+
+/// Sends a request every other millisecond from shortly before the cutoff until `rush_ms` after it.
+/// Says whether the last of them got into the lane, and how long after the cutoff it closed.
+fn rush_past_the_cutoff(rush_ms: u64) -> (bool, u64) {
+    let mut scene = Scene::new(4);
+    let (me, cutoff_ms) = (scene.cx.me, scene.cx.genesis.cutoff_ms(Epoch(0)));
+    exchange_heartbeats(&mut scene.cx, &mut scene.shared.peers, &[150; 3], 40);
+    let [usual, last, _] = scene.chain(0);
+    scene.cx.unix_ms = cutoff_ms - 20;
+    while !scene.open().lanes[me].is_closed() {
+        scene.cx.unix_ms += 2;
+        match scene.cx.unix_ms.cmp(&(cutoff_ms + rush_ms)) {
+            Ordering::Less => scene.submit(&usual, true),
+            Ordering::Equal => scene.submit(&last, true),
+            Ordering::Greater => {}
+        }
+        scene.run(2);
+    }
+    (scene.open().lanes.carries(&last.submissions[0].claim), scene.cx.unix_ms - cutoff_ms)
+}
+
+#[test]
+fn a_lane_stays_open_for_a_rush_that_is_still_coming_in_and_closes_at_the_first_pause() {
+    let (is_packed, closed_after_ms) = rush_past_the_cutoff(60);
+    assert!(is_packed && closed_after_ms <= 90, "{closed_after_ms}");
+}
+
+#[test]
+fn a_rush_that_never_ends_keeps_a_lane_open_for_two_graces() {
+    assert_eq!(rush_past_the_cutoff(10_000), (false, 160));
 }
 
 #[test]
