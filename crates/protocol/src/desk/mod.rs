@@ -250,9 +250,7 @@ impl Desk {
                     }
                     self.hedge(party, |waiter| Waiter { own_lane_only: true, ..waiter });
                 }
-            } else if is_doubtful(cx, space.peers, open, height, party.since)
-                || !open.is_packing(cx) && cx.now < party.since + 150
-            {
+            } else if is_doubtful(cx, space.peers, open, height, party.since) {
                 cx.mark(Mark::Repacked);
                 self.hedge(party, |waiter| Waiter { not_before: epoch.next(), ..waiter });
             }
