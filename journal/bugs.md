@@ -225,3 +225,6 @@ What was wrong, how it was found, and what changed.
   epoch in which the quorum was lost, and a first offence before the cutoff earns only a warning.
 - **Submissions that were held back for a long tail were left out at the cutoff, though there was room** (the simulator, under
   `cutoff`: 0.2% of the last moment). The desk kept half of its peers' allowance free for clients who could no longer come.
+- **Replays at the cutoff gave any submitter a crowd that needed no trial** (the simulator, `borrow-all`: receipt p99 634 ms). Every
+  lane packed them, so the submitter's next requests waited in vain for another lane. Copies now teach nothing if they come after the cutoff,
+  in a later epoch, or after the first copy's certificate.

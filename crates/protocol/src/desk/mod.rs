@@ -157,7 +157,11 @@ impl Desk {
     /// Answers what can be answered, packs on the beat, and closes our lane at each cutoff.
     pub fn advance(&mut self, cx: &mut Context, space: &mut Workspace) {
         for open in space.epochs.values_mut() {
-            self.crowds.observe(open.epoch, open.lanes.take_overlaps());
+            let overlaps = open.lanes.take_overlaps();
+            // At the cutoff every lane packs all that it is given, so replays look like a crowd.
+            if cx.unix_ms < cx.genesis.cutoff_ms(open.epoch) {
+                self.crowds.observe(open.epoch, overlaps);
+            }
         }
         self.settle(cx, space);
         self.requests.expire(cx, self.retry_ms(cx));

@@ -171,7 +171,7 @@ impl Lanes {
     }
 
     fn add(&mut self, parcel: Authentic, checked: bool) -> Result<(), Breach> {
-        let ParcelHeader { lane, height, closes, .. } = *parcel.header();
+        let ParcelHeader { epoch, lane, height, closes, .. } = *parcel.header();
         self.lanes[lane.index()].add(parcel.clone(), checked)?;
         if self[lane].previous() != parcel.hash() {
             return Ok(());
@@ -188,8 +188,12 @@ impl Lanes {
                 if more.iter().all(|other| other.lane != lane) {
                     more.push(place);
                 }
-                let holders = more.iter().map(|other| other.lane).chain([first.lane]);
-                self.overlaps.push((claim.submitter, holders.collect()));
+                // A client's own copies are made at once. Anyone can replay an old submission.
+                let is_certified = first.height < self.lanes[first.lane.index()].certified_height();
+                if claim.epoch == epoch && !is_certified {
+                    let holders = more.iter().map(|other| other.lane).chain([first.lane]);
+                    self.overlaps.push((claim.submitter, holders.collect()));
+                }
             }
         }
         Ok(())

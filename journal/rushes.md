@@ -1,0 +1,79 @@
+# Counting a rush at the cutoff
+
+## The problem
+
+The `cutoff` workload sends 30,000 submissions in the last 200 ms of each epoch. Only about half of them were counted in
+their own epoch. We blamed the limit on a lane's uncertified tail, which keeps liars from handing one validator a glut
+([liars-costs.md](liars-costs.md)), and we meant to redesign it.
+
+**That guess was wrong.** With the limit switched off, 52% were counted, against 45% with it.
+
+## Where the votes were lost
+
+We had each validator log what became of every submission that named the epoch that was closing. All real runs on this page
+were on one 32-core AMD EPYC without AVX-512, which also ran the clients, with world round trips. Each is one run of 3 to 5 epochs,
+with that logging on.
+
+| of about 33,000 an epoch, at `ca9f0a5` | lost |
+|---|---|
+| packed in time, and left out of the batch | 0 |
+| at the desk in time, and not packed | 10 to 1,000 |
+| reached a desk within 100 ms after the cutoff | 1,900 to 9,300 |
+| reached one later still, mostly after a refusal | most of the rest, from the second epoch on |
+
+So there were two causes, and neither was the tails.
+
+1. **The gate.** The first rush shut it. It then stayed tight before each cutoff for an epoch, and its own refusals renewed
+   that. The hold has been removed ([gate.md](gate.md)).
+2. **Late arrival.** The last moment is 200 ms long, so each 2 ms between a client and the desk costs 1%. In a rush that delay
+   grows to 100 ms, because the processors are full. Much of that work was ours to avoid: from about 130 ms before the cutoff,
+   every validator checked every parcel.
+
+## What we tried
+
+| `cutoff`, with the gate's hold gone | counted | lag | receipt p99 |
+|---|---|---|---|
+| a lane stays open until arrivals pause, for 80 ms at most | 90.1% | 828 to 1,480 | 936 |
+| that, and a tail is checked by everyone only when its lane closes | 92.4% | 905 to 1,031 | 697 |
+| that, for 160 ms at most (kept) | 97.5% | 903 to 1,067 | 760 |
+
+The second row deletes a rule. Certificates go on arriving until the lane closes, and each spares 14 validators their checks.
+
+The pause is a sixth of the round trip to a quorum, so it costs the same small share of the lag on any network: about 30 ms under `quarry`.
+Anyone can keep a lane open for the whole 160 ms by sending it a steady trickle. Under `worst` the median lag has only 120 ms to spare.
+But the attacks that cost lag in every epoch withhold lanes, so a validator that saw a lane close late waits only 80 ms.
+
+With the second row's settings, `burst` had 99.6% counted, a worst lag of 597 and a p99 of 553. `quarry` had 99.7%, 592 and 352.
+
+**Packing the last moment twice**, in this epoch's lane and at once in the next, was meant to spare a second round trip to a parcel
+that misses its quorum. The table shows that parcels hardly ever do. In the simulator we copied all that was packed in the
+last 150 ms and had no certificate yet (DUPCOMMIT):
+
+| receipt p99 | packed again only when in doubt (kept) | packed twice |
+|---|---|---|
+| `cutoff` | about 305 | 304, with 23,000 more copies an epoch |
+| `quarry`, 8 silent | 426 | 426 |
+| `quarry`, 8 liars that close early | 430 | 430 |
+
+**Full shares from a lane's first epoch.** A lane's share of long tails counts two epochs' traffic, so it is halved when the load
+begins. Counting the larger of the two mended that, and the runs above had it. But liars then earn a full share at once too, and
+`earned-glut` missed its receipt p99 over three epochs, so it was not kept. It changes nothing from the second epoch on.
+
+## Honest lanes that were taken for liars
+
+After a partition, the far side pulls what was packed during it. That looked like a glut, and cost the lane its share for
+12 epochs. We first made every first offence cheap, but `earned-glut` then struck again in its third epoch. What we kept never
+forgives an offence that held up a batch while we had a quorum. It excuses epochs in which the quorum was lost, and gives one warning for
+an offence before the cutoff.
+
+## What is left
+
+- **Without AVX-512, `cutoff` misses its lag of 900 ms and its p99 of 600.** Digests are sealed 550 to 680 ms after the cutoff, against 220
+  under `quarry`, while 25 validators on one machine each check most of the rush. At half the load the row was met, with 99.4%, 823 and
+  597. A certificate sent after the closing parcel would spare most of those checks, for one more round trip.
+- **`fanout` counts only 73%**, with a lag of up to 1,682 and a p99 of 1,344. It fills the machine: the load itself ran 214 ms late, and nearly
+  all that was lost came over 100 ms after the cutoff. In the simulator, where each validator has its own processors, it counts 100%.
+- **At 200 Mbit/s the busiest lane cannot carry its part of the rush**: 21 MB, which takes 840 ms. The simulator counts 93.8%, with a p99 of 2.1 s.
+  Handing submissions to quieter lanes would cure that. We did not build it.
+- A trickle to one distant validator can make its lane close too late for its peers' grace. They then don't wait for that lane in the
+  next epoch, so its last parcel may be late. No simulated attack plays this yet.
