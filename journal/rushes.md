@@ -45,9 +45,14 @@ But the attacks that cost lag in every epoch withhold lanes, so a validator that
 
 With the second row's settings, `burst` had 99.6% counted, a worst lag of 597 and a p99 of 553. `quarry` had 99.7%, 592 and 352.
 
+In the simulator, with links of no limit, the code that we kept counts 98.9% under `cutoff`, with a worst lag of 583 and a p99 of 455.
+
+Keeping lanes open showed up an older flaw: under `borrow-all`, replays gave honest submitters false crowds, and the p99 rose to 634.
+Two narrower cures failed: earning trials only by packing, and ignoring only the copies that come after the cutoff. Now no late copy teaches a crowd.
+
 **Packing the last moment twice**, in this epoch's lane and at once in the next, was meant to spare a second round trip to a parcel
 that misses its quorum. The table shows that parcels hardly ever do. In the simulator we copied all that was packed in the
-last 150 ms and had no certificate yet (DUPCOMMIT):
+last 150 ms and had no certificate yet (`2412799`):
 
 | receipt p99 | packed again only when in doubt (kept) | packed twice |
 |---|---|---|
@@ -76,4 +81,4 @@ an offence before the cutoff.
 - **At 200 Mbit/s the busiest lane cannot carry its part of the rush**: 21 MB, which takes 840 ms. The simulator counts 93.8%, with a p99 of 2.1 s.
   Handing submissions to quieter lanes would cure that. We did not build it.
 - A trickle to one distant validator can make its lane close too late for its peers' grace. They then don't wait for that lane in the
-  next epoch, so its last parcel may be late. No simulated attack plays this yet.
+  next epoch, so its last parcel may be late. `borrow-all` makes a few lanes late in this way, and no vote was lost there.
