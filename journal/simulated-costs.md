@@ -99,8 +99,8 @@ Figures in bold miss their target.
 
 - **`worst`** costs one round trip to fetch a parcel after the digests are sealed. Each liar also gets one turn as a
   silent favourite, for 1.6 s, and in a run of 25 epochs those turns move the median.
-- **`earned-glut`** works again each time that its penalty runs out. It now meets the 3 s limit by only 21 ms, and we
-  have not run it for 300 epochs.
+- **`earned-glut`** works again each time that its penalty runs out. It met the 3 s limit by only 21 ms here, and by
+  144 ms in a later run of 300 epochs.
 - **Idle checkers** cost each validator a few receipts of up to 630 ms before it suspected them. Checkers must now
   [earn the job](shared-checks.md), so only liars that first check honestly can do that.
 
@@ -116,13 +116,14 @@ Five tests had been eased after they failed. Each failure was a real weakness, b
 | `pad` at 1.25 s | it counted 950 ms in which no quorum existed | that batch is timed from the end of the blip |
 
 After these cures, at `700513e`, each of these plans ran for 300 epochs with every submission on time. The other plans ran only for
-as long as their tests do. `earned-glut` did not finish its 300 epochs in the time that we had, and its run had grown to over 8 GB.
+as long as their tests do. `earned-glut` ran just before `69581e5`, and needed over 8 GB.
 
 | plan | median lag | worst lag | receipt p99 |
 |---|---|---|---|
 | `silent` | 627 ms | 636 ms | 382 ms |
 | `worst` | 1,130 ms | 1,890 ms | 387 ms |
 | `worst-for-receipts` | 574 ms | 1,585 ms | 381 ms |
+| `earned-glut` | 784 ms | 2,856 ms | 356 ms |
 | `long-timeouts` | 1,109 ms | 1,614 ms | 341 ms |
 | `usurp` | 613 ms | 1,586 ms | 377 ms |
 | `shy` | 478 ms | 678 ms | 379 ms |
