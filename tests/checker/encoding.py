@@ -17,12 +17,17 @@ def require(condition: object, otherwise: str) -> None:
 
 NUMBERS = {"u8": 1, "u32": 4, "u64": 8}
 HEX = {"Hash": 32, "Key": 32, "Signature": 64}
-NAMES: dict[str, list[Json]] = {"bool": [False, True], "Listing": ["counted", "late", "conflict"]}
+NAMES: dict[str, list[Json]] = {
+    "bool": [False, True],
+    "Listing": ["counted", "late", "conflict"],
+    "Access": ["open", "restricted", "retired"],
+}
 STRUCTS = {
     name: [tuple(field.split(":")) for field in fields.split()]
     for name, fields in {
         "Charter": "start_ms:u64 epoch_ms:u32 limits:Limits validators:[Member] coin:bytes"
-        " projects:u32 submitters:[Key]",
+        " projects:u32 submitters:[Key] described:[Project] assignments:[[u32]] registrar:Key?",
+        "Project": "project:u32 name:string? access:Access",
         "Limits": "window:u32 late_window:u32 parcel_submissions:u32 lane_parcels:u32"
         " lane_submissions:u32 submitter_quota:u32 lead_parcels:u32 lead_submissions:u32"
         " bar_epochs:u32",
@@ -36,7 +41,9 @@ STRUCTS = {
         "Commitment": "count:u32 root:Hash",
         "Totals": "late:u32 conflict:u32 no_consensus:u32",
         "Schedule": "agreements:u64 open:[Terms] order:[u8] handicaps_ms:[u32] bars:[Bar]",
-        "Terms": "epoch:u64 barred:Set",
+        "Terms": "epoch:u64 barred:Set editions:Editions",
+        "Editions": "committee:Edition registry:Edition",
+        "Edition": "number:u64 hash:Hash",
         "Bar": "lane:u8 until:u64",
         "ProjectResult": "project:u32 hash:Hash? backers:u32 submitters:u32",
         "Entry": "claim:Claim listing:Listing",

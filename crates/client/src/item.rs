@@ -53,10 +53,10 @@ impl<'a> Item<'a> {
     /// asked. A client that has fallen behind would otherwise ask f + 1 times, and fall further.
     fn deserves(&self, genesis: &Genesis, code: RefusalCode) -> bool {
         let Submission { claim, signature } = self.submission;
-        let key = genesis.submitter_key(claim.submitter);
+        let key = genesis.registry().key(claim.submitter);
         match code {
             RefusalCode::UnknownSubmitter => key.is_none(),
-            RefusalCode::UnknownProject => !genesis.has_project(claim.project),
+            RefusalCode::UnknownProject => genesis.registry().project(claim.project).is_none(),
             RefusalCode::BadSignature => {
                 key.is_some_and(|key| !key.verify(genesis, Domain::Submission, claim, signature))
             }

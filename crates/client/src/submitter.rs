@@ -18,7 +18,12 @@ impl Client {
     /// The submitter with this key. It tries a validator drawn at random first.
     pub fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
         let public = key.public();
-        let id = self.genesis().submitter_with(&public).ok_or(Error::Unregistered(public))?;
+        let id = self
+            .genesis()
+            .registry()
+            .submitter_with(&public)
+            .ok_or(Error::Unregistered(public))?
+            .submitter;
         let first = ValidatorId(rand::random_range(0..self.genesis().committee().size() as u8));
         Ok(Submitter { client: self.clone(), id, key, first, suspects: Suspects::default() })
     }

@@ -183,7 +183,7 @@ async fn result(
     Extension(account): Extension<Account>,
     Path((epoch, project)): Path<(Epoch, ProjectId)>,
 ) -> Result<Json> {
-    if !reader.source.genesis().has_project(project) {
+    if reader.source.genesis().registry().project(project).is_none() {
         return Err(Problem::from(RefusalCode::UnknownProject).into());
     }
     reader.require(epoch)?;

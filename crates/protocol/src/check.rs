@@ -126,8 +126,7 @@ fn check(genesis: &Genesis, tasks: &[Task]) -> Result<(), Invalid> {
 
 fn authenticate(genesis: &Genesis, parcel: &Parcel, checks: &mut Checks) -> Result<(), Invalid> {
     let is_allowed = |claim: tidemark_types::Claim| {
-        genesis.has_project(claim.project)
-            && genesis.submitter_key(claim.submitter).is_some()
+        genesis.registry().signer(&claim).is_ok()
             && claim.window(genesis).contains(&parcel.header().epoch)
     };
     if !parcel.matches_header() || !parcel.submissions.iter().all(|it| is_allowed(it.claim)) {

@@ -66,6 +66,9 @@ impl Network {
             coin: coin.public,
             projects: 2,
             submitters: (0..20).map(|submitter| submitter_key(submitter).public()).collect(),
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
         };
         Self { genesis: Genesis::new(charter).unwrap(), validators, coin_shares: coin.shares }
     }

@@ -70,6 +70,9 @@ impl Founding {
                 coin: coin.public.clone(),
                 projects,
                 submitters: submitters.iter().map(SecretKey::public).collect(),
+                described: Vec::new(),
+                assignments: Vec::new(),
+                registrar: None,
             };
             let genesis = Arc::new(Genesis::new(charter).expect("the charter is sound"));
             let coins = genesis.committee().members().zip(&coin.shares).map(|(id, share)| {

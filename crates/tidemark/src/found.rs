@@ -182,6 +182,9 @@ impl Finish {
             coin: outcome.coin,
             projects: self.projects,
             submitters,
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
         })?;
         ensure!(
             !self.genesis.exists() || read_genesis(&self.genesis)?.hash() == genesis.hash(),

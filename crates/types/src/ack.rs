@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Checks, Domain, Genesis, Hash, Invalid, SecretKey, Signature, ValidatorId, ValidatorSet, data,
+    Checks, Domain, Hash, Invalid, Membership, SecretKey, Signature, ValidatorId, ValidatorSet,
+    data,
 };
 
 /// One validator's ack. It says: this parcel and those before it are on my disk, and unless they
@@ -24,8 +25,8 @@ pub struct Ack {
 
 impl Ack {
     /// Acks the parcel whose header has this hash.
-    pub fn sign(genesis: &Genesis, key: &SecretKey, parcel: Hash, valid: bool) -> Self {
-        Self { valid, signature: key.sign(genesis, domain(valid), &parcel) }
+    pub fn sign(membership: &Membership, key: &SecretKey, parcel: Hash, valid: bool) -> Self {
+        Self { valid, signature: key.sign(membership, domain(valid), &parcel) }
     }
 }
 
@@ -47,8 +48,8 @@ data! {
 
 impl Acks {
     /// Chooses just enough of `acks`, if there are enough.
-    pub fn gather(genesis: &Genesis, acks: &BTreeMap<ValidatorId, Ack>) -> Option<Self> {
-        let committee = genesis.committee();
+    pub fn gather(membership: &Membership, acks: &BTreeMap<ValidatorId, Ack>) -> Option<Self> {
+        let committee = membership.committee();
         let saying = |valid| acks.iter().filter(move |(_, ack)| ack.valid == valid);
         if acks.len() < committee.quorum() || saying(true).count() <= committee.faults() {
             return None;
@@ -65,11 +66,11 @@ impl Acks {
     /// Adds the signatures to `checks`. Fails if they would be too few even if all were genuine.
     pub fn check(
         &self,
-        genesis: &Genesis,
+        membership: &Membership,
         parcel: Hash,
         checks: &mut Checks,
     ) -> Result<(), Invalid> {
-        let committee = genesis.committee();
+        let committee = membership.committee();
         if self.signers.len() < committee.quorum()
             || self.signers.len() != self.signatures.len()
             || self.checkers.len() <= committee.faults()
@@ -78,16 +79,16 @@ impl Acks {
             return Err(Invalid::Quorum);
         }
         for (signer, signature) in self.signers.iter().zip(&self.signatures) {
-            let key = genesis.validator_key(signer).ok_or(Invalid::Signature)?;
+            let key = membership.validator_key(signer).ok_or(Invalid::Signature)?;
             checks.push(key, domain(self.checkers.contains(signer)), &parcel, signature);
         }
         Ok(())
     }
 
     /// Checks that these are enough acks for the parcel whose header has this hash.
-    pub fn verify(&self, genesis: &Genesis, parcel: Hash) -> Result<(), Invalid> {
-        let mut checks = Checks::new(genesis);
-        self.check(genesis, parcel, &mut checks)?;
+    pub fn verify(&self, membership: &Membership, parcel: Hash) -> Result<(), Invalid> {
+        let mut checks = Checks::new(membership);
+        self.check(membership, parcel, &mut checks)?;
         checks.all_pass().then_some(()).ok_or(Invalid::Signature)
     }
 }

@@ -1,7 +1,12 @@
 //! What every member of one network agrees on before it starts.
 
+use std::sync::Arc;
+
 use crate::batch::MOST_ENTRY_BYTES;
-use crate::{Committee, Epoch, Hash, ProjectId, PublicKey, SubmitterId, ValidatorId, data};
+use crate::{
+    Access, Committee, Council, Hash, Membership, Project, ProjectId, PublicKey, Registration,
+    Registry, RegistryChange, RegistryError, SubmitterId, data,
+};
 
 data! {
     /// The contents of a genesis file.
@@ -21,8 +26,14 @@ data! {
         pub coin: Vec<u8>,
         /// How many projects there are.
         pub projects: u32,
-        /// The registry: each submitter's key.
+        /// Each submitter's key.
         pub submitters: Vec<PublicKey>,
+        /// The projects that have a name or are not open, in ascending order of number.
+        pub described: Vec<Project>,
+        /// The projects that each submitter is assigned to. Those past the end of this list have none.
+        pub assignments: Vec<Arc<[ProjectId]>>,
+        /// The key that may amend the registry, if any may.
+        pub registrar: Option<PublicKey>,
     }
 
     /// One validator.
@@ -104,7 +115,7 @@ impl Limits {
         HEADER_BYTES + results * RESULT_BYTES + entries * MOST_ENTRY_BYTES as u64
     }
 
-    fn check(&self, committee: Committee, projects: u32) -> Result<(), &'static str> {
+    pub(crate) fn check(&self, committee: Committee, projects: u32) -> Result<(), &'static str> {
         let rules = [
             ((2..=8).contains(&self.window), "window must be from 2 to 8"),
             // A validator that loses its disk sits out `window` + 1 agreements, and no longer knows
@@ -149,43 +160,26 @@ pub enum GenesisError {
     Order,
     #[error("anyone could sign for the key {0}, or nobody")]
     UnsoundKey(PublicKey),
-    #[error("the key {0} is in the registry twice, and would count twice")]
-    RepeatedSubmitter(PublicKey),
+    #[error(transparent)]
+    Registry(#[from] RegistryError),
     #[error("{0}")]
     Limit(&'static str),
 }
 
-/// A checked charter and its hash, which every signature covers.
+/// A checked charter. It is also the network's first [`Membership`], and can be used as one.
 #[derive(Clone, Debug)]
 pub struct Genesis {
     charter: Charter,
-    committee: Committee,
-    hash: Hash,
+    founding: Membership,
 }
 
 impl Genesis {
     /// Checks and hashes a charter.
     pub fn new(charter: Charter) -> Result<Self, GenesisError> {
-        let size = charter.validators.len();
-        let committee = Committee::new(size).ok_or(GenesisError::Size(size))?;
-        if !charter.validators.is_sorted_by(|a, b| a.key < b.key) {
-            return Err(GenesisError::Order);
-        }
         if charter.epoch_ms < 100 {
             return Err(GenesisError::Limit("epoch_ms must be at least 100"));
         }
-        charter.limits.check(committee, charter.projects).map_err(GenesisError::Limit)?;
-
-        let mut registry = charter.submitters.clone();
-        registry.sort_unstable();
-        if let Some(pair) = registry.windows(2).find(|pair| pair[0] == pair[1]) {
-            return Err(GenesisError::RepeatedSubmitter(pair[0]));
-        }
-        let mut keys = charter.validators.iter().map(|member| &member.key).chain(&registry);
-        if let Some(key) = keys.find(|key| !key.is_sound()) {
-            return Err(GenesisError::UnsoundKey(*key));
-        }
-        Ok(Self { hash: Hash::tagged("tidemark/v1/genesis", &charter), charter, committee })
+        Ok(Self { founding: Membership::founded_by(&charter)?, charter })
     }
 
     /// What the genesis file says.
@@ -193,67 +187,51 @@ impl Genesis {
         &self.charter
     }
 
-    /// The network's identity.
+    /// The network's identity, which every signature covers.
     pub fn hash(&self) -> Hash {
-        self.hash
-    }
-
-    /// The mesh's size and thresholds.
-    pub fn committee(&self) -> Committee {
-        self.committee
-    }
-
-    /// The limits that validity reads.
-    pub fn limits(&self) -> &Limits {
-        &self.charter.limits
-    }
-
-    /// A validator's key.
-    pub fn validator_key(&self, validator: ValidatorId) -> Option<&PublicKey> {
-        self.charter.validators.get(validator.index()).map(|member| &member.key)
-    }
-
-    /// The validator with this key.
-    pub fn validator_with(&self, key: &PublicKey) -> Option<ValidatorId> {
-        self.committee.members().find(|&validator| self.validator_key(validator) == Some(key))
-    }
-
-    /// A submitter's key.
-    pub fn submitter_key(&self, submitter: SubmitterId) -> Option<&PublicKey> {
-        self.charter.submitters.get(submitter.0 as usize)
-    }
-
-    /// The submitter with this key. It searches the whole registry, so keep the answer.
-    pub fn submitter_with(&self, key: &PublicKey) -> Option<SubmitterId> {
-        self.charter
-            .submitters
-            .iter()
-            .position(|other| other == key)
-            .map(|index| SubmitterId(index as u32))
-    }
-
-    /// Whether there is such a project.
-    pub fn has_project(&self, project: ProjectId) -> bool {
-        project.0 < self.charter.projects
-    }
-
-    /// The epoch in progress at a time. Before the start, epoch 0.
-    pub fn epoch_at(&self, unix_ms: u64) -> Epoch {
-        Epoch(unix_ms.saturating_sub(self.charter.start_ms) / u64::from(self.charter.epoch_ms))
-    }
-
-    /// When an epoch begins, in milliseconds since the Unix epoch.
-    pub fn start_ms(&self, epoch: Epoch) -> u64 {
-        epoch.0.saturating_mul(self.charter.epoch_ms.into()).saturating_add(self.charter.start_ms)
-    }
-
-    /// When an epoch ends, in milliseconds since the Unix epoch.
-    pub fn cutoff_ms(&self, epoch: Epoch) -> u64 {
-        self.start_ms(epoch.next())
+        self.genesis_hash()
     }
 }
 
-mod hex_vec {
+impl std::ops::Deref for Genesis {
+    type Target = Membership;
+
+    fn deref(&self) -> &Membership {
+        &self.founding
+    }
+}
+
+impl Charter {
+    /// The council that the network starts with.
+    pub(crate) fn council(&self) -> Council {
+        let (validators, coin) = (self.validators.clone(), self.coin.clone());
+        Council { validators, coin, limits: self.limits, registrar: self.registrar }
+    }
+
+    /// The registry that the network starts with.
+    pub(crate) fn registry(&self) -> Result<Registry, RegistryError> {
+        let mut registry = Registry::default();
+        for project in (0..self.projects).map(ProjectId) {
+            registry.put_project(Project { project, name: None, access: Access::Open })?;
+        }
+        if let Some(unknown) = self.described.iter().find(|it| it.project.0 >= self.projects) {
+            return Err(RegistryError::NoProject(unknown.project));
+        }
+        if self.assignments.len() > self.submitters.len() {
+            return Err(RegistryError::NoSubmitter(SubmitterId(self.submitters.len() as u32)));
+        }
+        let assignments = self.assignments.iter().cloned().chain(std::iter::repeat(Arc::default()));
+        let register = |((number, key), projects): ((_, &PublicKey), _)| Registration {
+            submitter: SubmitterId(number),
+            key: Some(*key),
+            projects,
+        };
+        let submitters = (0..).zip(&self.submitters).zip(assignments).map(register).collect();
+        registry.changed(&RegistryChange { projects: self.described.clone(), submitters })
+    }
+}
+
+pub(crate) mod hex_vec {
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
 
     pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {

@@ -32,9 +32,9 @@ macro_rules! number {
 number! {
     /// A validator's index in the genesis. It also names that validator's lane.
     ValidatorId(u8);
-    /// A submitter's index in the genesis registry.
+    /// A submitter's number in the registry.
     SubmitterId(u32);
-    /// A project's index, below the genesis's count of projects.
+    /// A project's number in the registry.
     ProjectId(u32);
     /// An epoch, counted from the genesis's start time.
     Epoch(u64);

@@ -4,6 +4,7 @@
 //! [Borsh](https://borsh.io); `docs/formats.md` spells out every byte.
 
 mod ack;
+mod amendment;
 pub mod api;
 mod batch;
 mod fate;
@@ -12,16 +13,21 @@ mod genesis;
 mod hash;
 mod hex;
 mod ids;
+mod membership;
 pub mod merkle;
 pub mod meter;
 mod parcel;
 mod quorum;
 mod receipt;
 mod refusal;
+mod registry;
 mod signature;
 mod submission;
 
 pub use ack::{Ack, Acks};
+pub use amendment::{
+    Amendment, AmendmentError, AmendmentKind, Approval, Change, Edition, Editions, SignedAmendment,
+};
 pub use batch::{
     Bar, Batch, BatchHeader, Commitment, Entries, EntriesBuilder, Entry, FinalBatch, Listing, PAGE,
     Page, Paged, ProjectResult, RangeProof, Schedule, SignedHeader, Terms, Totals,
@@ -31,10 +37,12 @@ pub use genesis::{Charter, Genesis, GenesisError, Limits, Member};
 pub use hash::Hash;
 pub use hex::ParseHexError;
 pub use ids::{Committee, Epoch, Height, ProjectId, SubmitterId, ValidatorId, ValidatorSet};
+pub use membership::{Council, Membership};
 pub use parcel::{Certificate, Evidence, Parcel, ParcelHeader, SignedParcelHeader};
 pub use quorum::Quorum;
 pub use receipt::{AckedParcel, Receipt};
 pub use refusal::{BusyReason, Refusal, RefusalCode};
+pub use registry::{Access, Project, Registration, Registry, RegistryChange, RegistryError};
 pub use signature::{Checks, Domain, PublicKey, SecretKey, Signature};
 pub use submission::{Claim, Submission};
 

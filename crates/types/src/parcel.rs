@@ -2,7 +2,7 @@
 
 use crate::merkle::Tree;
 use crate::{
-    Acks, Checks, Domain, Epoch, Genesis, Hash, Height, Invalid, Limits, SecretKey, Signature,
+    Acks, Checks, Domain, Epoch, Hash, Height, Invalid, Limits, Membership, SecretKey, Signature,
     Submission, ValidatorId, data,
 };
 
@@ -72,15 +72,18 @@ impl ParcelHeader {
     }
 
     /// Signs the header as its lane's owner.
-    pub fn sign(self, genesis: &Genesis, key: &SecretKey) -> SignedParcelHeader {
-        SignedParcelHeader { header: self, signature: key.sign(genesis, Domain::Ack, &self.hash()) }
+    pub fn sign(self, membership: &Membership, key: &SecretKey) -> SignedParcelHeader {
+        SignedParcelHeader {
+            header: self,
+            signature: key.sign(membership, Domain::Ack, &self.hash()),
+        }
     }
 }
 
 impl SignedParcelHeader {
     /// Adds the owner's signature to `checks`. Fails if the genesis has no such lane.
-    pub fn check(&self, genesis: &Genesis, checks: &mut Checks) -> Result<(), Invalid> {
-        let key = genesis.validator_key(self.header.lane).ok_or(Invalid::Signature)?;
+    pub fn check(&self, membership: &Membership, checks: &mut Checks) -> Result<(), Invalid> {
+        let key = membership.validator_key(self.header.lane).ok_or(Invalid::Signature)?;
         checks.push(key, Domain::Ack, &self.header.hash(), &self.signature);
         Ok(())
     }
@@ -131,16 +134,16 @@ impl Evidence {
     }
 
     /// Checks that this proves a fork.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
+    pub fn verify(&self, membership: &Membership) -> Result<(), Invalid> {
         let (first, second) = (&self.first.header, &self.second.header);
         if first == second
             || (first.epoch, first.lane, first.height) != (second.epoch, second.lane, second.height)
         {
             return Err(Invalid::Coverage);
         }
-        let mut checks = Checks::new(genesis);
-        self.first.check(genesis, &mut checks)?;
-        self.second.check(genesis, &mut checks)?;
+        let mut checks = Checks::new(membership);
+        self.first.check(membership, &mut checks)?;
+        self.second.check(membership, &mut checks)?;
         checks.all_pass().then_some(()).ok_or(Invalid::Signature)
     }
 }

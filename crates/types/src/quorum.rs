@@ -1,6 +1,8 @@
 use std::collections::BTreeMap;
 
-use crate::{Checks, Domain, Genesis, Hash, Invalid, Signature, ValidatorId, ValidatorSet, data};
+use crate::{
+    Checks, Domain, Hash, Invalid, Membership, Signature, ValidatorId, ValidatorSet, data,
+};
 
 data! {
     /// Signatures on one hash by n − f validators or more.
@@ -15,10 +17,10 @@ data! {
 impl Quorum {
     /// Gathers signatures, if there are enough of them.
     pub fn gather(
-        genesis: &Genesis,
+        membership: &Membership,
         signatures: &BTreeMap<ValidatorId, Signature>,
     ) -> Option<Self> {
-        let needed = genesis.committee().quorum();
+        let needed = membership.committee().quorum();
         (signatures.len() >= needed).then(|| Self {
             signers: signatures.keys().take(needed).copied().collect(),
             signatures: signatures.values().take(needed).copied().collect(),
@@ -28,19 +30,19 @@ impl Quorum {
     /// Adds the signatures to `checks`. Fails if they could not be a quorum's even if all were valid.
     pub fn check(
         &self,
-        genesis: &Genesis,
+        membership: &Membership,
         domain: Domain,
         hash: Hash,
         checks: &mut Checks,
     ) -> Result<(), Invalid> {
-        if self.signers.len() < genesis.committee().quorum()
+        if self.signers.len() < membership.committee().quorum()
             || self.signers.len() != self.signatures.len()
         {
             return Err(Invalid::Quorum);
         }
         for (signer, signature) in self.signers.iter().zip(&self.signatures) {
             checks.push(
-                genesis.validator_key(signer).ok_or(Invalid::Signature)?,
+                membership.validator_key(signer).ok_or(Invalid::Signature)?,
                 domain,
                 &hash,
                 signature,
@@ -50,9 +52,14 @@ impl Quorum {
     }
 
     /// Checks that a quorum signed the hash.
-    pub fn verify(&self, genesis: &Genesis, domain: Domain, hash: Hash) -> Result<(), Invalid> {
-        let mut checks = Checks::new(genesis);
-        self.check(genesis, domain, hash, &mut checks)?;
+    pub fn verify(
+        &self,
+        membership: &Membership,
+        domain: Domain,
+        hash: Hash,
+    ) -> Result<(), Invalid> {
+        let mut checks = Checks::new(membership);
+        self.check(membership, domain, hash, &mut checks)?;
         checks.all_pass().then_some(()).ok_or(Invalid::Signature)
     }
 }

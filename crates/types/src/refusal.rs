@@ -90,9 +90,9 @@ pub enum RefusalCode {
     TooLarge,
     #[error("The signature does not verify; check the key, and that you signed for this genesis.")]
     BadSignature,
-    #[error("The registry has no such submitter; use your key's index in the genesis.")]
+    #[error("The registry has no such submitter; check your number, or ask the registrar.")]
     UnknownSubmitter,
-    #[error("The genesis has no such project; check the project's number.")]
+    #[error("The registry has no such project; check its name or number.")]
     UnknownProject,
     #[error("That epoch has not begun; check your clock, and send it again when it has.")]
     TooEarly,
@@ -108,6 +108,12 @@ pub enum RefusalCode {
     NoQuorum,
     #[error("This validator is catching up; try another, or again shortly.")]
     Recovering,
+    #[error("This submitter's key has been revoked; ask the registrar to register a new one.")]
+    Revoked,
+    #[error("That project has been retired, and takes no more submissions.")]
+    Retired,
+    #[error("That project is restricted, and you are not assigned to it; ask the registrar.")]
+    NotAssigned,
 }
 
 impl RefusalCode {
@@ -125,6 +131,9 @@ impl RefusalCode {
             Self::Busy => "busy",
             Self::NoQuorum => "no_quorum",
             Self::Recovering => "recovering",
+            Self::Revoked => "revoked",
+            Self::Retired => "retired",
+            Self::NotAssigned => "not_assigned",
         }
     }
 

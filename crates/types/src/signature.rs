@@ -11,7 +11,7 @@ use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::meter::{self, Operation};
-use crate::{Genesis, Hash};
+use crate::{Hash, Membership};
 
 crate::hex::hex_bytes! {
     /// An Ed25519 public key.
@@ -41,6 +41,8 @@ pub enum Domain {
     Position,
     /// The hash of an echo of the favourite's pick.
     Echo,
+    /// An amendment's hash.
+    Amendment,
 }
 
 impl Domain {
@@ -54,6 +56,7 @@ impl Domain {
             Self::Batch => "tidemark/v1/batch",
             Self::Position => "tidemark/v1/position",
             Self::Echo => "tidemark/v1/echo",
+            Self::Amendment => "tidemark/v1/amendment",
         }
     }
 }
@@ -91,13 +94,14 @@ impl SecretKey {
     /// Signs a payload for one purpose in one network.
     pub fn sign(
         &self,
-        genesis: &Genesis,
+        membership: &Membership,
         domain: Domain,
         payload: &impl BorshSerialize,
     ) -> Signature {
         Operation::Sign.count(1);
-        let signature =
-            self.0.sign(domain.tag().as_bytes(), &crate::encode(&(genesis.hash(), payload)));
+        let signature = self
+            .0
+            .sign(domain.tag().as_bytes(), &crate::encode(&(membership.genesis_hash(), payload)));
         Signature(commonware_codec::EncodeFixed::encode_fixed(&signature))
     }
 }
@@ -113,12 +117,12 @@ impl PublicKey {
     #[must_use]
     pub fn verify(
         &self,
-        genesis: &Genesis,
+        membership: &Membership,
         domain: Domain,
         payload: &impl BorshSerialize,
         signature: &Signature,
     ) -> bool {
-        let mut checks = Checks::new(genesis);
+        let mut checks = Checks::new(membership);
         checks.push(self, domain, payload, signature);
         checks.all_pass()
     }
@@ -153,8 +157,8 @@ impl Checks {
     const SPLIT: usize = 8;
 
     /// No checks yet.
-    pub fn new(genesis: &Genesis) -> Self {
-        Self { genesis: genesis.hash(), checks: Vec::new(), transcript: Vec::new() }
+    pub fn new(membership: &Membership) -> Self {
+        Self { genesis: membership.genesis_hash(), checks: Vec::new(), transcript: Vec::new() }
     }
 
     /// Adds one signature to check.

@@ -1,5 +1,5 @@
 use crate::{
-    Checks, Domain, Epoch, Genesis, Hash, Invalid, ProjectId, SecretKey, Signature, SubmitterId,
+    Checks, Domain, Epoch, Hash, Invalid, Membership, ProjectId, SecretKey, Signature, SubmitterId,
     data,
 };
 
@@ -29,20 +29,20 @@ data! {
 
 impl Claim {
     /// Signs the claim with its submitter's key.
-    pub fn sign(self, genesis: &Genesis, key: &SecretKey) -> Submission {
-        Submission { claim: self, signature: key.sign(genesis, Domain::Submission, &self) }
+    pub fn sign(self, membership: &Membership, key: &SecretKey) -> Submission {
+        Submission { claim: self, signature: key.sign(membership, Domain::Submission, &self) }
     }
 
     /// The epochs whose batches can list this claim: its own, and then as late.
-    pub fn window(&self, genesis: &Genesis) -> std::ops::RangeInclusive<Epoch> {
-        self.epoch..=self.epoch.plus(genesis.limits().late_window)
+    pub fn window(&self, membership: &Membership) -> std::ops::RangeInclusive<Epoch> {
+        self.epoch..=self.epoch.plus(membership.limits().late_window)
     }
 }
 
 impl Submission {
-    /// Adds the submitter's signature to `checks`. Fails if the registry has no such submitter.
-    pub fn check(&self, genesis: &Genesis, checks: &mut Checks) -> Result<(), Invalid> {
-        let key = genesis.submitter_key(self.claim.submitter).ok_or(Invalid::Signature)?;
+    /// Adds the submitter's signature to `checks`. Fails if the registry does not allow the claim.
+    pub fn check(&self, membership: &Membership, checks: &mut Checks) -> Result<(), Invalid> {
+        let key = membership.registry().signer(&self.claim).map_err(|_| Invalid::Signature)?;
         checks.push(key, Domain::Submission, &self.claim, &self.signature);
         Ok(())
     }

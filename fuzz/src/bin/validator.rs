@@ -15,8 +15,8 @@ use tidemark_fuzz::{HEAP, sow};
 use tidemark_protocol::subset::Hint;
 use tidemark_protocol::{Cursor, Digest, Input, Message, Packet, Pull, Push, Tip};
 use tidemark_types::{
-    Ack, Epoch, Hash, Height, Parcel, ParcelHeader, SecretKey, ValidatorId, ValidatorSet,
-    decode, encode, merkle,
+    Ack, Epoch, Hash, Height, Parcel, ParcelHeader, SecretKey, ValidatorId, ValidatorSet, decode,
+    encode, merkle,
 };
 
 /// It also runs a real validator under its key, so that it can be taken seriously.
@@ -177,7 +177,8 @@ impl Liar {
         };
         let honest = &KEYS[..LIAR.index()];
         let ackers = honest.iter().filter(|key| says(key, true) || says(key, false));
-        ackers.count() + 1 >= GENESIS.committee().quorum() && honest.iter().any(|key| says(key, true))
+        ackers.count() + 1 >= GENESIS.committee().quorum()
+            && honest.iter().any(|key| says(key, true))
     }
 
     fn say(&mut self, to: u8, message: Message) {

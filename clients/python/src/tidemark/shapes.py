@@ -28,6 +28,21 @@ class Member:
     key: Bytes32
 
 
+class Access(StrEnum):
+    OPEN = auto()
+    RESTRICTED = auto()
+    RETIRED = auto()
+
+
+@dataclass(frozen=True)
+class Project:
+    """What the registry says of one project."""
+
+    project: U32
+    name: str | None
+    access: Access
+
+
 @dataclass(frozen=True)
 class Charter:
     start_ms: U64
@@ -37,6 +52,9 @@ class Charter:
     coin: bytes
     projects: U32
     submitters: list[Bytes32]
+    described: list[Project]
+    assignments: list[list[U32]]
+    registrar: Bytes32 | None
 
 
 @dataclass(frozen=True, order=True)
@@ -129,9 +147,24 @@ class Totals:
 
 
 @dataclass(frozen=True)
+class Edition:
+    """The end of one chain of amendments."""
+
+    number: U64
+    hash: Bytes32
+
+
+@dataclass(frozen=True)
+class Editions:
+    committee: Edition
+    registry: Edition
+
+
+@dataclass(frozen=True)
 class Terms:
     epoch: U64
     barred: ValidatorSet
+    editions: Editions
 
 
 @dataclass(frozen=True)

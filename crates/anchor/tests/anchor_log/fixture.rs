@@ -35,6 +35,9 @@ impl Network {
             coin: Vec::new(),
             projects: 100,
             submitters: Vec::new(),
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
         };
         let folder = TempDir::new().unwrap();
         let config = Config {

@@ -78,6 +78,9 @@ impl Network {
             coin: Vec::new(),
             projects: 1_000,
             submitters: vec![submitter_key().public()],
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
         };
         Self { genesis: Arc::new(Genesis::new(charter).unwrap()), keys }
     }

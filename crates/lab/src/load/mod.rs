@@ -143,7 +143,7 @@ impl Plan {
         );
         ensure!(spec.projects <= charter.projects, "the trace has more projects than the mesh");
         let registered = |index| {
-            self.genesis.submitter_key(SubmitterId(index))
+            self.genesis.registry().key(SubmitterId(index))
                 == Some(&submitter_key(self.seed, index).public())
         };
         ensure!(

@@ -67,7 +67,7 @@ impl Signer {
         let expanded = Sha512::digest(submitter_seed(self.seed, claim.submitter.0));
         let secret = Scalar::from_bytes_mod_order(clamp_integer(array::from_fn(|i| expanded[i])));
         // A submitter that is not registered is refused, whatever its signature.
-        let public = self.genesis.submitter_key(claim.submitter).map_or([0; 32], |key| key.0);
+        let public = self.genesis.registry().key(claim.submitter).map_or([0; 32], |key| key.0);
         let tag = Domain::Submission.tag();
         let challenge = Sha512::new()
             .chain_update(point)
@@ -108,7 +108,7 @@ mod tests {
         let signed = signer.sign(&claims);
 
         for (Submission { claim, signature }, (_, forged)) in signed.iter().zip(&claims) {
-            let key = genesis.submitter_key(claim.submitter).unwrap();
+            let key = genesis.registry().key(claim.submitter).unwrap();
             assert_eq!(key.verify(&genesis, Domain::Submission, claim, signature), !forged);
         }
         let points: HashSet<_> = signed.iter().map(|it| &it.signature.0[..32]).collect();

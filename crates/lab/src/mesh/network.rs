@@ -104,6 +104,9 @@ impl Network {
             projects: spec.projects,
             submitters,
             start_ms: start_ms(),
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
         })?;
 
         let network = Self { folder: std::path::absolute(folder)?, genesis: Arc::new(genesis) };

@@ -39,6 +39,9 @@ fn genesis(start_ms: u64) -> Genesis {
         coin: Vec::new(),
         projects: 1,
         submitters: Vec::new(),
+        described: Vec::new(),
+        assignments: Vec::new(),
+        registrar: None,
     };
     Genesis::new(charter).unwrap()
 }

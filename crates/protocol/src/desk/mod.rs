@@ -313,10 +313,8 @@ fn beat_ms(cx: &Context, peers: &Peers) -> u64 {
 fn screen(cx: &Context, Submission { claim, .. }: &Submission) -> Option<Refusal> {
     let genesis = &cx.genesis;
     let early_ms = genesis.start_ms(claim.epoch).saturating_sub(cx.unix_ms);
-    if genesis.submitter_key(claim.submitter).is_none() {
-        Some(RefusalCode::UnknownSubmitter.into())
-    } else if !genesis.has_project(claim.project) {
-        Some(RefusalCode::UnknownProject.into())
+    if let Err(code) = genesis.registry().signer(claim) {
+        Some(code.into())
     } else if early_ms > cx.tuning.skew_ms.min(cx.epoch_ms()) {
         Some(RefusalCode::TooEarly.retry_after(early_ms))
     } else {

@@ -30,7 +30,8 @@ impl Scene {
         let mut cx = network.context();
         cx.tuning.silence_ms = u32::MAX.into();
         let coin = CoinKey::new(&cx.genesis, cx.me, &network.coin_shares[cx.me.index()]).unwrap();
-        let terms = Terms { epoch: Epoch(0), barred: ValidatorSet::EMPTY };
+        let terms =
+            Terms { epoch: Epoch(0), barred: ValidatorSet::EMPTY, editions: cx.genesis.editions() };
         let epochs = BTreeMap::from([(Epoch(0), OpenEpoch::new(&cx, terms, Arc::new(coin)))]);
         let mut peers = Peers::new(&cx, 0);
         exchange_heartbeats(&mut cx, &mut peers, &Vec::from_iter(10..10 + u64::from(size)), 20);

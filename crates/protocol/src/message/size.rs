@@ -61,7 +61,7 @@ impl Message {
                 if count <= 1 + start.len() / LEAST_BATCH { usize::MAX } else { 0 }
             }
             // Recalled: two positions, and a signed batch header with an order, handicaps and bars.
-            [17, ..] => 5 * SMALL + window * 32 + size * 24 + signatures,
+            [17, ..] => 5 * SMALL + window * SMALL + size * 24 + signatures,
             _ => SMALL,
         }
     }

@@ -60,7 +60,7 @@ impl Reduction {
         // The (f+1)-th highest clock lies between two honest ones. Epochs jumped over are gaps.
         let mut clocks: Vec<_> = digests().map(|digest| digest.clock).collect();
         clocks.sort_unstable_by(|a, b| b.cmp(a));
-        let after_last = before.open.last().expect("some epoch is always open").epoch.next();
+        let after_last = before.newest().epoch.next();
         let epoch = after_last.max(clocks[genesis.committee().faults()]);
 
         let mut bars: BTreeMap<_, _> =
@@ -79,9 +79,14 @@ impl Reduction {
         let barred =
             bars.iter().filter(|(_, until)| **until > epoch).map(|(lane, _)| *lane).collect();
 
+        let editions = before.newest().editions;
         Schedule {
             agreements: before.agreements + 1,
-            open: before.open[1..].iter().copied().chain([Terms { epoch, barred }]).collect(),
+            open: before.open[1..]
+                .iter()
+                .copied()
+                .chain([Terms { epoch, barred, editions }])
+                .collect(),
             order: self.order.validators.clone(),
             handicaps_ms: self.order.handicaps_ms.clone(),
             bars: bars.into_iter().map(|(lane, until)| Bar { lane, until }).collect(),

@@ -66,7 +66,7 @@ fn spare_submitters(genesis: &Genesis, seed: u64) -> Vec<(SubmitterId, SecretKey
     let count = genesis.charter().submitters.len() as u32;
     let spare = count.saturating_sub(SPARE_SUBMITTERS)..count;
     let keys = spare.map(|index| (SubmitterId(index), submitter_key(seed, index)));
-    keys.filter(|(id, key)| genesis.submitter_key(*id) == Some(&key.public())).collect()
+    keys.filter(|(id, key)| genesis.registry().key(*id) == Some(&key.public())).collect()
 }
 
 /// The validators' APIs, for the attacks that a liar makes as a client.

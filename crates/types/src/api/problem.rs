@@ -61,8 +61,9 @@ impl Code {
         match self {
             Self::Refusal(Refused::Malformed) => 400,
             Self::Refusal(Refused::BadSignature | Refused::UnknownSubmitter) => 403,
+            Self::Refusal(Refused::Revoked | Refused::NotAssigned) => 403,
             Self::Refusal(Refused::UnknownProject) => 404,
-            Self::Refusal(Refused::TooLate) => 410,
+            Self::Refusal(Refused::TooLate | Refused::Retired) => 410,
             Self::Refusal(Refused::TooLarge) => 413,
             Self::Refusal(Refused::TooEarly) => 425,
             Self::Refusal(Refused::OverQuota) => 429,

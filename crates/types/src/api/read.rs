@@ -2,8 +2,8 @@
 
 use super::json;
 use crate::{
-    Entry, Epoch, Fate, FateProof, FinalBatch, Genesis, Hash, Invalid, ProjectResult, RangeProof,
-    SignedHeader, data,
+    Entry, Epoch, Fate, FateProof, FinalBatch, Hash, Invalid, Membership, ProjectResult,
+    RangeProof, SignedHeader, data,
 };
 
 /// The largest request that the anchor log takes.
@@ -88,12 +88,12 @@ impl BatchReply {
     }
 
     /// Checks every field against the signatures.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
+    pub fn verify(&self, membership: &Membership) -> Result<(), Invalid> {
         let header = &self.batch.header;
         if (self.epoch, self.hash) != (header.epoch, header.hash()) {
             return Err(Invalid::Contents);
         }
-        self.batch.verify(genesis)?;
+        self.batch.verify(membership)?;
         self.results.as_ref().map_or(Ok(()), |results| header.verify_results(results))
     }
 }

@@ -3,8 +3,8 @@
 use super::compact::MOST_ENTRY_BYTES;
 use super::{Commitment, Entry, ProjectResult, RangeProof};
 use crate::{
-    Claim, Domain, Epoch, Genesis, Hash, Invalid, ProjectId, Quorum, Signature, ValidatorId,
-    ValidatorSet, data, encode,
+    Claim, Domain, Editions, Epoch, Hash, Invalid, Membership, ProjectId, Quorum, Signature,
+    ValidatorId, ValidatorSet, data, encode,
 };
 
 data! {
@@ -58,6 +58,8 @@ data! {
         pub epoch: Epoch,
         /// The lanes that may carry no submissions in it.
         pub barred: ValidatorSet,
+        /// The amendments that are in force in it, which name its membership.
+        pub editions: Editions,
     }
 
     /// A lane's penalty for a fork.
@@ -80,15 +82,24 @@ data! {
 
 impl Schedule {
     /// The schedule before any batch.
-    pub fn at_genesis(genesis: &Genesis) -> Self {
-        let terms = |epoch: u32| Terms { epoch: Epoch(epoch.into()), barred: ValidatorSet::EMPTY };
+    pub fn at_genesis(membership: &Membership) -> Self {
+        let terms = |epoch: u32| Terms {
+            epoch: Epoch(epoch.into()),
+            barred: ValidatorSet::EMPTY,
+            editions: membership.editions(),
+        };
         Self {
             agreements: 0,
-            open: (0..genesis.limits().window).map(terms).collect(),
-            order: genesis.committee().members().collect(),
-            handicaps_ms: vec![0; genesis.committee().size()],
+            open: (0..membership.limits().window).map(terms).collect(),
+            order: membership.committee().members().collect(),
+            handicaps_ms: vec![0; membership.committee().size()],
             bars: Vec::new(),
         }
+    }
+
+    /// The terms of the last open epoch. They have every amendment that has been applied so far.
+    pub fn newest(&self) -> &Terms {
+        self.open.last().expect("some epoch is always open")
     }
 }
 
@@ -130,8 +141,8 @@ impl BatchHeader {
 
 impl SignedHeader {
     /// Checks that a quorum signed the header.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
-        self.signatures.verify(genesis, Domain::Batch, self.header.hash())
+    pub fn verify(&self, membership: &Membership) -> Result<(), Invalid> {
+        self.signatures.verify(membership, Domain::Batch, self.header.hash())
     }
 
     /// The most that this batch's compact form can take, whichever quorum's signatures it has.

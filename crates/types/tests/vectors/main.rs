@@ -32,6 +32,14 @@ fn submissions(network: &Network) -> Vec<Value> {
     network.submissions.iter().take(3).map(case).collect()
 }
 
+fn amendments(network: &Network) -> Vec<Value> {
+    let signed = network::amendment(&network.genesis);
+    assert!(network.genesis.judge(&signed, signed.amendment.expires).is_ok());
+    let mut case = hashed(&signed.amendment, signed.amendment.hash());
+    case["signatures"] = json!(signed.signatures);
+    vec![case]
+}
+
 fn trees() -> Vec<Value> {
     let case = |leaves: u32| {
         let tree = Tree::new(0..leaves);
@@ -50,6 +58,7 @@ fn sections() -> Vec<(&'static str, Vec<Value>)> {
         ("genesis", vec![hashed(network.genesis.charter(), network.genesis.hash())]),
         ("submissions", submissions(&network)),
         ("signatures", zip215::vectors(&network.genesis)),
+        ("amendments", amendments(&network)),
         ("trees", trees()),
         ("certificates", vec![hashed(&certificate, certificate.hash())]),
         ("parcel_headers", vec![hashed(&parcel.header, parcel.header.hash())]),

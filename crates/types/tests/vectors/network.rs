@@ -20,6 +20,32 @@ pub fn submitter(index: u32) -> SecretKey {
     SecretKey::from_seed([index as u8 + 1; 32])
 }
 
+pub fn registrar() -> SecretKey {
+    SecretKey::from_seed([0xb0; 32])
+}
+
+/// Adds a project and a submitter, retires a project, and revokes a key.
+pub fn amendment(genesis: &Genesis) -> SignedAmendment {
+    let projects = vec![
+        Project { project: ProjectId(0), name: None, access: Access::Retired },
+        Project {
+            project: ProjectId(20),
+            name: Some("btc-usd".into()),
+            access: Access::Restricted,
+        },
+    ];
+    let submitters = vec![
+        Registration { submitter: SubmitterId(3), key: None, projects: [].into() },
+        Registration {
+            submitter: SubmitterId(5),
+            key: Some(submitter(5).public()),
+            projects: [ProjectId(2), ProjectId(20)].into(),
+        },
+    ];
+    let change = Change::Registry(RegistryChange { projects, submitters });
+    genesis.draft(change, Epoch(50)).sign(genesis, [&registrar()])
+}
+
 /// A claim about epoch 0.
 pub fn claim(project: u32, submitter: u32, content: &str) -> Claim {
     Claim {
@@ -54,6 +80,13 @@ pub fn genesis() -> Genesis {
         coin: b"opaque to clients".into(),
         projects: 20,
         submitters: (0..5).map(|index| submitter(index).public()).collect(),
+        described: vec![Project {
+            project: ProjectId(2),
+            name: Some("eth-usdc".into()),
+            access: Access::Restricted,
+        }],
+        assignments: vec![[ProjectId(2)].into(), [ProjectId(1), ProjectId(2)].into()],
+        registrar: Some(registrar().public()),
     };
     Genesis::new(charter).unwrap()
 }
@@ -135,9 +168,12 @@ fn batch(
         no_consensus: results.iter().filter(|result| result.hash.is_none()).count() as u32,
     };
     let forker = ValidatorId(1);
+    let amended = genesis.apply(&amendment(genesis).amendment).unwrap().editions();
     let terms = |ahead| {
         let epoch = epoch.plus(ahead);
-        Terms { epoch, barred: (epoch >= Epoch(3)).then_some(forker).into_iter().collect() }
+        let barred = (epoch >= Epoch(3)).then_some(forker).into_iter().collect();
+        let editions = if epoch >= Epoch(4) { amended } else { genesis.editions() };
+        Terms { epoch, barred, editions }
     };
     let (results, entries) = (Paged::new(results), tidemark_types::Entries::from_iter(entries));
     let header = BatchHeader {

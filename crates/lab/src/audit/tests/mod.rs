@@ -68,6 +68,9 @@ fn genesis() -> Genesis {
         coin: Vec::new(),
         projects: 3,
         submitters: registry(1, 8),
+        described: Vec::new(),
+        assignments: Vec::new(),
+        registrar: None,
     };
     Genesis::new(charter).unwrap()
 }

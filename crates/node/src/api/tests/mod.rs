@@ -42,6 +42,9 @@ impl Fixture {
             coin: Vec::new(),
             projects: 10,
             submitters: keys.iter().map(SecretKey::public).collect(),
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
         };
         let genesis = Arc::new(Genesis::new(charter).unwrap());
         let scratch = TempDir::new().unwrap();

@@ -48,6 +48,9 @@ impl Founders {
             coin: sharing.encode().to_vec(),
             projects: 1,
             submitters: Vec::new(),
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
         })
         .unwrap();
         let shares: Vec<_> = shares.iter().map(|share| share.encode().to_vec()).collect();

@@ -1,0 +1,189 @@
+//! Amendments: signed files that change a network's [membership](crate::Membership) while it runs.
+//!
+//! There are two kinds. The registrar signs those that change the registry, and a quorum of the
+//! committee signs those that change the council. Each kind forms a chain of its own, in which an
+//! amendment names the hash of the one before. If they shared one chain, a registrar could keep
+//! extending it faster than operators can gather signatures, and so could never be dismissed.
+
+use crate::{
+    Council, Domain, Epoch, Hash, Membership, PublicKey, RegistryChange, RegistryError, SecretKey,
+    Signature, data,
+};
+
+data! {
+    /// One change, and its place in the chain of its kind.
+    #[serde(deny_unknown_fields)]
+    pub struct Amendment {
+        /// One more than the number of the amendment before it. The first of each kind is 1.
+        pub number: u64,
+        /// The hash of the amendment before it, or of the genesis.
+        pub previous: Hash,
+        /// The last epoch whose batch may apply it.
+        pub expires: Epoch,
+        /// What it changes.
+        pub change: Change,
+    }
+
+    /// What an amendment changes.
+    #[serde(rename_all = "snake_case")]
+    pub enum Change {
+        /// The committee puts this council in place of the present one.
+        Committee(Council),
+        /// The registrar puts these records into the registry.
+        Registry(RegistryChange),
+    }
+
+    /// The contents of an amendment's file.
+    #[serde(deny_unknown_fields)]
+    pub struct SignedAmendment {
+        /// The amendment.
+        pub amendment: Amendment,
+        /// Signatures on its hash.
+        pub signatures: Vec<Approval>,
+    }
+
+    /// One signature on an amendment.
+    #[derive(Copy)]
+    #[serde(deny_unknown_fields)]
+    pub struct Approval {
+        /// Who signed.
+        pub key: PublicKey,
+        /// The signature on the amendment's hash.
+        pub signature: Signature,
+    }
+
+    /// The two kinds of amendment. When one of each is ready, the first here goes first.
+    #[derive(Copy, PartialOrd, Ord)]
+    #[serde(rename_all = "snake_case")]
+    pub enum AmendmentKind {
+        /// It changes the council.
+        Committee,
+        /// It changes the registry.
+        Registry,
+    }
+
+    /// The end of one chain of amendments. It commits to the whole chain, and so to what the chain made.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub struct Edition {
+        /// How many amendments the chain has.
+        pub number: u64,
+        /// The hash of the last one, or of the genesis.
+        pub hash: Hash,
+    }
+
+    /// The ends of both chains, which together name one membership.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub struct Editions {
+        /// The amendments that the committee has signed.
+        pub committee: Edition,
+        /// The amendments that the registrar has signed.
+        pub registry: Edition,
+    }
+}
+
+/// Why an amendment is not taken. None of these changes anything.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
+pub enum AmendmentError {
+    #[error(
+        "the amendment takes {0} bytes, and the most is {most}: split it into several",
+        most = SignedAmendment::MOST_BYTES
+    )]
+    Oversized(usize),
+    #[error("amendment {0} has been applied already, and cannot be applied twice")]
+    Replayed(u64),
+    #[error("it does not follow amendment {0}, the last of its kind: make it again from that one")]
+    Stale(u64),
+    #[error("it is number {number}, and the next is {next}: wait for those before it")]
+    Early { number: u64, next: u64 },
+    #[error("it expired with epoch {0}: make it again")]
+    Expired(Epoch),
+    #[error("another amendment with its number, {0}, is waiting to be applied or to expire")]
+    Conflicting(Hash),
+    #[error("the network has no registrar: the committee must name one first")]
+    NoRegistrar,
+    #[error("it is signed by {0}, who may not sign it, or who is listed twice")]
+    Unauthorized(PublicKey),
+    #[error("the signature of {0} does not verify for this amendment and this genesis")]
+    Forged(PublicKey),
+    #[error("it has {signed} of the {needed} signatures that it needs")]
+    TooFewSignatures { signed: usize, needed: usize },
+    #[error(transparent)]
+    Registry(#[from] RegistryError),
+    #[error("{0}")]
+    Council(String),
+}
+
+impl AmendmentKind {
+    /// Both kinds, in order.
+    pub const ALL: [Self; 2] = [Self::Committee, Self::Registry];
+}
+
+impl Amendment {
+    /// The amendment's identity, and what is signed. The signatures are no part of it.
+    pub fn hash(&self) -> Hash {
+        Hash::tagged("tidemark/v1/amendment-hash", self)
+    }
+
+    /// Which chain it belongs to.
+    pub fn kind(&self) -> AmendmentKind {
+        match self.change {
+            Change::Committee(_) => AmendmentKind::Committee,
+            Change::Registry(_) => AmendmentKind::Registry,
+        }
+    }
+
+    /// The end of the chain that it extends.
+    pub fn follows(&self) -> Edition {
+        Edition { number: self.number.wrapping_sub(1), hash: self.previous }
+    }
+
+    /// Signs the amendment with each of these keys.
+    pub fn sign<'a>(
+        self,
+        network: &Membership,
+        keys: impl IntoIterator<Item = &'a SecretKey>,
+    ) -> SignedAmendment {
+        let hash = self.hash();
+        let approve = |key: &SecretKey| Approval {
+            key: key.public(),
+            signature: key.sign(network, Domain::Amendment, &hash),
+        };
+        SignedAmendment { signatures: keys.into_iter().map(approve).collect(), amendment: self }
+    }
+}
+
+impl SignedAmendment {
+    /// The most that an amendment's encoding may take, with its signatures. That is room for about
+    /// 20,000 new submitters with three projects each.
+    pub const MOST_BYTES: usize = 1 << 20;
+
+    /// How many bytes its encoding takes.
+    pub fn size(&self) -> usize {
+        borsh::object_length(self).expect("counting bytes cannot fail")
+    }
+}
+
+impl Editions {
+    /// The editions of a network that has never been amended.
+    pub fn founding(genesis: Hash) -> Self {
+        let first = Edition { number: 0, hash: genesis };
+        Self { committee: first, registry: first }
+    }
+
+    /// The end of one kind's chain.
+    pub fn of(&self, kind: AmendmentKind) -> Edition {
+        match kind {
+            AmendmentKind::Committee => self.committee,
+            AmendmentKind::Registry => self.registry,
+        }
+    }
+
+    /// These editions, with another end for one kind's chain.
+    pub fn with(self, kind: AmendmentKind, edition: Edition) -> Self {
+        match kind {
+            AmendmentKind::Committee => Self { committee: edition, ..self },
+            AmendmentKind::Registry => Self { registry: edition, ..self },
+        }
+    }
+}

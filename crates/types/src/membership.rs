@@ -1,0 +1,216 @@
+//! Who belongs to a network in one epoch.
+//!
+//! A network's identity never changes: its genesis hash, its start and the length of its epochs.
+//! Everything else is its membership, which [amendments](crate::Amendment) change. Each epoch has
+//! exactly one, which its [terms](crate::Terms) name before anyone acts in it.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crate::{
+    Amendment, AmendmentError, AmendmentKind, Approval, Change, Charter, Committee, Domain,
+    Edition, Editions, Epoch, GenesisError, Hash, Limits, Member, PublicKey, Registry,
+    SignedAmendment, ValidatorId, data,
+};
+
+data! {
+    /// All that only a quorum of the committee can change.
+    #[serde(deny_unknown_fields)]
+    pub struct Council {
+        /// The validators, in ascending order of key.
+        pub validators: Vec<Member>,
+        /// The coin's public polynomial, as the key ceremony wrote it.
+        #[serde(with = "crate::genesis::hex_vec")]
+        #[schema(value_type = String)]
+        pub coin: Vec<u8>,
+        /// What bounds a validator's work and memory.
+        pub limits: Limits,
+        /// The key that may amend the registry, if any may.
+        pub registrar: Option<PublicKey>,
+    }
+}
+
+impl Council {
+    /// Checks the rules that every council keeps, and gives its thresholds.
+    fn check(&self) -> Result<Committee, GenesisError> {
+        let size = self.validators.len();
+        let committee = Committee::new(size).ok_or(GenesisError::Size(size))?;
+        if !self.validators.is_sorted_by(|a, b| a.key < b.key) {
+            return Err(GenesisError::Order);
+        }
+        // The registrar does not ask the committee before it adds projects.
+        self.limits.check(committee, Registry::MOST_PROJECTS).map_err(GenesisError::Limit)?;
+        let mut keys = self.validators.iter().map(|member| &member.key).chain(&self.registrar);
+        keys.find(|key| !key.is_sound())
+            .map_or(Ok(committee), |key| Err(GenesisError::UnsoundKey(*key)))
+    }
+}
+
+/// One network's council and registry, after some amendments. It is cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Membership {
+    genesis_hash: Hash,
+    start_ms: u64,
+    epoch_ms: u32,
+    editions: Editions,
+    council: Arc<Council>,
+    committee: Committee,
+    registry: Arc<Registry>,
+}
+
+impl Membership {
+    pub(crate) fn founded_by(charter: &Charter) -> Result<Self, GenesisError> {
+        let (genesis_hash, council) =
+            (Hash::tagged("tidemark/v1/genesis", charter), charter.council());
+        Ok(Self {
+            genesis_hash,
+            start_ms: charter.start_ms,
+            epoch_ms: charter.epoch_ms,
+            editions: Editions::founding(genesis_hash),
+            committee: council.check()?,
+            council: Arc::new(council),
+            registry: Arc::new(charter.registry()?),
+        })
+    }
+
+    /// The unsigned amendment that would make this change next.
+    pub fn draft(&self, change: Change, expires: Epoch) -> Amendment {
+        let unplaced = Amendment { number: 0, previous: Hash::ZERO, expires, change };
+        let last = self.editions.of(unplaced.kind());
+        Amendment { number: last.number + 1, previous: last.hash, ..unplaced }
+    }
+
+    /// The membership after an amendment from anywhere, if the batch of `epoch` may apply it.
+    pub fn judge(&self, signed: &SignedAmendment, epoch: Epoch) -> Result<Self, AmendmentError> {
+        let (amendment, size) = (&signed.amendment, signed.size());
+        if size > SignedAmendment::MOST_BYTES {
+            return Err(AmendmentError::Oversized(size));
+        }
+        self.check_place(amendment)?;
+        if amendment.expires < epoch {
+            return Err(AmendmentError::Expired(amendment.expires));
+        }
+        self.authorize(signed)?;
+        self.apply(amendment)
+    }
+
+    /// The membership after an amendment. This reads neither signatures nor the expiry, so use it
+    /// only for an amendment that a final header vouches for, or to see what one would do.
+    pub fn apply(&self, amendment: &Amendment) -> Result<Self, AmendmentError> {
+        self.check_place(amendment)?;
+        let edition = Edition { number: amendment.number, hash: amendment.hash() };
+        let mut next = self.clone();
+        next.editions = self.editions.with(amendment.kind(), edition);
+        match &amendment.change {
+            Change::Registry(change) => next.registry = Arc::new(self.registry.changed(change)?),
+            Change::Committee(council) => {
+                next.committee = self.check_council(council)?;
+                next.council = Arc::new(council.clone());
+            }
+        }
+        Ok(next)
+    }
+
+    /// Checks that an amendment is the next in its chain.
+    fn check_place(&self, amendment: &Amendment) -> Result<(), AmendmentError> {
+        let (last, number) = (self.editions.of(amendment.kind()), amendment.number);
+        if amendment.follows() == last {
+            Ok(())
+        } else if number > last.number + 1 {
+            Err(AmendmentError::Early { number, next: last.number + 1 })
+        } else if number == last.number && amendment.hash() == last.hash {
+            Err(AmendmentError::Replayed(number))
+        } else {
+            Err(AmendmentError::Stale(last.number))
+        }
+    }
+
+    /// Checks that enough of those who may sign an amendment have, and nobody else.
+    pub fn authorize(&self, signed: &SignedAmendment) -> Result<(), AmendmentError> {
+        let (mut signers, needed): (BTreeSet<_>, _) = match signed.amendment.kind() {
+            AmendmentKind::Registry => {
+                ([self.council.registrar.ok_or(AmendmentError::NoRegistrar)?].into(), 1)
+            }
+            AmendmentKind::Committee => {
+                (self.council.validators.iter().map(|it| it.key).collect(), self.committee.quorum())
+            }
+        };
+        let hash = signed.amendment.hash();
+        for Approval { key, signature } in &signed.signatures {
+            if !signers.remove(key) {
+                return Err(AmendmentError::Unauthorized(*key));
+            }
+            if !key.verify(self, Domain::Amendment, &hash, signature) {
+                return Err(AmendmentError::Forged(*key));
+            }
+        }
+        let signed = signed.signatures.len();
+        (signed >= needed).then_some(()).ok_or(AmendmentError::TooFewSignatures { signed, needed })
+    }
+
+    /// Checks that a council may take the place of this one.
+    fn check_council(&self, next: &Council) -> Result<Committee, AmendmentError> {
+        if *self.council != (Council { registrar: self.council.registrar, ..next.clone() }) {
+            return Err(AmendmentError::Council("only the registrar can be changed".into()));
+        }
+        next.check().map_err(|why| AmendmentError::Council(why.to_string()))
+    }
+
+    /// The network's identity, which every signature covers.
+    pub fn genesis_hash(&self) -> Hash {
+        self.genesis_hash
+    }
+
+    /// The amendments that made this membership.
+    pub fn editions(&self) -> Editions {
+        self.editions
+    }
+
+    /// The validators, their coin, the limits and the registrar.
+    pub fn council(&self) -> &Council {
+        &self.council
+    }
+
+    /// The submitters and the projects.
+    pub fn registry(&self) -> &Arc<Registry> {
+        &self.registry
+    }
+
+    /// The mesh's size and thresholds.
+    pub fn committee(&self) -> Committee {
+        self.committee
+    }
+
+    /// The limits that validity reads.
+    pub fn limits(&self) -> &Limits {
+        &self.council.limits
+    }
+
+    /// A validator's key.
+    pub fn validator_key(&self, validator: ValidatorId) -> Option<&PublicKey> {
+        self.council.validators.get(validator.index()).map(|member| &member.key)
+    }
+
+    /// The validator with this key.
+    pub fn validator_with(&self, key: &PublicKey) -> Option<ValidatorId> {
+        self.committee.members().find(|&validator| self.validator_key(validator) == Some(key))
+    }
+
+    /// The epoch in progress at a time. Before the start, epoch 0.
+    pub fn epoch_at(&self, unix_ms: u64) -> Epoch {
+        Epoch(unix_ms.saturating_sub(self.start_ms) / u64::from(self.epoch_ms))
+    }
+
+    /// When an epoch begins, in milliseconds since the Unix epoch.
+    pub fn start_ms(&self, epoch: Epoch) -> u64 {
+        epoch.0.saturating_mul(self.epoch_ms.into()).saturating_add(self.start_ms)
+    }
+
+    /// When an epoch ends, in milliseconds since the Unix epoch.
+    pub fn cutoff_ms(&self, epoch: Epoch) -> u64 {
+        self.start_ms(epoch.next())
+    }
+}

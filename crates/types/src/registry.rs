@@ -1,0 +1,258 @@
+//! The registry: who may submit, with which key, and for which projects.
+//!
+//! Submitters and projects are numbered in the order in which they were added. A number is never
+//! given to anyone else, so a submitter that changes its key is still one voter, and an old batch
+//! means what it always meant.
+
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, Vector};
+
+use crate::{Claim, ProjectId, PublicKey, RefusalCode, SubmitterId, data};
+
+data! {
+    /// What the registry says of one project.
+    #[serde(deny_unknown_fields)]
+    pub struct Project {
+        /// Its number.
+        pub project: ProjectId,
+        /// Its name. Once given, a name never changes and is never given to another project.
+        pub name: Option<String>,
+        /// Who may submit for it.
+        pub access: Access,
+    }
+
+    /// Who may submit for a project.
+    #[derive(Copy)]
+    #[serde(rename_all = "snake_case")]
+    pub enum Access {
+        /// Every submitter.
+        Open,
+        /// Only the submitters that are assigned to it.
+        Restricted,
+        /// Nobody, ever again.
+        Retired,
+    }
+
+    /// What the registry says of one submitter.
+    #[serde(deny_unknown_fields)]
+    pub struct Registration {
+        /// Its number.
+        pub submitter: SubmitterId,
+        /// The key that it signs with. It has none if its key was revoked and not replaced.
+        pub key: Option<PublicKey>,
+        /// The projects that it is assigned to, in ascending order.
+        pub projects: Arc<[ProjectId]>,
+    }
+
+    /// New records for the registry. Each takes the place of the record with the same number, or is
+    /// added if its number is the next. Both lists are in ascending order of number.
+    #[derive(Default)]
+    #[serde(deny_unknown_fields)]
+    pub struct RegistryChange {
+        /// The projects that are added or changed.
+        pub projects: Vec<Project>,
+        /// The submitters that are added or changed.
+        pub submitters: Vec<Registration>,
+    }
+}
+
+/// Why a record cannot go into the registry.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
+pub enum RegistryError {
+    #[error("projects and submitters must be listed once each, in ascending order of number")]
+    Order,
+    #[error("there is no project {0}, and a new project must take the next number")]
+    NoProject(ProjectId),
+    #[error("there is no submitter {0}, and a new submitter must take the next number")]
+    NoSubmitter(SubmitterId),
+    #[error(
+        "a registry holds at most {} projects and {} submitters",
+        Registry::MOST_PROJECTS,
+        Registry::MOST_SUBMITTERS
+    )]
+    Full,
+    #[error(
+        "{0:?} cannot be a name: use up to 128 letters, digits and . _ : -, \
+         starting with a letter or a digit, and not digits alone"
+    )]
+    BadName(String),
+    #[error("the name {0} belongs to project {1}")]
+    NameTaken(String, ProjectId),
+    #[error("project {0} has a name already, and a name never changes")]
+    Renamed(ProjectId),
+    #[error("project {0} is retired, which cannot be undone")]
+    Retired(ProjectId),
+    #[error("anyone could sign for the key {0}, or nobody")]
+    UnsoundKey(PublicKey),
+    #[error("the key {0} has been registered before, for submitter {1}, and no key is used twice")]
+    KeyTaken(PublicKey, SubmitterId),
+    #[error("the projects of submitter {0} must be listed once each, in ascending order")]
+    Assignments(SubmitterId),
+}
+
+/// The registry as it stands in some epoch.
+///
+/// A copy shares nearly all its memory with the original, even after a change. So each open epoch can
+/// have its own, and a change costs time in proportion to its own size and not to the registry's.
+#[derive(Clone, Debug, Default)]
+pub struct Registry {
+    projects: Vector<Project>,
+    submitters: Vector<Registration>,
+    names: OrdMap<String, ProjectId>,
+    /// Every key that was ever registered, so that one that has leaked can never come back.
+    keys: OrdMap<PublicKey, SubmitterId>,
+}
+
+impl Registry {
+    /// The most projects. The limits allow for a batch with a result for each.
+    pub const MOST_PROJECTS: u32 = 1_000_000;
+    /// The most submitters.
+    pub const MOST_SUBMITTERS: u32 = 10_000_000;
+
+    /// The registry after a change. If any record is bad, none is taken.
+    pub fn changed(&self, change: &RegistryChange) -> Result<Self, RegistryError> {
+        let RegistryChange { projects, submitters } = change;
+        if !projects.is_sorted_by(|a, b| a.project < b.project)
+            || !submitters.is_sorted_by(|a, b| a.submitter < b.submitter)
+        {
+            return Err(RegistryError::Order);
+        }
+        let mut next = self.clone();
+        projects.iter().try_for_each(|project| next.put_project(project.clone()))?;
+        submitters.iter().try_for_each(|submitter| next.put_submitter(submitter.clone()))?;
+        Ok(next)
+    }
+
+    /// Adds or replaces one project's record. After an error the registry is as it was.
+    pub fn put_project(&mut self, new: Project) -> Result<(), RegistryError> {
+        let (number, old) = (new.project, self.project(new.project));
+        match old {
+            None if number.0 != self.project_count() => Err(RegistryError::NoProject(number)),
+            None if number.0 == Self::MOST_PROJECTS => Err(RegistryError::Full),
+            Some(old) if old.access == Access::Retired && new != *old => {
+                Err(RegistryError::Retired(number))
+            }
+            Some(old) if old.name.is_some() && new.name != old.name => {
+                Err(RegistryError::Renamed(number))
+            }
+            _ => Ok(()),
+        }?;
+        if let Some(name) = &new.name {
+            if !is_name(name) {
+                return Err(RegistryError::BadName(name.chars().take(200).collect()));
+            }
+            let owner = *self.names.entry(name.clone()).or_insert(number);
+            if owner != number {
+                return Err(RegistryError::NameTaken(name.clone(), owner));
+            }
+        }
+        put(&mut self.projects, number.0, new);
+        Ok(())
+    }
+
+    /// Adds or replaces one submitter's record. After an error the registry is as it was.
+    pub fn put_submitter(&mut self, new: Registration) -> Result<(), RegistryError> {
+        let number = new.submitter;
+        if number.0 > self.submitter_count() {
+            return Err(RegistryError::NoSubmitter(number));
+        }
+        if number.0 == Self::MOST_SUBMITTERS {
+            return Err(RegistryError::Full);
+        }
+        if !new.projects.is_sorted_by(|a, b| a < b) {
+            return Err(RegistryError::Assignments(number));
+        }
+        if let Some(&unknown) = new.projects.last().filter(|last| self.project(**last).is_none()) {
+            return Err(RegistryError::NoProject(unknown));
+        }
+        if let Some(key) = new.key.filter(|key| self.key(number) != Some(key)) {
+            if let Some(&owner) = self.keys.get(&key) {
+                return Err(RegistryError::KeyTaken(key, owner));
+            }
+            if !key.is_sound() {
+                return Err(RegistryError::UnsoundKey(key));
+            }
+            self.keys.insert(key, number);
+        }
+        put(&mut self.submitters, number.0, new);
+        Ok(())
+    }
+
+    /// The key that must have signed a claim, or why no signature could make it count.
+    pub fn signer(&self, claim: &Claim) -> Result<&PublicKey, RefusalCode> {
+        let submitter = self.submitter(claim.submitter).ok_or(RefusalCode::UnknownSubmitter)?;
+        let project = self.project(claim.project).ok_or(RefusalCode::UnknownProject)?;
+        let key = submitter.key.as_ref().ok_or(RefusalCode::Revoked)?;
+        match project.access {
+            Access::Retired => Err(RefusalCode::Retired),
+            Access::Restricted if submitter.projects.binary_search(&claim.project).is_err() => {
+                Err(RefusalCode::NotAssigned)
+            }
+            Access::Open | Access::Restricted => Ok(key),
+        }
+    }
+
+    /// How many projects there are, the retired included.
+    pub fn project_count(&self) -> u32 {
+        self.projects.len() as u32
+    }
+
+    /// How many submitters there are, those without a key included.
+    pub fn submitter_count(&self) -> u32 {
+        self.submitters.len() as u32
+    }
+
+    /// The project with this number.
+    pub fn project(&self, project: ProjectId) -> Option<&Project> {
+        self.projects.get(project.0 as usize)
+    }
+
+    /// The project that a name or a number stands for. No name can be mistaken for a number.
+    pub fn find_project(&self, name_or_number: &str) -> Option<&Project> {
+        let number = name_or_number.parse().ok();
+        self.project(number.or_else(|| self.names.get(name_or_number).copied())?)
+    }
+
+    /// The submitter with this number.
+    pub fn submitter(&self, submitter: SubmitterId) -> Option<&Registration> {
+        self.submitters.get(submitter.0 as usize)
+    }
+
+    /// The submitter that has this key, or once had it.
+    pub fn submitter_with(&self, key: &PublicKey) -> Option<&Registration> {
+        self.submitter(*self.keys.get(key)?)
+    }
+
+    /// The submitter that a key or a number stands for.
+    pub fn find_submitter(&self, key_or_number: &str) -> Option<&Registration> {
+        match key_or_number.parse() {
+            Ok(key) => self.submitter_with(&key),
+            Err(_) => self.submitter(key_or_number.parse().ok()?),
+        }
+    }
+
+    /// A submitter's present key.
+    pub fn key(&self, submitter: SubmitterId) -> Option<&PublicKey> {
+        self.submitter(submitter)?.key.as_ref()
+    }
+}
+
+fn put<T: Clone>(records: &mut Vector<T>, number: u32, record: T) {
+    match records.get_mut(number as usize) {
+        Some(old) => *old = record,
+        None => records.push_back(record),
+    }
+}
+
+/// A name must be safe in a URL's path and on a command line, and must not look like a number.
+fn is_name(name: &str) -> bool {
+    name.len() <= 128
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._:-".contains(&byte))
+        && !name.bytes().all(|byte| byte.is_ascii_digit())
+}
