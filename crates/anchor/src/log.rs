@@ -5,6 +5,7 @@ use std::path::Path;
 use std::thread;
 
 use parking_lot::Mutex;
+use tidemark_http::Library;
 use tidemark_store::{Archive, Folder, Label};
 use tidemark_types::api::{Offer, Rival};
 use tidemark_types::{Epoch, Genesis, Hash, Invalid, SignedHeader, decode, encode};
@@ -37,6 +38,8 @@ pub struct Log {
     genesis: Genesis,
     batches: Archive,
     rivals: Archive,
+    /// The amendments that the batches name.
+    pub library: Library,
     /// Gone once a write has failed.
     writer: Mutex<Option<Writer>>,
     next: watch::Sender<Epoch>,
@@ -53,10 +56,11 @@ struct Writer {
 impl Log {
     /// Opens the log in a folder, or starts an empty one.
     pub fn open(genesis: Genesis, path: &Path) -> tidemark_store::Result<Self> {
-        let label = Label { format: "anchor log 1", genesis: genesis.hash().0, key: None };
+        let label = Label { format: "anchor log 2", genesis: genesis.hash().0, key: None };
         let folder = Folder::open(path, label)?;
         let batches = Archive::open(&folder, "batches")?;
         let mut log = Self {
+            library: Library::open(&folder, &genesis)?,
             genesis,
             next: watch::Sender::new(Epoch(batches.count())),
             batches,

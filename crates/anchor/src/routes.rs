@@ -8,9 +8,11 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::{Extension, Router};
 use parking_lot::Mutex;
-use tidemark_http::{Account, Json, Pool, Reader, Result, Source, malformed};
-use tidemark_types::api::{AnchorReply, AnchorStatus, Offer, Problem, RequestCode, Rival};
-use tidemark_types::{BusyReason, Epoch, Genesis};
+use tidemark_http::{Account, Json, Library, Pool, Reader, Result, Source, malformed};
+use tidemark_types::api::{
+    AnchorAmendmentsReply, AnchorReply, AnchorStatus, Offer, Problem, RequestCode, Rival,
+};
+use tidemark_types::{BusyReason, Epoch, Genesis, RefusalCode, SignedAmendment};
 use tokio::sync::{mpsc, watch};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -40,6 +42,7 @@ pub fn router(
     let service = Service { log, reader: reader.clone(), offers: Pool::new(2), busy, failure };
     let routes = OpenApiRouter::new()
         .routes(routes!(offer))
+        .routes(routes!(offer_amendments))
         .routes(routes!(rivals))
         .routes(routes!(status))
         .routes(routes!(readyz))
@@ -53,6 +56,10 @@ struct Batches(Arc<Log>);
 impl Source for Batches {
     fn genesis(&self) -> &Genesis {
         self.0.genesis()
+    }
+
+    fn library(&self) -> &Library {
+        &self.0.library
     }
 
     fn next(&self) -> watch::Receiver<Epoch> {
@@ -133,6 +140,41 @@ async fn offer(
         Ok(Json::of(&AnchorReply { next: this.log.next() }))
     };
     service.offers.run(&account, take).await
+}
+
+/// Offers amendments that the log's batches name. Any others are ignored, and an empty list only asks.
+#[utoipa::path(
+    post,
+    path = "/v1/amendments",
+    request_body(
+        description = "The binary encoding of a list of signed amendments, last first.",
+        content_type = "application/octet-stream",
+    ),
+    responses(
+        (status = 200, description = "What the log still lacks.", body = AnchorAmendmentsReply),
+        (status = "default", description = "`malformed` or `busy`.", body = Problem),
+    ),
+)]
+async fn offer_amendments(
+    State(service): State<Arc<Service>>,
+    Extension(account): Extension<Account>,
+    body: Bytes,
+) -> Result<Json> {
+    let this = service.clone();
+    let take = move || {
+        // Small records take many times their bytes in memory, so a long list is not even decoded.
+        if body.len() > SignedAmendment::MOST_BYTES + size_of::<u32>() {
+            return Err(RefusalCode::TooLarge.into());
+        }
+        let offered: Vec<Arc<SignedAmendment>> =
+            tidemark_types::decode(&body).map_err(malformed)?;
+        let (library, editions) = (&this.log.library, this.reader.schedule()?.newest().editions);
+        if library.membership(editions).is_err_and(|missing| missing.are_met_by(&offered)) {
+            library.add(offered).map_err(|error| this.explain(Rejection::Disk(error)))?;
+        }
+        Ok(Json::of(&AnchorAmendmentsReply { missing: library.membership(editions).err() }))
+    };
+    service.reader.pool.run(&account, take).await
 }
 
 /// The batches that a quorum signed and the log rejected. There should never be one.

@@ -18,8 +18,10 @@ pub enum Error {
     Url(String),
     #[error("{0} does not serve the network with that hash")]
     OtherNetwork(String),
-    #[error("the key {0} is not in this genesis's registry of submitters")]
+    #[error("the key {0} is not in the registry: ask the registrar to add it")]
     Unregistered(PublicKey),
+    #[error("the registry has no project called {0:?}")]
+    UnknownProject(String),
     #[error("no answer from {url}: {reason}")]
     Unreachable { url: String, reason: String },
     #[error(transparent)]

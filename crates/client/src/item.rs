@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_types::{
-    Domain, Genesis, Receipt, Refusal, RefusalCode, Submission, ValidatorId, ValidatorSet,
+    Genesis, Receipt, Refusal, RefusalCode, Submission, ValidatorId, ValidatorSet,
 };
 
 use crate::{Failure, unix_ms};
@@ -49,20 +49,12 @@ impl<'a> Item<'a> {
         self.settled |= self.naysayers.len() > genesis.committee().faults();
     }
 
-    /// Whether the genesis and our own clock show a refusal to be right, so that nobody else need be
-    /// asked. A client that has fallen behind would otherwise ask f + 1 times, and fall further.
+    /// Whether our own clock shows a refusal to be right, so that nobody else need be asked. A client
+    /// that has fallen behind would otherwise ask f + 1 times, and fall further. No refusal that rests
+    /// on the registry can be checked so, since an amendment may have changed it.
     fn deserves(&self, genesis: &Genesis, code: RefusalCode) -> bool {
-        let Submission { claim, signature } = self.submission;
-        let key = genesis.registry().key(claim.submitter);
-        match code {
-            RefusalCode::UnknownSubmitter => key.is_none(),
-            RefusalCode::UnknownProject => genesis.registry().project(claim.project).is_none(),
-            RefusalCode::BadSignature => {
-                key.is_some_and(|key| !key.verify(genesis, Domain::Submission, claim, signature))
-            }
-            RefusalCode::TooLate => genesis.epoch_at(unix_ms()) > *claim.window(genesis).end(),
-            _ => false,
-        }
+        let last = *self.submission.claim.window(genesis).end();
+        code == RefusalCode::TooLate && genesis.epoch_at(unix_ms()) > last
     }
 
     /// If the receipt in hand is a late one, how long there still is to get one that is not.

@@ -5,12 +5,13 @@
 //!
 //! ```no_run
 //! # use tidemark_client::{Client, Directory};
-//! # use tidemark_types::{Hash, ProjectId, SecretKey};
+//! # use tidemark_types::{Hash, SecretKey};
 //! # async fn snapshot(key: SecretKey) -> Result<(), Box<dyn std::error::Error>> {
 //! let client = Client::open(&Directory::load("mesh.json".as_ref())?)?;
-//! let submitter = client.submitter(key)?;
+//! let submitter = client.submitter(key).await?;
+//! let project = client.project("eth-usdc").await?;
 //! let epoch = client.current_epoch();
-//! let submission = submitter.sign(ProjectId(7), epoch, Hash::of(b"my snapshot"));
+//! let submission = submitter.sign(project, epoch, Hash::of(b"my snapshot"));
 //! let receipt = submitter.submit(&[submission]).await.remove(0)?;
 //!
 //! client.follow(receipt.deadline()).next().await?;
@@ -29,6 +30,8 @@ mod item;
 mod outcomes;
 mod promise;
 mod read;
+mod registrar;
+mod registry;
 mod server;
 mod submit;
 mod submitter;
@@ -39,5 +42,6 @@ pub use error::{Error, Failure};
 pub use experience::Suspects;
 pub use follow::Follower;
 pub use promise::Verdict;
+pub use registrar::{OrderError, plan_changes};
 pub use server::{BatchStream, Server};
 pub use submitter::Submitter;

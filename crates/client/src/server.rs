@@ -13,9 +13,10 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Uri};
 use serde::de::DeserializeOwned;
 use tidemark_types::api::{
-    AnchorReply, AnchorStatus, BINARY, BatchReply, Offer, Problem, RequestCode, Status,
+    AnchorAmendmentsReply, AnchorReply, AnchorStatus, BINARY, BatchReply, Offer, Problem,
+    RequestCode, Status,
 };
-use tidemark_types::{Epoch, Invalid, SignedHeader, encode};
+use tidemark_types::{Epoch, Invalid, MissingAmendments, SignedAmendment, SignedHeader, encode};
 use tokio::time::timeout;
 
 use crate::Error;
@@ -77,6 +78,30 @@ impl Server {
         *request.method_mut() = Method::POST;
         *request.body_mut() = encode(&offers).into();
         Ok(parse::<AnchorReply>(&self.fetch(request).await?)?.next)
+    }
+
+    /// Offers the anchor log amendments, last first, or none, and learns which it still lacks.
+    pub async fn offer_amendments(
+        &self,
+        offers: &[Arc<SignedAmendment>],
+    ) -> Result<Option<MissingAmendments>, Error> {
+        Ok(parse::<AnchorAmendmentsReply>(&self.post("amendments", encode(&offers)).await?)?
+            .missing)
+    }
+
+    /// Has a validator store an amendment, and pass it on.
+    pub async fn hand_in(&self, signed: &SignedAmendment) -> Result<(), Error> {
+        self.post("amendments", encode(signed)).await.map(drop)
+    }
+
+    /// Some of these amendments, last first. Their hashes are checked, though not their signatures.
+    pub async fn amendments(
+        &self,
+        missing: MissingAmendments,
+    ) -> Result<Vec<Arc<SignedAmendment>>, Error> {
+        let MissingAmendments { last, after } = missing;
+        let answer: Vec<_> = self.get_json(&format!("amendments/{last}?after={after}")).await?;
+        Ok(missing.are_met_by(&answer).then_some(answer).ok_or(Invalid::Contents)?)
     }
 
     /// A final epoch's batch with its results.
@@ -153,6 +178,13 @@ impl Server {
 
     async fn get(&self, route: &str) -> Result<Bytes, Error> {
         self.fetch(self.get_request(route)?).await
+    }
+
+    async fn post(&self, route: &str, body: Vec<u8>) -> Result<Bytes, Error> {
+        let mut request = self.get_request(route)?;
+        (*request.method_mut(), *request.body_mut()) = (Method::POST, body.into());
+        request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        self.fetch(request).await
     }
 
     async fn fetch(&self, request: Request<Full<Bytes>>) -> Result<Bytes, Error> {

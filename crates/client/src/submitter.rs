@@ -16,16 +16,14 @@ pub struct Submitter {
 
 impl Client {
     /// The submitter with this key. It tries a validator drawn at random first.
-    pub fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
-        let public = key.public();
-        let id = self
-            .genesis()
-            .registry()
-            .submitter_with(&public)
-            .ok_or(Error::Unregistered(public))?
-            .submitter;
+    pub async fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
+        Ok(self.numbered_submitter(self.submitter_number(&key.public()).await?, key))
+    }
+
+    /// The same for a submitter that knows its number already.
+    pub fn numbered_submitter(&self, id: SubmitterId, key: SecretKey) -> Submitter {
         let first = ValidatorId(rand::random_range(0..self.genesis().committee().size() as u8));
-        Ok(Submitter { client: self.clone(), id, key, first, suspects: Suspects::default() })
+        Submitter { client: self.clone(), id, key, first, suspects: Suspects::default() }
     }
 }
 

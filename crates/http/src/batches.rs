@@ -5,16 +5,17 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::Extension;
 use axum::extract::State;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use tidemark_types::api::{BatchReply, Offer, Problem, RequestCode, ResultReply};
-use tidemark_types::{Charter, Epoch, Genesis, Paged, ProjectId, RefusalCode};
+use tidemark_types::{Charter, Epoch, Genesis, Paged, Schedule};
 use tokio::sync::watch;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::cache::Cache;
-use crate::{Account, Json, Path, Pool, Query, Result, stream};
+use crate::{Account, Json, Library, Path, Pool, Query, Result, stream};
 
 /// The least that a client is told to wait for a batch.
 const POLL_MS: u64 = 250;
@@ -23,6 +24,9 @@ const POLL_MS: u64 = 250;
 pub trait Source: Send + Sync + 'static {
     /// The network's genesis.
     fn genesis(&self) -> &Genesis;
+
+    /// The amendments that the service holds.
+    fn library(&self) -> &Library;
 
     /// The first epoch whose batch is not on the disk. It moves the moment one is.
     fn next(&self) -> watch::Receiver<Epoch>;
@@ -36,7 +40,9 @@ pub trait Source: Send + Sync + 'static {
 
 /// Reads batches for clients, within bounds.
 pub struct Reader {
-    source: Box<dyn Source>,
+    pub(crate) source: Box<dyn Source>,
+    /// The schedule that the batches before an epoch leave.
+    pub(crate) schedule: Mutex<(Epoch, Arc<Schedule>)>,
     /// For whatever reads the disk at a client's whim.
     pub pool: Pool,
     /// Everyone wants the newest batch at once, and their wait is the lag. So it is written once,
@@ -50,6 +56,7 @@ impl Reader {
     /// A reader of this source.
     pub fn new(source: impl Source) -> Arc<Self> {
         Arc::new(Self {
+            schedule: Mutex::new((Epoch(0), Arc::new(Schedule::at_genesis(source.genesis())))),
             source: Box::new(source),
             pool: Pool::new(2),
             newest: Cache::new(2),
@@ -98,7 +105,7 @@ impl Reader {
     }
 }
 
-/// The routes for the genesis, batches, results and the stream.
+/// The routes for the genesis, the registry, batches, results and the stream.
 pub fn batch_routes(reader: Arc<Reader>) -> OpenApiRouter {
     OpenApiRouter::new()
         .routes(routes!(genesis))
@@ -106,6 +113,7 @@ pub fn batch_routes(reader: Arc<Reader>) -> OpenApiRouter {
         .routes(routes!(batch))
         .routes(routes!(result))
         .routes(routes!(stream::stream))
+        .merge(crate::registry::routes())
         .with_state(reader)
 }
 
@@ -172,7 +180,7 @@ async fn batch(
 #[utoipa::path(
     get,
     path = "/v1/batches/{epoch}/results/{project}",
-    params(("epoch" = Epoch, Path), ("project" = ProjectId, Path)),
+    params(("epoch" = Epoch, Path), ("project" = String, Path, description = "Its name or its number.")),
     responses(
         (status = 200, description = "The result.", body = ResultReply),
         (status = "default", description = "`unknown_project`, or as for the batch.", body = Problem),
@@ -181,11 +189,9 @@ async fn batch(
 async fn result(
     State(reader): State<Arc<Reader>>,
     Extension(account): Extension<Account>,
-    Path((epoch, project)): Path<(Epoch, ProjectId)>,
+    Path((epoch, project)): Path<(Epoch, String)>,
 ) -> Result<Json> {
-    if reader.source.genesis().registry().project(project).is_none() {
-        return Err(Problem::from(RefusalCode::UnknownProject).into());
-    }
+    let project = reader.project_number(&account, project).await?;
     reader.require(epoch)?;
     let this = reader.clone();
     let prove = move || {

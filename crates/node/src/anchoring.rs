@@ -88,3 +88,23 @@ pub fn backlog(history: &History, from: Epoch) -> Vec<Offer> {
     let epochs = (from.0..history.next().0).map(Epoch);
     epochs.map_while(|epoch| history.outline(epoch)).take_while(fits).collect()
 }
+
+/// Gives the log, for ever, whichever amendments its batches name and it lacks. It needs them to
+/// look up names, and a rescue needs them if every validator has lost its own.
+///
+/// Validators ask at different moments, so usually only one of them uploads each amendment.
+pub async fn fill_amendments(log: Server, history: Arc<History>) {
+    let mut amendments = history.library.watch();
+    drop(amendments.wait_for(|held| held.iter().next().is_some()).await);
+    loop {
+        sleep(POLL.mul_f64(rand::random_range(0.5..1.5))).await;
+        let mut offer = Vec::new();
+        while let Ok(Some(missing)) = log.offer_amendments(&offer).await {
+            let next = history.library.log().answer(missing);
+            if next.is_empty() || next == offer {
+                break;
+            }
+            offer = next;
+        }
+    }
+}

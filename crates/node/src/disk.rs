@@ -11,7 +11,7 @@ use tidemark_types::{Genesis, PublicKey, decode, encode};
 use crate::history::History;
 
 /// Raise the number with any change to the encoding of records or of batches.
-const FORMAT: &str = "validator 1";
+const FORMAT: &str = "validator 2";
 /// About an epoch of parcels at 10,000 submissions a second.
 const SEGMENT_BYTES: u64 = 16 << 20;
 
@@ -33,7 +33,8 @@ impl Writer {
     /// Opens the journal, and returns the records in it.
     pub fn open(folder: &Folder, history: Arc<History>) -> Result<(Self, Vec<Record>)> {
         let (journal, groups) = Journal::open(folder, SEGMENT_BYTES)?;
-        let mut records = Vec::new();
+        let mut records: Vec<_> =
+            history.library.log().iter().cloned().map(Record::Amendment).collect();
         for group in groups {
             // It passed its checksum, so this is what some program meant to write.
             let unknown = || Error::UnknownFormat(folder.path().to_owned());
@@ -59,10 +60,17 @@ impl Disk for Writer {
         if !batches.is_empty() {
             self.history.append(batches)?;
         }
+        // The journal is pruned, and amendments are needed for ever.
+        let (amendments, records): (Vec<_>, Vec<_>) =
+            records.iter().partition(|it| it.is_permanent());
+        if !amendments.is_empty() {
+            self.history.library.add(amendments.into_iter().filter_map(Record::amendment))?;
+        }
         if records.is_empty() {
             return Ok(());
         }
-        let needed_until = records.iter().filter_map(Record::epoch).max().unwrap_or_default();
-        self.journal.append(&encode(records), needed_until.0, prune_below.unwrap_or_default().0)
+        let needed_until =
+            records.iter().copied().filter_map(Record::epoch).max().unwrap_or_default();
+        self.journal.append(&encode(&records), needed_until.0, prune_below.unwrap_or_default().0)
     }
 }

@@ -156,6 +156,9 @@ impl<M: Machine> Driver<'_, '_, M> {
         if let Some(epoch) = turn.old_batch {
             self.machine.handle(now, Input::WantOldBatch(epoch));
         }
+        for signed in turn.amendments {
+            self.machine.handle(now, Input::Amendment(signed));
+        }
         for done in turn.done {
             self.machine.handle(now, Input::Done(done));
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use tidemark_http::Library;
 use tidemark_protocol::Machine;
 use tidemark_types::api::{Offer, State, Status};
 use tidemark_types::{
@@ -33,6 +34,11 @@ impl Handle {
     /// The network's genesis.
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.report.genesis
+    }
+
+    /// The amendments that this validator holds.
+    pub fn library(&self) -> &Library {
+        &self.history.library
     }
 
     /// A receipt or a refusal for each submission, in order.

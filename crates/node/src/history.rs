@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use tidemark_http::Library;
 use tidemark_store::{Archive, Error, Folder};
 use tidemark_types::api::Offer;
 use tidemark_types::{Epoch, FinalBatch, Genesis};
@@ -13,6 +14,8 @@ use tracing::error;
 /// The archive, in which each epoch's record is its batch in the compact form.
 pub struct History {
     archive: Archive,
+    /// The amendments, which are kept apart from the batches.
+    pub library: Library,
     /// Peers' copies of batches that are damaged in the archive, and each one's number there.
     patches: Archive,
     patched: RwLock<BTreeMap<Epoch, u64>>,
@@ -33,6 +36,7 @@ impl History {
         };
         let history = Self {
             archive: Archive::open(folder, "batches")?,
+            library: Library::open(folder, genesis)?,
             patched: RwLock::new((0..patches.count()).filter_map(epoch_of).collect()),
             patches,
             holes: watch::Sender::default(),

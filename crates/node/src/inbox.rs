@@ -4,11 +4,14 @@
 //! limit, and the protocol starts only so many jobs.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tidemark_protocol::{Done, Machine, Packet};
-use tidemark_types::{Epoch, Receipt, Refusal, Submission, ValidatorId, ValidatorSet};
+use tidemark_types::{
+    Epoch, Receipt, Refusal, SignedAmendment, Submission, ValidatorId, ValidatorSet,
+};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 /// The most submissions that may wait for the driver.
@@ -17,6 +20,7 @@ const MAX_QUEUED: usize = 65_536;
 const MAX_IN_TURN: usize = 8192;
 /// How long a call may be left for the driver to find, to save waking it.
 const CALL_DELAY: Duration = Duration::from_millis(50);
+const MAX_AMENDMENTS: usize = 4;
 const MAX_QUESTIONS: usize = 1024;
 
 /// A client's submissions, and where their answers go.
@@ -42,6 +46,7 @@ pub struct Turn {
     pub old_batch: Option<Option<Epoch>>,
     pub packets: Vec<(ValidatorId, Packet, OwnedSemaphorePermit)>,
     pub done: Vec<Done>,
+    pub amendments: Vec<Arc<SignedAmendment>>,
     pub calls: Vec<Call>,
     pub questions: Vec<Question>,
 }
@@ -107,6 +112,15 @@ impl Inbox {
                 self.filled.notify_one();
             }
         }
+    }
+
+    /// Queues an amendment, or drops it if too many wait.
+    pub fn amendment(&self, signed: Arc<SignedAmendment>) {
+        self.put(|state| {
+            if state.turn.amendments.len() < MAX_AMENDMENTS {
+                state.turn.amendments.push(signed);
+            }
+        });
     }
 
     /// Queues a question, or drops it if too many wait.

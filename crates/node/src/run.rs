@@ -78,6 +78,8 @@ pub fn run_machine<M: Machine>(
     let Identity { genesis, me, key, .. } = &identity;
     let addresses = identity.addresses(config)?;
     let anchor_log = Server::at(&config.anchor)?;
+    // A connection of its own keeps a large amendment from holding up a batch.
+    let amendments_log = Server::at(&config.anchor)?;
     let peer_port = listen(UdpSocket::bind, config.peer_listen, "peer_listen")?;
     let api_port = clients
         .block_on(async { listen(tidemark_http::listen, config.api_listen, "api_listen") })?;
@@ -88,6 +90,7 @@ pub fn run_machine<M: Machine>(
     let handle = Handle { inbox: Arc::default(), history: history.clone(), report: report.clone() };
     let (outbox, mending) = network.block_on(async {
         tokio::spawn(anchoring::fill(anchor_log, history.clone(), report.clone()));
+        tokio::spawn(anchoring::fill_amendments(amendments_log, history.clone()));
         let (mender, copies) = mpsc::channel(1);
         let deliver = deliver_to(handle.clone());
         let peers = Peers::start(genesis, key, &addresses, peer_port, deliver, &report.metrics)?;

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use tidemark_types::{Checks, Epoch, Genesis, Hash, Invalid, Parcel, ValidatorId};
+use tidemark_types::{Checks, Epoch, Genesis, Hash, Invalid, Parcel, Registry, ValidatorId};
 
 use crate::message::Pull;
 
@@ -46,6 +46,8 @@ pub(crate) struct Unchecked {
     pub parcel: Arc<Parcel>,
     /// Places in the parcel. A copy of a submission that is known to be genuine needs no check.
     pub signatures: Vec<u32>,
+    /// The registry of the parcel's epoch, by which all its submissions are judged, late ones too.
+    pub registry: Arc<Registry>,
 }
 
 /// Why parcels are being checked.
@@ -112,22 +114,26 @@ pub(crate) fn run(genesis: &Genesis, tasks: Vec<Task>) -> Vec<Checked> {
 fn check(genesis: &Genesis, tasks: &[Task]) -> Result<(), Invalid> {
     let mut checks = Checks::new(genesis);
     for task in tasks {
-        for Unchecked { parcel, signatures } in &task.parcels {
+        for Unchecked { parcel, signatures, registry } in &task.parcels {
             if !matches!(task.purpose, Purpose::Audit) {
-                authenticate(genesis, parcel, &mut checks)?;
+                authenticate(genesis, registry, parcel, &mut checks)?;
             }
             for &place in signatures {
-                parcel.submissions[place as usize].check(genesis, &mut checks)?;
+                parcel.submissions[place as usize].check(registry, &mut checks)?;
             }
         }
     }
     checks.all_pass().then_some(()).ok_or(Invalid::Signature)
 }
 
-fn authenticate(genesis: &Genesis, parcel: &Parcel, checks: &mut Checks) -> Result<(), Invalid> {
+fn authenticate(
+    genesis: &Genesis,
+    registry: &Registry,
+    parcel: &Parcel,
+    checks: &mut Checks,
+) -> Result<(), Invalid> {
     let is_allowed = |claim: tidemark_types::Claim| {
-        genesis.registry().signer(&claim).is_ok()
-            && claim.window(genesis).contains(&parcel.header().epoch)
+        registry.signer(&claim).is_ok() && claim.window(genesis).contains(&parcel.header().epoch)
     };
     if !parcel.matches_header() || !parcel.submissions.iter().all(|it| is_allowed(it.claim)) {
         return Err(Invalid::Contents);

@@ -5,6 +5,7 @@ use tidemark_types::{
     Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey, Signature, ValidatorId,
 };
 
+use crate::Proposal;
 use crate::subset::Hint;
 
 /// All that one validator acked in an epoch, and perhaps more.
@@ -22,6 +23,8 @@ pub struct Digest {
     pub hint: Hint,
     /// Forks that no batch has punished yet.
     pub evidence: Vec<Evidence>,
+    /// An amendment that the owner and a quorum hold, for this epoch's batch to apply.
+    pub proposal: Option<Proposal>,
 }
 
 /// The last parcel of a chain.

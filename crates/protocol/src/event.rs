@@ -76,6 +76,8 @@ pub enum Fault {
     BadBatchSignature,
     #[error("sent a batch or a position that does not verify")]
     BadHistory,
+    #[error("sent an amendment that is not valid, or not the one that was asked for")]
+    BadAmendment,
 }
 
 /// A path that ordinary running seldom takes. Tests count these to prove that they got there.
@@ -125,4 +127,10 @@ pub enum Mark {
     CaughtUp,
     /// The validator found that it had forgotten something.
     Forgot,
+    /// An epoch was opened with a new membership.
+    Amended,
+    /// A final header named amendments that had to be fetched from a peer.
+    AmendmentsFetched,
+    /// A submitter was refused, because it had overspent its allowance in earlier epochs.
+    InDebt,
 }

@@ -2,9 +2,14 @@
 
 use std::sync::Arc;
 
-use tidemark_types::{Batch, Checks, Epoch, FinalBatch, Genesis, Invalid, Submission, ValidatorId};
+use tidemark_types::{
+    Batch, Checks, Domain, Epoch, FinalBatch, Genesis, Invalid, Membership, PublicKey, Registry,
+    SignedAmendment, Submission, ValidatorId,
+};
 
+use crate::amendments::{Candidate, Judged};
 use crate::check::{self, Checked, Task, Track};
+use crate::desk::Overspending;
 use crate::reduce::{Merge, Reduction, SortedClaims};
 use crate::subset::Outcome;
 
@@ -15,12 +20,16 @@ pub struct Job {
 }
 
 pub(crate) enum Work {
-    /// Clients' submissions, under a number by which the desk knows them.
-    CheckSubmissions(u64, Vec<Submission>),
+    /// Clients' submissions and their keys, under a number by which the desk knows them.
+    CheckSubmissions(u64, Vec<(Submission, PublicKey)>),
     CheckParcels(Track, Vec<Task>),
     CheckBatches(ValidatorId, Vec<Vec<u8>>),
     Presort(Epoch, Merge),
     Reduce(Outcome, Box<Reduction>),
+    JudgeAmendment(Candidate),
+    /// Works out a membership, from an earlier one and the amendments between.
+    ApplyAmendments(Arc<Membership>, Vec<Arc<SignedAmendment>>),
+    FindOverspending(Arc<FinalBatch>, Arc<Registry>),
     /// Something large that is no longer needed. Freeing an epoch's parcels takes a while.
     Free(Box<dyn Send + Sync>),
 }
@@ -39,6 +48,9 @@ pub(crate) enum Finding {
         batch: Box<Batch>,
         forked: bool,
     },
+    Judged(Judged),
+    Applied(Arc<Membership>),
+    Overspending(Overspending),
     Freed,
 }
 
@@ -58,8 +70,8 @@ impl Job {
         Done(match self.work {
             Work::CheckSubmissions(number, submissions) => {
                 let mut checks = Checks::new(genesis);
-                for submission in &submissions {
-                    submission.check(genesis, &mut checks).expect("its submitter was looked up");
+                for (Submission { claim, signature }, key) in &submissions {
+                    checks.push(key, Domain::Submission, claim, signature);
                 }
                 Finding::Submissions(number, checks.verdicts())
             }
@@ -72,6 +84,11 @@ impl Job {
             Work::Reduce(outcome, reduction) => {
                 let (batch, forked) = reduction.run(genesis);
                 Finding::Reduced { outcome, batch: Box::new(batch), forked }
+            }
+            Work::JudgeAmendment(candidate) => Finding::Judged(candidate.judge()),
+            Work::ApplyAmendments(base, path) => Finding::Applied(Arc::new(base.after(&path))),
+            Work::FindOverspending(batch, registry) => {
+                Finding::Overspending(Overspending::in_batch(&batch, &registry, genesis.limits()))
             }
             Work::Free(garbage) => {
                 drop(garbage);
@@ -93,6 +110,11 @@ impl std::fmt::Debug for Job {
             }
             Work::Presort(epoch, _) => write!(f, "presort epoch {epoch}"),
             Work::Reduce(..) => write!(f, "reduce"),
+            Work::JudgeAmendment(_) => write!(f, "judge an amendment"),
+            Work::ApplyAmendments(_, path) => write!(f, "apply {} amendments", path.len()),
+            Work::FindOverspending(batch, _) => {
+                write!(f, "find who overspent in {}", batch.epoch())
+            }
             Work::Free(_) => write!(f, "free"),
         }
     }
@@ -106,6 +128,9 @@ impl std::fmt::Debug for Done {
             Finding::Batches(..) => "batches checked",
             Finding::Presorted(..) => "presorted",
             Finding::Reduced { .. } => "reduced",
+            Finding::Judged(_) => "amendment judged",
+            Finding::Applied(_) => "amendments applied",
+            Finding::Overspending(_) => "overspending found",
             Finding::Freed => "freed",
         })
     }

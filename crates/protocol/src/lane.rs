@@ -6,7 +6,7 @@
 //! checking the signatures itself, or from a certificate for a later parcel, since one of the f + 1
 //! who vouch in a certificate is honest.
 //!
-//! The rules read only the genesis, the epoch's terms and the lane's earlier parcels. So they give
+//! The rules read only the epoch's terms, its membership and the lane's earlier parcels. So they give
 //! the same answer everywhere, and an honest validator never refuses an honest parcel.
 
 #[cfg(test)]
@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tidemark_types::{Evidence, Hash, Height, Limits, Parcel, SubmitterId};
+use tidemark_types::{Evidence, Hash, Height, Limits, Parcel, Registry, SubmitterId};
 
 use crate::check::Authentic;
 use crate::digest::Tip;
@@ -26,6 +26,7 @@ use crate::message::Pull;
 pub(crate) struct Lane {
     limits: Limits,
     barred: bool,
+    registry: Arc<Registry>,
     held: BTreeMap<Hash, Link>,
     /// The one chain that this validator acks and lists: the first parcel that it got at each height.
     chain: Vec<Hash>,
@@ -85,10 +86,11 @@ pub(crate) enum Breach {
 }
 
 impl Lane {
-    pub fn new(limits: Limits, barred: bool) -> Self {
+    pub fn new(limits: Limits, barred: bool, registry: Arc<Registry>) -> Self {
         Self {
             limits,
             barred,
+            registry,
             held: BTreeMap::new(),
             chain: Vec::new(),
             accepted: 0,
@@ -259,16 +261,19 @@ impl Lane {
 
         let hash = parcel.hash();
         let mut rests_on = parent.map_or(0, |link| link.rests_on);
-        let quota = self.limits.submitter_quota;
+        let (limits, registry) = (&self.limits, &self.registry);
+        let is_allowed = |submitter, used| {
+            used <= limits.least_allowance() || used <= registry.allowance(submitter, limits)
+        };
         if header.previous == self.previous() {
-            charge(&mut self.usage, &parcel, quota)?;
+            charge(&mut self.usage, &parcel, is_allowed)?;
             self.chain.push(hash);
             rests_on += 1;
         } else {
             let cached = self.fork_usage.take().filter(|(end, _)| *end == header.previous);
             let mut usage =
                 cached.map_or_else(|| self.count_usage(header.previous), |(_, usage)| usage);
-            charge(&mut usage, &parcel, quota)?;
+            charge(&mut usage, &parcel, is_allowed)?;
             self.fork_usage = Some((hash, usage));
         }
         let total =
@@ -302,7 +307,12 @@ impl Lane {
 
     /// How many more of a submitter's submissions the chain may carry.
     pub fn quota_left(&self, submitter: SubmitterId) -> u32 {
-        self.limits.submitter_quota - self.usage.get(&submitter).copied().unwrap_or(0)
+        self.quota(submitter) - self.usage.get(&submitter).copied().unwrap_or(0)
+    }
+
+    /// How many of a submitter's submissions the chain may carry in all.
+    pub fn quota(&self, submitter: SubmitterId) -> u32 {
+        self.registry.allowance(submitter, &self.limits)
     }
 
     fn extend_valid(&mut self) {
@@ -344,20 +354,24 @@ impl Lane {
     fn count_usage(&self, end: Hash) -> Usage {
         let mut usage = Usage::default();
         for parcel in self.ancestry(end) {
-            charge(&mut usage, parcel, u32::MAX).expect("nothing exceeds no quota");
+            charge(&mut usage, parcel, |_, _| true).expect("nothing exceeds no quota");
         }
         usage
     }
 }
 
 /// Counts a parcel against its submitters, or leaves the counts as they were.
-fn charge(usage: &mut Usage, parcel: &Authentic, quota: u32) -> Result<(), Breach> {
+fn charge(
+    usage: &mut Usage,
+    parcel: &Authentic,
+    is_allowed: impl Fn(SubmitterId, u32) -> bool,
+) -> Result<(), Breach> {
     let submitters = || parcel.submissions.iter().map(|submission| submission.claim.submitter);
     let mut over = false;
     for submitter in submitters() {
         let used = usage.entry(submitter).or_default();
         *used += 1;
-        over |= *used > quota;
+        over |= !is_allowed(submitter, *used);
     }
     if over {
         submitters().for_each(|submitter| *usage.entry(submitter).or_default() -= 1);

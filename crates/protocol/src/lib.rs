@@ -16,9 +16,11 @@
 //! | [`subset`] | a quorum of digests is agreed |
 //! | `reduce` | their union becomes a batch |
 //! | `finality`, `ledger` | the batch is signed, and opens another epoch |
+//! | `amendments` | a change of membership is spread, proposed and put in force |
 //! | `peers`, `fetch`, `clock` | peers are timed, charged and judged; what is missing is asked for; the time is agreed |
 //! | `evidence`, `catch_up`, `recovery` | forks, absence and lost disks are dealt with |
 
+mod amendments;
 mod catch_up;
 mod check;
 mod check_queue;
@@ -46,6 +48,7 @@ mod reduce;
 pub mod subset;
 mod validator;
 
+pub use amendments::Proposal;
 pub use context::Tuning;
 pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_types::{
-    Claim, Epoch, Evidence, FinalBatch, Receipt, Refusal, Submission, Terms, ValidatorId,
-    ValidatorSet,
+    Claim, Epoch, Evidence, FinalBatch, Receipt, Refusal, SignedAmendment, Submission, Terms,
+    ValidatorId, ValidatorSet,
 };
 
 use crate::{Channel, Done, Event, Job, Message, Packet, Phase, Record};
@@ -56,6 +56,8 @@ pub enum Input {
     Submit(Request),
     /// The archive cannot give back this old batch, so a peer's copy is wanted; or none is any more.
     WantOldBatch(Option<Epoch>),
+    /// Somebody has handed in an amendment. If it is taken, a [`Record::Amendment`] is written.
+    Amendment(Arc<SignedAmendment>),
     /// A job has been run.
     Done(Done),
 }
@@ -182,7 +184,7 @@ pub struct Writes {
     /// For the journal. A crash may keep any prefix of them.
     pub records: Vec<Record>,
     /// Once these writes are synced, the journal may drop any record of an *earlier* step whose
-    /// [`Record::epoch`] is below this one, or none.
+    /// [`Record::epoch`] is below this one, or none, unless it [is permanent](Record::is_permanent).
     pub prune_below: Option<Epoch>,
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidemark_types::{Epoch, Evidence, Parcel, ValidatorId};
+use tidemark_types::{Epoch, Evidence, Parcel, SignedAmendment, ValidatorId};
 
 use crate::subset::Note;
 use crate::{SignedDigest, SignedPosition, Standing};
@@ -32,6 +32,8 @@ pub enum Record {
     /// are honoured only if their parcels survive, a batch that was final but not yet anchored may
     /// be replaced, and a submission that is listed already may be listed once more, as late.
     Rescued,
+    /// An amendment that is valid, or that a final header names. It [is never pruned](Self::is_permanent).
+    Amendment(Arc<SignedAmendment>),
 }
 
 impl Record {
@@ -40,13 +42,27 @@ impl Record {
         Self::Standing(Standing::default())
     }
 
+    /// Whether the disk must keep this record for ever, whatever it is told to prune.
+    pub fn is_permanent(&self) -> bool {
+        matches!(self, Self::Amendment(_))
+    }
+
+    /// The amendment in this record, if it holds one.
+    pub fn amendment(&self) -> Option<Arc<SignedAmendment>> {
+        if let Self::Amendment(signed) = self { Some(signed.clone()) } else { None }
+    }
+
     /// The epoch that needs this record. The others are written afresh before each pruning.
     pub fn epoch(&self) -> Option<Epoch> {
         match self {
             Self::Parcel(parcel) => Some(parcel.header().epoch),
             Self::Digest(signed) => Some(signed.digest.epoch),
             Self::Note(epoch, _) => Some(*epoch),
-            Self::Evidence(_) | Self::Witnessed(..) | Self::Standing(_) | Self::Rescued => None,
+            Self::Evidence(_)
+            | Self::Witnessed(..)
+            | Self::Standing(_)
+            | Self::Rescued
+            | Self::Amendment(_) => None,
         }
     }
 }

@@ -65,7 +65,9 @@ impl Platter {
     pub fn write(&mut self, writes: &Writes, dice: &mut Dice) {
         if let Some(floor) = writes.prune_below {
             let zeal = dice.pick(&[100, 100, 50, 0]);
-            self.journal.retain(|record| record.epoch() >= Some(floor) || !dice.percent(zeal));
+            let is_needed =
+                |record: &Record| record.is_permanent() || record.epoch() >= Some(floor);
+            self.journal.retain(|record| is_needed(record) || !dice.percent(zeal));
         }
         self.archive.extend_from_slice(&writes.batches);
         self.journal.extend_from_slice(&writes.records);

@@ -15,8 +15,8 @@ pub struct Batch {
     /// The epoch [default: the latest].
     epoch: Option<Epoch>,
     /// Show only this project's result. With --json, its proof too.
-    #[arg(long, value_name = "N")]
-    project: Option<ProjectId>,
+    #[arg(long, value_name = "NAME|N")]
+    project: Option<String>,
     /// Go on with each later epoch as it comes.
     #[arg(long)]
     follow: bool,
@@ -29,23 +29,32 @@ pub struct Batch {
 impl Batch {
     pub async fn run(self) -> Result<()> {
         let client = self.mesh.client().await?;
+        let project = match &self.project {
+            Some(project) => Some(client.project(project).await?),
+            None => None,
+        };
         let first = match self.epoch {
             Some(epoch) => client.batch(epoch).await?,
             None => client.latest().await?,
         };
         let epoch = first.as_ref().map(|batch| batch.epoch).or(self.epoch).unwrap_or_default();
         if !self.follow {
-            return self.show(&client, &first.with_context(|| not_final(epoch))?).await;
+            return self.show(&client, project, &first.with_context(|| not_final(epoch))?).await;
         }
         let mut batches = client.follow(epoch);
         loop {
-            self.show(&client, &batches.next().await?).await?;
+            self.show(&client, project, &batches.next().await?).await?;
         }
     }
 
-    async fn show(&self, client: &Client, reply: &BatchReply) -> Result<()> {
+    async fn show(
+        &self,
+        client: &Client,
+        project: Option<ProjectId>,
+        reply: &BatchReply,
+    ) -> Result<()> {
         let epoch = reply.epoch;
-        if let Some(project) = self.project {
+        if let Some(project) = project {
             let proved = client.result(epoch, project).await?.with_context(|| not_final(epoch))?;
             return self.output.show(&proved, format!("Epoch {epoch}, {}", result(&proved.result)));
         }

@@ -5,6 +5,7 @@ mod config;
 mod found;
 mod mesh;
 mod output;
+mod registry;
 mod serve;
 mod status;
 mod submit;
@@ -30,6 +31,9 @@ enum Command {
     Batch(batch::Batch),
     Status(status::Status),
 
+    #[command(subcommand)]
+    Registry(registry::Registry),
+
     Keygen(found::Keygen),
     #[command(subcommand)]
     Ceremony(found::Ceremony),
@@ -54,6 +58,7 @@ impl Command {
             Self::Verify(args) => mesh::block_on(args.run()),
             Self::Batch(args) => mesh::block_on(args.run()).map(success),
             Self::Status(args) => mesh::block_on(args.run()),
+            Self::Registry(command) => mesh::block_on(command.run()).map(success),
             Self::Keygen(args) => args.run().map(success),
             Self::Ceremony(step) => step.run().map(success),
             Self::Genesis(args) => args.run().map(success),

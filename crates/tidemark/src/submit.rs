@@ -5,7 +5,7 @@ use anyhow::{Error, Result, ensure};
 use futures_util::future::join_all;
 use tidemark_client::{Client, Failure};
 use tidemark_types::files::read_key;
-use tidemark_types::{Epoch, Hash, ProjectId};
+use tidemark_types::{Epoch, Hash};
 
 use crate::mesh::Mesh;
 use crate::output::{Output, create_json, read};
@@ -17,9 +17,9 @@ pub struct Submit {
     /// The submitter's secret key.
     #[arg(long, env = "TIDEMARK_SUBMITTER_KEY", value_name = "FILE")]
     key: PathBuf,
-    /// The project that was snapshotted.
-    #[arg(long, value_name = "N")]
-    project: ProjectId,
+    /// The project that was snapshotted, by its name or its number.
+    #[arg(long, value_name = "NAME|N")]
+    project: String,
     #[command(flatten)]
     content: Content,
     /// The epoch of the snapshot [default: the one in progress].
@@ -58,9 +58,10 @@ impl Submit {
             None => self.content.hash.expect("the group requires one of the two"),
         };
         let client = self.mesh.client().await?;
-        let submitter = client.submitter(read_key(&self.key)?)?;
+        let submitter = client.submitter(read_key(&self.key)?).await?;
+        let project = client.project(&self.project).await?;
         let epoch = self.epoch.unwrap_or(client.current_epoch());
-        let submission = submitter.sign(self.project, epoch, hash);
+        let submission = submitter.sign(project, epoch, hash);
         let receipt = match submitter.submit(&[submission]).await.remove(0) {
             Err(Failure::Unanswered) => return Err(why_unanswered(&client).await),
             answer => answer?,

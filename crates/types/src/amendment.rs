@@ -86,11 +86,11 @@ data! {
 #[allow(missing_docs, reason = "each message is the documentation")]
 pub enum AmendmentError {
     #[error(
-        "the amendment takes {0} bytes, and the most is {most}: split it into several",
+        "it takes {0} bytes, and the most is {most}: split it into several",
         most = SignedAmendment::MOST_BYTES
     )]
     Oversized(usize),
-    #[error("amendment {0} has been applied already, and cannot be applied twice")]
+    #[error("it has been applied already, as amendment {0}")]
     Replayed(u64),
     #[error("it does not follow amendment {0}, the last of its kind: make it again from that one")]
     Stale(u64),

@@ -59,7 +59,7 @@ data! {
         pub lane_parcels: u32,
         /// The most submissions in a lane.
         pub lane_submissions: u32,
-        /// The most submissions of one submitter in a lane.
+        /// The most submissions of one submitter in a lane. One that has assignments may have fewer.
         pub submitter_quota: u32,
         /// How many parcels a lane may run past the last quorum of acks that it has shown.
         pub lead_parcels: u32,
@@ -100,6 +100,11 @@ impl Limits {
             lead_submissions: lane_submissions / 16,
             bar_epochs: 7200,
         }
+    }
+
+    /// No submitter's [allowance](Registry::allowance) is smaller, so a count up to this needs no look-up.
+    pub fn least_allowance(&self) -> u32 {
+        self.submitter_quota.min(4)
     }
 
     /// The most that a batch's compact form can take. Every lane is full, and each of f liars has
@@ -227,7 +232,9 @@ impl Charter {
             projects,
         };
         let submitters = (0..).zip(&self.submitters).zip(assignments).map(register).collect();
-        registry.changed(&RegistryChange { projects: self.described.clone(), submitters })
+        let change = RegistryChange { projects: self.described.clone(), submitters };
+        change.check_keys()?;
+        registry.changed(&change)
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod ack;
 mod amendment;
+mod amendment_log;
 pub mod api;
 mod batch;
 mod fate;
@@ -28,6 +29,7 @@ pub use ack::{Ack, Acks};
 pub use amendment::{
     Amendment, AmendmentError, AmendmentKind, Approval, Change, Edition, Editions, SignedAmendment,
 };
+pub use amendment_log::{AmendmentLog, MissingAmendments};
 pub use batch::{
     Bar, Batch, BatchHeader, Commitment, Entries, EntriesBuilder, Entry, FinalBatch, Listing, PAGE,
     Page, Paged, ProjectResult, RangeProof, Schedule, SignedHeader, Terms, Totals,

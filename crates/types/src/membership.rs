@@ -94,6 +94,9 @@ impl Membership {
             return Err(AmendmentError::Expired(amendment.expires));
         }
         self.authorize(signed)?;
+        if let Change::Registry(change) = &amendment.change {
+            change.check_keys()?;
+        }
         self.apply(amendment)
     }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, Vector};
 
-use crate::{Claim, ProjectId, PublicKey, RefusalCode, SubmitterId, data};
+use crate::{Claim, Limits, ProjectId, PublicKey, RefusalCode, SubmitterId, data};
 
 data! {
     /// What the registry says of one project.
@@ -57,6 +57,25 @@ data! {
         pub projects: Vec<Project>,
         /// The submitters that are added or changed.
         pub submitters: Vec<Registration>,
+    }
+}
+
+impl Project {
+    /// Whether this can be a name. A name is safe in a URL's path, and does not look like a number.
+    pub fn is_name(name: &str) -> bool {
+        name.len() <= 128
+            && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+            && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._:-".contains(&byte))
+            && !name.bytes().all(|byte| byte.is_ascii_digit())
+    }
+}
+
+impl RegistryChange {
+    /// Checks that only its holder can sign for each key. This costs ten times as much as the change
+    /// itself, so it is not repeated for an amendment that a final header vouches for.
+    pub fn check_keys(&self) -> Result<(), RegistryError> {
+        let mut keys = self.submitters.iter().filter_map(|submitter| submitter.key);
+        keys.find(|key| !key.is_sound()).map_or(Ok(()), |key| Err(RegistryError::UnsoundKey(key)))
     }
 }
 
@@ -143,7 +162,7 @@ impl Registry {
             _ => Ok(()),
         }?;
         if let Some(name) = &new.name {
-            if !is_name(name) {
+            if !Project::is_name(name) {
                 return Err(RegistryError::BadName(name.chars().take(200).collect()));
             }
             let owner = *self.names.entry(name.clone()).or_insert(number);
@@ -174,9 +193,6 @@ impl Registry {
             if let Some(&owner) = self.keys.get(&key) {
                 return Err(RegistryError::KeyTaken(key, owner));
             }
-            if !key.is_sound() {
-                return Err(RegistryError::UnsoundKey(key));
-            }
             self.keys.insert(key, number);
         }
         put(&mut self.submitters, number.0, new);
@@ -194,6 +210,15 @@ impl Registry {
                 Err(RefusalCode::NotAssigned)
             }
             Access::Open | Access::Restricted => Ok(key),
+        }
+    }
+
+    /// How many submissions of a submitter's one lane may carry in an epoch. For one that has
+    /// assignments that is two for each and two to spare, and never more than `submitter_quota`.
+    pub fn allowance(&self, submitter: SubmitterId, limits: &Limits) -> u32 {
+        match self.submitter(submitter).map_or(0, |submitter| submitter.projects.len() as u32) {
+            0 => limits.submitter_quota,
+            assigned => limits.submitter_quota.min(2 * assigned + 2),
         }
     }
 
@@ -247,12 +272,4 @@ fn put<T: Clone>(records: &mut Vector<T>, number: u32, record: T) {
         Some(old) => *old = record,
         None => records.push_back(record),
     }
-}
-
-/// A name must be safe in a URL's path and on a command line, and must not look like a number.
-fn is_name(name: &str) -> bool {
-    name.len() <= 128
-        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._:-".contains(&byte))
-        && !name.bytes().all(|byte| byte.is_ascii_digit())
 }

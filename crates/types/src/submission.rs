@@ -1,6 +1,6 @@
 use crate::{
-    Checks, Domain, Epoch, Hash, Invalid, Membership, ProjectId, SecretKey, Signature, SubmitterId,
-    data,
+    Checks, Domain, Epoch, Hash, Invalid, Membership, ProjectId, Registry, SecretKey, Signature,
+    SubmitterId, data,
 };
 
 data! {
@@ -41,8 +41,8 @@ impl Claim {
 
 impl Submission {
     /// Adds the submitter's signature to `checks`. Fails if the registry does not allow the claim.
-    pub fn check(&self, membership: &Membership, checks: &mut Checks) -> Result<(), Invalid> {
-        let key = membership.registry().signer(&self.claim).map_err(|_| Invalid::Signature)?;
+    pub fn check(&self, registry: &Registry, checks: &mut Checks) -> Result<(), Invalid> {
+        let key = registry.signer(&self.claim).map_err(|_| Invalid::Signature)?;
         checks.push(key, Domain::Submission, &self.claim, &self.signature);
         Ok(())
     }

@@ -144,6 +144,7 @@ impl Liar {
                     Some(Tip { height: Height(height), hash: header.hash() })
                 };
                 let digest = Digest {
+                    proposal: None,
                     epoch: epoch.plus((ahead % 3).into()).minus(1),
                     owner: LIAR,
                     tips: GENESIS.committee().members().zip(tips).map(tip).collect(),

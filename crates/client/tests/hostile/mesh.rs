@@ -196,7 +196,7 @@ impl Mesh {
 
     /// A submitter that knows nothing yet, and tries validator 0 first.
     pub fn submitter(&self) -> Submitter {
-        self.client.submitter(submitter_key()).unwrap().preferring(ValidatorId(0))
+        self.client.numbered_submitter(SubmitterId(0), submitter_key()).preferring(ValidatorId(0))
     }
 
     /// Every request so far, in order.

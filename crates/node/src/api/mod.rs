@@ -3,6 +3,7 @@
 //! Submitting runs on the runtime's threads and touches no disk. Reading runs on the reader's
 //! small pool, or in short turns between receipts, so no amount of it holds a receipt up.
 
+mod amend;
 mod door;
 mod operate;
 mod outcomes;
@@ -17,7 +18,7 @@ mod worth;
 use std::sync::Arc;
 
 use axum::Router;
-use tidemark_http::{Limits, Line, Ration, Reader};
+use tidemark_http::{Limits, Line, Pool, Ration, Reader};
 use tidemark_types::api::Addresses;
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
@@ -41,6 +42,8 @@ struct Api {
     door: Door,
     /// For the status and the metrics.
     reports: Line,
+    /// Apart from the readers' pool, so that no amount of reading keeps an amendment out.
+    amendments: Pool,
     ration: Ration,
     receipted: Receipted,
 }
@@ -71,12 +74,14 @@ fn router(
         reader: reader.clone(),
         door: Door::new(),
         reports: Line::new(1),
+        amendments: Pool::new(1),
         ration: Ration::new(WASTE_PER_THREAD.saturating_mul(threads as u32)),
         receipted: Receipted::new(),
     };
     let routes = OpenApiRouter::new()
         .routes(routes!(submit::submit_many))
         .routes(routes!(submit::submit_one))
+        .routes(routes!(amend::amend))
         .routes(routes!(outcomes::outcomes))
         .routes(routes!(read::fate))
         .routes(routes!(read::entries))

@@ -5,11 +5,9 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use serde::Deserialize;
-use tidemark_http::{Account, Error, Json, Path, Query, Result, Source};
+use tidemark_http::{Account, Error, Json, Library, Path, Query, Result, Source};
 use tidemark_types::api::{self, EntriesReply, FateReply, Offer, Problem, RequestCode};
-use tidemark_types::{
-    Claim, Epoch, Fate, FateProof, Genesis, Hash, ProjectId, RefusalCode, SubmitterId,
-};
+use tidemark_types::{Claim, Epoch, Fate, FateProof, Genesis, Hash, RefusalCode, SubmitterId};
 use tokio::sync::watch;
 use utoipa::IntoParams;
 
@@ -23,6 +21,10 @@ const MAX_ENTRIES: u32 = 10_000;
 impl Source for Handle {
     fn genesis(&self) -> &Genesis {
         self.genesis()
+    }
+
+    fn library(&self) -> &Library {
+        self.library()
     }
 
     fn next(&self) -> watch::Receiver<Epoch> {
@@ -57,20 +59,26 @@ fn unreadable() -> Error {
     path = "/v1/submissions/{epoch}/{project}/{submitter}/{hash}",
     params(
         ("epoch" = Epoch, Path, description = "The epoch that the submission names."),
-        ("project" = ProjectId, Path),
+        ("project" = String, Path, description = "Its name or its number."),
         ("submitter" = SubmitterId, Path),
         ("hash" = Hash, Path),
     ),
     responses(
         (status = 200, description = "The fate.", body = FateReply),
-        (status = "default", description = "`malformed` or `busy`.", body = Problem),
+        (status = "default", description = "`malformed`, `unknown_project` or `busy`.", body = Problem),
     ),
 )]
 pub(super) async fn fate(
     State(api): State<Arc<Api>>,
     Extension(account): Extension<Account>,
-    Path(claim): Path<Claim>,
+    Path((epoch, project, submitter, hash)): Path<(Epoch, String, SubmitterId, Hash)>,
 ) -> Result<Json> {
+    // Any number can be proved absent, so only a name is looked up.
+    let project = match project.parse() {
+        Ok(number) => number,
+        Err(_) => api.reader.project_number(&account, project).await?,
+    };
+    let claim = Claim { project, epoch, submitter, hash };
     // In this order: a validator that was current had by then every batch that it knew of.
     let current = api.validator.vouch().is_ok();
     let next = *api.validator.next().borrow();

@@ -9,6 +9,7 @@
 //! client does can use up the lane's parcels.
 
 mod crowds;
+mod debts;
 mod gate;
 mod requests;
 mod route;
@@ -16,10 +17,13 @@ mod route;
 use std::collections::BTreeMap;
 
 use tidemark_types::{
-    BusyReason, Epoch, Height, Refusal, RefusalCode, Submission, ValidatorId, ValidatorSet,
+    BusyReason, Claim, Epoch, Height, PublicKey, Refusal, RefusalCode, Submission, ValidatorId,
+    ValidatorSet,
 };
 
 use self::crowds::Crowds;
+use self::debts::Debts;
+pub(crate) use self::debts::Overspending;
 use self::gate::Gate;
 use self::requests::{Requests, Slot};
 use crate::context::{Context, Metronome};
@@ -38,6 +42,8 @@ const JOB_SUBMISSIONS: usize = 1024;
 struct Waiter {
     slot: Slot,
     submission: Submission,
+    /// The key that its signature is checked against.
+    key: PublicKey,
     /// The steady time at which it came.
     since: u64,
     /// Its client sent it to this validator only.
@@ -75,6 +81,7 @@ pub(crate) struct Workspace<'a> {
 
 #[derive(Default)]
 pub(crate) struct Desk {
+    pub debts: Debts,
     gate: Gate,
     requests: Requests,
     unchecked: Vec<Waiter>,
@@ -100,15 +107,25 @@ impl Desk {
     }
 
     /// Takes a request, or answers all of it with `refusal`.
-    pub fn admit(&mut self, cx: &mut Context, request: Request, refusal: Option<Refusal>) {
+    pub fn admit(
+        &mut self,
+        cx: &mut Context,
+        epochs: &BTreeMap<Epoch, OpenEpoch>,
+        request: Request,
+        refusal: Option<Refusal>,
+    ) {
+        // A validator that is not serving may have an old registry, and must not refuse anyone for good by it.
+        let unsure = refusal;
         let full = refusal.is_none() && !self.gate.admits(cx, self.requests.unanswered());
         let refusal =
             refusal.or(full.then(|| BusyReason::TooManyWaiting.retry_after(self.retry_ms(cx))));
         let slots = self.requests.open(cx, request.ticket, request.submissions.len());
         for (slot, submission) in slots.zip(request.submissions) {
-            match screen(cx, &submission).or(refusal) {
-                Some(refusal) => self.requests.answer(cx, slot, Err(refusal)),
-                None => self.unchecked.push(Waiter {
+            let screened = unsure.map_or_else(|| self.screen(cx, epochs, &submission.claim), Err);
+            match screened.and_then(|key| refusal.map_or(Ok(key), Err)) {
+                Err(refusal) => self.requests.answer(cx, slot, Err(refusal)),
+                Ok(key) => self.unchecked.push(Waiter {
+                    key,
                     slot,
                     submission,
                     since: cx.now,
@@ -120,6 +137,30 @@ impl Desk {
                 }),
             }
         }
+    }
+
+    /// The key that should have signed a claim, or the refusal that it earns whoever has. This goes by
+    /// the epoch that will most likely carry it.
+    fn screen(
+        &self,
+        cx: &mut Context,
+        epochs: &BTreeMap<Epoch, OpenEpoch>,
+        claim: &Claim,
+    ) -> Result<PublicKey, Refusal> {
+        let now = cx.genesis.epoch_at(cx.unix_ms);
+        let likely = epochs.range(claim.epoch.max(now)..).next().or(epochs.last_key_value());
+        let (_, open) = likely.ok_or(RefusalCode::NoQuorum.retry_after(cx.tuning.silence_ms))?;
+        let key = *open.lanes.registry.signer(claim)?;
+        let until = |cx: &Context, epoch| cx.genesis.start_ms(epoch).saturating_sub(cx.unix_ms);
+        let early_ms = until(cx, claim.epoch);
+        if early_ms > cx.tuning.skew_ms.min(cx.epoch_ms()) {
+            return Err(RefusalCode::TooEarly.retry_after(early_ms));
+        }
+        if let Some(paid) = self.debts.refused_until(claim.submitter, now, &cx.limits()) {
+            cx.mark(Mark::InDebt);
+            return Err(RefusalCode::OverQuota.retry_after(until(cx, paid)));
+        }
+        Ok(key)
     }
 
     pub fn on_checked(&mut self, cx: &mut Context, job: u64, genuine: Vec<bool>) {
@@ -184,7 +225,8 @@ impl Desk {
     fn check(&mut self, cx: &mut Context) {
         for waiters in std::mem::take(&mut self.unchecked).chunks(JOB_SUBMISSIONS) {
             self.jobs += 1;
-            let submissions = waiters.iter().map(|waiter| waiter.submission).collect();
+            let submissions =
+                waiters.iter().map(|waiter| (waiter.submission, waiter.key)).collect();
             cx.start(Work::CheckSubmissions(self.jobs, submissions));
             self.checking.insert(self.jobs, waiters.to_vec());
         }
@@ -307,17 +349,4 @@ fn beat_ms(cx: &Context, peers: &Peers) -> u64 {
     let usual = cx.tuning.fill_ms.max(2 * cx.epoch_ms() / u64::from(limits.lane_parcels));
     let needed = 2 * peers.distance_ms() / u64::from(limits.lead_parcels);
     usual * needed.div_ceil(usual).next_power_of_two()
-}
-
-/// The refusal that a submission earns before its signature is looked at.
-fn screen(cx: &Context, Submission { claim, .. }: &Submission) -> Option<Refusal> {
-    let genesis = &cx.genesis;
-    let early_ms = genesis.start_ms(claim.epoch).saturating_sub(cx.unix_ms);
-    if let Err(code) = genesis.registry().signer(claim) {
-        Some(code.into())
-    } else if early_ms > cx.tuning.skew_ms.min(cx.epoch_ms()) {
-        Some(RefusalCode::TooEarly.retry_after(early_ms))
-    } else {
-        None
-    }
 }

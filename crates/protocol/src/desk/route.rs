@@ -127,13 +127,14 @@ impl Desk {
         waiters: Vec<Waiter>,
         allowance: u64,
     ) -> Vec<Waiter> {
-        let (spare, quota) = (open.spare_room(cx, allowance), cx.limits().submitter_quota);
+        let spare = open.spare_room(cx, allowance);
         if waiters.len() as u64 <= spare {
             return waiters;
         }
         let (mut usage, mut going) = (HashMap::default(), Vec::new());
         for waiter in waiters {
             let submitter = waiter.submission.claim.submitter;
+            let quota = open.lanes[cx.me].quota(submitter);
             let packed = || quota - open.lanes[cx.me].quota_left(submitter);
             let used = usage.entry(submitter).or_insert_with(packed);
             *used += 1;
@@ -192,6 +193,12 @@ impl Desk {
             };
             return Route::Answer(Err(refusal));
         };
+        // The registry may have changed since the submission was screened.
+        match space.epochs[&target].lanes.registry.signer(claim) {
+            Ok(key) if *key == waiter.key => {}
+            Ok(_) => return Route::Answer(Err(RefusalCode::BadSignature.into())),
+            Err(code) => return Route::Answer(Err(code.into())),
+        }
         let present = lenders | ValidatorSet::of(cx.me);
         match self.crowds.first(claim.submitter, claim.epoch, present) {
             Some(first) if first != cx.me && !waiter.sole => Route::Defer(target, first),

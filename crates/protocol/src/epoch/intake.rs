@@ -91,7 +91,7 @@ impl Intake {
         let parcel = if in_full {
             lanes.to_check(parcel)
         } else {
-            Unchecked { parcel, signatures: Vec::new() }
+            Unchecked { parcel, signatures: Vec::new(), registry: lanes.registry.clone() }
         };
         let purpose = Purpose::Push { in_full };
         queue.push(cx, Task { from, epoch: self.epoch, purpose, parcels: vec![parcel] });

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use tidemark_types::{
-    Claim, Hash, Height, Parcel, ParcelHeader, Submission, SubmitterId, Terms, ValidatorId,
-    ValidatorSet,
+    Claim, Hash, Height, Parcel, ParcelHeader, Registry, Submission, SubmitterId, Terms,
+    ValidatorId, ValidatorSet,
 };
 
 use crate::check::{Authentic, Unchecked};
@@ -25,6 +26,8 @@ pub(crate) struct Place {
 
 pub(crate) struct Lanes {
     me: ValidatorId,
+    /// The registry that is in force in this epoch.
+    pub registry: Arc<Registry>,
     lanes: Vec<Lane>,
     /// The lanes whose chain is held up to its closing parcel.
     closed: ValidatorSet,
@@ -45,11 +48,12 @@ impl std::ops::Index<ValidatorId> for Lanes {
 }
 
 impl Lanes {
-    pub fn new(cx: &Context, terms: Terms) -> Self {
-        let lane = |owner| Lane::new(cx.limits(), terms.barred.contains(owner));
+    pub fn new(cx: &Context, terms: Terms, registry: Arc<Registry>) -> Self {
+        let lane = |owner| Lane::new(cx.limits(), terms.barred.contains(owner), registry.clone());
         Self {
             me: cx.me,
             lanes: cx.committee().members().map(lane).collect(),
+            registry,
             closed: ValidatorSet::EMPTY,
             places: HashMap::default(),
 
@@ -126,13 +130,14 @@ impl Lanes {
     }
 
     /// A parcel with the signatures in it that need a check. Replays and other copies need none.
-    pub fn to_check(&self, parcel: std::sync::Arc<Parcel>) -> Unchecked {
+    pub fn to_check(&self, parcel: Arc<Parcel>) -> Unchecked {
         let is_known = |submission: &Submission| {
             let mut copies = self.copies_of(&submission.claim);
             copies.any(|(place, copy)| copy == submission && self.is_valid(place))
         };
         let unknown = (0..).zip(&parcel.submissions).filter(|(_, it)| !is_known(it));
-        Unchecked { signatures: unknown.map(|(index, _)| index).collect(), parcel }
+        let signatures = unknown.map(|(index, _)| index).collect();
+        Unchecked { signatures, parcel, registry: self.registry.clone() }
     }
 
     pub fn take_overlaps(&mut self) -> Vec<(SubmitterId, ValidatorSet)> {

@@ -13,7 +13,7 @@ impl OpenEpoch {
     pub fn on_message(
         &mut self,
         cx: &mut Context,
-        Shared { peers, queue, evidence, tails }: &mut Shared,
+        Shared { peers, queue, evidence, tails, .. }: &mut Shared,
         from: ValidatorId,
         message: Message,
     ) -> Result<(), Fault> {

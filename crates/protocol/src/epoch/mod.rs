@@ -33,8 +33,8 @@ mod tests;
 use std::sync::Arc;
 
 use tidemark_types::{
-    Certificate, Epoch, Height, Parcel, ParcelHeader, Submission, Terms, ValidatorId, ValidatorSet,
-    merkle,
+    Certificate, Epoch, Height, Parcel, ParcelHeader, Registry, Submission, Terms, ValidatorId,
+    ValidatorSet, merkle,
 };
 
 use self::acker::Acker;
@@ -50,6 +50,7 @@ use self::outflow::Outflow;
 use self::repair::Repair;
 use self::tails::Spread;
 pub(crate) use self::tails::Tails;
+use crate::amendments::Amendments;
 use crate::check::Authentic;
 use crate::check_queue::CheckQueue;
 use crate::context::Context;
@@ -77,6 +78,7 @@ pub(crate) struct Shared {
     pub queue: CheckQueue,
     pub evidence: EvidencePool,
     pub tails: Tails,
+    pub amendments: Amendments,
 }
 
 /// What one epoch learned about the validators, for the next to use.
@@ -107,11 +109,11 @@ pub(crate) struct OpenEpoch {
 }
 
 impl OpenEpoch {
-    pub fn new(cx: &Context, terms: Terms, coin: Arc<CoinKey>) -> Self {
+    pub fn new(cx: &Context, terms: Terms, registry: Arc<Registry>, coin: Arc<CoinKey>) -> Self {
         let epoch = terms.epoch;
         Self {
             epoch,
-            lanes: Lanes::new(cx, terms),
+            lanes: Lanes::new(cx, terms, registry),
             outflow: Outflow::new(cx, epoch),
             intake: Intake::new(cx, epoch),
             repair: Repair::new(epoch),
@@ -143,8 +145,11 @@ impl OpenEpoch {
                 self.digests.restore(signed);
             }
             Record::Note(_, note) => self.subset.restore(note),
-            Record::Evidence(_) | Record::Witnessed(..) | Record::Standing(_) | Record::Rescued => {
-            }
+            Record::Evidence(_)
+            | Record::Witnessed(..)
+            | Record::Standing(_)
+            | Record::Rescued
+            | Record::Amendment(_) => {}
         }
     }
 
@@ -283,6 +288,7 @@ impl OpenEpoch {
             clock: cx.genesis.epoch_at(cx.unix_ms),
             hint: lessons.hint,
             evidence: shared.evidence.unpunished(self.epoch, ledger.schedule(), &cx.limits()),
+            proposal: shared.amendments.proposal(cx, self.epoch),
         };
         let signed = Arc::new(digest.sign(&cx.genesis, &cx.key));
         // All that it lists is held, so this same step offers it to the subset and writes it down.

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use tidemark_types::{Ack, Acks, Evidence, Signature, encode};
 
+use tidemark_types::Membership;
+
 use super::*;
 use crate::desk::{Desk, Workspace};
 use crate::fixtures::{Network, claim, exchange_heartbeats};
@@ -32,7 +34,10 @@ impl Scene {
         let coin = CoinKey::new(&cx.genesis, cx.me, &network.coin_shares[cx.me.index()]).unwrap();
         let terms =
             Terms { epoch: Epoch(0), barred: ValidatorSet::EMPTY, editions: cx.genesis.editions() };
-        let epochs = BTreeMap::from([(Epoch(0), OpenEpoch::new(&cx, terms, Arc::new(coin)))]);
+        let epochs = BTreeMap::from([(
+            Epoch(0),
+            OpenEpoch::new(&cx, terms, cx.genesis.registry().clone(), Arc::new(coin)),
+        )]);
         let mut peers = Peers::new(&cx, 0);
         exchange_heartbeats(&mut cx, &mut peers, &Vec::from_iter(10..10 + u64::from(size)), 20);
         let shared = Shared {
@@ -40,6 +45,7 @@ impl Scene {
             queue: CheckQueue::new(&cx, 2),
             evidence: Default::default(),
             tails: Tails::new(&cx),
+            amendments: Amendments::new(Membership::clone(&cx.genesis), Default::default()),
         };
         let ledger = Ledger::new(&cx.genesis);
         Self { network, cx, shared, epochs, desk: Desk::default(), ledger }
@@ -156,7 +162,7 @@ impl Scene {
 
     fn submit(&mut self, parcel: &Authentic, sole: bool) {
         let request = Request { ticket: Ticket(0), submissions: parcel.submissions.clone(), sole };
-        self.desk.admit(&mut self.cx, request, None);
+        self.desk.admit(&mut self.cx, &self.epochs, request, None);
     }
 
     /// A peer's digest, which lists a parcel of lane 0 as being at this height.
@@ -164,7 +170,8 @@ impl Scene {
         let mut tips = vec![None; self.cx.committee().size()];
         tips[LANE.index()] = Some(Tip { height: Height(height), hash: parcel.hash() });
         let (epoch, hint) = (Epoch(0), Default::default());
-        let digest = Digest { epoch, owner, tips, clock: epoch, hint, evidence: Vec::new() };
+        let digest =
+            Digest { epoch, owner, tips, clock: epoch, hint, evidence: Vec::new(), proposal: None };
         Arc::new(digest.sign(&self.cx.genesis, &self.network.validators[owner.index()]))
     }
 

@@ -12,7 +12,7 @@ fn claims(submitters: Range<u32>) -> Vec<Claim> {
 
 /// A lane that holds one parcel for each range of submitters, and those parcels.
 fn lane_of<const N: usize>(net: &Network, parcels: [Range<u32>; N]) -> (Lane, [Authentic; N]) {
-    let (mut lane, mut last) = (Lane::new(LIMITS, false), None);
+    let (mut lane, mut last) = (Lane::new(LIMITS, false, Default::default()), None);
     let parcels = parcels.map(|submitters| {
         let parcel = net.parcel(last.as_ref(), &claims(submitters));
         lane.add(parcel.clone(), true).unwrap();
@@ -75,7 +75,7 @@ fn a_submitters_quota_is_counted_along_each_chain_apart() {
 #[test]
 fn a_barred_lane_can_only_close_and_nothing_follows_a_close() {
     let net = Network::new();
-    let mut lane = Lane::new(LIMITS, true);
+    let mut lane = Lane::new(LIMITS, true, Default::default());
     assert_eq!(lane.add(net.parcel(None, &claims(0..1)), true), Err(Breach::Room));
     let close =
         |after| net.edit(&net.parcel(after, &[]), |parcel| parcel.signed.header.closes = true);
@@ -86,7 +86,7 @@ fn a_barred_lane_can_only_close_and_nothing_follows_a_close() {
 
 #[test]
 fn a_certificate_makes_unchecked_parcels_valid_and_a_fork_is_only_as_valid_as_its_root() {
-    let (net, mut lane) = (Network::new(), Lane::new(LIMITS, false));
+    let (net, mut lane) = (Network::new(), Lane::new(LIMITS, false, Default::default()));
     let first = net.parcel(None, &claims(0..1));
     let second = net.parcel(Some(&first), &claims(1..2));
     let fork = net.parcel(Some(&first), &claims(2..3));
@@ -134,6 +134,7 @@ fn one_bad_parcel_spoils_no_other_in_its_batch() {
             epoch: Epoch(0),
             purpose: Purpose::Push { in_full: true },
             parcels: vec![Unchecked {
+                registry: net.genesis.registry().clone(),
                 parcel: parcel.shared(),
                 signatures: (0..parcel.submissions.len() as u32).collect(),
             }],

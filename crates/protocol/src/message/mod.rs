@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{
-    Ack, Acks, Epoch, Hash, Height, Parcel, Signature, SignedHeader, ValidatorId,
+    Ack, Acks, Epoch, Hash, Height, MissingAmendments, Parcel, Signature, SignedAmendment,
+    SignedHeader, ValidatorId,
 };
 
 use crate::subset::Ballot;
-use crate::{Phase, SignedDigest, SignedPosition, Tip};
+use crate::{Phase, Proposal, SignedDigest, SignedPosition, Tip};
 
 /// The two connections to each peer, which keep votes from queueing behind parcels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -82,6 +83,13 @@ pub enum Message {
     Recall(u64),
     /// Answers a recall.
     Recalled(Box<Recalled>),
+
+    /// The amendments that are pending with the sender, one of each kind at most.
+    Proposals(Vec<Proposal>),
+    /// Asks for an amendment by its hash, and for some of those before it.
+    AskAmendments(MissingAmendments),
+    /// The amendment with this hash, and then those before it.
+    Amendments(Hash, Vec<Arc<SignedAmendment>>),
 }
 
 /// Something that a peer makes us spend.
@@ -105,6 +113,7 @@ impl Message {
             Self::Parcel(..) | Self::Pushed(_) | Self::Pulled(..) | Self::Batches(_) => {
                 Channel::Bulk
             }
+            Self::Amendments(..) => Channel::Bulk,
             _ => Channel::Control,
         }
     }
@@ -126,6 +135,9 @@ impl Message {
             | Self::BatchSignatures(_)
             | Self::AskBatches(_)
             | Self::Batches(_)
+            | Self::Proposals(_)
+            | Self::AskAmendments(_)
+            | Self::Amendments(..)
             | Self::Recall(_)
             | Self::Recalled(_) => None,
         }
@@ -147,6 +159,9 @@ impl Message {
     pub(crate) fn cost(&self) -> Cost {
         Cost::Micros(match self {
             Self::Recall(_) | Self::Recalled(_) => 2000,
+            Self::Amendments(..) => 10_000,
+            Self::AskAmendments(_) => 2000,
+            Self::Proposals(_) => 50,
             Self::Quorum(_, _, acks) => 20 * acks.signatures.len() as u64,
             // A coin share is checked once, however often an honest peer repeats it.
             Self::Ballot(_, ballot) => ballot.cost_us().min(10_000),

@@ -2,7 +2,7 @@
 //! decoding can take many times the memory and time that reading did.
 
 use borsh::BorshSerialize;
-use tidemark_types::{Genesis, decode, encode};
+use tidemark_types::{Genesis, SignedAmendment, decode};
 
 use super::{Cost, Message, Pull};
 use crate::event::Fault;
@@ -18,7 +18,8 @@ const LEAST_BATCH: usize = 288;
 impl Cost {
     /// What it costs the uplink to send this.
     pub(crate) fn of_sending(value: &impl BorshSerialize) -> Self {
-        Self::Submissions(encode(value).len().div_ceil(SUBMISSION) as u64)
+        let bytes = borsh::object_length(value).expect("counting bytes cannot fail");
+        Self::Submissions(bytes.div_ceil(SUBMISSION) as u64)
     }
 }
 
@@ -50,7 +51,7 @@ impl Message {
             // Quorum.
             [9, ..] => signatures,
             // Digest: for each lane a tip, and evidence of two signed headers.
-            [10, ..] => 2 * SMALL + size * 4 * SMALL,
+            [10, ..] => 4 * SMALL + size * 4 * SMALL,
             // Ballot.
             [12, ..] => SMALL + Ballot::most_bytes(genesis.committee()),
             // BatchSignatures.
@@ -62,6 +63,10 @@ impl Message {
             }
             // Recalled: two positions, and a signed batch header with an order, handicaps and bars.
             [17, ..] => 5 * SMALL + window * SMALL + size * 24 + signatures,
+            // Proposals: one of each kind.
+            [18, ..] => 3 * SMALL,
+            // Amendments.
+            [20, ..] => SMALL + SignedAmendment::MOST_BYTES,
             _ => SMALL,
         }
     }
@@ -116,7 +121,13 @@ mod tests {
             ping: Ping { stamp: 0, unix_ms: 0, echo: Some(Echo { stamp: 0, held_ms: 0 }) },
             holdings: vec![holding; limits.window as usize],
         };
+        let proposal = Proposal { from: genesis.editions(), to: genesis.editions() };
+        let amendment = genesis.draft(Change::Registry(Default::default()), epoch);
+        let approval = Approval { key: PublicKey([0; 32]), signature };
+        let approvals = vec![approval; SignedAmendment::MOST_BYTES / 96 - 1];
+        let amendment = Arc::new(SignedAmendment { amendment, signatures: approvals });
         let digest = Digest {
+            proposal: Some(proposal),
             epoch,
             owner: ValidatorId(0),
             tips: vec![tip; size],
@@ -148,6 +159,9 @@ mod tests {
             Message::AskDigest(epoch, hash),
             Message::BatchSignatures(vec![(hash, signature); Message::MOST_SIGNATURES].into()),
             Message::AskBatches(epoch),
+            Message::Proposals(vec![proposal; 2]),
+            Message::AskAmendments(MissingAmendments { last: hash, after: 0 }),
+            Message::Amendments(hash, vec![amendment]),
             Message::Recall(0),
             Message::Recalled(Box::new(recalled)),
         ]

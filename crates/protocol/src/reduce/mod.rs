@@ -17,6 +17,7 @@ use self::count::{Contents, count};
 pub(crate) use self::presort::{Merge, Presorter};
 pub(crate) use self::sorted::SortedClaims;
 use crate::SignedDigest;
+use crate::amendments::adopted;
 use crate::check::Authentic;
 use crate::ledger::Ledger;
 use crate::subset::Order;
@@ -79,7 +80,8 @@ impl Reduction {
         let barred =
             bars.iter().filter(|(_, until)| **until > epoch).map(|(lane, _)| *lane).collect();
 
-        let editions = before.newest().editions;
+        let proposals = digests().filter_map(|digest| digest.proposal);
+        let editions = adopted(genesis.committee(), before.newest().editions, proposals);
         Schedule {
             agreements: before.agreements + 1,
             open: before.open[1..]

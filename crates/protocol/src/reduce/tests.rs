@@ -27,6 +27,7 @@ fn reduce(
     };
     let digest = |(owner, clock): (u8, u64)| {
         let digest = Digest {
+            proposal: None,
             epoch: ledger.next_epoch(),
             owner: ValidatorId(owner),
             tips: Vec::new(),
@@ -226,7 +227,8 @@ fn whatever_was_sorted_beforehand_the_count_is_the_plain_one() {
 #[test]
 fn only_certified_parcels_are_sorted_early_and_by_one_merge_at_a_time() {
     let net = Network::new();
-    let (mut lane, mut presorter) = (Lane::new(LIMITS, false), Presorter::default());
+    let (mut lane, mut presorter) =
+        (Lane::new(LIMITS, false, Default::default()), Presorter::default());
     let next = |presorter: &mut Presorter, lane: &Lane| {
         presorter.next_merge([(ValidatorId(0), lane)].into_iter())
     };

@@ -54,6 +54,15 @@ impl Validator {
             Message::BatchSignatures(signatures) => {
                 self.finality.on_signatures(cx, from, signatures)
             }
+            Message::Proposals(proposals) => {
+                self.shared.amendments.on_announced(cx, from, proposals)
+            }
+            Message::AskAmendments(ask) => {
+                self.shared.amendments.on_ask(cx, &mut self.shared.peers, from, ask)
+            }
+            Message::Amendments(hash, answer) => {
+                self.shared.amendments.on_answer(cx, from, hash, answer)
+            }
             // If its epoch is not open here it is dropped. We will ask for it again, or take the batch.
             message => {
                 if let Some(epoch) = message.epoch().filter(|_| serving)

@@ -3,13 +3,15 @@
 mod messages;
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use tidemark_types::{
-    Claim, Epoch, Evidence, FinalBatch, Genesis, Refusal, RefusalCode, SecretKey, ValidatorId,
-    ValidatorSet,
+    AmendmentLog, Claim, Epoch, Evidence, FinalBatch, Genesis, Membership, Refusal, RefusalCode,
+    SecretKey, ValidatorId, ValidatorSet,
 };
 
+use crate::amendments::Amendments;
 use crate::catch_up::CatchUp;
 use crate::check_queue::CheckQueue;
 use crate::clock::Clock;
@@ -62,6 +64,8 @@ pub struct Validator {
     shared: Shared,
     /// The `window` epochs in which anything is packed, acked or voted on. Nothing else can pile up.
     epochs: BTreeMap<Epoch, OpenEpoch>,
+    /// The journal's records of epochs that cannot be opened until their registry is known.
+    unrestored: Vec<Record>,
     /// From the last epoch that became final.
     lessons: Lessons,
     finality: Finality,
@@ -87,8 +91,10 @@ impl Validator {
 
         let (mut witness, mut evidence) = (Witness::default(), EvidencePool::default());
         let (mut standing, mut rescued, mut open) = (None, false, Vec::new());
+        let mut log = AmendmentLog::default();
         for record in records {
             match record {
+                Record::Amendment(signed) => _ = log.insert(signed),
                 Record::Witnessed(peer, position) => witness.see(peer, position),
                 Record::Evidence(fork) => _ = evidence.keep(*fork),
                 Record::Standing(latest) => (standing, rescued) = (Some(latest), false),
@@ -117,8 +123,10 @@ impl Validator {
                 queue: CheckQueue::new(&cx, workers),
                 evidence,
                 tails: Tails::new(&cx),
+                amendments: Amendments::new(Membership::clone(&cx.genesis), log),
             },
             epochs: BTreeMap::new(),
+            unrestored: open,
             lessons: Lessons::default(),
             finality: Finality::default(),
             catch_up: CatchUp::default(),
@@ -126,20 +134,22 @@ impl Validator {
             cx,
         };
         validator.open_epochs();
-        for record in open {
-            if let Some(epoch) = record.epoch().and_then(|epoch| validator.epochs.get_mut(&epoch)) {
-                epoch.restore(&validator.cx, record);
-            }
-        }
         validator
     }
 
+    /// Opens the epochs of the schedule in order, as far as their registries are known.
     fn open_epochs(&mut self) {
+        self.unrestored.retain(|record| record.epoch() >= Some(self.ledger.next_epoch()));
         for terms in &self.ledger.schedule().open {
-            self.epochs
-                .entry(terms.epoch)
-                .or_insert_with(|| OpenEpoch::new(&self.cx, *terms, self.coin.clone()));
+            if let Entry::Vacant(place) = self.epochs.entry(terms.epoch) {
+                let cx = &mut self.cx;
+                let Some(registry) = self.shared.amendments.registry_for(cx, terms) else { return };
+                let open = place.insert(OpenEpoch::new(cx, *terms, registry, self.coin.clone()));
+                let records = self.unrestored.extract_if(.., |it| it.epoch() == Some(terms.epoch));
+                records.for_each(|record| open.restore(cx, record));
+            }
         }
+        self.unrestored.clear();
     }
 
     fn set_time(&mut self, now: Now) {
@@ -163,6 +173,7 @@ impl Validator {
     fn current_phase(&self) -> Phase {
         match self.recovery.phase(&self.ledger) {
             Phase::Serving if !self.clock.is_set() => Phase::Starting,
+            Phase::Serving if self.epochs.is_empty() => Phase::CatchingUp,
             phase => phase,
         }
     }
@@ -226,6 +237,11 @@ impl Validator {
             Finding::Reduced { outcome, batch, forked } if serving => {
                 self.finality.on_reduced(cx, &self.ledger, &outcome, (*batch, forked));
             }
+            Finding::Judged(judged) => {
+                self.shared.amendments.on_judged(cx, judged, self.ledger.first_open())
+            }
+            Finding::Applied(membership) => self.shared.amendments.on_applied(cx, membership),
+            Finding::Overspending(overspending) => self.desk.debts.add(overspending),
             Finding::Reduced { .. } | Finding::Freed => {}
             Finding::Batches(from, batches) => {
                 let batches = self.catch_up.on_checked(cx, &self.ledger, from, batches);
@@ -264,8 +280,9 @@ impl Validator {
             open.agree(cx, &mut shared.peers);
         }
         shared.queue.dispatch(cx, shared.peers.distance_ms());
-        let first = self.epochs.values().next().expect("some epoch is always open");
-        self.finality.advance(cx, &shared.peers, &self.ledger, first);
+        if let Some(first) = self.epochs.values().next() {
+            self.finality.advance(cx, &shared.peers, &self.ledger, first);
+        }
     }
 
     /// Takes batches as final: writes them, drops their epochs' state, and opens the next epochs.
@@ -277,6 +294,7 @@ impl Validator {
         for batch in batches.into_iter().map(Arc::new) {
             if let Some(done) = self.epochs.remove(&batch.epoch()) {
                 self.lessons = done.conclude(cx, &mut self.shared);
+                cx.start(Work::FindOverspending(batch.clone(), done.lanes.registry.clone()));
                 cx.start(Work::Free(Box::new(done)));
             }
             if batch.header().schedule.bars.len() > self.ledger.schedule().bars.len() {
@@ -302,6 +320,7 @@ impl Validator {
         let (cx, shared) = (&mut self.cx, &mut self.shared);
         shared.peers.tick(cx, shared.queue.backlog_ms(cx));
         shared.tails.measure(cx, self.epochs.values().map(|open| &open.lanes));
+        shared.amendments.tick(cx, &mut shared.peers, self.ledger.first_open());
         self.recovery.ask(cx, shared.peers.heard(cx));
         self.witness.write_moved(cx);
 
@@ -335,8 +354,10 @@ impl Validator {
         let cx = &mut self.cx;
         let writes = &cx.out.writes;
         // Remembering a peer's position must not move ours, or two validators would never fall quiet.
-        let binding =
-            |record: &Record| !matches!(record, Record::Witnessed(..) | Record::Standing(_));
+        // Nor does keeping an amendment, which commits us to nothing.
+        let binding = |record: &Record| {
+            !matches!(record, Record::Witnessed(..) | Record::Standing(_) | Record::Amendment(_))
+        };
         if !writes.batches.is_empty() || writes.records.iter().any(binding) {
             self.witness.write_moved(cx);
             self.recovery.bind(cx, &self.ledger);
@@ -381,9 +402,10 @@ impl Machine for Validator {
             }
             Input::Submit(request) => {
                 let refusal = self.refusal();
-                self.desk.admit(&mut self.cx, request, refusal);
+                self.desk.admit(&mut self.cx, &self.epochs, request, refusal);
             }
             Input::WantOldBatch(epoch) => self.catch_up.want_old(epoch),
+            Input::Amendment(signed) => self.shared.amendments.on_handed(&mut self.cx, signed),
             Input::Done(done) => self.on_done(done.0),
         }
         self.mute_blamed();
@@ -394,6 +416,7 @@ impl Machine for Validator {
         if !self.clock.is_set() {
             self.compare_clocks(now);
         }
+        self.open_epochs();
         let phase = self.current_phase();
         let changed = std::mem::replace(&mut self.phase, phase) != phase;
         if changed {
@@ -418,6 +441,7 @@ impl Machine for Validator {
                 && peers.past(cx, self.ledger.first_open().next()).is_empty();
             self.catch_up.advance(cx, peers, &self.ledger, voting);
         }
+        self.shared.amendments.fetch_missing(&mut self.cx, &mut self.shared.peers);
         self.mute_blamed();
         self.wrap_up()
     }

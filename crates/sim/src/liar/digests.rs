@@ -103,7 +103,15 @@ pub(super) fn slander(kit: &Kit) -> Hint {
 /// A digest that lists nothing.
 pub(super) fn blank(kit: &Kit, epoch: Epoch) -> Digest {
     let tips = vec![None; kit.genesis.committee().size()];
-    Digest { epoch, owner: kit.me, tips, clock: epoch, hint: Hint::default(), evidence: Vec::new() }
+    Digest {
+        epoch,
+        owner: kit.me,
+        tips,
+        clock: epoch,
+        hint: Hint::default(),
+        evidence: Vec::new(),
+        proposal: None,
+    }
 }
 
 pub(super) fn everyone(kit: &Kit, _: Epoch) -> ValidatorSet {

@@ -28,8 +28,10 @@ impl Parcels {
         let places = self.by_place.iter().filter(|((_, lane, _), _)| lanes.contains(*lane));
         for hash in places.flat_map(|(_, hashes)| hashes) {
             let (parcel, mut checks) = (&self.by_hash[hash], Checks::new(genesis));
-            let are_known =
-                parcel.submissions.iter().all(|it| it.check(genesis, &mut checks).is_ok());
+            let are_known = parcel
+                .submissions
+                .iter()
+                .all(|it| it.check(genesis.registry(), &mut checks).is_ok());
             if forged.contains(&parcel.header().previous) || !are_known || !checks.all_pass() {
                 forged.insert(*hash);
             }

@@ -57,7 +57,7 @@ impl Rig {
 
     /// Submits something new, and returns its receipt once the anchor log shows it kept.
     pub async fn save(&self) -> Receipt {
-        let submitter = self.client.submitter(submitter_key(SEED, 0)).unwrap();
+        let submitter = self.client.submitter(submitter_key(SEED, 0)).await.unwrap();
         let hash = Hash(rand::random());
         let receipt = until("a receipt", async || {
             let submission = submitter.sign(ProjectId(0), self.client.current_epoch(), hash);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidemark_client::{Client, Options};
 use tidemark_lab::workload::submitter_key;
-use tidemark_types::{Claim, Epoch, FinalBatch, Hash, ProjectId, Receipt};
+use tidemark_types::{Claim, Epoch, FinalBatch, Hash, ProjectId, Receipt, SubmitterId};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -29,7 +29,8 @@ impl Traffic {
         let client =
             Client::new(rig.client.genesis().clone(), &rig.mesh.directory, options).unwrap();
         for index in 1..=SUBMITTERS {
-            let submitter = client.submitter(submitter_key(SEED, index)).unwrap();
+            let submitter =
+                client.numbered_submitter(SubmitterId(index), submitter_key(SEED, index));
             let (client, receipts) = (client.clone(), traffic.receipts.clone());
             traffic.clients.spawn(async move {
                 loop {

@@ -95,7 +95,7 @@ async fn attack(server: &Server, process: &Process, before: u64, waits: &Waits) 
 
 /// Submits to validator 0 and reads old batches from `server` for ever, with no failover.
 async fn use_honestly(client: Client, server: Server, waits: Arc<Waits>) {
-    let submitter = client.submitter(submitter_key(SEED, 0)).unwrap();
+    let submitter = client.submitter(submitter_key(SEED, 0)).await.unwrap();
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let submit = format!("{}/v1/submission?sole=true", client.validator(ValidatorId(0)).url());
     loop {

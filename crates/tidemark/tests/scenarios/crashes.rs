@@ -46,7 +46,7 @@ async fn a_day_long_outage_is_anchored_as_gaps_and_receipts_flow_within_two_epoc
     let returned = Instant::now();
     let mesh = scenario.start(day.next()).await;
     let client = mesh.client().unwrap();
-    let submitter = client.submitter(submitter_key(DEFAULT_SEED, 0)).unwrap();
+    let submitter = client.submitter(submitter_key(DEFAULT_SEED, 0)).await.unwrap();
 
     let submission = submitter.sign(ProjectId(0), client.current_epoch(), client.genesis().hash());
     let receipt = submitter.submit(&[submission]).await.remove(0).unwrap();

@@ -57,7 +57,7 @@ fn a_mesh_split_in_two_pauses_then_resumes_with_gaps_for_what_it_missed() {
 async fn a_client_that_asks_just_as_the_quorum_is_lost_is_refused_within_two_seconds() {
     let mesh = Scenario::calm("refused", 1).start(Epoch(1)).await;
     let client = mesh.client().unwrap();
-    let submitter = client.submitter(submitter_key(DEFAULT_SEED, 0)).unwrap();
+    let submitter = client.submitter(submitter_key(DEFAULT_SEED, 0)).await.unwrap();
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
 
     mesh.links.as_ref().unwrap().change(|now| now.sides = vec![vec![0, 1, 2, 3]]);

@@ -8,6 +8,7 @@ mod compact;
 mod outcomes;
 mod problem;
 mod read;
+mod registry;
 mod status;
 mod submit;
 
@@ -18,6 +19,7 @@ pub use problem::{Code, Problem, RequestCode};
 pub use read::{
     AnchorReply, BatchReply, EntriesReply, FateReply, MAX_OFFER_BYTES, Offer, ResultReply, Rival,
 };
+pub use registry::{AmendmentReply, AnchorAmendmentsReply, RegistryReply};
 pub use status::{AnchorStatus, EpochSummary, PeerStatus, State, Status};
 pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
 

@@ -48,10 +48,24 @@ json! {
         Unreadable,
         /// An offered batch is not signed by a quorum, or its results are not its header's.
         InvalidBatch,
-        /// An offered batch would leave a hole in the anchor log.
+        /// An offered batch would leave a hole in the anchor log, or an amendment in its chain.
         OutOfOrder,
         /// An offered batch is signed by a quorum, and contradicts the anchor log.
         Rival,
+        /// The amendment has been applied already.
+        Replayed,
+        /// The amendment does not follow the last of its kind.
+        Stale,
+        /// No batch that could apply the amendment is left.
+        Expired,
+        /// Another amendment with the same number is waiting to be applied.
+        Conflicting,
+        /// The amendment is signed by somebody who may not sign it.
+        Unauthorized,
+        /// The amendment lacks signatures.
+        TooFewSignatures,
+        /// What the amendment would change is not allowed.
+        InvalidAmendment,
     }
 }
 
@@ -74,6 +88,12 @@ impl Code {
             Self::Request(RequestCode::OutOfOrder | RequestCode::Rival) => 409,
             Self::Request(RequestCode::EntriesLost) => 410,
             Self::Request(RequestCode::InvalidBatch) => 422,
+            Self::Request(RequestCode::Unauthorized | RequestCode::TooFewSignatures) => 403,
+            Self::Request(
+                RequestCode::Replayed | RequestCode::Stale | RequestCode::Conflicting,
+            ) => 409,
+            Self::Request(RequestCode::Expired) => 410,
+            Self::Request(RequestCode::InvalidAmendment) => 422,
             Self::Request(RequestCode::Unreadable) => 503,
         }
     }

@@ -1,0 +1,181 @@
+//! Reading the registry, and having amendments applied.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use serde::de::DeserializeOwned;
+use tidemark_types::api::RequestCode;
+use tidemark_types::{
+    AmendmentError, AmendmentLog, Editions, Epoch, Invalid, Membership, MissingAmendments, Project,
+    ProjectId, PublicKey, RefusalCode, Registration, Schedule, SignedAmendment, SubmitterId,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{Client, Error, Server};
+
+/// How long to wait before handing an amendment to more validators.
+const RETRY: Duration = Duration::from_millis(250);
+
+impl Client {
+    /// The number of the project with this name. A number is taken as it is. The answer never
+    /// changes, so keep it.
+    pub async fn project(&self, name_or_number: &str) -> Result<ProjectId, Error> {
+        let founding = self.genesis().registry().find_project(name_or_number).map(|it| it.project);
+        if let Some(number) = name_or_number.parse().ok().or(founding) {
+            return Ok(number);
+        }
+        let unknown = || Error::UnknownProject(name_or_number.into());
+        if !Project::is_name(name_or_number) {
+            return Err(unknown());
+        }
+        let route = format!("projects/{name_or_number}");
+        let agreed = self.agreed(&route, RefusalCode::UnknownProject, |it: Project| it.project);
+        agreed.await?.ok_or_else(unknown)
+    }
+
+    /// The number of the submitter that has this key, or once had it.
+    pub async fn submitter_number(&self, key: &PublicKey) -> Result<SubmitterId, Error> {
+        if let Some(founding) = self.genesis().registry().submitter_with(key) {
+            return Ok(founding.submitter);
+        }
+        let route = format!("submitters/{key}");
+        let agreed =
+            self.agreed(&route, RefusalCode::UnknownSubmitter, |it: Registration| it.submitter);
+        agreed.await?.ok_or(Error::Unregistered(*key))
+    }
+
+    /// The number that f + 1 validators give for a record, so that an honest one does. It is
+    /// `unknown` if a quorum say so, or f + 1 when nobody is left to answer: some may be behind.
+    async fn agreed<R: DeserializeOwned, N: Copy + Ord>(
+        &self,
+        route: &str,
+        unknown: RefusalCode,
+        number: fn(R) -> N,
+    ) -> Result<Option<N>, Error> {
+        let (committee, validators) = (self.genesis().committee(), self.shuffled_validators());
+        let mut asking: FuturesUnordered<_> =
+            validators.iter().map(|it| it.get_json(route)).collect();
+        let (mut votes, mut denials, mut failure) = (BTreeMap::new(), 0, None);
+        while denials < committee.quorum()
+            && let Some(answer) = asking.next().await
+        {
+            match answer.map(number) {
+                Ok(number) => {
+                    if *votes.entry(number).and_modify(|votes| *votes += 1).or_insert(1)
+                        > committee.faults()
+                    {
+                        return Ok(Some(number));
+                    }
+                }
+                Err(Error::Problem(problem)) if problem.is(unknown) => denials += 1,
+                Err(error) => failure = Some(error),
+            }
+        }
+        if denials > committee.faults() {
+            Ok(None)
+        } else {
+            Err(failure.unwrap_or(Invalid::Quorum.into()))
+        }
+    }
+
+    /// The whole membership after the latest batch. It is built from the genesis and every amendment
+    /// that the batch's header commits to, so no server is trusted.
+    pub async fn membership(&self) -> Result<Membership, Error> {
+        let (genesis, editions) = (self.genesis(), self.latest_schedule().await?.newest().editions);
+        self.advance(genesis, editions).await
+    }
+
+    async fn latest_schedule(&self) -> Result<Schedule, Error> {
+        let latest = self.latest().await?.map(|latest| latest.batch.header.schedule);
+        Ok(latest.unwrap_or_else(|| Schedule::at_genesis(self.genesis())))
+    }
+
+    /// The membership with the editions of a final header, from an earlier one.
+    async fn advance(&self, from: &Membership, to: Editions) -> Result<Membership, Error> {
+        let mut log = AmendmentLog::default();
+        loop {
+            match log.path(from.editions(), to) {
+                Ok(path) => return Ok(from.after(&path)),
+                Err(missing) => {
+                    self.amendments(missing).await?.into_iter().for_each(|it| _ = log.insert(it))
+                }
+            }
+        }
+    }
+
+    /// Some of these amendments, last first, from whichever server has them.
+    pub async fn amendments(
+        &self,
+        missing: MissingAmendments,
+    ) -> Result<Vec<Arc<SignedAmendment>>, Error> {
+        let ask = |server: &Server| {
+            let server = server.clone();
+            async move { server.amendments(missing).await.map(Some) }
+        };
+        self.first_answer(self.all_servers(), ask).await?.ok_or(Invalid::Coverage.into())
+    }
+
+    /// Hands an amendment to the mesh, and waits for the batch that applies it. Gives an epoch from
+    /// which it is in force: the first, unless an earlier call had it applied.
+    pub async fn amend(&self, signed: &SignedAmendment) -> Result<Epoch, Error> {
+        let amendment = &signed.amendment;
+        let mut schedule = self.latest_schedule().await?;
+        let mut batches = self.follow(schedule.open[0].epoch);
+        let (kind, mut handed) = (amendment.kind(), false);
+        loop {
+            let applies = |editions: Editions| editions.of(kind).number >= amendment.number;
+            if let Some(terms) = schedule.open.iter().find(|terms| applies(terms.editions)) {
+                let is_ours = terms.editions.of(kind).hash == amendment.hash();
+                let stale = AmendmentError::Stale(schedule.newest().editions.of(kind).number);
+                return if is_ours { Ok(terms.epoch) } else { Err(Error::Problem(stale.into())) };
+            }
+            if schedule.open[0].epoch > amendment.expires {
+                return Err(Error::Problem(AmendmentError::Expired(amendment.expires).into()));
+            }
+            if !std::mem::replace(&mut handed, true) {
+                self.hand_in(signed).await?;
+            }
+            schedule = batches.next().await?.batch.header.schedule;
+        }
+    }
+
+    /// Has f + 1 validators store an amendment, so that an honest one passes it on. A refusal is
+    /// believed once f + 1 have given one.
+    async fn hand_in(&self, signed: &SignedAmendment) -> Result<(), Error> {
+        let enough = self.genesis().committee().faults() + 1;
+        let give_up_at = Instant::now() + self.options.patience;
+        let (mut unasked, mut stored, mut refusals) = (self.shuffled_validators(), 0, 0);
+        loop {
+            let asked: Vec<_> = unasked.drain(..enough - stored).collect();
+            let answers = join_all(asked.iter().map(|server| server.hand_in(signed))).await;
+            for (server, answer) in asked.into_iter().zip(answers) {
+                match answer {
+                    Ok(()) => stored += 1,
+                    Err(Error::Problem(problem)) if problem.is(RequestCode::Replayed) => {
+                        stored += 1
+                    }
+                    // A validator that says `out_of_order` may lack only the newest batch.
+                    Err(Error::Problem(problem))
+                        if problem.retry_after_ms.is_none()
+                            && !problem.is(RequestCode::OutOfOrder) =>
+                    {
+                        refusals += 1;
+                        if refusals == enough {
+                            return Err(problem.into());
+                        }
+                    }
+                    Err(error) if stored == 0 && Instant::now() > give_up_at => return Err(error),
+                    Err(_) => unasked.push(server),
+                }
+            }
+            if stored == enough || Instant::now() > give_up_at && stored > 0 {
+                return Ok(());
+            }
+            sleep(RETRY).await;
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! The routes for the registry and its amendments, which every server answers alike.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::State;
+use serde::Deserialize;
+use tidemark_types::api::{Problem, RegistryReply, RequestCode};
+use tidemark_types::{
+    Hash, Membership, MissingAmendments, Project, ProjectId, RefusalCode, Registration, Schedule,
+    SignedAmendment,
+};
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::{Account, Json, Path, Query, RETRY_MS, Reader, Result};
+
+pub(crate) fn routes() -> OpenApiRouter<Arc<Reader>> {
+    OpenApiRouter::new()
+        .routes(routes!(registry))
+        .routes(routes!(project))
+        .routes(routes!(submitter))
+        .routes(routes!(amendments))
+}
+
+impl Reader {
+    /// The schedule in this server's newest batch. It may block.
+    pub fn schedule(&self) -> Result<Arc<Schedule>> {
+        let (next, mut cached) = (*self.next().borrow(), self.schedule.lock());
+        if cached.0 < next {
+            *cached = (next, Arc::new(self.source.outline(next.minus(1))?.batch.header.schedule));
+        }
+        Ok(cached.1.clone())
+    }
+
+    /// The membership after every amendment that this server's batches have applied. It may block.
+    pub fn membership(&self) -> Result<Arc<Membership>> {
+        self.source.vouch()?;
+        let membership = self.source.library().membership(self.schedule()?.newest().editions);
+        Ok(membership.map_err(|_| RefusalCode::Recovering.retry_after(RETRY_MS))?)
+    }
+
+    /// The number of the project that a client has given by its name or its number.
+    pub async fn project_number(
+        self: &Arc<Self>,
+        account: &Account,
+        project: String,
+    ) -> Result<ProjectId> {
+        // Numbers and names never change, so most readers need no turn on the pool.
+        if let Some(founding) = self.source.genesis().registry().find_project(&project) {
+            return Ok(founding.project);
+        }
+        let this = self.clone();
+        self.pool.run(account, move || Ok(this.project(&project)?.project)).await
+    }
+
+    fn project(&self, name_or_number: &str) -> Result<Project> {
+        let membership = self.membership()?;
+        Ok(membership
+            .registry()
+            .find_project(name_or_number)
+            .ok_or(RefusalCode::UnknownProject)?
+            .clone())
+    }
+}
+
+/// How large the registry is, and which amendments have been applied.
+#[utoipa::path(get, path = "/v1/registry", responses(
+    (status = 200, description = "The registry, in brief.", body = RegistryReply),
+    (status = "default", description = "`recovering` or `busy`.", body = Problem),
+))]
+async fn registry(
+    State(reader): State<Arc<Reader>>,
+    Extension(account): Extension<Account>,
+) -> Result<Json> {
+    let this = reader.clone();
+    let write = move || {
+        let (membership, schedule) = (this.membership()?, this.schedule()?);
+        let editions = membership.editions();
+        let first = schedule.open.iter().find(|terms| terms.editions >= editions);
+        Ok(Json::of(&RegistryReply {
+            editions,
+            in_force: first.unwrap_or(schedule.newest()).epoch,
+            projects: membership.registry().project_count(),
+            submitters: membership.registry().submitter_count(),
+            registrar: membership.council().registrar,
+        }))
+    };
+    reader.pool.run(&account, write).await
+}
+
+/// One project's record, after every amendment that has been applied. It carries no proof.
+#[utoipa::path(
+    get,
+    path = "/v1/projects/{project}",
+    params(("project" = String, Path, description = "Its name or its number.")),
+    responses(
+        (status = 200, description = "The record.", body = Project),
+        (status = "default", description = "`unknown_project`, `recovering` or `busy`.", body = Problem),
+    ),
+)]
+async fn project(
+    State(reader): State<Arc<Reader>>,
+    Extension(account): Extension<Account>,
+    Path(project): Path<String>,
+) -> Result<Json> {
+    let this = reader.clone();
+    reader.pool.run(&account, move || Ok(Json::of(&this.project(&project)?))).await
+}
+
+/// One submitter's record, after every amendment that has been applied. It carries no proof.
+#[utoipa::path(
+    get,
+    path = "/v1/submitters/{submitter}",
+    params(("submitter" = String, Path, description = "Its number, or a key that it has or once had.")),
+    responses(
+        (status = 200, description = "The record.", body = Registration),
+        (status = "default", description = "`unknown_submitter`, `recovering` or `busy`.", body = Problem),
+    ),
+)]
+async fn submitter(
+    State(reader): State<Arc<Reader>>,
+    Extension(account): Extension<Account>,
+    Path(submitter): Path<String>,
+) -> Result<Json> {
+    let this = reader.clone();
+    let write = move || {
+        let membership = this.membership()?;
+        let record = membership.registry().find_submitter(&submitter);
+        Ok(Json::of(record.ok_or(RefusalCode::UnknownSubmitter)?))
+    };
+    reader.pool.run(&account, write).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Reach {
+    /// Give the amendments before it too, as far back as the one after this number.
+    after: Option<u64>,
+}
+
+/// An amendment by its hash, and as many of those before it as were asked for and fit in 1 MiB.
+#[utoipa::path(get, path = "/v1/amendments/{hash}", params(("hash" = Hash, Path), Reach), responses(
+    (status = 200, description = "The amendments, last first.", body = Vec<SignedAmendment>),
+    (status = "default", description = "`not_found` or `busy`.", body = Problem),
+))]
+async fn amendments(
+    State(reader): State<Arc<Reader>>,
+    Extension(account): Extension<Account>,
+    Path(last): Path<Hash>,
+    Query(reach): Query<Reach>,
+) -> Result<Json> {
+    let log = reader.source.library().log();
+    let advice = "This server has no amendment with that hash; ask another.";
+    let before =
+        log.get(&last).ok_or(Problem::new(RequestCode::NotFound, advice))?.amendment.follows();
+    let after = reach.after.map_or(before.number, |after| after.min(before.number));
+    reader
+        .pool
+        .run(&account, move || Ok(Json::of(&log.answer(MissingAmendments { last, after }))))
+        .await
+}

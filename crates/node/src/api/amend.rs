@@ -1,0 +1,75 @@
+//! Handing in an amendment.
+//!
+//! It is judged here first, so that a bad one gets a clear error and never reaches the protocol,
+//! which judges it again for itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::Bytes;
+use axum::extract::State;
+use tidemark_http::{Account, Format, Json, Result};
+use tidemark_types::api::{AmendmentReply, Problem};
+use tidemark_types::{AmendmentError, BusyReason, Hash, SignedAmendment};
+use tokio::time::timeout;
+
+use super::Api;
+
+/// How long the protocol may take to judge an amendment and write it down.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Hands in a signed amendment, of either kind. This validator passes it on to the others.
+///
+/// Sending it again is always safe. With the content type `application/x-borsh` the request is
+/// binary, which one of more than about 7,000 records must be to fit.
+#[utoipa::path(post, path = "/v1/amendments", request_body = SignedAmendment, responses(
+    (status = 200, description = "It is valid, and on this validator's disk.", body = AmendmentReply),
+    (status = "default", description = "Why it is refused. Nothing has changed.", body = Problem),
+))]
+pub(super) async fn amend(
+    State(api): State<Arc<Api>>,
+    Extension(account): Extension<Account>,
+    format: Format,
+    body: Bytes,
+) -> Result<Json> {
+    let this = api.clone();
+    let judge = move || {
+        let signed = Arc::new(format.parse::<SignedAmendment>(&body)?);
+        Ok((this.judge(&signed)?, signed))
+    };
+    let (hash, signed) = api.amendments.run(&account, judge).await?;
+
+    let mut stored = api.validator.library().watch();
+    api.validator.inbox.amendment(signed);
+    let waited = timeout(PATIENCE, stored.wait_for(|log| log.get(&hash).is_some())).await;
+    waited.map_err(|_| BusyReason::QueueFull.retry_after(1000))?.expect("we hold the library");
+    Ok(Json::of(&AmendmentReply { hash }))
+}
+
+impl Api {
+    /// Gives the hash of an amendment that the protocol should be handed. It blocks.
+    fn judge(&self, signed: &Arc<SignedAmendment>) -> Result<Hash> {
+        let (library, hash) = (self.validator.library(), signed.amendment.hash());
+        // If every copy of an applied amendment has been lost, this is how one comes back.
+        let editions = self.reader.schedule()?.newest().editions;
+        if library.membership(editions).is_err_and(|it| it.are_met_by(std::slice::from_ref(signed)))
+        {
+            return Ok(hash);
+        }
+        let (membership, log) = (self.reader.membership()?, library.log());
+        let epoch = self.reader.schedule()?.open[0].epoch;
+        membership.judge(signed, epoch)?;
+
+        let is_rival = |other: &&Arc<SignedAmendment>| {
+            other.amendment.kind() == signed.amendment.kind()
+                && other.amendment != signed.amendment
+                && other.amendment.expires >= epoch
+                && membership.authorize(other).is_ok()
+        };
+        let rival = log.successors(membership.editions()).find(is_rival);
+        rival.map_or(Ok(hash), |rival| {
+            Err(AmendmentError::Conflicting(rival.amendment.hash()).into())
+        })
+    }
+}

@@ -1,0 +1,320 @@
+//! How an amendment gets from one validator's API into the terms of an epoch.
+//!
+//! 1. A validator is handed an amendment. A worker judges it against the newest membership. If it is
+//!    valid, the validator writes it down, and it becomes the one of its kind that is *pending* here.
+//! 2. Each validator announces what is pending with it, as a [`Proposal`]. A peer that has nothing of
+//!    that kind pending fetches the amendment, and does the same.
+//! 3. Once a quorum have announced it, a validator puts the proposal in its digests.
+//! 4. A batch [adopts](adopted) a proposal that f + 1 of its digests make, for the epoch that it opens.
+//!
+//! So no agreement ever waits for an amendment's bytes, and the reduction never reads them. One of
+//! the f + 1 is honest, so the amendment is valid, and f + 1 honest validators have it on disk.
+//!
+//! A validator may find that a final header names amendments that it lacks. It then fetches them
+//! by hash, and meanwhile does not open the epochs in which they are in force.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidemark_types::{
+    AmendmentKind, AmendmentLog, Committee, Editions, Epoch, Hash, Membership, MissingAmendments,
+    Registry, SignedAmendment, Terms, ValidatorId, ValidatorSet,
+};
+
+use crate::context::Context;
+use crate::fetch::{Fetcher, Urgency};
+use crate::job::Work;
+use crate::message::Cost;
+use crate::peers::Peers;
+use crate::{Fault, Mark, Message, Record};
+
+/// One validator's word that it holds a valid amendment, which leads from one membership to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// The membership that it was judged against.
+    pub from: Editions,
+    /// The membership that it makes.
+    pub to: Editions,
+}
+
+impl Proposal {
+    /// The kind of the amendment, and what to ask for to get it.
+    fn amendment(&self) -> (AmendmentKind, MissingAmendments) {
+        let is_registry = self.from.committee == self.to.committee;
+        let kind = if is_registry { AmendmentKind::Registry } else { AmendmentKind::Committee };
+        (kind, MissingAmendments { last: self.to.of(kind).hash, after: self.from.of(kind).number })
+    }
+}
+
+/// The editions of the epoch that a batch opens, given those of the last and its digests' proposals.
+pub(crate) fn adopted(
+    committee: Committee,
+    last: Editions,
+    proposals: impl Iterator<Item = Proposal>,
+) -> Editions {
+    let mut votes = BTreeMap::<_, usize>::new();
+    for proposal in proposals.filter(|proposal| proposal.from == last) {
+        *votes.entry(proposal.to).or_default() += 1;
+    }
+    // Editions sort by the committee's first, so its amendment goes before the registrar's.
+    votes.into_iter().rfind(|(_, votes)| *votes > committee.faults()).map_or(last, |(to, _)| to)
+}
+
+/// An amendment for a worker to judge.
+pub(crate) struct Candidate {
+    /// The peer that sent it, and what that peer had announced.
+    source: Option<(ValidatorId, Proposal)>,
+    base: Arc<Membership>,
+    signed: Arc<SignedAmendment>,
+}
+
+/// A candidate, and the membership that it makes if it is valid.
+pub(crate) struct Judged(Candidate, Option<Arc<Membership>>);
+
+impl Candidate {
+    /// The expiry is left for later. An honest peer may send an amendment that has just expired.
+    pub fn judge(self) -> Judged {
+        let after = self.base.judge(&self.signed, Epoch(0)).ok().map(Arc::new);
+        Judged(self, after)
+    }
+}
+
+struct Pending {
+    proposal: Proposal,
+    expires: Epoch,
+    after: Arc<Membership>,
+}
+
+pub(crate) struct Amendments {
+    /// Every amendment that was ever valid here, or that a final header names.
+    log: AmendmentLog,
+    /// The newest membership of an open epoch that has been worked out.
+    newest: Arc<Membership>,
+    /// What must be fetched before the next can be.
+    missing: Option<MissingAmendments>,
+    /// Whether a worker is working the next out.
+    applying: bool,
+    /// The amendments that may follow `newest`: the first valid one of each kind, until it expires.
+    pending: BTreeMap<AmendmentKind, Pending>,
+    /// The proposals from `newest` that have been found valid. None is fetched twice.
+    judged: BTreeSet<Proposal>,
+    /// What each peer has lately announced, and when.
+    announced: BTreeMap<ValidatorId, (u64, Vec<Proposal>)>,
+    fetcher: Fetcher<Hash>,
+    /// Whether the log may have an amendment that should be pending, and is not.
+    unexamined: bool,
+}
+
+impl Amendments {
+    pub fn new(founding: Membership, log: AmendmentLog) -> Self {
+        Self {
+            log,
+            newest: Arc::new(founding),
+            missing: None,
+            applying: false,
+            pending: BTreeMap::new(),
+            judged: BTreeSet::new(),
+            announced: BTreeMap::new(),
+            fetcher: Fetcher::default(),
+            unexamined: true,
+        }
+    }
+
+    /// The registry for the next epoch to be opened. If that is not known yet, this starts on it.
+    pub fn registry_for(&mut self, cx: &mut Context, terms: &Terms) -> Option<Arc<Registry>> {
+        let wanted = terms.editions;
+        if let Some(pending) = self.pending.values().find(|it| it.proposal.to == wanted) {
+            self.move_to(cx, pending.after.clone());
+        }
+        if self.newest.editions() == wanted {
+            return Some(self.newest.registry().clone());
+        }
+        if !self.applying && self.missing.is_none() {
+            match self.log.path(self.newest.editions(), wanted) {
+                Ok(path) => {
+                    self.applying = true;
+                    cx.start(Work::ApplyAmendments(self.newest.clone(), path));
+                }
+                Err(missing) => self.missing = Some(missing),
+            }
+        }
+        None
+    }
+
+    pub fn on_applied(&mut self, cx: &mut Context, membership: Arc<Membership>) {
+        self.applying = false;
+        // A pending amendment may have got as far meanwhile, and later epochs may have gone further.
+        if membership.editions() > self.newest.editions() {
+            self.move_to(cx, membership);
+        }
+    }
+
+    fn move_to(&mut self, cx: &mut Context, membership: Arc<Membership>) {
+        cx.mark(Mark::Amended);
+        (self.newest, self.missing, self.unexamined) = (membership, None, true);
+        self.pending.clear();
+        self.judged.clear();
+    }
+
+    /// Takes an amendment from the shell: one that is missing, or one to be proposed.
+    pub fn on_handed(&mut self, cx: &mut Context, signed: Arc<SignedAmendment>) {
+        if self.missing.is_some_and(|it| it.are_met_by(std::slice::from_ref(&signed))) {
+            self.missing = None;
+            self.keep(cx, signed);
+        } else if !self.pending.contains_key(&signed.amendment.kind()) {
+            self.judge(cx, None, signed);
+        }
+    }
+
+    pub fn on_announced(&mut self, cx: &Context, from: ValidatorId, proposals: Vec<Proposal>) {
+        self.announced.insert(from, (cx.now, proposals));
+    }
+
+    pub fn on_ask(
+        &self,
+        cx: &mut Context,
+        peers: &mut Peers,
+        from: ValidatorId,
+        ask: MissingAmendments,
+    ) {
+        // The answer's size is known only once it has been put together, which is work as well.
+        if peers.charge(cx, from, Cost::Submissions(64)) {
+            let answer = self.log.answer(ask);
+            if !answer.is_empty() && peers.charge(cx, from, Cost::of_sending(&answer)) {
+                cx.send(from, Message::Amendments(ask.last, answer));
+            }
+        }
+    }
+
+    /// Takes a peer's answer to our asking for the amendment with this hash.
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorId,
+        hash: Hash,
+        answer: Vec<Arc<SignedAmendment>>,
+    ) {
+        if !self.fetcher.admit(&hash, from) {
+            return;
+        }
+        if let Some(missing) = self.missing.filter(|missing| missing.last == hash) {
+            if !missing.are_met_by(&answer) {
+                return cx.blame(from, Fault::BadAmendment);
+            }
+            cx.mark(Mark::AmendmentsFetched);
+            self.missing = None;
+            // Their signatures have not been checked, so they must not replace a copy that was judged.
+            for signed in answer {
+                if self.log.get(&signed.amendment.hash()).is_none() {
+                    self.keep(cx, signed);
+                }
+            }
+        } else if let Some(proposal) =
+            self.wanted().remove(&hash).and_then(|it| it.get(&from).copied())
+            && let Some(signed) = answer.into_iter().next()
+        {
+            self.judge(cx, Some((from, proposal)), signed);
+        }
+    }
+
+    fn judge(
+        &self,
+        cx: &mut Context,
+        source: Option<(ValidatorId, Proposal)>,
+        signed: Arc<SignedAmendment>,
+    ) {
+        cx.start(Work::JudgeAmendment(Candidate { source, base: self.newest.clone(), signed }));
+    }
+
+    /// Takes a worker's verdict. No batch before `first_open` is left to apply the amendment.
+    pub fn on_judged(&mut self, cx: &mut Context, judged: Judged, first_open: Epoch) {
+        let Judged(Candidate { source, base, signed }, after) = judged;
+        let proposal =
+            after.as_ref().map(|it| Proposal { from: base.editions(), to: it.editions() });
+        if let Some((peer, announced)) = source
+            && proposal != Some(announced)
+        {
+            return cx.blame(peer, Fault::BadAmendment);
+        }
+        let Some((proposal, after)) = proposal.zip(after) else { return };
+        let (kind, expires) = (signed.amendment.kind(), signed.amendment.expires);
+        if proposal.from != self.newest.editions() {
+            // It may still follow, if it was an amendment of the other kind that came between.
+            if signed.amendment.follows() == self.newest.editions().of(kind) {
+                self.judge(cx, None, signed);
+            }
+        } else if expires < first_open {
+            self.judged.insert(proposal);
+        } else if !self.pending.contains_key(&kind) {
+            self.judged.insert(proposal);
+            self.keep(cx, signed);
+            self.pending.insert(kind, Pending { proposal, expires, after });
+        }
+    }
+
+    fn keep(&mut self, cx: &mut Context, signed: Arc<SignedAmendment>) {
+        if self.log.insert(signed.clone()) {
+            cx.write(Record::Amendment(signed));
+        }
+    }
+
+    /// The announced amendments that could become pending here, and who announces each.
+    fn wanted(&self) -> BTreeMap<Hash, BTreeMap<ValidatorId, Proposal>> {
+        let mut wanted = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (peer, (_, proposals)) in &self.announced {
+            for proposal in proposals.iter().filter(|it| it.from == self.newest.editions()) {
+                let (kind, missing) = proposal.amendment();
+                if !self.pending.contains_key(&kind) && !self.judged.contains(proposal) {
+                    wanted.entry(missing.last).or_default().insert(*peer, *proposal);
+                }
+            }
+        }
+        wanted
+    }
+
+    /// Once a heartbeat: announces what is pending here, and asks for what is pending with peers.
+    pub fn tick(&mut self, cx: &mut Context, peers: &mut Peers, first_open: Epoch) {
+        self.pending.retain(|_, pending| pending.expires >= first_open);
+        self.announced.retain(|_, (at, _)| cx.now < *at + peers.silence_ms(cx));
+        if std::mem::take(&mut self.unexamined) {
+            let successors = self.log.successors(self.newest.editions());
+            for signed in successors.filter(|it| it.amendment.expires >= first_open) {
+                self.judge(cx, None, signed.clone());
+            }
+        }
+        if !self.pending.is_empty() {
+            cx.broadcast(Message::Proposals(self.pending.values().map(|it| it.proposal).collect()));
+        }
+        let wanted = self.wanted();
+        let missing = self.missing.map(|missing| missing.last);
+        self.fetcher.retain(|hash| wanted.contains_key(hash) || missing == Some(*hash));
+        for (hash, holders) in wanted {
+            let everyone = holders.keys().copied().collect();
+            for peer in self.fetcher.want(cx, peers, hash, everyone, Urgency::Background).iter() {
+                cx.send(peer, Message::AskAmendments(holders[&peer].amendment().1));
+            }
+        }
+    }
+
+    /// Asks for the amendments that a final header names and we lack. Any peer may have them.
+    pub fn fetch_missing(&mut self, cx: &mut Context, peers: &mut Peers) {
+        if let Some(missing) = self.missing {
+            let ask = self.fetcher.want(cx, peers, missing.last, cx.peers(), Urgency::Background);
+            cx.multicast(ask, Message::AskAmendments(missing));
+        }
+    }
+
+    /// What our digest for an epoch should propose: an amendment that a quorum hold, the committee's first.
+    pub fn proposal(&self, cx: &Context, epoch: Epoch) -> Option<Proposal> {
+        let holders = |proposal| -> ValidatorSet {
+            let announcing = self.announced.iter().filter(|(_, (_, all))| all.contains(proposal));
+            announcing.map(|(peer, _)| *peer).chain([cx.me]).collect()
+        };
+        let live = self.pending.values().filter(|pending| pending.expires >= epoch);
+        live.map(|it| &it.proposal).find(|it| holders(it).len() >= cx.committee().quorum()).copied()
+    }
+}

@@ -1,0 +1,52 @@
+//! What servers say of the registry and of amendments.
+
+use super::{Problem, RequestCode, json};
+use crate::{AmendmentError, Editions, Epoch, Hash, MissingAmendments, PublicKey, RefusalCode};
+
+json! {
+    /// The registry after every amendment that this server's batches have applied.
+    pub struct RegistryReply {
+        /// Those amendments. A new one must follow the last of its kind.
+        pub editions: Editions,
+        /// The first open epoch in which they are all in force.
+        pub in_force: Epoch,
+        /// How many projects there are, the retired included.
+        pub projects: u32,
+        /// How many submitters there are, the revoked included.
+        pub submitters: u32,
+        /// The key that may amend the registry, if any may.
+        pub registrar: Option<PublicKey>,
+    }
+
+    /// A validator's word that it has stored an amendment. Only a batch's header shows it applied.
+    pub struct AmendmentReply {
+        /// The amendment's hash.
+        pub hash: Hash,
+    }
+
+    /// What the anchor log says after an offer of amendments.
+    pub struct AnchorAmendmentsReply {
+        /// What its batches name and it still lacks, if anything.
+        pub missing: Option<MissingAmendments>,
+    }
+}
+
+impl From<AmendmentError> for Problem {
+    fn from(error: AmendmentError) -> Self {
+        let code = match error {
+            AmendmentError::Oversized(_) => RefusalCode::TooLarge.into(),
+            AmendmentError::Replayed(_) => RequestCode::Replayed.into(),
+            AmendmentError::Stale(_) => RequestCode::Stale.into(),
+            AmendmentError::Early { .. } => RequestCode::OutOfOrder.into(),
+            AmendmentError::Expired(_) => RequestCode::Expired.into(),
+            AmendmentError::Conflicting(_) => RequestCode::Conflicting.into(),
+            AmendmentError::Forged(_) => RefusalCode::BadSignature.into(),
+            AmendmentError::NoRegistrar | AmendmentError::Unauthorized(_) => {
+                RequestCode::Unauthorized.into()
+            }
+            AmendmentError::TooFewSignatures { .. } => RequestCode::TooFewSignatures.into(),
+            _ => super::Code::Request(RequestCode::InvalidAmendment),
+        };
+        Self::new(code, format!("This amendment is refused, because {error}."))
+    }
+}
