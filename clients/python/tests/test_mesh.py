@@ -29,6 +29,7 @@ from tidemark import (
     Fate,
     Invalid,
     Refused,
+    SecretKey,
     Submission,
     Submitter,
     Unavailable,
@@ -166,6 +167,39 @@ def test_a_refusal_for_good_is_raised_with_its_code(submitters: list[Submitter])
     with pytest.raises(Refused) as refusal:
         submitters[0].submit(1_000_000, A)
     assert refusal.value.code == "unknown_project"
+
+
+def test_a_key_and_a_project_from_after_the_genesis_are_found_although_a_server_lies(
+    client: Client, submitters: list[Submitter], devnet: Path, liar: Liar
+) -> None:
+    key = SecretKey(b"n" * 32)
+    with pytest.raises(Refused, match="no such submitter"):
+        client.submitter(key)
+    (devnet / "orders").write_text(f"project new restricted\nadd {key.public.hex()} new\n")
+    command = [os.environ["TIDEMARK"], *"registry apply orders --key registrar.key --json".split()]
+    in_force = json.loads(subprocess.check_output(command, cwd=devnet))["in_force"]
+    while client.genesis.current_epoch() < in_force:
+        time.sleep(0.05)
+
+    lie = {
+        "project": 0,
+        "name": "new",
+        "access": "open",
+        "submitter": 0,
+        "key": None,
+        "projects": [],
+    }
+    misled = Client(client.genesis, [liar(lambda _: lie), *client.validators[1:]], client.anchor)
+    receipt = misled.submitter(key).submit("new", A)
+    charter = client.genesis.charter
+    assert (receipt.claim.project, receipt.claim.submitter) == (
+        charter.projects,
+        len(charter.submitters),
+    )
+    assert client.result(receipt.claim.epoch, "new").hash == A
+    with pytest.raises(Refused) as refusal:
+        submitters[0].submit("new", B)
+    assert refusal.value.code == "not_assigned"
 
 
 def test_many_are_submitted_at_once_and_each_has_its_own_answer(

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tidemark_types::{
-    Genesis, Receipt, Refusal, RefusalCode, Submission, ValidatorId, ValidatorSet,
+    Domain, Genesis, PublicKey, Receipt, Refusal, RefusalCode, Submission, SubmitterId,
+    ValidatorId, ValidatorSet,
 };
 
 use crate::{Failure, unix_ms};
@@ -11,6 +12,8 @@ use crate::{Failure, unix_ms};
 /// One submission, and what has been said of it so far.
 pub(crate) struct Item<'a> {
     pub submission: &'a Submission,
+    /// The key that should have signed it, if the caller has said.
+    key: Option<PublicKey>,
     /// The receipt with the earliest deadline.
     receipt: Option<Receipt>,
     refusals: Vec<Refusal>,
@@ -20,9 +23,10 @@ pub(crate) struct Item<'a> {
 }
 
 impl<'a> Item<'a> {
-    pub fn new(submission: &'a Submission) -> Self {
+    pub fn new(submission: &'a Submission, signer: Option<(SubmitterId, PublicKey)>) -> Self {
+        let key = signer.filter(|(id, _)| *id == submission.claim.submitter).map(|(_, key)| key);
         let naysayers = ValidatorSet::EMPTY;
-        Self { submission, receipt: None, refusals: Vec::new(), naysayers, settled: false }
+        Self { submission, key, receipt: None, refusals: Vec::new(), naysayers, settled: false }
     }
 
     pub fn add_receipt(&mut self, genesis: &Genesis, from: ValidatorId, receipt: Receipt) {
@@ -49,12 +53,18 @@ impl<'a> Item<'a> {
         self.settled |= self.naysayers.len() > genesis.committee().faults();
     }
 
-    /// Whether our own clock shows a refusal to be right, so that nobody else need be asked. A client
-    /// that has fallen behind would otherwise ask f + 1 times, and fall further. No refusal that rests
-    /// on the registry can be checked so, since an amendment may have changed it.
+    /// Whether our own key or clock shows a refusal to be right, so that nobody else need be asked. A
+    /// client that has fallen behind would otherwise ask f + 1 times, and fall further. The genesis's
+    /// registry shows nothing, since an amendment may have changed it.
     fn deserves(&self, genesis: &Genesis, code: RefusalCode) -> bool {
-        let last = *self.submission.claim.window(genesis).end();
-        code == RefusalCode::TooLate && genesis.epoch_at(unix_ms()) > last
+        let Submission { claim, signature } = self.submission;
+        match code {
+            RefusalCode::BadSignature => self
+                .key
+                .is_some_and(|key| !key.verify(genesis, Domain::Submission, claim, signature)),
+            RefusalCode::TooLate => genesis.epoch_at(unix_ms()) > *claim.window(genesis).end(),
+            _ => false,
+        }
     }
 
     /// If the receipt in hand is a late one, how long there still is to get one that is not.

@@ -214,7 +214,7 @@ mod tests {
 
     #[test]
     fn a_bad_line_is_named_and_a_revoked_key_cannot_be_added_again() {
-        let before = obeyed(&Registry::default(), &format!("add {}\nrevoke 0", key(0)));
+        let before = obeyed(&obeyed(&Registry::default(), &format!("add {}", key(0))), "revoke 0");
         for bad in [
             "retire nothing".into(),
             "project 5 open".into(),

@@ -6,7 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all};
 use tidemark_types::api::{CompactReply, MAX_SUBMISSIONS, SubmitRequest};
-use tidemark_types::{Receipt, RefusalCode, Submission, ValidatorId, ValidatorSet, decode, encode};
+use tidemark_types::{
+    PublicKey, Receipt, RefusalCode, Submission, SubmitterId, ValidatorId, ValidatorSet, decode,
+    encode,
+};
 
 use crate::failover::{self, Errand, Heard};
 use crate::item::Item;
@@ -24,10 +27,22 @@ impl Client {
         first: ValidatorSet,
         suspects: &Suspects,
     ) -> Vec<Result<Receipt, Failure>> {
+        self.submit_as(None, submissions, first, suspects).await
+    }
+
+    /// The same, for a caller that knows which key signs for a submitter. If a validator says that
+    /// a signature is bad and that key agrees, no other validator is asked.
+    pub async fn submit_as(
+        &self,
+        signer: Option<(SubmitterId, PublicKey)>,
+        submissions: &[Submission],
+        first: ValidatorSet,
+        suspects: &Suspects,
+    ) -> Vec<Result<Receipt, Failure>> {
         let (genesis, patience) = (self.genesis(), self.options.patience);
         let first = first & genesis.committee().everyone();
         let requests = submissions.chunks(MAX_SUBMISSIONS).map(|submissions| async move {
-            let items = submissions.iter().map(Item::new).collect();
+            let items = submissions.iter().map(|it| Item::new(it, signer)).collect();
             let mut errand = Submitting { client: self, items, request: None };
             failover::run(&mut errand, genesis.committee(), first, &suspects.0, patience).await;
             errand.items.into_iter().map(|item| item.into_answer(genesis))

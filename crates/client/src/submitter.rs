@@ -46,7 +46,8 @@ impl Submitter {
 
     /// Gets a verified receipt for each submission, or the reason why not. Sending again is safe.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Result<Receipt, Failure>> {
-        self.client.submit(submissions, ValidatorSet::of(self.first), &self.suspects).await
+        let (signer, first) = (Some((self.id, self.key.public())), ValidatorSet::of(self.first));
+        self.client.submit_as(signer, submissions, first, &self.suspects).await
     }
 
     /// Waits for the proved fate of each submission. See [`Client::outcomes`].

@@ -48,7 +48,7 @@ pub(crate) enum Finding {
         batch: Box<Batch>,
         forked: bool,
     },
-    Judged(Judged),
+    Judged(Box<Judged>),
     Applied(Arc<Membership>),
     Overspending(Overspending),
     Freed,
@@ -85,7 +85,7 @@ impl Job {
                 let (batch, forked) = reduction.run(genesis);
                 Finding::Reduced { outcome, batch: Box::new(batch), forked }
             }
-            Work::JudgeAmendment(candidate) => Finding::Judged(candidate.judge()),
+            Work::JudgeAmendment(candidate) => Finding::Judged(Box::new(candidate.judge())),
             Work::ApplyAmendments(base, path) => Finding::Applied(Arc::new(base.after(&path))),
             Work::FindOverspending(batch, registry) => {
                 Finding::Overspending(Overspending::in_batch(&batch, &registry, genesis.limits()))

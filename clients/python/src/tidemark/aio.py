@@ -10,6 +10,7 @@ from collections.abc import AsyncGenerator, Callable, Coroutine, Mapping, Sequen
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self, TypeVar
+from urllib.parse import quote
 
 from . import reading
 from .codec import Invalid, dump, load
@@ -25,8 +26,10 @@ from .shapes import (
     FateProof,
     Outcomes,
     Page,
+    Project,
     ProjectResult,
     Receipt,
+    Registration,
     SignedHeader,
     Submission,
 )
@@ -35,6 +38,8 @@ from .transport import Http, Unavailable
 from .verify import Genesis, proven_result
 
 T = TypeVar("T")
+# A project, by its number or by its name.
+P = TypeVar("P", bound=int | str)
 
 # How many seconds to keep trying for a receipt, unless the caller says otherwise.
 PATIENCE_S = 15
@@ -71,6 +76,7 @@ class AsyncClient:
         self.validators = list(dict.fromkeys(url.rstrip("/") for url in validators))
         self.anchor = anchor.rstrip("/")
         self._http = Http()
+        self._projects = {p.name: p.project for p in genesis.charter.described if p.name}
         self._failover = Failover(Experience(genesis.faults))
 
     @classmethod
@@ -107,6 +113,29 @@ class AsyncClient:
     def submitter(self, key: SecretKey | str | Path) -> "AsyncSubmitter":
         """The registered submitter with this key, or with the key in this file."""
         return AsyncSubmitter(self, key)
+
+    async def project(self, project: int | str, timeout: float = 30) -> int:
+        """The number of the project with this name. A number is taken as it is."""
+        if isinstance(project, int):
+            return project
+        if project not in self._projects:
+
+            async def ask(server: str) -> int:
+                url = f"{server}/v1/projects/{quote(project, safe='')}"
+                return load(Project, await self._http.fetch(url)).project
+
+            # A name stands for one project for ever.
+            self._projects[project] = await self._agreed(ask, timeout)
+        return self._projects[project]
+
+    async def submitter_number(self, key: bytes, timeout: float = 30) -> int:
+        """The number of the submitter that has this public key, or once had it."""
+
+        async def ask(server: str) -> int:
+            url = f"{server}/v1/submitters/{key.hex()}"
+            return load(Registration, await self._http.fetch(url)).submitter
+
+        return await self._agreed(ask, timeout)
 
     async def send(self, submission: Submission, timeout: float = PATIENCE_S) -> Receipt:
         """Gets a receipt from whichever validator will give one.
@@ -153,16 +182,17 @@ class AsyncClient:
                     fates |= await self._settled(pending[at : at + _MAX_CLAIMS], wait_for, end)
         return [fates[claim] for claim in claims]
 
-    async def result(self, epoch: int, project: int, timeout: float = 30) -> ProjectResult:
+    async def result(self, epoch: int, project: int | str, timeout: float = 30) -> ProjectResult:
         """One project's result in one epoch, once that is final."""
+        number = await self.project(project, timeout)
 
         async def ask(server: str) -> ProjectResult:
-            url = f"{server}/v1/batches/{epoch}/results/{project}"
+            url = f"{server}/v1/batches/{epoch}/results/{number}"
             reply = load(_ResultReply, await self._http.fetch(url))
             if reply.batch.header.epoch != epoch:
                 raise Invalid("the proof is from another epoch")
             self.genesis.verify_header(reply.batch)
-            return proven_result(reply.batch.header, project, reply.proof)
+            return proven_result(reply.batch.header, number, reply.proof)
 
         result = await self._read(ask, timeout)
         assert result
@@ -171,6 +201,13 @@ class AsyncClient:
     def follow(self, epoch: int) -> AsyncGenerator[Batch, None]:
         """Every batch from `epoch` on, for ever: from the anchor log, or else a validator."""
         return reading.follow(self.genesis, self._http, [self.anchor, *self.validators], epoch)
+
+    async def _agreed(self, ask: Callable[[str], Coroutine[Any, Any, T]], timeout: float) -> T:
+        try:
+            async with asyncio.timeout(timeout):
+                return await reading.agreed_answer(self.validators, ask, self.genesis.faults)
+        except TimeoutError:
+            raise Unavailable("too few validators gave the same answer in time") from None
 
     async def _fate_at(self, server: str, claim: Claim) -> Fate | None:
         path = f"{claim.epoch}/{claim.project}/{claim.submitter}/{claim.hash.hex()}"
@@ -229,10 +266,15 @@ class Signer:
     def __init__(self, genesis: Genesis, key: SecretKey | str | Path) -> None:
         key = key if isinstance(key, SecretKey) else SecretKey.read(key)
         registry = genesis.charter.submitters
-        if key.public not in registry:
-            raise Invalid(f"the genesis does not register the key {key.public.hex()}")
-        self.index = registry.index(key.public)
+        self._index = registry.index(key.public) if key.public in registry else None
         self._genesis, self._key = genesis, key
+
+    @property
+    def index(self) -> int:
+        """Its number in the registry."""
+        if self._index is None:
+            raise Invalid("the genesis does not have this key: first await look_up()")
+        return self._index
 
     def sign(self, project: int, content_hash: bytes | str, epoch: int | None = None) -> Submission:
         """Signs a hash (32 bytes, hex or a CID) for an epoch, by default the one in progress."""
@@ -255,15 +297,25 @@ class AsyncSubmitter(Signer):
         super().__init__(client.genesis, key)
         self._client = client
 
+    async def look_up(self) -> None:
+        """Finds the number of a key that was registered after the genesis. Submitting does too."""
+        if self._index is None:
+            self._index = await self._client.submitter_number(self._key.public)
+
     async def submit(
-        self, project: int, content_hash: bytes | str, epoch: int | None = None
+        self, project: int | str, content_hash: bytes | str, epoch: int | None = None
     ) -> Receipt:
         """Signs and sends. Once this returns, the submission is saved."""
-        return await self._client.send(self.sign(project, content_hash, epoch))
+        await self.look_up()
+        number = await self._client.project(project)
+        return await self._client.send(self.sign(number, content_hash, epoch))
 
     async def submit_many(
-        self, hashes: Mapping[int, bytes | str], epoch: int | None = None
-    ) -> dict[int, Answer]:
+        self, hashes: Mapping[P, bytes | str], epoch: int | None = None
+    ) -> dict[P, Answer]:
         """Signs and sends a hash for each project, and gives each one's receipt or exception."""
-        answers = await self._client.send_many(self.sign_many(hashes, epoch))
-        return dict(zip(hashes, answers, strict=True))
+        await self.look_up()
+        numbers = {project: await self._client.project(project) for project in hashes}
+        epoch = self._genesis.current_epoch() if epoch is None else epoch
+        signed = [self.sign(numbers[project], hashes[project], epoch) for project in hashes]
+        return dict(zip(hashes, await self._client.send_many(signed), strict=True))

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-from .aio import PATIENCE_S, AsyncClient, Signer
+from .aio import PATIENCE_S, AsyncClient, P, Signer
 from .keys import SecretKey
 from .shapes import Batch, Claim, Fate, ProjectResult, Receipt, Submission
 from .submitting import Answer
@@ -56,6 +56,14 @@ class Client:
         """The registered submitter with this key, or with the key in this file."""
         return Submitter(self, key)
 
+    def project(self, project: int | str, timeout: float = 30) -> int:
+        """The number of the project with this name. A number is taken as it is."""
+        return self._run(self._inner.project(project, timeout))
+
+    def submitter_number(self, key: bytes, timeout: float = 30) -> int:
+        """The number of the submitter that has this public key, or once had it."""
+        return self._run(self._inner.submitter_number(key, timeout))
+
     def send(self, submission: Submission, timeout: float = PATIENCE_S) -> Receipt:
         """Gets a receipt from whichever validator will give one.
 
@@ -82,7 +90,7 @@ class Client:
         """Waits until the fate of each submission is settled, asking about many at a time."""
         return self._run(self._inner.outcomes(claims, timeout))
 
-    def result(self, epoch: int, project: int, timeout: float = 30) -> ProjectResult:
+    def result(self, epoch: int, project: int | str, timeout: float = 30) -> ProjectResult:
         """One project's result in one epoch, once that is final."""
         return self._run(self._inner.result(epoch, project, timeout))
 
@@ -108,17 +116,23 @@ class Submitter(Signer):
     def __init__(self, client: Client, key: SecretKey | str | Path) -> None:
         super().__init__(client.genesis, key)
         self._client = client
+        if self._index is None:
+            self._index = client.submitter_number(self._key.public)
 
-    def submit(self, project: int, content_hash: bytes | str, epoch: int | None = None) -> Receipt:
+    def submit(
+        self, project: int | str, content_hash: bytes | str, epoch: int | None = None
+    ) -> Receipt:
         """Signs and sends. Once this returns, the submission is saved."""
-        return self._client.send(self.sign(project, content_hash, epoch))
+        return self._client.send(self.sign(self._client.project(project), content_hash, epoch))
 
     def submit_many(
-        self, hashes: Mapping[int, bytes | str], epoch: int | None = None
-    ) -> dict[int, Answer]:
+        self, hashes: Mapping[P, bytes | str], epoch: int | None = None
+    ) -> dict[P, Answer]:
         """Signs and sends a hash for each project, and gives each one's receipt or exception."""
-        answers = self._client.send_many(self.sign_many(hashes, epoch))
-        return dict(zip(hashes, answers, strict=True))
+        numbers = {project: self._client.project(project) for project in hashes}
+        epoch = self._genesis.current_epoch() if epoch is None else epoch
+        signed = [self.sign(numbers[project], hashes[project], epoch) for project in hashes]
+        return dict(zip(hashes, self._client.send_many(signed), strict=True))
 
 
 async def _next(batches: AsyncIterator[Batch]) -> Batch:

@@ -64,6 +64,39 @@ async def first_answer(
     return None
 
 
+async def agreed_answer(
+    servers: list[str], ask: Callable[[str], Coroutine[Any, Any, T]], faults: int
+) -> T:
+    """The answer that f + 1 servers give, and so an honest one, to a question that has no proof.
+
+    Some servers may be behind. So a refusal is raised only once all but f have refused, or f + 1
+    when nobody is left to answer.
+    """
+    asking = {asyncio.create_task(ask(server)) for server in servers}
+    votes: Counter[T] = Counter()
+    refusals: list[Refused] = []
+    try:
+        for task in asyncio.as_completed(asking):
+            try:
+                answer = await task
+            except FAILURES as failure:
+                if isinstance(failure, Refused) and failure.retry_after is None:
+                    refusals.append(failure)
+                if len(refusals) >= len(servers) - faults:
+                    break
+                continue
+            votes[answer] += 1
+            if votes[answer] > faults:
+                return answer
+    finally:
+        await _cancel(asking)
+    codes = Counter(refusal.code for refusal in refusals)
+    for refusal in refusals:
+        if codes[refusal.code] > faults:
+            raise refusal
+    raise Unavailable("too few validators gave the same answer")
+
+
 async def follow(
     genesis: Genesis, http: Http, servers: list[str], epoch: int
 ) -> AsyncGenerator[Batch, None]:

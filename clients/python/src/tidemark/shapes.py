@@ -44,6 +44,15 @@ class Project:
 
 
 @dataclass(frozen=True)
+class Registration:
+    """What the registry says of one submitter. A revoked one has no key."""
+
+    submitter: U32
+    key: Bytes32 | None
+    projects: list[U32]
+
+
+@dataclass(frozen=True)
 class Charter:
     start_ms: U64
     epoch_ms: U32

@@ -104,7 +104,9 @@ async fn send(
 ) -> Vec<Sent> {
     let micros = |at: Instant| (at - due).as_micros().try_into().unwrap_or(u32::MAX);
     let lateness_us = micros(Instant::now());
-    let answers = client.submit(submissions, request.validators, suspects).await;
+    let signer =
+        client.genesis().registry().key(request.submitter).map(|key| (request.submitter, *key));
+    let answers = client.submit_as(signer, submissions, request.validators, suspects).await;
     let wait_us = micros(Instant::now());
     let sent = |((claim, forged), answer): (_, Result<Receipt, _>)| Sent {
         claim,

@@ -238,7 +238,7 @@ impl Validator {
                 self.finality.on_reduced(cx, &self.ledger, &outcome, (*batch, forked));
             }
             Finding::Judged(judged) => {
-                self.shared.amendments.on_judged(cx, judged, self.ledger.first_open())
+                self.shared.amendments.on_judged(cx, *judged, self.ledger.first_open())
             }
             Finding::Applied(membership) => self.shared.amendments.on_applied(cx, membership),
             Finding::Overspending(overspending) => self.desk.debts.add(overspending),

@@ -223,6 +223,7 @@ function turnPage(step) {
 
 async function lookUp({ project, epoch, submitter, hash: content }) {
   epoch ||= Math.max(0, view.status.next - 1);
+  project = encodeURIComponent(project.trim());
   const proof = (href) => Object.assign(make("a", "Proof"), { href });
   if (!submitter && !content) {
     const path = `v1/batches/${epoch}/results/${project}`;
