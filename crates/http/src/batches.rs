@@ -6,11 +6,12 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use axum::Extension;
 use axum::extract::State;
 use parking_lot::Mutex;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 use tidemark_types::api::{BatchReply, Offer, Problem, RequestCode, ResultReply};
-use tidemark_types::{Charter, Epoch, Genesis, Paged, Schedule};
+use tidemark_types::{Charter, Epoch, Genesis, Paged, ProjectId, Schedule};
 use tokio::sync::watch;
-use utoipa::IntoParams;
+use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
+use utoipa::{IntoParams, PartialSchema, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -37,6 +38,36 @@ pub trait Source: Send + Sync + 'static {
     /// Fails if the service may lack batches that it once reported, or that its peers have.
     fn vouch(&self) -> Result<()>;
 }
+
+/// How a path names a batch.
+#[derive(Clone, Copy, Debug)]
+pub enum EpochOrLatest {
+    /// By the number of its epoch.
+    Epoch(Epoch),
+    /// By the word `latest`: the newest batch that this server has.
+    Latest,
+}
+
+impl<'de> Deserialize<'de> for EpochOrLatest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Self, D::Error> {
+        match String::deserialize(deserializer)?.as_str() {
+            "latest" => Ok(Self::Latest),
+            number => number
+                .parse()
+                .map(Self::Epoch)
+                .map_err(|_| de::Error::custom("an epoch is a number, or `latest`")),
+        }
+    }
+}
+
+impl PartialSchema for EpochOrLatest {
+    fn schema() -> RefOr<Schema> {
+        let latest = ObjectBuilder::new().schema_type(Type::String).enum_values(Some(["latest"]));
+        Schema::from(OneOfBuilder::new().item(Epoch::schema()).item(latest)).into()
+    }
+}
+
+impl ToSchema for EpochOrLatest {}
 
 /// Reads batches for clients, within bounds.
 pub struct Reader {
@@ -82,6 +113,23 @@ impl Reader {
         Err(Problem::new(RequestCode::NotFinal, advice).retry_after(wait.max(POLL_MS)).into())
     }
 
+    /// The epoch that a path names. It fails like [`require`](Self::require) if its batch is not here.
+    pub fn find(&self, named: EpochOrLatest) -> Result<Epoch> {
+        let epoch = match named {
+            EpochOrLatest::Epoch(epoch) => epoch,
+            EpochOrLatest::Latest => self.source.vouch().map(|()| self.next().borrow().minus(1))?,
+        };
+        self.require(epoch).map(|()| epoch)
+    }
+
+    /// One project's result and its proof, as a line of JSON. It blocks.
+    pub(crate) fn write_result(&self, epoch: Epoch, project: ProjectId) -> Result<Json> {
+        let Offer { batch, results } = self.source.outline(epoch)?;
+        let proof = Paged::new(results).prove(|result| result.project.cmp(&project));
+        let result = batch.header.result(project, &proof).expect("stored results were checked");
+        Ok(Json::of(&ResultReply { result, batch, proof }))
+    }
+
     /// A batch as a line of JSON. It blocks.
     pub(crate) fn write(&self, epoch: Epoch, with_results: bool) -> Result<Json> {
         let Offer { batch, results } = self.source.outline(epoch)?;
@@ -109,7 +157,6 @@ impl Reader {
 pub fn batch_routes(reader: Arc<Reader>) -> OpenApiRouter {
     OpenApiRouter::new()
         .routes(routes!(genesis))
-        .routes(routes!(latest_batch))
         .routes(routes!(batch))
         .routes(routes!(result))
         .routes(routes!(stream::stream))
@@ -145,33 +192,18 @@ async fn genesis(
     reader.pool.run(&account, write).await
 }
 
-/// The latest batch that this server has.
-#[utoipa::path(get, path = "/v1/batches/latest", params(Detail), responses(
-    (status = 200, description = "The batch.", body = BatchReply),
-    (status = "default", description = "`not_final`, `recovering` or `busy`.", body = Problem),
-))]
-async fn latest_batch(
-    State(reader): State<Arc<Reader>>,
-    Extension(account): Extension<Account>,
-    Query(detail): Query<Detail>,
-) -> Result<Json> {
-    reader.source.vouch()?;
-    let epoch = reader.next().borrow().minus(1);
-    reader.batch(&account, epoch, detail.results()).await
-}
-
-/// One epoch's batch.
-#[utoipa::path(get, path = "/v1/batches/{epoch}", params(("epoch" = Epoch, Path), Detail), responses(
+/// One epoch's batch, or the latest that this server has.
+#[utoipa::path(get, path = "/v1/batches/{epoch}", params(("epoch" = inline(EpochOrLatest), Path), Detail), responses(
     (status = 200, description = "The batch.", body = BatchReply),
     (status = "default", description = "`not_final`, `recovering` or `busy`.", body = Problem),
 ))]
 async fn batch(
     State(reader): State<Arc<Reader>>,
     Extension(account): Extension<Account>,
-    Path(epoch): Path<Epoch>,
+    Path(epoch): Path<EpochOrLatest>,
     Query(detail): Query<Detail>,
 ) -> Result<Json> {
-    reader.batch(&account, epoch, detail.results()).await
+    reader.batch(&account, reader.find(epoch)?, detail.results()).await
 }
 
 /// One project's result, with its proof.
@@ -180,7 +212,10 @@ async fn batch(
 #[utoipa::path(
     get,
     path = "/v1/batches/{epoch}/results/{project}",
-    params(("epoch" = Epoch, Path), ("project" = String, Path, description = "Its name or its number.")),
+    params(
+        ("epoch" = inline(EpochOrLatest), Path),
+        ("project" = String, Path, description = "Its name or its number."),
+    ),
     responses(
         (status = 200, description = "The result.", body = ResultReply),
         (status = "default", description = "`unknown_project`, or as for the batch.", body = Problem),
@@ -189,16 +224,9 @@ async fn batch(
 async fn result(
     State(reader): State<Arc<Reader>>,
     Extension(account): Extension<Account>,
-    Path((epoch, project)): Path<(Epoch, String)>,
+    Path((epoch, project)): Path<(EpochOrLatest, String)>,
 ) -> Result<Json> {
     let project = reader.project_number(&account, project).await?;
-    reader.require(epoch)?;
-    let this = reader.clone();
-    let prove = move || {
-        let Offer { batch, results } = this.source.outline(epoch)?;
-        let proof = Paged::new(results).prove(|result| result.project.cmp(&project));
-        let result = batch.header.result(project, &proof).expect("stored results were checked");
-        Ok(Json::of(&ResultReply { result, batch, proof }))
-    };
-    reader.pool.run(&account, prove).await
+    let (epoch, this) = (reader.find(epoch)?, reader.clone());
+    reader.pool.run(&account, move || this.write_result(epoch, project)).await
 }

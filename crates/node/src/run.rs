@@ -91,6 +91,7 @@ pub fn run_machine<M: Machine>(
     let (outbox, mending) = network.block_on(async {
         tokio::spawn(anchoring::fill(anchor_log, history.clone(), report.clone()));
         tokio::spawn(anchoring::fill_amendments(amendments_log, history.clone()));
+        tokio::spawn(report.clone().warn_until_connected());
         let (mender, copies) = mpsc::channel(1);
         let deliver = deliver_to(handle.clone());
         let peers = Peers::start(genesis, key, &addresses, peer_port, deliver, &report.metrics)?;

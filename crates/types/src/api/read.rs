@@ -2,7 +2,7 @@
 
 use super::json;
 use crate::{
-    Entry, Epoch, Fate, FateProof, FinalBatch, Hash, Invalid, Membership, ProjectResult,
+    Claim, Entry, Epoch, Fate, FateProof, FinalBatch, Hash, Invalid, Membership, ProjectResult,
     RangeProof, SignedHeader, data,
 };
 
@@ -45,6 +45,8 @@ json! {
 
     /// What became of a submission.
     pub struct FateReply {
+        /// The claim that was asked about, so that a saved reply can be verified by itself.
+        pub claim: Claim,
         /// What the proofs establish; or `unknown`, where they stop short and the validator is
         /// missing batches or entries.
         pub fate: Fate,
