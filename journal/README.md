@@ -37,4 +37,5 @@ won, and our wrong guesses.
 | [reduction.md](reduction.md) | sorting during the epoch, and what is left of the lag |
 | [cost.md](cost.md) | slow disks, fair turns, and where the CPU goes |
 | [first-use.md](first-use.md) | noticing a stolen key, compressing replies, and a project's history |
+| [committee.md](committee.md) | changing the committee: one validator for each era |
 | [bugs.md](bugs.md) | every bug found, and by what |

@@ -50,6 +50,7 @@ impl Disk for Store {
 impl Store {
     fn start(&self, me: ValidatorId, nonce: u64) -> Validator {
         let setup = Setup {
+            version: 1,
             genesis: GENESIS.clone(),
             key: KEYS[me.index()].clone(),
             coin: CoinKey::new(&GENESIS, me, &COIN.shares[me.index()]).unwrap(),

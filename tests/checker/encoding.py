@@ -37,7 +37,10 @@ STRUCTS = {
         "Submission": "claim:Claim signature:Signature",
         "SignedHeader": "header:BatchHeader signatures:Quorum",
         "BatchHeader": "epoch:u64 previous:Hash results:Commitment entries:Commitment"
-        " totals:Totals digests:Set schedule:Schedule",
+        " totals:Totals digests:Set schedule:Schedule handover:Council?",
+        "Council": "validators:[Member] contacts:[Contact] coin:bytes limits:Limits registrar:Key?"
+        " version:u32",
+        "Contact": "name:string peer:string api:string",
         "Commitment": "count:u32 root:Hash",
         "Totals": "late:u32 conflict:u32 no_consensus:u32",
         "Schedule": "agreements:u64 open:[Terms] order:[u8] handicaps_ms:[u32] bars:[Bar]",

@@ -2,9 +2,10 @@
 
 use std::collections::HashSet;
 use std::path::Path;
+use std::sync::Arc;
 use std::thread;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tidemark_http::Library;
 use tidemark_store::{Archive, Folder, Label};
 use tidemark_types::api::{Offer, Rival};
@@ -36,6 +37,10 @@ pub enum Rejection {
 /// Final batches from epoch 0 on, each linked to the one before. Nothing in it is ever replaced.
 pub struct Log {
     genesis: Genesis,
+    /// The genesis, with the eras that the handovers announce.
+    eras: RwLock<Arc<Genesis>>,
+    /// A copy of each handover, written before its batch, so that a start need not read every batch.
+    handovers: Archive,
     batches: Archive,
     rivals: Archive,
     /// The amendments that the batches name.
@@ -59,9 +64,15 @@ impl Log {
         let label = Label { format: "anchor log 2", genesis: genesis.hash().0, key: None };
         let folder = Folder::open(path, label)?;
         let batches = Archive::open(&folder, "batches")?;
+        let (handovers, mut eras) = (Archive::open(&folder, "handovers")?, genesis.clone());
+        for record in (0..).map_while(|number| handovers.read(number).transpose()) {
+            eras.follow_trusted(&decode(&record?).expect(OURS)).expect("it was followed before");
+        }
         let mut log = Self {
             library: Library::open(&folder, &genesis)?,
             genesis,
+            eras: RwLock::new(Arc::new(eras)),
+            handovers,
             next: watch::Sender::new(Epoch(batches.count())),
             batches,
             rivals: Archive::open(&folder, "rivals")?,
@@ -79,6 +90,11 @@ impl Log {
 
     pub fn genesis(&self) -> &Genesis {
         &self.genesis
+    }
+
+    /// The genesis, with every era that has been announced here.
+    pub fn eras(&self) -> Arc<Genesis> {
+        self.eras.read().clone()
     }
 
     /// The first epoch that is not anchored.
@@ -124,7 +140,9 @@ impl Log {
         // one offer is checked, and the rest find themselves repeats.
         let mut slot = self.writer.lock();
         let mut writer = slot.take().ok_or(Rejection::Stopped)?;
-        let outcome = self.extend(&mut writer, offers);
+        // A handover says who signs the batches after it, so those are checked only once it is in.
+        let mut runs = offers.split_inclusive(|offer| offer.batch.header.handover.is_some());
+        let outcome = runs.try_for_each(|run| self.extend(&mut writer, run));
         if !outcome.as_ref().is_err_and(Rejection::is_fatal) {
             *slot = Some(writer);
         }
@@ -161,6 +179,7 @@ impl Log {
         let fault = self.first_fault(fresh);
         let sound = &fresh[..fault.map_or(fresh.len(), |(epoch, _)| (epoch.0 - next.0) as usize)];
         if let Some(last) = sound.last() {
+            self.learn(&last.batch)?;
             self.batches.append(&sound.iter().map(encode).collect::<Vec<_>>())?;
             writer.tip = last.batch.header.hash();
             self.next.send_replace(Epoch(self.batches.count()));
@@ -169,11 +188,23 @@ impl Log {
         fault.map_or(Ok(()), |(epoch, why)| Err(Rejection::Invalid(epoch, why)))
     }
 
+    /// Keeps a header that has been checked, if it announces an era.
+    fn learn(&self, signed: &SignedHeader) -> Result<(), Rejection> {
+        let mut eras = Genesis::clone(&self.eras());
+        let invalid = |why| Rejection::Invalid(signed.header.epoch, why);
+        if eras.follow_trusted(signed).map_err(invalid)? {
+            self.handovers.append(&[encode(signed)])?;
+            *self.eras.write() = Arc::new(eras);
+        }
+        Ok(())
+    }
+
     /// Checks signatures and results, on every core if there are many: an outage's gaps come at once.
     fn first_fault(&self, offers: &[Offer]) -> Option<(Epoch, Invalid)> {
+        let eras = self.eras();
         let check = |share: &[Offer]| {
             share.iter().find_map(|Offer { batch, results }| {
-                let signed = batch.verify(&self.genesis);
+                let signed = batch.verify(&eras);
                 let why = signed.and_then(|()| batch.header.verify_results(results)).err()?;
                 Some((batch.header.epoch, why))
             })
@@ -197,7 +228,7 @@ impl Log {
         rejected: &SignedHeader,
     ) -> Result<(), Rejection> {
         let epoch = rejected.header.epoch;
-        rejected.verify(&self.genesis).map_err(|why| Rejection::Invalid(epoch, why))?;
+        rejected.verify(&self.eras()).map_err(|why| Rejection::Invalid(epoch, why))?;
         let hash = rejected.header.hash();
         if writer.rivals.len() < MAX_RIVALS && writer.rivals.insert(hash) {
             self.rivals.append(&[encode(&Rival { anchored, rejected: rejected.clone() })])?;

@@ -48,7 +48,8 @@ pub fn router(
         .routes(routes!(readyz))
         .routes(routes!(metrics))
         .with_state(Arc::new(service));
-    tidemark_http::finish("Tidemark anchor log", routes.merge(tidemark_http::batch_routes(reader)))
+    let routes = routes.merge(tidemark_http::batch_routes(reader.clone()));
+    tidemark_http::name_the_era(tidemark_http::finish("Tidemark anchor log", routes), reader)
 }
 
 struct Batches(Arc<Log>);
@@ -60,6 +61,10 @@ impl Source for Batches {
 
     fn library(&self) -> &Library {
         &self.0.library
+    }
+
+    fn eras(&self) -> Arc<Genesis> {
+        self.0.eras()
     }
 
     fn next(&self) -> watch::Receiver<Epoch> {

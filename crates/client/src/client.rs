@@ -2,11 +2,13 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tidemark_types::api::Addresses;
 use tidemark_types::{Epoch, Genesis, Hash, Invalid, Receipt, SignedHeader, ValidatorId};
 
-use crate::{Directory, Error, Server};
+use crate::roster::KnownEras;
+use crate::{Directory, Error, Roster, Server};
 
 /// Several seconds' worth of the parcels of a busy mesh.
 const REMEMBERED_QUORUMS: usize = 16_384;
@@ -31,7 +33,9 @@ impl Default for Options {
 pub struct Client {
     genesis: Arc<Genesis>,
     pub(crate) options: Options,
-    validators: Arc<[Server]>,
+    pub(crate) known: Arc<KnownEras>,
+    /// By era, as far as they have been needed.
+    pub(crate) rosters: Arc<Mutex<Vec<Arc<Roster>>>>,
     anchor: Server,
     /// Hashes of signed headers, signatures included, that have been verified.
     verified: Arc<Cache<Hash, ()>>,
@@ -61,35 +65,43 @@ impl Client {
         directory: &Directory,
         options: Options,
     ) -> Result<Self, Error> {
-        Self::remembering(genesis, directory, options, Arc::new(Cache::new(REMEMBERED_QUORUMS)))
+        Self::remembering(
+            KnownEras::new(genesis),
+            directory,
+            options,
+            Arc::new(Cache::new(REMEMBERED_QUORUMS)),
+        )
     }
 
     fn remembering(
-        genesis: Arc<Genesis>,
+        known: Arc<KnownEras>,
         directory: &Directory,
         options: Options,
         verified: Arc<Cache<Hash, ()>>,
     ) -> Result<Self, Error> {
+        let genesis = known.genesis();
         let (listed, expected) = (directory.validators.len(), genesis.committee().size());
         if listed != expected {
             return Err(Error::ValidatorCount { listed, expected });
         }
-        let server = |url: &String| Server::new(url, options.connections);
+        let server = |url: &String| Server::new(url, options.connections, Some(&known));
+        let founders = directory.validators.iter().map(server).collect::<Result<_, _>>()?;
         Ok(Self {
+            rosters: Arc::new(Mutex::new(vec![Arc::new(Roster::founding(&genesis, founders))])),
+            anchor: server(&directory.anchor)?,
             genesis,
             options,
-            validators: directory.validators.iter().map(server).collect::<Result<_, _>>()?,
-            anchor: server(&directory.anchor)?,
+            known,
             verified,
         })
     }
 
     /// A client with connections of its own, which need not verify again what this one has.
     pub fn sibling(&self, directory: &Directory) -> Result<Self, Error> {
-        Self::remembering(self.genesis.clone(), directory, self.options, self.verified.clone())
+        Self::remembering(self.known.clone(), directory, self.options, self.verified.clone())
     }
 
-    /// What everything is verified against.
+    /// The genesis that it was given. [`eras`](Self::eras) has what it has learned since.
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.genesis
     }
@@ -99,12 +111,10 @@ impl Client {
         self.genesis.epoch_at(unix_ms())
     }
 
-    /// One validator, to ask directly.
-    ///
-    /// # Panics
-    /// If the genesis has no such validator.
-    pub fn validator(&self, validator: ValidatorId) -> &Server {
-        &self.validators[validator.index()]
+    /// A validator of the genesis or its [successor](Roster::successor), to ask directly.
+    pub fn validator(&self, founder: ValidatorId) -> Server {
+        let roster = self.roster();
+        roster.server(roster.successor(founder)).clone()
     }
 
     /// The anchor log, to ask directly.
@@ -119,13 +129,13 @@ impl Client {
             Receipt::Acked { parcel, .. } => Hash::tagged("acked", parcel),
             Receipt::Listed { batch, .. } => Hash::tagged("listed", batch),
         };
-        self.verified.get_or_insert_async(&key, async { receipt.verify(&self.genesis) }).await
+        self.verified.get_or_insert_async(&key, async { receipt.verify(&self.eras()) }).await
     }
 
     /// Verifies the signatures on a batch's header, unless these very ones have been verified.
     pub(crate) async fn verify_header(&self, batch: &SignedHeader) -> Result<(), Invalid> {
         let key = Hash::tagged("listed", batch);
-        self.verified.get_or_insert_async(&key, async { batch.verify(&self.genesis) }).await
+        self.verified.get_or_insert_async(&key, async { batch.verify(&self.eras()) }).await
     }
 }
 

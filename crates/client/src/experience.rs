@@ -45,6 +45,8 @@ pub(crate) enum Service {
 
 #[derive(Debug)]
 pub(crate) struct Experience {
+    /// The era whose validators the numbers below are of.
+    era: u64,
     /// The validators that were overdue lately, and how long each took at the least.
     slow: BTreeMap<ValidatorId, Duration>,
     /// Up to f + 1 validators that lately said `busy` or were overdue. Each request that is
@@ -72,6 +74,7 @@ impl Default for Experience {
 impl Experience {
     pub fn with_seed(seed: u64) -> Self {
         Self {
+            era: 0,
             slow: BTreeMap::new(),
             strained: ValidatorSet::EMPTY,
             convalescence: 0,
@@ -80,6 +83,13 @@ impl Experience {
             requests_away: 0,
             substitute: None,
             rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Forgets all but the budget if this era is a later one, since it numbers its validators afresh.
+    pub fn enter_era(&mut self, era: u64) {
+        if era > self.era {
+            *self = Self { era, budget: self.budget, ..Self::with_seed(self.rng.random()) };
         }
     }
 

@@ -24,6 +24,8 @@ const OVERDUE: Duration = Duration::from_secs(2);
 pub struct Follower {
     client: Client,
     servers: Vec<Server>,
+    /// The era whose validators those are.
+    era: u64,
     /// The server that gave the last batch, as its place in `servers`, and its stream.
     current: Option<(usize, BatchStream)>,
     /// The wait for the next batch. It is kept here, so that a cancelled call loses nothing.
@@ -49,8 +51,9 @@ struct Delivery {
 impl Client {
     /// Follows batches, starting with the one for `from`.
     pub fn follow(&self, from: Epoch) -> Follower {
-        let (client, servers) = (self.clone(), self.all_servers().into_iter().cloned().collect());
-        Follower { client, servers, current: None, race: None, next: from, previous: None }
+        let (client, servers) = (self.clone(), self.all_servers());
+        let era = self.roster().era.number();
+        Follower { client, servers, era, current: None, race: None, next: from, previous: None }
     }
 }
 
@@ -58,6 +61,10 @@ impl Follower {
     /// Waits for the next epoch's batch, for as long as any server answers. After an error or a
     /// cancelled wait it can be called again, and carries on from the same epoch.
     pub async fn next(&mut self) -> Result<BatchReply, Error> {
+        let era = self.client.roster().era.number();
+        if self.race.is_none() && std::mem::replace(&mut self.era, era) != era {
+            (self.servers, self.current) = (self.client.all_servers(), None);
+        }
         let outcome = self.first_delivery().await;
         self.race = None;
         let (server, Delivery { reply, stream }) = outcome?;
@@ -89,7 +96,7 @@ impl Follower {
             }
         });
         // The anchor log and f + 1 validators, of which one is honest.
-        let enough = client.genesis().committee().faults() + 2;
+        let enough = client.roster().committee().faults() + 2;
         loop {
             let more = match timeout_at(race.widen_at, race.reading.next()).await {
                 Ok(Some((server, Ok(delivery)))) => return Ok((server, delivery)),

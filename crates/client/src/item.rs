@@ -48,6 +48,25 @@ impl<'a> Item<'a> {
         }
     }
 
+    /// Whether it has no receipt, and some validator says that the committee has changed.
+    pub fn is_handed_over(&self) -> bool {
+        self.receipt.is_none() && self.refusals.iter().any(|it| it.code == RefusalCode::HandedOver)
+    }
+
+    pub fn is_unanswered(&self) -> bool {
+        self.receipt.is_none() && self.refusals.is_empty()
+    }
+
+    /// Forgets what one committee has said, unless it gave a receipt, so that the next can be asked.
+    pub fn start_again(&mut self) {
+        if self.receipt.is_some() {
+            self.settled = true;
+        } else {
+            (self.refusals, self.naysayers, self.settled) =
+                (Vec::new(), ValidatorSet::EMPTY, false);
+        }
+    }
+
     fn add_naysayer(&mut self, genesis: &Genesis, validator: ValidatorId) {
         self.naysayers.insert(validator);
         self.settled |= self.naysayers.len() > genesis.committee().faults();

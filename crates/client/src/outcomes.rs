@@ -6,12 +6,11 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
-use rand::seq::SliceRandom;
 use tidemark_types::api::{MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
 use tidemark_types::{Claim, Epoch, Fate, Invalid, ValidatorId, decode, encode};
 use tokio::time::timeout;
 
-use crate::{Client, Error, unix_ms};
+use crate::{Client, Error, Server, unix_ms};
 
 /// How long after the cutoff a validator may stay silent before the next is asked as well. Each
 /// client draws between this and twice this, because when a batch is late, it is late for all.
@@ -43,8 +42,9 @@ impl Client {
     async fn settle(
         &self,
         claims: &[Claim],
-        mut first: ValidatorId,
+        preferred: ValidatorId,
     ) -> Result<Vec<(Claim, Fate)>, Error> {
+        let mut first = self.validator(preferred);
         let (mut pending, mut wait_for) = (claims.to_vec(), claims[0].epoch);
         let mut settled = Vec::new();
         while !pending.is_empty() {
@@ -69,19 +69,18 @@ impl Client {
         &self,
         claims: &[Claim],
         wait_for: Epoch,
-        first: ValidatorId,
-    ) -> Result<(ValidatorId, Vec<Proved>), Error> {
+        first: Server,
+    ) -> Result<(Server, Vec<Proved>), Error> {
         let cutoff_ms = self.genesis().cutoff_ms(wait_for);
         let until_cutoff = || Duration::from_millis(cutoff_ms.saturating_sub(unix_ms()));
         if until_cutoff() > EARLIEST {
             tokio::time::sleep(until_cutoff().saturating_sub(EARLIEST)).await;
         }
-        let members = self.genesis().committee().members();
-        let mut others: Vec<_> = members.filter(|&member| member != first).collect();
-        others.shuffle(&mut rand::rng());
+        let mut others = self.shuffled_validators();
+        others.retain(|other| other.url() != first.url());
 
         let ask = |validator| async move {
-            self.proved_by(validator, claims, wait_for).await.map(|proved| (validator, proved))
+            self.proved_by(&validator, claims, wait_for).await.map(|proved| (validator, proved))
         };
         let mut asking = FuturesUnordered::from_iter([ask(first)]);
         let mut hedge = HEDGE.mul_f64(rand::random_range(1.0..2.0));
@@ -89,6 +88,8 @@ impl Client {
             match timeout(until_cutoff() + hedge, asking.next()).await {
                 Ok(Some(Ok(answer))) => return Ok(answer),
                 Ok(Some(Err(error))) if others.is_empty() && asking.is_empty() => {
+                    // If they have all been replaced, the next call will know.
+                    self.has_moved_on_from(self.roster().era.number()).await;
                     return Err(error);
                 }
                 Ok(_) => {}
@@ -101,12 +102,12 @@ impl Client {
     /// One validator's answer, if its proofs hold and reach the batch of `wait_for`.
     async fn proved_by(
         &self,
-        validator: ValidatorId,
+        validator: &Server,
         claims: &[Claim],
         wait_for: Epoch,
     ) -> Result<Vec<Proved>, Error> {
         let request = OutcomesRequest { claims: claims.to_vec(), wait_for: Some(wait_for) };
-        let reply = self.validator(validator).outcomes(encode(&request).into(), LONGEST_WAIT);
+        let reply = validator.outcomes(encode(&request).into(), LONGEST_WAIT);
         let reply: OutcomesReply = decode(&reply.await?)?;
         let proved = reply.read(self.genesis(), claims)?;
         if proved.iter().any(|it| matches!(it, &Proved::NotBefore(epoch) if epoch <= wait_for)) {

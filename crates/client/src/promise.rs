@@ -32,9 +32,13 @@ impl Client {
     /// Verifies a receipt, fetches proofs from any validator, and checks them against the anchor
     /// log's headers if it can be reached.
     pub async fn check_promise(&self, receipt: &Receipt) -> Result<Verdict, Error> {
-        self.verify(receipt).await?;
-        let conclusive = self.first_answer(self.shuffled_validators(), |server| async move {
-            self.conclude(receipt, self.fate_at(server, receipt.claim()).await?.proofs)
+        // The receipt may come from elsewhere, and from an era of which this client has yet to hear.
+        if self.verify(receipt).await.is_err() {
+            self.refresh().await;
+            self.verify(receipt).await?;
+        }
+        let conclusive = self.ask_validators(|server| async move {
+            self.conclude(receipt, self.fate_at(&server, receipt.claim()).await?.proofs)
         });
         let Some((mut verdict, proofs)) = conclusive.await? else { return Ok(Verdict::Pending) };
         for FateProof { batch, .. } in proofs {
@@ -44,7 +48,7 @@ impl Client {
                 reply => reply?,
             };
             let Some(anchored) = anchored else { return Ok(Verdict::Pending) };
-            anchored.verify(self.genesis())?;
+            anchored.verify(&self.eras())?;
             if anchored.batch.header != batch.header {
                 return Err(Error::Rival(epoch));
             }
@@ -63,7 +67,7 @@ impl Client {
     ) -> Result<Option<(Verdict, Vec<FateProof>)>, Error> {
         for (last, proof) in proofs.iter().enumerate() {
             let (epoch, proofs) = (proof.batch.header.epoch, &proofs[..=last]);
-            let verdict = match Fate::verify(self.genesis(), receipt.claim(), proofs)? {
+            let verdict = match Fate::verify(&self.eras(), receipt.claim(), proofs)? {
                 Fate::Pending if epoch < receipt.deadline() => continue,
                 Fate::Pending | Fate::Absent => Verdict::Broken { proofs: proofs.to_vec() },
                 fate => Verdict::Kept { epoch, fate, anchored: false },

@@ -46,7 +46,7 @@ impl Client {
             let Some(reply) = server.get_final::<ResultReply>(route).await? else {
                 return Ok(None);
             };
-            reply.batch.verify(self.genesis())?;
+            reply.batch.verify(&self.eras())?;
             let header = &reply.batch.header;
             if header.epoch != epoch || header.result(project, &reply.proof)? != reply.result {
                 return Err(Invalid::Coverage.into());
@@ -58,8 +58,8 @@ impl Client {
 
     /// What became of a submission, with the proofs. Only `Pending` comes without one.
     pub async fn fate(&self, claim: &Claim) -> Result<FateReply, Error> {
-        let settled = self.first_answer(self.shuffled_validators(), |server| async move {
-            let reply = self.fate_at(server, claim).await?;
+        let settled = self.ask_validators(|server| async move {
+            let reply = self.fate_at(&server, claim).await?;
             Ok((reply.fate != Fate::Pending).then_some(reply))
         });
         Ok(settled.await?.unwrap_or(FateReply {
@@ -75,8 +75,7 @@ impl Client {
         let Claim { project, epoch, submitter, hash } = claim;
         let route = format!("submissions/{epoch}/{project}/{submitter}/{hash}");
         let reply: FateReply = server.get_json(&route).await?;
-        if reply.claim != *claim
-            || Fate::verify(self.genesis(), claim, &reply.proofs)? != reply.fate
+        if reply.claim != *claim || Fate::verify(&self.eras(), claim, &reply.proofs)? != reply.fate
         {
             return Err(Invalid::Coverage.into());
         }
@@ -91,23 +90,25 @@ impl Client {
         if reply.results.is_none() || wanted.is_some_and(|epoch| epoch != reply.epoch) {
             return Err(Invalid::Coverage.into());
         }
-        reply.verify(self.genesis())?;
+        reply.verify(&self.eras())?;
+        // A stream names the newest era only as it begins.
+        self.known.follow(&reply.batch)?;
         Ok(reply)
     }
 
     /// Asks servers until one has the answer. One that fails is replaced at once, and silence
     /// doubles the number being asked, at times that no answer can put off. "Not yet" can't be
     /// proved, so it is believed only from f + 1, or when nobody is left to ask.
-    pub(crate) async fn first_answer<'a, T, F: Future<Output = Result<Option<T>, Error>>>(
+    pub(crate) async fn first_answer<T, F: Future<Output = Result<Option<T>, Error>>>(
         &self,
-        servers: Vec<&'a Server>,
-        ask: impl Fn(&'a Server) -> F,
+        servers: Vec<Server>,
+        ask: impl Fn(Server) -> F,
     ) -> Result<Option<T>, Error> {
         let mut servers = servers.into_iter();
         let mut asking = FuturesUnordered::new();
         let (mut not_yet, mut last_error) = (0, None);
         let (mut width, mut widen_at) = (1usize, Instant::now() + HEDGE);
-        while not_yet <= self.genesis().committee().faults() {
+        while not_yet <= self.roster().committee().faults() {
             let wanted = width - asking.len();
             asking.extend(servers.by_ref().take(wanted).map(&ask));
             match timeout_at(widen_at, asking.next()).await {
@@ -121,14 +122,27 @@ impl Client {
         last_error.filter(|_| not_yet == 0).map_or(Ok(None), Err)
     }
 
-    /// The anchor log, and then the validators.
-    pub(crate) fn all_servers(&self) -> Vec<&Server> {
-        [self.anchor()].into_iter().chain(self.shuffled_validators()).collect()
+    /// The [first answer](Self::first_answer) of a validator. If there is none, they may all have been replaced.
+    pub(crate) async fn ask_validators<T, F: Future<Output = Result<Option<T>, Error>>>(
+        &self,
+        ask: impl Fn(Server) -> F,
+    ) -> Result<Option<T>, Error> {
+        let era = self.roster().era.number();
+        match self.first_answer(self.shuffled_validators(), &ask).await {
+            Err(_) if self.has_moved_on_from(era).await => {
+                self.first_answer(self.shuffled_validators(), &ask).await
+            }
+            answer => answer,
+        }
     }
 
-    pub(crate) fn shuffled_validators(&self) -> Vec<&Server> {
-        let members = self.genesis().committee().members();
-        let mut validators: Vec<_> = members.map(|member| self.validator(member)).collect();
+    /// The anchor log, and then the validators.
+    pub(crate) fn all_servers(&self) -> Vec<Server> {
+        [self.anchor().clone()].into_iter().chain(self.shuffled_validators()).collect()
+    }
+
+    pub(crate) fn shuffled_validators(&self) -> Vec<Server> {
+        let mut validators: Vec<_> = self.roster().validators().map(|it| it.1.clone()).collect();
         validators.shuffle(&mut rand::rng());
         validators
     }

@@ -56,7 +56,7 @@ impl Client {
         unknown: RefusalCode,
         number: fn(R) -> N,
     ) -> Result<Option<N>, Error> {
-        let (committee, validators) = (self.genesis().committee(), self.shuffled_validators());
+        let (committee, validators) = (self.roster().committee(), self.shuffled_validators());
         let mut asking: FuturesUnordered<_> =
             validators.iter().map(|it| it.get_json(route)).collect();
         let (mut votes, mut denials, mut failure) = (BTreeMap::new(), 0, None);
@@ -112,10 +112,7 @@ impl Client {
         &self,
         missing: MissingAmendments,
     ) -> Result<Vec<Arc<SignedAmendment>>, Error> {
-        let ask = |server: &Server| {
-            let server = server.clone();
-            async move { server.amendments(missing).await.map(Some) }
-        };
+        let ask = |server: Server| async move { server.amendments(missing).await.map(Some) };
         self.first_answer(self.all_servers(), ask).await?.ok_or(Invalid::Coverage.into())
     }
 
@@ -146,7 +143,7 @@ impl Client {
     /// Has f + 1 validators store an amendment, so that an honest one passes it on. A refusal is
     /// believed once f + 1 have given one.
     async fn hand_in(&self, signed: &SignedAmendment) -> Result<(), Error> {
-        let enough = self.genesis().committee().faults() + 1;
+        let enough = self.roster().committee().faults() + 1;
         let give_up_at = Instant::now() + self.options.patience;
         let (mut unasked, mut stored, mut refusals) = (self.shuffled_validators(), 0, 0);
         loop {

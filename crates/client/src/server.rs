@@ -10,17 +10,19 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request, Uri};
+use hyper::{Method, Request, Response, Uri};
 use serde::de::DeserializeOwned;
 use tidemark_types::api::{
-    AnchorAmendmentsReply, AnchorReply, AnchorStatus, BINARY, BatchReply, Offer, Problem,
-    RequestCode, Status,
+    AnchorAmendmentsReply, AnchorReply, AnchorStatus, BINARY, BatchReply, ERA_HEADER, Offer,
+    Problem, RequestCode, Status,
 };
 use tidemark_types::{Epoch, Invalid, MissingAmendments, SignedAmendment, SignedHeader, encode};
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::Error;
 use crate::connection::{Connection, TIMEOUT};
+use crate::roster::KnownEras;
 
 /// Bounds what a hostile server can make us hold. Only a whole batch can honestly be larger.
 const MAX_REPLY_BYTES: usize = 64 << 20;
@@ -40,21 +42,35 @@ struct Shared {
     submissions: Uri,
     connections: Vec<Connection>,
     turn: AtomicUsize,
+    /// What its client knows of the eras, if it belongs to one.
+    known: Option<Arc<KnownEras>>,
+    /// Held while its handovers are fetched, so that a thousand replies cause one request.
+    learning: Mutex<()>,
 }
 
 impl Server {
     /// The server at this base URL, over one connection.
     pub fn at(url: &str) -> Result<Self, Error> {
-        Self::new(url, NonZeroUsize::MIN)
+        Self::new(url, NonZeroUsize::MIN, None)
     }
 
-    pub(crate) fn new(url: &str, connections: NonZeroUsize) -> Result<Self, Error> {
+    /// Stands in for a validator whose URL is unusable. It never answers.
+    pub(crate) fn nowhere() -> Self {
+        Self::at("http://unknown.invalid").expect("this is a URL")
+    }
+
+    pub(crate) fn new(
+        url: &str,
+        connections: NonZeroUsize,
+        known: Option<&Arc<KnownEras>>,
+    ) -> Result<Self, Error> {
         let url = url.trim_end_matches('/').to_owned();
         let submissions = (format!("{url}/v1/submissions").parse().ok())
             .filter(|uri: &Uri| matches!(uri.scheme_str(), Some("http" | "https")))
             .ok_or_else(|| Error::Url(url.clone()))?;
         let connections = (0..connections.get()).map(|_| Connection::new()).collect();
-        Ok(Self(Arc::new(Shared { url, submissions, connections, turn: AtomicUsize::new(0) })))
+        let (turn, known, learning) = (AtomicUsize::new(0), known.cloned(), Mutex::new(()));
+        Ok(Self(Arc::new(Shared { url, submissions, connections, turn, known, learning })))
     }
 
     /// Its base URL.
@@ -70,6 +86,11 @@ impl Server {
     /// The anchor log's status.
     pub async fn anchor_status(&self) -> Result<AnchorStatus, Error> {
         self.get_json("status").await
+    }
+
+    /// The first few headers that announced the eras after this one.
+    pub async fn handovers(&self, after: u64) -> Result<Vec<SignedHeader>, Error> {
+        self.get_json(&format!("handovers?after={after}")).await
     }
 
     /// Offers the anchor log consecutive batches, or none, and learns which it needs next.
@@ -199,9 +220,15 @@ impl Server {
 
     /// The body of a success, or the problem that any other reply states.
     async fn exchange(&self, request: Request<Full<Bytes>>) -> Result<Incoming, Error> {
-        let turn = self.0.turn.fetch_add(1, Ordering::Relaxed);
-        let connection = &self.0.connections[turn % self.0.connections.len()];
-        let response = connection.request(request).await.map_err(|error| self.failed(&*error))?;
+        let response = self.send(request).await?;
+        let named =
+            response.headers().get(ERA_HEADER).and_then(|era| era.to_str().ok()?.parse().ok());
+        if let Some((era, known)) = named.zip(self.0.known.as_ref())
+            && known.genesis().newest().number() < era
+        {
+            // If this fails, so will the verifying of whatever needs that era.
+            let _ = Box::pin(self.in_time(self.learn_up_to(era, known))).await;
+        }
         let status = response.status();
         if status.is_success() {
             return Ok(response.into_body());
@@ -209,6 +236,28 @@ impl Server {
         let problem =
             parse::<Problem>(&self.read_all(response.into_body(), MAX_PROBLEM_BYTES).await?);
         Err(problem.map_or_else(|_| self.unreachable(status), Error::Problem))
+    }
+
+    async fn send(&self, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Error> {
+        let turn = self.0.turn.fetch_add(1, Ordering::Relaxed);
+        let connection = &self.0.connections[turn % self.0.connections.len()];
+        connection.request(request).await.map_err(|error| self.failed(&*error))
+    }
+
+    /// Fetches and verifies this server's handovers, for as long as they lead on toward an era.
+    async fn learn_up_to(&self, era: u64, known: &KnownEras) -> Result<(), Error> {
+        let (_turn, mut asked) = (self.0.learning.lock().await, None);
+        loop {
+            let newest = known.genesis().newest().number();
+            if newest >= era || asked.replace(newest) == Some(newest) {
+                return Ok(());
+            }
+            let reply = self.send(self.get_request(&format!("handovers?after={newest}"))?).await?;
+            let reply = self.read_all(reply.into_body(), MAX_REPLY_BYTES).await?;
+            parse::<Vec<SignedHeader>>(&reply)?
+                .iter()
+                .try_for_each(|header| known.follow(header))?;
+        }
     }
 
     async fn read_all(&self, body: Incoming, limit: usize) -> Result<Bytes, Error> {

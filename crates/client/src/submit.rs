@@ -7,18 +7,18 @@ use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all};
 use tidemark_types::api::{CompactReply, MAX_SUBMISSIONS, SubmitRequest};
 use tidemark_types::{
-    PublicKey, Receipt, RefusalCode, Submission, SubmitterId, ValidatorId, ValidatorSet, decode,
-    encode,
+    Genesis, PublicKey, Receipt, RefusalCode, Submission, SubmitterId, ValidatorId, ValidatorSet,
+    decode, encode,
 };
 
 use crate::failover::{self, Errand, Heard};
 use crate::item::Item;
-use crate::{Client, Error, Failure, Suspects};
+use crate::{Client, Error, Failure, Roster, Suspects};
 
 impl Client {
     /// Gets a verified receipt for each submission, or the reason why not.
     ///
-    /// `first` names the validator to prefer, which is asked first unless it has lately let this
+    /// `first` names the validator of the genesis to prefer, or its successor, which is asked first unless it has lately let this
     /// submitter down. If it names several they are all asked at once, which costs the mesh more.
     /// Most callers want [`Submitter::submit`](crate::Submitter::submit).
     pub async fn submit(
@@ -39,21 +39,51 @@ impl Client {
         first: ValidatorSet,
         suspects: &Suspects,
     ) -> Vec<Result<Receipt, Failure>> {
-        let (genesis, patience) = (self.genesis(), self.options.patience);
-        let first = first & genesis.committee().everyone();
-        let requests = submissions.chunks(MAX_SUBMISSIONS).map(|submissions| async move {
-            let items = submissions.iter().map(|it| Item::new(it, signer)).collect();
-            let mut errand = Submitting { client: self, items, request: None };
-            failover::run(&mut errand, genesis.committee(), first, &suspects.0, patience).await;
-            errand.items.into_iter().map(|item| item.into_answer(genesis))
-        });
+        let requests = submissions.chunks(MAX_SUBMISSIONS);
+        let requests =
+            requests.map(|submissions| self.submit_some(signer, submissions, first, suspects));
         join_all(requests).await.into_iter().flatten().collect()
+    }
+
+    /// Asks the committee in office, and then the next if that one has handed over or is gone.
+    async fn submit_some(
+        &self,
+        signer: Option<(SubmitterId, PublicKey)>,
+        submissions: &[Submission],
+        first: ValidatorSet,
+        suspects: &Suspects,
+    ) -> Vec<Result<Receipt, Failure>> {
+        let (mut roster, patience) = (self.roster(), self.options.patience);
+        let mut items: Vec<_> = submissions.iter().map(|it| Item::new(it, signer)).collect();
+        let first = first & self.genesis().committee().everyone();
+        loop {
+            let (era, committee) = (roster.era.number(), roster.committee());
+            let first = first.iter().map(|founder| roster.successor(founder)).collect();
+            let genesis = self.eras().in_era(&roster.era);
+            suspects.0.lock().enter_era(era);
+            let mut errand = Submitting { client: self, roster, genesis, items, request: None };
+            failover::run(&mut errand, committee, first, &suspects.0, patience).await;
+
+            items = errand.items;
+            let is_handed_over = items.iter().any(Item::is_handed_over);
+            if items.iter().any(Item::is_unanswered) && self.has_moved_on_from(era).await {
+                roster = self.roster();
+            } else if is_handed_over && self.eras().newest().number() > era {
+                roster = self.roster_of(self.roster().era.number().max(era + 1));
+            } else {
+                return items.into_iter().map(|item| item.into_answer(self.genesis())).collect();
+            }
+            items.iter_mut().for_each(Item::start_again);
+        }
     }
 }
 
 /// As many submissions as fit in one request, on their way to receipts.
 struct Submitting<'a> {
     client: &'a Client,
+    roster: Arc<Roster>,
+    /// It dereferences to the roster's era.
+    genesis: Genesis,
     items: Vec<Item<'a>>,
     /// The last request that was sent. It is encoded once, however many validators it goes to.
     request: Option<Request>,
@@ -82,7 +112,7 @@ impl Errand for Submitting<'_> {
         let request = last.unwrap_or_else(|| self.encode(sole));
         let (places, body) = (request.places.clone(), request.body.clone());
         self.request = Some(request);
-        let server = self.client.validator(validator).clone();
+        let server = self.roster.server(validator).clone();
         Box::pin(async move { Reply { body: server.submit(body, places.len()).await, places } })
     }
 
@@ -91,7 +121,7 @@ impl Errand for Submitting<'_> {
     }
 
     fn time_wanted(&mut self) -> Duration {
-        let genesis = self.client.genesis();
+        let genesis = &self.genesis;
         self.items.iter_mut().for_each(|item| item.settle_for_receipt(genesis));
         let wanted = |place: usize| self.items[place].time_to_do_better(genesis);
         let wanted = self.unsettled().map(|place| wanted(place).unwrap_or(Duration::MAX));
@@ -113,7 +143,7 @@ impl Submitting<'_> {
     /// Applies a validator's reply to the items that it is about. Gives an error if the validator
     /// is down or dishonest.
     async fn judge(&mut self, validator: ValidatorId, reply: Reply) -> Result<Heard, Error> {
-        let (Reply { places, body }, genesis) = (reply, self.client.genesis());
+        let (Reply { places, body }, genesis) = (reply, &self.genesis);
         let sent: Vec<_> = places.iter().map(|&place| *self.items[place].submission).collect();
         let answers = match body {
             Err(Error::Problem(problem)) => {

@@ -16,7 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::cache::Cache;
-use crate::{Account, Json, Library, Path, Pool, Query, Result, stream};
+use crate::{Account, Json, Library, Path, Pool, Query, Result, eras, stream};
 
 /// The least that a client is told to wait for a batch.
 const POLL_MS: u64 = 250;
@@ -28,6 +28,9 @@ pub trait Source: Send + Sync + 'static {
 
     /// The amendments that the service holds.
     fn library(&self) -> &Library;
+
+    /// The genesis, with every era that the service knows by now.
+    fn eras(&self) -> Arc<Genesis>;
 
     /// The first epoch whose batch is not on the disk. It moves the moment one is.
     fn next(&self) -> watch::Receiver<Epoch>;
@@ -101,6 +104,10 @@ impl Reader {
         self.source.next()
     }
 
+    pub(crate) fn eras(&self) -> Arc<Genesis> {
+        self.source.eras()
+    }
+
     /// Fails, saying when to ask again, unless this epoch's batch is here.
     pub fn require(&self, epoch: Epoch) -> Result<()> {
         if epoch < *self.next().borrow() {
@@ -157,6 +164,7 @@ impl Reader {
 pub fn batch_routes(reader: Arc<Reader>) -> OpenApiRouter {
     OpenApiRouter::new()
         .routes(routes!(genesis))
+        .routes(routes!(eras::handovers))
         .routes(routes!(batch))
         .routes(routes!(result))
         .routes(routes!(stream::stream))

@@ -14,8 +14,11 @@ pub struct Config {
     pub genesis: PathBuf,
     /// The file with this validator's secret key.
     pub key: PathBuf,
-    /// The file with this validator's share of the coin's key.
+    /// The file with this validator's share of the coin's key. Its shares of later coins lie beside it.
     pub coin_share: PathBuf,
+    /// Whether its key, or names under `peers`, may be those of validators that join by an amendment.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub newcomer: bool,
     /// The folder for the journal and the archive.
     pub data_dir: PathBuf,
     /// The UDP address on which to call peers and be called by them.
@@ -30,8 +33,8 @@ pub struct Config {
     /// The most threads that check signatures. By default, one for each core, up to four.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub threads: Option<usize>,
-    /// Every other validator's `host:port`, by its name in the genesis. A host name is looked up
-    /// again at each call.
+    /// Every other validator's `host:port`, by its name, unless an amendment has given it. A host name is
+    /// looked up again at each call.
     pub peers: BTreeMap<String, String>,
 }
 
@@ -41,6 +44,7 @@ impl Default for Config {
             genesis: "genesis.json".into(),
             key: "validator.key".into(),
             coin_share: "coin.share".into(),
+            newcomer: false,
             data_dir: "data".into(),
             peer_listen: ([0, 0, 0, 0], 7400).into(),
             api_listen: ([127, 0, 0, 1], 7401).into(),

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use parking_lot::Mutex;
 use tidemark_protocol::{
-    Disk, Event, Input, Machine, Now, Output, Packet, Record, Reply, Request, Status, Step, Ticket,
-    Writes,
+    Disk, Event, Input, Machine, Now, Output, Packet, ProcessStatus, Record, Reply, Request, Seats,
+    Step, Ticket, Writes,
 };
 use tidemark_store::Folder;
 use tidemark_types::{Epoch, FinalBatch, Receipt, Refusal};
@@ -32,12 +32,12 @@ const STATUS_MS: u64 = 100;
 const URGENT_WORKERS: usize = 2;
 
 /// Builds a machine from what the disk holds, and drives it until the inbox closes or the disk fails.
-pub fn drive<M: Machine>(
+pub fn drive(
     folder: &Folder,
     handle: &Handle,
     outbox: &Outbox,
     workers: usize,
-    make: impl FnOnce(Vec<Arc<FinalBatch>>, Vec<Record>) -> M,
+    make: impl FnOnce(Vec<Arc<FinalBatch>>, Vec<Record>) -> Seats<Box<dyn Machine>>,
 ) -> Result<()> {
     let Handle { inbox, history, report } = handle;
     let next = history.next();
@@ -45,14 +45,14 @@ pub fn drive<M: Machine>(
     recent.flatten().for_each(|outline| report.finalized(&outline.batch.header, None));
 
     let (writer, records) = Writer::open(folder, history.clone())?;
-    let machine = make(history.latest(), records);
+    let seats = make(history.latest(), records);
     let clients = &Clients::default();
     with_committer(Outlet { writer, handle, outbox, clients }, |committer| {
         let pool = |name, threads| {
             Builder::new_current_thread().max_blocking_threads(threads).thread_name(name).build()
         };
         let mut driver = Driver {
-            machine,
+            seats,
             committer,
             clients,
             handle,
@@ -71,8 +71,8 @@ pub fn drive<M: Machine>(
     })
 }
 
-struct Driver<'a, 'b, M> {
-    machine: M,
+struct Driver<'a, 'b> {
+    seats: Seats<Box<dyn Machine>>,
     committer: Committer<'b, Outlet<'a>>,
     clients: &'a Clients,
     handle: &'a Handle,
@@ -108,37 +108,44 @@ impl Clients {
 
 /// What the driver itself has to pass on once a step is on disk.
 struct StepNotes {
-    status: Option<Status>,
+    /// How the process stands, and the eras in which it has seats.
+    status: Option<(ProcessStatus, Vec<u64>)>,
+    /// The era of the seat that took the step.
+    era: u64,
     events: Vec<Event>,
     unix_ms: u64,
     answers: Vec<Answer>,
 }
 
-impl<M: Machine> Driver<'_, '_, M> {
+impl Driver<'_, '_> {
     /// Takes one step, and says by when to take the next.
     fn turn(&mut self, mut turn: Turn) -> Result<Instant> {
         let questions = std::mem::take(&mut turn.questions);
         self.feed(turn);
 
         let now = self.now();
-        let Step { jobs, events, wake_at, mut unsynced } = self.machine.step(now);
+        let steps = self.seats.step(now);
         self.handle.report.metrics.steps.inc();
-        for job in jobs {
-            let inbox = self.handle.inbox.clone();
-            let pool = if job.is_urgent() { &self.urgent_workers } else { &self.workers };
-            pool.spawn_blocking(move || inbox.done(job.run()));
-        }
-
-        self.clients.answer(unsynced.take_settled_replies());
 
         let mut status = None;
-        if !events.is_empty() || now.steady_ms >= self.status_due {
-            status = Some(self.machine.status(now));
+        if steps.iter().any(|(_, step)| !step.events.is_empty()) || now.steady_ms >= self.status_due
+        {
+            status = Some((self.seats.status(now), self.seats.eras().collect()));
             self.status_due = now.steady_ms + STATUS_MS;
         }
-        let answers = questions.into_iter().map(|question| question(&self.machine)).collect();
-        let notes = StepNotes { status, events, unix_ms: now.unix_ms, answers };
-        self.committer.commit(unsynced, notes)?;
+        let mut answers = questions.into_iter().map(|question| question(&self.seats)).collect();
+        let wake_at = steps.iter().map(|(_, step)| step.wake_at).fold(u64::MAX, u64::min);
+        for (era, Step { jobs, events, mut unsynced, .. }) in steps {
+            for job in jobs {
+                let inbox = self.handle.inbox.clone();
+                let pool = if job.is_urgent() { &self.urgent_workers } else { &self.workers };
+                pool.spawn_blocking(move || inbox.done(era, job.run()));
+            }
+            self.clients.answer(unsynced.take_settled_replies());
+            let (status, answers) = (status.take(), std::mem::take(&mut answers));
+            let notes = StepNotes { status, era, events, unix_ms: now.unix_ms, answers };
+            self.committer.commit(unsynced, notes)?;
+        }
 
         let wait_ms = if self.packets.is_empty() { STATUS_MS } else { 0 };
         Ok(self.origin + Duration::from_millis(wake_at.min(now.steady_ms + wait_ms)))
@@ -147,33 +154,32 @@ impl<M: Machine> Driver<'_, '_, M> {
     /// Peers go before clients: finishing what is promised matters more than promising more.
     fn feed(&mut self, turn: Turn) {
         let now = self.now();
-        for peer in turn.connected.iter() {
-            self.machine.handle(now, Input::Connected(peer));
+        for (era, peer) in turn.connected {
+            self.seats.handle(now, era, Input::Connected(peer));
         }
-        for peer in turn.malformed.iter() {
-            self.machine.handle(now, Input::Malformed(peer));
+        for (era, peer) in turn.malformed {
+            self.seats.handle(now, era, Input::Malformed(peer));
         }
         if let Some(epoch) = turn.old_batch {
-            self.machine.handle(now, Input::WantOldBatch(epoch));
+            self.seats.handle_newest(now, Input::WantOldBatch(epoch));
         }
-        for signed in turn.amendments {
-            self.machine.handle(now, Input::Amendment(signed));
-        }
-        for done in turn.done {
-            self.machine.handle(now, Input::Done(done));
+        turn.amendments.into_iter().for_each(|signed| self.seats.hand_in(now, signed));
+        turn.news.into_iter().for_each(|news| self.seats.hear(now, news));
+        for (era, done) in turn.done {
+            self.seats.handle(now, era, Input::Done(done));
         }
         for (peer, packet, credit) in turn.packets {
             self.packets.push(peer, (packet, credit));
         }
-        self.packets.round(|peer, (packet, _credit)| {
-            self.machine.handle(now, Input::Packet(peer, packet));
+        self.packets.round(|(era, peer), (packet, _credit)| {
+            self.seats.handle(now, era, Input::Packet(peer, packet));
         });
         for call in turn.calls {
             self.tickets += 1;
             let ticket = Ticket(self.tickets);
             self.clients.add(ticket, call.answer);
             let request = Request { ticket, submissions: call.submissions, sole: call.sole };
-            self.machine.handle(now, Input::Submit(request));
+            self.seats.submit(now, request);
         }
     }
 
@@ -202,9 +208,15 @@ impl Sink for Outlet<'_> {
         self.clients.answer(replies);
 
         let report = &self.handle.report;
-        for StepNotes { status, events, unix_ms, answers } in steps {
-            status.iter().for_each(|status| report.stands(status));
-            events.into_iter().for_each(|event| report.event(event, unix_ms));
+        for StepNotes { status, era, events, unix_ms, answers } in steps {
+            let genesis = || self.handle.history.genesis();
+            if let Some((status, eras)) = status {
+                report.stands(&genesis(), &status);
+                self.outbox.seated_in(eras);
+            }
+            for event in events {
+                report.event(&genesis().eras()[era as usize], event, unix_ms);
+            }
             answers.into_iter().for_each(|answer| answer());
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use tidemark_types::ValidatorId;
+use crate::inbox::Peer;
 
 /// How long one peer's packets may keep the driver between two steps.
 const SLICE: Duration = Duration::from_millis(1);
@@ -11,7 +11,7 @@ const SLICE: Duration = Duration::from_millis(1);
 /// Each peer's packets, in the order in which they came. A waiting packet holds its sender's
 /// credit, and that bounds the queues.
 pub struct PeerQueues<T> {
-    queues: BTreeMap<ValidatorId, VecDeque<T>>,
+    queues: BTreeMap<Peer, VecDeque<T>>,
 }
 
 impl<T> PeerQueues<T> {
@@ -19,7 +19,7 @@ impl<T> PeerQueues<T> {
         Self { queues: BTreeMap::new() }
     }
 
-    pub fn push(&mut self, peer: ValidatorId, packet: T) {
+    pub fn push(&mut self, peer: Peer, packet: T) {
         self.queues.entry(peer).or_default().push_back(packet);
     }
 
@@ -28,7 +28,7 @@ impl<T> PeerQueues<T> {
     }
 
     /// Handles each peer's packets until they or its slice of time run out. The rest wait for the next round.
-    pub fn round(&mut self, mut handle: impl FnMut(ValidatorId, T)) {
+    pub fn round(&mut self, mut handle: impl FnMut(Peer, T)) {
         for (&peer, queue) in self.queues.iter_mut().filter(|(_, queue)| !queue.is_empty()) {
             let started = Instant::now();
             while let Some(packet) = queue.pop_front() {
@@ -43,11 +43,13 @@ impl<T> PeerQueues<T> {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_types::ValidatorId;
+
     use super::*;
 
     #[test]
     fn a_peer_with_a_pile_of_slow_packets_costs_the_others_one_slice_a_round() {
-        let (flooder, honest) = (ValidatorId(0), ValidatorId(1));
+        let (flooder, honest) = ((0, ValidatorId(0)), (0, ValidatorId(1)));
         let mut queues = PeerQueues::new();
         (0..100).for_each(|packet| queues.push(flooder, packet));
         queues.push(honest, 7);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidemark_http::Library;
-use tidemark_protocol::Machine;
+use tidemark_protocol::{Machine, Seats};
 use tidemark_types::api::{Offer, State, Status};
 use tidemark_types::{
     BusyReason, Claim, Epoch, Evidence, FinalBatch, Genesis, Receipt, Refusal, RefusalCode,
@@ -127,7 +127,7 @@ impl Handle {
 
     async fn ask<T: Send + 'static>(
         &self,
-        question: impl FnOnce(&dyn Machine) -> T + Send + 'static,
+        question: impl FnOnce(&Seats<Box<dyn Machine>>) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
         let (answer, answered) = oneshot::channel();
         self.inbox.ask(Box::new(move |machine| {

@@ -7,15 +7,18 @@ use parking_lot::RwLock;
 use tidemark_http::Library;
 use tidemark_store::{Archive, Error, Folder};
 use tidemark_types::api::Offer;
-use tidemark_types::{Epoch, FinalBatch, Genesis};
+use tidemark_types::{Epoch, FinalBatch, Genesis, SignedHeader};
 use tokio::sync::watch;
 use tracing::error;
+
+use crate::eras::Eras;
 
 /// The archive, in which each epoch's record is its batch in the compact form.
 pub struct History {
     archive: Archive,
     /// The amendments, which are kept apart from the batches.
     pub library: Library,
+    eras: Eras,
     /// Peers' copies of batches that are damaged in the archive, and each one's number there.
     patches: Archive,
     patched: RwLock<BTreeMap<Epoch, u64>>,
@@ -37,6 +40,7 @@ impl History {
         let history = Self {
             archive: Archive::open(folder, "batches")?,
             library: Library::open(folder, genesis)?,
+            eras: Eras::open(folder, genesis)?,
             patched: RwLock::new((0..patches.count()).filter_map(epoch_of).collect()),
             patches,
             holes: watch::Sender::default(),
@@ -73,6 +77,7 @@ impl History {
         let epochs = batches.iter().map(|batch| batch.epoch().0);
         let next = self.archive.count();
         assert!(epochs.eq(next..next + batches.len() as u64), "batches become final in order");
+        batches.iter().try_for_each(|batch| self.learn(&batch.signed))?;
         self.archive.append(&batches.iter().map(|batch| batch.to_bytes()).collect::<Vec<_>>())?;
 
         let mut recent = self.recent.write();
@@ -84,6 +89,16 @@ impl History {
         // Freeing a large batch takes a while, and readers are waiting for the new one.
         drop(old);
         Ok(())
+    }
+
+    /// The genesis, with every era that is known here.
+    pub fn genesis(&self) -> Arc<Genesis> {
+        self.eras.genesis()
+    }
+
+    /// Syncs a header that has been verified, if it announces the next era.
+    pub fn learn(&self, signed: &SignedHeader) -> Result<(), Error> {
+        self.eras.learn(signed)
     }
 
     /// The first epoch that has no batch here.

@@ -1,72 +1,109 @@
 //! Reading a validator's genesis and secrets, and checking that they belong together.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidemark_protocol::subset::CoinKey;
-use tidemark_protocol::{Setup, Tuning};
 use tidemark_types::files::{read_genesis, read_key, read_secret};
-use tidemark_types::{Genesis, SecretKey, ValidatorId};
+use tidemark_types::{Council, Genesis, Hash, Membership, PublicKey, SecretKey, ValidatorId};
 
 use crate::Config;
 
 /// Who a validator is, in which network.
 pub struct Identity {
     pub genesis: Arc<Genesis>,
-    pub me: ValidatorId,
     pub key: SecretKey,
-    coin: CoinKey,
 }
 
 impl Identity {
     pub fn read(config: &Config) -> Result<Self> {
         let genesis = Arc::new(read_genesis(&config.genesis)?);
         let key = read_key(&config.key)?;
+        if config.newcomer {
+            return Ok(Self { genesis, key });
+        }
         let genesis_file = config.genesis.display();
         let me = genesis.validator_with(&key.public()).with_context(|| {
             let key = config.key.display();
-            format!("the key in {key} is not a validator's in {genesis_file}: check both paths")
+            format!(
+                "the key in {key} is not a validator's in {genesis_file}: check both paths, \
+                 or set `newcomer = true` if it is to join by an amendment"
+            )
         })?;
         let share = read_secret(&config.coin_share)?;
-        let coin = CoinKey::new(&genesis, me, &share).ok().with_context(|| {
+        CoinKey::new(&genesis, me, &share).ok().with_context(|| {
             let share = config.coin_share.display();
             format!(
                 "{share} is not this validator's coin share for {genesis_file}: check both paths"
             )
         })?;
-        Ok(Self { genesis, me, key, coin })
+        Ok(Self { genesis, key })
     }
 
-    /// What the protocol needs for one start.
-    pub fn setup(&self, workers: usize) -> Setup {
-        Setup {
-            genesis: self.genesis.clone(),
-            key: self.key.clone(),
-            coin: self.coin.clone(),
-            nonce: rand::random(),
-            workers,
-            tuning: Tuning::default(),
+    /// Checks that there is an address for every other validator of the newest committee that is known.
+    pub fn check_addresses(&self, config: &Config, genesis: &Genesis) -> Result<()> {
+        let (council, key) = (genesis.newest().membership.council(), self.key.public());
+        if !council.validators.iter().any(|member| member.key == key) {
+            return Ok(());
         }
-    }
-
-    /// Every other validator's address. One's own may be listed, so that all can share one list.
-    pub fn addresses(&self, config: &Config) -> Result<BTreeMap<ValidatorId, String>> {
-        let members = &self.genesis.charter().validators;
-        let known = |name: &&String| members.iter().any(|member| member.name == **name);
-        if let Some(name) = config.peers.keys().find(|name| !known(name)) {
+        // Once the committee changes, a name may be that of a leaver or of a newcomer.
+        let is_fixed = genesis.eras().len() == 1 && !config.newcomer;
+        let is_misspelt = |name: &&String| is_fixed && council.member(name).is_none();
+        if let Some(name) = config.peers.keys().find(is_misspelt) {
             bail!("the genesis has no validator named {name}: correct it under `peers`");
         }
-        let address = |peer: ValidatorId| {
-            let name = &members[peer.index()].name;
-            let address = config.peers.get(name).cloned().unwrap_or_default();
+        config.check_addresses(council, &key)
+    }
+}
+
+impl Config {
+    /// Where to call each validator of a council but the holder of `key`. Our own word goes first.
+    pub(crate) fn addresses(
+        &self,
+        council: &Council,
+        key: &PublicKey,
+    ) -> BTreeMap<ValidatorId, String> {
+        let others =
+            (0..).map(ValidatorId).zip(&council.validators).filter(|(_, it)| it.key != *key);
+        let address = |name| self.peers.get(name).or(council.contact(name).map(|it| &it.peer));
+        others.map(|(peer, it)| (peer, address(&it.name).cloned().unwrap_or_default())).collect()
+    }
+
+    /// Checks that the holder of `key` could call every other validator of a council.
+    pub fn check_addresses(&self, council: &Council, key: &PublicKey) -> Result<()> {
+        for (peer, address) in self.addresses(council, key) {
             let port = address.rsplit_once(':').map(|(_, port)| port.parse::<u16>());
             ensure!(
                 matches!(port, Some(Ok(_))),
-                "the validator {name} needs an address: add it under `peers`, as host:port"
+                "the validator {} needs an address: add it under `peers`, as host:port",
+                council.validators[peer.index()].name
             );
-            Ok((peer, address))
-        };
-        self.genesis.committee().members().filter(|&peer| peer != self.me).map(address).collect()
+        }
+        Ok(())
     }
+
+    /// Checks that the holder of `key` has a good share of an era's coin, where its validator will look.
+    pub fn check_share(&self, era: &Membership, key: &PublicKey) -> Result<()> {
+        let me = era.validator_with(key).context("this key is not in that committee")?;
+        let is_good = read_shares(self).iter().any(|share| CoinKey::new(era, me, share).is_ok());
+        ensure!(is_good, "{} is not a good share", self.share_of(&era.council().coin).display());
+        Ok(())
+    }
+
+    /// The file for this validator's share of a later coin: beside `coin_share`, and named for the coin.
+    pub fn share_of(&self, coin: &[u8]) -> PathBuf {
+        let name = Hash::tagged("tidemark/v1/coin-name", &coin).to_string();
+        self.coin_share.with_file_name(format!("coin-{}.share", &name[..8]))
+    }
+}
+
+/// The share in `coin_share`, and those of later coins. A file that cannot be read is left out.
+pub fn read_shares(config: &Config) -> Vec<Vec<u8>> {
+    let folder = fs::read_dir(Path::new(".").join(config.coin_share.with_file_name("")));
+    let files = folder.into_iter().flatten().flatten().map(|entry| entry.path());
+    let later = files.filter(|path| path.extension().is_some_and(|it| it == "share"));
+    later.chain([config.coin_share.clone()]).filter_map(|path| read_secret(&path).ok()).collect()
 }

@@ -3,12 +3,12 @@
 //! Nothing here grows without bound: a peer's packets hold its credit, clients are refused beyond a
 //! limit, and the protocol starts only so many jobs.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use tidemark_protocol::{Done, Machine, Packet};
+use tidemark_protocol::{Done, Machine, News, Packet, Seats};
 use tidemark_types::{
     Epoch, Receipt, Refusal, SignedAmendment, Submission, ValidatorId, ValidatorSet,
 };
@@ -23,6 +23,9 @@ const CALL_DELAY: Duration = Duration::from_millis(50);
 const MAX_AMENDMENTS: usize = 4;
 const MAX_QUESTIONS: usize = 1024;
 
+/// A validator of the committee of an era.
+pub type Peer = (u64, ValidatorId);
+
 /// A client's submissions, and where their answers go.
 pub struct Call {
     pub submissions: Vec<Submission>,
@@ -31,7 +34,7 @@ pub struct Call {
 }
 
 /// Reads something of the machine's, after a step.
-pub type Question = Box<dyn FnOnce(&dyn Machine) -> Answer + Send>;
+pub type Question = Box<dyn FnOnce(&Seats<Box<dyn Machine>>) -> Answer + Send>;
 
 /// Tells the asker what was read. It is called once that step is on disk.
 pub type Answer = Box<dyn FnOnce() + Send>;
@@ -39,13 +42,15 @@ pub type Answer = Box<dyn FnOnce() + Send>;
 /// What has come since the driver last looked.
 #[derive(Default)]
 pub struct Turn {
-    pub connected: ValidatorSet,
+    pub connected: BTreeSet<Peer>,
     /// The peers that sent something that could not be decoded.
-    pub malformed: ValidatorSet,
+    pub malformed: BTreeSet<Peer>,
     /// A change in which old batch is wanted.
     pub old_batch: Option<Option<Epoch>>,
-    pub packets: Vec<(ValidatorId, Packet, OwnedSemaphorePermit)>,
-    pub done: Vec<Done>,
+    pub packets: Vec<(Peer, Packet, OwnedSemaphorePermit)>,
+    /// Each with the era of the seat that asked for it.
+    pub done: Vec<(u64, Done)>,
+    pub news: Vec<News>,
     pub amendments: Vec<Arc<SignedAmendment>>,
     pub calls: Vec<Call>,
     pub questions: Vec<Question>,
@@ -65,21 +70,21 @@ struct State {
     /// When the driver will next take a turn unprompted, while it sleeps.
     deadline: Option<Instant>,
     /// The peers whose packets the protocol is ignoring.
-    muted: ValidatorSet,
+    muted: BTreeMap<u64, ValidatorSet>,
     pending: bool,
     closed: bool,
 }
 
 impl Inbox {
-    pub fn connected(&self, peer: ValidatorId) {
+    pub fn connected(&self, peer: Peer) {
         self.put(|state| state.turn.connected.insert(peer));
     }
 
-    pub fn packet(&self, from: ValidatorId, packet: Packet, credit: OwnedSemaphorePermit) {
+    pub fn packet(&self, from: Peer, packet: Packet, credit: OwnedSemaphorePermit) {
         self.put(|state| state.turn.packets.push((from, packet, credit)));
     }
 
-    pub fn malformed(&self, peer: ValidatorId) {
+    pub fn malformed(&self, peer: Peer) {
         self.put(|state| state.turn.malformed.insert(peer));
     }
 
@@ -87,17 +92,22 @@ impl Inbox {
         self.put(|state| state.turn.old_batch = Some(epoch));
     }
 
-    pub fn mute(&self, muted: ValidatorSet) {
-        self.state.lock().muted = muted;
+    pub fn mute(&self, muted: BTreeMap<u64, ValidatorSet>) {
+        self.state.lock().muted.extend(muted);
     }
 
     /// Whether a peer's packets would be ignored, and so are not worth decoding.
-    pub fn is_muted(&self, peer: ValidatorId) -> bool {
-        self.state.lock().muted.contains(peer)
+    pub fn is_muted(&self, (era, peer): Peer) -> bool {
+        self.state.lock().muted.get(&era).is_some_and(|muted| muted.contains(peer))
     }
 
-    pub fn done(&self, done: Done) {
-        self.put(|state| state.turn.done.push(done));
+    pub fn done(&self, era: u64, done: Done) {
+        self.put(|state| state.turn.done.push((era, done)));
+    }
+
+    /// The follower waits a moment after each piece of news, which bounds how many are here.
+    pub fn news(&self, news: News) {
+        self.put(|state| state.turn.news.push(news));
     }
 
     /// Queues a call, or drops it if too many wait.
@@ -193,11 +203,11 @@ mod tests {
     fn a_flood_of_calls_is_shed_and_drains_a_turn_at_a_time_without_holding_up_peers() {
         let inbox = Inbox::default();
         assert_eq!((0..1000).filter(|_| admits(&inbox)).count(), MAX_QUEUED / 256);
-        inbox.connected(ValidatorId(1));
+        inbox.connected((0, ValidatorId(1)));
 
         let never = Instant::now() + Duration::from_secs(3600);
         let turn = inbox.take(never).unwrap();
-        assert!(turn.connected.contains(ValidatorId(1)));
+        assert!(turn.connected.contains(&(0, ValidatorId(1))));
         assert_eq!(turn.calls.len(), MAX_IN_TURN / 256);
         assert_eq!(inbox.take(never).unwrap().calls.len(), MAX_IN_TURN / 256);
         assert!(admits(&inbox));

@@ -6,6 +6,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use tidemark_types::Era;
 
 /// A metric for each value of one label.
 type By<M> = Family<[(&'static str, String); 1], M>;
@@ -38,6 +39,14 @@ macro_rules! metrics {
 metrics! {
     /// 1 for the state that the validator is in, and 0 for the others.
     state: By<Gauge>,
+    /// The era in which the validator has its seat, which is how often the council had changed by then.
+    era: Gauge,
+    /// The version of the protocol that this era speaks.
+    era_protocol_version: Gauge,
+    /// The newest version of the protocol that this program speaks.
+    protocol_version: Gauge,
+    /// 1 if the validator cannot take a seat, for want of its coin share or of a newer program.
+    seat_untaken: Gauge,
     /// The first epoch that is not final here.
     next_epoch: Gauge,
     /// The epoch in progress.
@@ -64,7 +73,9 @@ metrics! {
 
     /// 1 for each peer that hears this validator and is heard by it.
     peer_reachable: By<Gauge>,
-    /// How many peers those are.
+    /// The newest version of the protocol that each peer's program speaks.
+    peer_protocol_version: By<Gauge>,
+    /// How many peers are reachable.
     peers_reachable: Gauge,
     /// 1 for each peer that is being ignored, for having sent what no honest validator sends.
     peer_muted: By<Gauge>,
@@ -123,6 +134,28 @@ pub struct Traffic {
 }
 
 impl Metrics {
+    /// Sets what follows from the era.
+    pub fn describe(&self, era: &Era) {
+        let council = era.membership.council();
+        self.era.set(era.number() as i64);
+        self.era_protocol_version.set(council.version.into());
+        self.quorum_size.set(era.membership.committee().quorum() as i64);
+        for member in &council.validators {
+            labelled(&self.forks, "lane", &member.name);
+            labelled(&self.peer_faults, "peer", &member.name);
+        }
+    }
+
+    /// Drops the gauges that mirror the peers' status, so that none is left for a peer that has gone.
+    pub fn forget_peers(&self) {
+        let Self { peer_reachable, peer_muted, peer_protocol_version, lane_source, .. } = self;
+        for family in [peer_reachable, peer_muted, peer_protocol_version, lane_source] {
+            family.clear();
+        }
+        self.peer_backlog_submissions.clear();
+        self.peer_round_trip_seconds.clear();
+    }
+
     pub fn traffic(&self, channel: &str) -> Traffic {
         Traffic {
             sent: labelled(&self.peer_sent_bytes, "channel", channel),

@@ -8,31 +8,52 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_protocol::{Envelope, Message, Packet, Serve};
-use tidemark_types::ValidatorId;
-use tokio::sync::{Notify, mpsc};
+use tidemark_types::Genesis;
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 
-use crate::Handle;
 use crate::history::History;
+use crate::inbox::Peer;
 use crate::mender::Copies;
-use crate::peers::{Arrival, Deliver, Peers};
+use crate::peers::{Arrival, Deliver, Switchboard};
+use crate::{Config, Handle};
 
 /// How many steps the driver may run ahead of the network's thread.
 const STEPS: usize = 64;
 
-/// Decodes what the links deliver, and leaves it for the driver.
-pub fn deliver_to(handle: Handle) -> Deliver {
+/// Keeps links to the committee of each era in which there is a seat, and to no other.
+async fn link_seats(
+    switchboard: Arc<Switchboard>,
+    mut seats: watch::Receiver<Vec<u64>>,
+    handle: Handle,
+    config: Config,
+) {
+    while seats.changed().await.is_ok() {
+        let (eras, known) = (seats.borrow_and_update().clone(), handle.history.genesis());
+        switchboard.keep_only(&eras);
+        for era in eras.into_iter().filter(|era| switchboard.peers(*era).is_none()) {
+            let genesis = known.in_era(&known.eras()[era as usize]);
+            let addresses = config.addresses(genesis.council(), &handle.status().key);
+            let deliver = deliver_to(handle.clone(), genesis.clone());
+            switchboard.connect(&genesis, &addresses, &deliver, &handle.report.metrics);
+        }
+    }
+}
+
+/// Decodes what the links of one era deliver, and leaves it for the driver.
+fn deliver_to(handle: Handle, genesis: Genesis) -> Deliver {
+    let era = genesis.era().number();
     Arc::new(move |arrival| match arrival {
-        Arrival::Connected(peer) => handle.inbox.connected(peer),
-        Arrival::Packet { from, .. } if handle.inbox.is_muted(from) => {}
+        Arrival::Connected(peer) => handle.inbox.connected((era, peer)),
+        Arrival::Packet { from, .. } if handle.inbox.is_muted((era, from)) => {}
         Arrival::Packet { from, position, bytes, credit } => {
-            match Message::decode(handle.genesis(), bytes) {
+            match Message::decode(&genesis, bytes) {
                 Ok(message) => {
                     let packet = Packet { position, messages: vec![message] };
                     handle.report.metrics.submission_deliveries.inc_by(packet.deliveries() as u64);
-                    handle.inbox.packet(from, packet, credit);
+                    handle.inbox.packet((era, from), packet, credit);
                 }
-                Err(_) => handle.inbox.malformed(from),
+                Err(_) => handle.inbox.malformed((era, from)),
             }
         }
     })
@@ -44,19 +65,27 @@ pub struct Outbox {
     steps: mpsc::Sender<Vec<Envelope>>,
     serves: Arc<Serves>,
     mender: mpsc::Sender<Copies>,
+    seats: watch::Sender<Vec<u64>>,
 }
 
 /// Each peer's latest request for batches.
 #[derive(Default)]
 struct Serves {
-    waiting: Mutex<BTreeMap<ValidatorId, Serve>>,
+    waiting: Mutex<BTreeMap<Peer, Serve>>,
     asked: Notify,
 }
 
 impl Outbox {
     /// Starts the tasks that empty it, on the current runtime.
-    pub fn start(peers: Peers, history: Arc<History>, mender: mpsc::Sender<Copies>) -> Self {
-        let (peers, serves) = (Arc::new(peers), Arc::<Serves>::default());
+    pub fn start(
+        peers: Arc<Switchboard>,
+        handle: &Handle,
+        config: &Config,
+        mender: mpsc::Sender<Copies>,
+    ) -> Self {
+        let (history, serves) = (handle.history.clone(), Arc::<Serves>::default());
+        let (seats, seated) = watch::channel(Vec::new());
+        tokio::spawn(link_seats(peers.clone(), seated, handle.clone(), config.clone()));
         let (steps, mut released) = mpsc::channel::<Vec<Envelope>>(STEPS);
         tokio::spawn(serve_in_turn(serves.clone(), peers.clone(), history));
         tokio::spawn(async move {
@@ -64,7 +93,12 @@ impl Outbox {
                 envelopes.iter().for_each(|envelope| post(&peers, envelope));
             }
         });
-        Self { steps, serves, mender }
+        Self { steps, serves, mender, seats }
+    }
+
+    /// Says in which eras there are seats now. The disk must know of each.
+    pub fn seated_in(&self, eras: Vec<u64>) {
+        self.seats.send_if_modified(|before| std::mem::replace(before, eras) != *before);
     }
 
     /// Hands over a whole step at once, so that the network's thread is woken only once.
@@ -83,12 +117,13 @@ impl Outbox {
     }
 
     pub fn serve(&self, serve: Serve) {
-        self.serves.waiting.lock().insert(serve.to, serve);
+        self.serves.waiting.lock().insert((serve.era, serve.to), serve);
         self.serves.asked.notify_one();
     }
 }
 
-fn post(peers: &Peers, Envelope { to, channel, packet }: &Envelope) {
+fn post(switchboard: &Switchboard, Envelope { era, to, channel, packet }: &Envelope) {
+    let Some(peers) = switchboard.peers(*era) else { return };
     for message in &packet.messages {
         if matches!(message, Message::AskBatches(_)) {
             peers.expect_batches(*to);
@@ -98,11 +133,13 @@ fn post(peers: &Peers, Envelope { to, channel, packet }: &Envelope) {
 }
 
 /// Answers one peer at a time, round and round, and only those that have read the last answers.
-async fn serve_in_turn(serves: Arc<Serves>, peers: Arc<Peers>, history: Arc<History>) {
+async fn serve_in_turn(serves: Arc<Serves>, peers: Arc<Switchboard>, history: Arc<History>) {
     loop {
         serves.asked.notified().await;
         let round = std::mem::take(&mut *serves.waiting.lock());
-        for serve in round.into_values().filter(|serve| peers.has_room_for_batches(serve.to)) {
+        let has_room =
+            |it: &Serve| peers.peers(it.era).is_some_and(|era| era.has_room_for_batches(it.to));
+        for serve in round.into_values().filter(has_room) {
             let (peers, history) = (peers.clone(), history.clone());
             let answer = move || post(&peers, &serve.answer(|epoch| history.bytes(epoch)));
             let _ = spawn_blocking(answer).await;

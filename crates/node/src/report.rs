@@ -4,12 +4,15 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_protocol::{self as protocol, Event, Phase};
+use tidemark_protocol::{self as protocol, Event, Lack, Phase, ProcessStatus};
 use tidemark_types::api::{EpochSummary, PeerStatus, State, Status};
-use tidemark_types::{BatchHeader, BusyReason, Epoch, Genesis, RefusalCode, ValidatorId};
+use tidemark_types::{
+    BatchHeader, BusyReason, Epoch, Era, Genesis, PublicKey, RefusalCode, ValidatorId,
+};
 use tokio::time::{Instant, sleep};
 use tracing::{debug, info, warn};
 
@@ -21,12 +24,13 @@ pub const RECENT: usize = 50;
 /// How long a validator that has just started may take to reach a quorum before it warns.
 const TIME_TO_CONNECT: Duration = Duration::from_secs(15);
 
-const STATES: [(State, &str); 5] = [
+const STATES: [(State, &str); 6] = [
     (State::Starting, "starting"),
     (State::Recovering, "recovering"),
     (State::Behind, "behind"),
     (State::NoQuorum, "no_quorum"),
     (State::Ready, "ready"),
+    (State::Observing, "observing"),
 ];
 
 /// What is known of a validator outside its driver.
@@ -35,13 +39,20 @@ pub struct Report {
     pub metrics: Metrics,
     status: Mutex<Status>,
     recent: Mutex<VecDeque<EpochSummary>>,
+    /// Whether the follower must fetch the next batch.
+    wants_batches: AtomicBool,
+    /// A seat that cannot be taken, and why.
+    lack: Mutex<Option<(u64, Lack)>>,
 }
 
 impl Report {
-    pub fn new(genesis: Arc<Genesis>, me: ValidatorId) -> Self {
+    pub fn new(genesis: Arc<Genesis>, key: PublicKey, protocol: u32) -> Self {
         let status = Status {
-            validator: me,
-            name: genesis.charter().validators[me.index()].name.clone(),
+            validator: genesis.newest().membership.validator_with(&key),
+            name: name_of(&genesis, &key),
+            key,
+            era: genesis.newest().number(),
+            protocol,
             version: env!("CARGO_PKG_VERSION").into(),
             genesis: genesis.hash(),
             state: State::Starting,
@@ -54,17 +65,29 @@ impl Report {
             recent: Vec::new(),
         };
         let metrics = Metrics::default();
-        metrics.quorum_size.set(genesis.committee().quorum() as i64);
+        metrics.protocol_version.set(protocol.into());
+        metrics.describe(genesis.newest());
         // An alert on a counter's increase misses the first event, unless it has seen the zero.
         labelled(&metrics.refusals, "code", RefusalCode::Busy.name());
         for reason in BusyReason::ALL {
             labelled(&metrics.busy, "reason", reason.name());
         }
-        for member in &genesis.charter().validators {
-            labelled(&metrics.forks, "lane", &member.name);
-            labelled(&metrics.peer_faults, "peer", &member.name);
+        Self {
+            genesis,
+            metrics,
+            status: Mutex::new(status),
+            recent: Mutex::default(),
+            wants_batches: AtomicBool::new(false),
+            lack: Mutex::default(),
         }
-        Self { genesis, metrics, status: Mutex::new(status), recent: Mutex::default() }
+    }
+
+    pub fn wants_batches(&self) -> bool {
+        self.wants_batches.load(Ordering::Relaxed)
+    }
+
+    pub fn lacks_share(&self) -> bool {
+        matches!(*self.lack.lock(), Some((_, Lack::Share)))
     }
 
     pub fn state(&self) -> State {
@@ -109,7 +132,11 @@ impl Report {
         for (state, name) in STATES {
             labelled(&metrics.state, "state", name).set((state == status.state).into());
         }
+        metrics.forget_peers();
         for peer in &status.peers {
+            if let Some(version) = peer.protocol {
+                labelled(&metrics.peer_protocol_version, "peer", &peer.name).set(version.into());
+            }
             labelled(&metrics.peer_reachable, "peer", &peer.name).set(peer.reachable.into());
             labelled(&metrics.peer_muted, "peer", &peer.name).set(peer.muted.into());
             labelled(&metrics.peer_backlog_submissions, "peer", &peer.name)
@@ -127,32 +154,26 @@ impl Report {
     }
 
     /// Takes in how the protocol stands after a synced step.
-    pub fn stands(&self, now: &protocol::Status) {
-        let state = match now.phase {
-            Phase::Starting => State::Starting,
-            Phase::Recovering => State::Recovering,
-            Phase::CatchingUp => State::Behind,
-            Phase::Serving if !now.quorum => State::NoQuorum,
-            Phase::Serving if now.behind => State::Behind,
-            Phase::Serving => State::Ready,
-        };
-        let peer = |peer: &protocol::PeerStatus| PeerStatus {
-            validator: peer.validator,
-            name: self.name(peer.validator).into(),
-            reachable: peer.reachable,
-            muted: peer.muted,
-            round_trip_ms: peer.round_trip_ms,
-            backlog: peer.backlog,
-            lane_source: peer.lane_source,
-        };
-        self.metrics.waiting_submissions.set(now.waiting as i64);
-        self.metrics.clock_correction_seconds.set(now.clock_correction_ms as f64 / 1e3);
-
+    pub fn stands(&self, genesis: &Genesis, process: &ProcessStatus) {
+        self.wants_batches.store(process.wants_batches, Ordering::Relaxed);
+        self.note_lack(process.lack);
+        let era =
+            process.seat.as_ref().map_or(genesis.newest(), |it| &genesis.eras()[it.0 as usize]);
         let mut status = self.status.lock();
+        if std::mem::replace(&mut status.era, era.number()) != era.number() {
+            status.name = name_of(genesis, &status.key);
+            self.metrics.describe(era);
+        }
+        (status.next, status.validator) = (process.next_epoch, None);
+        let state = match &process.seat {
+            Some((_, seat)) => self.seat_stands(&mut status, era, seat),
+            None => {
+                status.epoch = genesis.epoch_at(tidemark_client::unix_ms());
+                (status.open, status.peers) = (Vec::new(), Vec::new());
+                if process.has_forgotten { State::Recovering } else { State::Observing }
+            }
+        };
         let was = std::mem::replace(&mut status.state, state);
-        (status.epoch, status.next) = (now.clock_epoch, now.next_epoch);
-        status.open = now.open.iter().map(|terms| terms.epoch).collect();
-        status.peers = now.peers.iter().map(peer).collect();
         drop(status);
         match (was, state) {
             _ if was == state => {}
@@ -163,13 +184,54 @@ impl Report {
         }
     }
 
-    pub fn event(&self, event: Event, unix_ms: u64) {
+    /// A share is read only when it is first missed, so that is no news until the follower has looked.
+    fn note_lack(&self, lack: Option<(u64, Lack)>) {
+        self.metrics.seat_untaken.set(lack.is_some().into());
+        let before = std::mem::replace(&mut *self.lack.lock(), lack);
+        match lack.filter(|_| lack != before) {
+            Some((era, Lack::Share)) => {
+                info!(era, "looking for this validator's share of the new coin")
+            }
+            Some((era, why)) => warn!(era, "this validator cannot take its seat: {why}"),
+            None => {}
+        }
+    }
+
+    fn seat_stands(&self, status: &mut Status, era: &Era, now: &protocol::Status) -> State {
+        let state = match now.phase {
+            Phase::Starting => State::Starting,
+            Phase::Recovering => State::Recovering,
+            Phase::CatchingUp => State::Behind,
+            Phase::Serving if !now.quorum => State::NoQuorum,
+            Phase::Serving if now.behind => State::Behind,
+            Phase::Serving => State::Ready,
+        };
+        let peer = |peer: &protocol::PeerStatus| PeerStatus {
+            validator: peer.validator,
+            name: name(era, peer.validator).into(),
+            protocol: peer.version,
+            reachable: peer.reachable,
+            muted: peer.muted,
+            round_trip_ms: peer.round_trip_ms,
+            backlog: peer.backlog,
+            lane_source: peer.lane_source,
+        };
+        self.metrics.waiting_submissions.set(now.waiting as i64);
+        self.metrics.clock_correction_seconds.set(now.clock_correction_ms as f64 / 1e3);
+
+        (status.validator, status.epoch) = (Some(now.validator), now.clock_epoch);
+        status.open = now.open.iter().map(|terms| terms.epoch).collect();
+        status.peers = now.peers.iter().map(peer).collect();
+        state
+    }
+
+    pub fn event(&self, era: &Era, event: Event, unix_ms: u64) {
         match event {
             Event::Phase(phase) => debug!(?phase, "entered a phase"),
-            Event::Fault(peer, fault) => self.fault(peer, &fault),
+            Event::Fault(peer, fault) => self.fault(name(era, peer), &fault),
             Event::Forked(lane, epoch) => {
-                warn!(lane = self.name(lane), %epoch, "a lane forked: see /v1/evidence");
-                labelled(&self.metrics.forks, "lane", self.name(lane)).inc();
+                warn!(lane = name(era, lane), %epoch, "a lane forked: see /v1/evidence");
+                labelled(&self.metrics.forks, "lane", name(era, lane)).inc();
             }
             Event::ClockCorrected(0) => info!("the clock agrees with the peers' again"),
             Event::ClockCorrected(ms) => warn!(ms, "the clock is wrong: following the peers'"),
@@ -186,10 +248,10 @@ impl Report {
     }
 
     /// Counts a peer's fault. Only the 1st, 2nd, 4th, … is logged, or a liar could fill the log.
-    fn fault(&self, peer: ValidatorId, fault: &dyn std::fmt::Display) {
-        let count = labelled(&self.metrics.peer_faults, "peer", self.name(peer)).inc() + 1;
+    fn fault(&self, peer: &str, fault: &dyn std::fmt::Display) {
+        let count = labelled(&self.metrics.peer_faults, "peer", peer).inc() + 1;
         if count.is_power_of_two() {
-            warn!(peer = self.name(peer), count, "a peer {fault}");
+            warn!(peer, count, "a peer {fault}");
         }
     }
 
@@ -218,8 +280,14 @@ impl Report {
     fn since_cutoff(&self, epoch: Epoch, unix_ms: u64) -> u64 {
         unix_ms.saturating_sub(self.genesis.cutoff_ms(epoch))
     }
+}
 
-    fn name(&self, validator: ValidatorId) -> &str {
-        &self.genesis.charter().validators[validator.index()].name
-    }
+fn name(era: &Era, validator: ValidatorId) -> &str {
+    &era.membership.council().validators[validator.index()].name
+}
+
+/// The name that a key had in the last committee that it was in.
+fn name_of(genesis: &Genesis, key: &PublicKey) -> String {
+    let named = |era: &Arc<Era>| Some(name(era, era.membership.validator_with(key)?).to_owned());
+    genesis.eras().iter().rev().find_map(named).unwrap_or_default()
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidemark_client::Server;
 use tidemark_protocol::Record;
 use tidemark_types::api::BatchReply;
-use tidemark_types::{Epoch, FinalBatch, Genesis, SignedHeader};
+use tidemark_types::{Epoch, FinalBatch, SignedHeader};
 
 use crate::Config;
 use crate::anchoring::backlog;
@@ -35,14 +35,18 @@ pub fn rescue(config: &Config, sources: &[String], allow_hollow: bool) -> Result
     let log = Server::at(&config.anchor)?;
     let sources = sources.iter().map(|url| Server::at(url)).collect::<Result<_, _>>()?;
     let (folder, history) = disk::open(&config.data_dir, &genesis, key.public())?;
-    let fetcher = Fetcher { genesis: &genesis, log: &log, sources };
+    let fetcher = Fetcher { history: &history, log: &log, sources };
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let rescue = runtime.block_on(async {
         let next = anchor_surplus(&log, &history).await.context("cannot use the anchor log")?;
         fetcher.fill(&history, next, allow_hollow).await
     })?;
-    Writer::open(&folder, history)?.0.write(Record::Rescued)?;
+    // A rescue in the midst of a handover concerns both committees.
+    let (genesis, (mut writer, _)) = (history.genesis(), Writer::open(&folder, history)?);
+    for era in genesis.at(rescue.next).number()..=genesis.newest().number() {
+        writer.write(Record::Rescued.in_era(era))?;
+    }
     Ok(rescue)
 }
 
@@ -58,14 +62,14 @@ async fn anchor_surplus(log: &Server, history: &History) -> Result<Epoch> {
 }
 
 struct Fetcher<'a> {
-    genesis: &'a Genesis,
+    history: &'a History,
     log: &'a Server,
     sources: Vec<Server>,
 }
 
 impl Fetcher<'_> {
     async fn fill(&self, history: &History, next: Epoch, allow_hollow: bool) -> Result<Rescue> {
-        let mut previous = self.genesis.hash();
+        let mut previous = history.genesis().hash();
         if let Some(last) = history.latest().last() {
             previous = last.header().hash();
             ensure!(
@@ -100,7 +104,7 @@ impl Fetcher<'_> {
     async fn anchored(&self, epoch: Epoch) -> Result<BatchReply> {
         let read = async {
             let reply = self.log.batch(epoch).await?;
-            reply.verify(self.genesis)?;
+            reply.verify(&self.history.genesis())?;
             anyhow::Ok(reply)
         };
         read.await.with_context(|| format!("cannot read epoch {epoch} from the anchor log"))
@@ -110,7 +114,7 @@ impl Fetcher<'_> {
     async fn whole(&self, signed: &SignedHeader) -> Option<FinalBatch> {
         for source in &self.sources {
             if let Ok(body) = source.bytes_of(signed).await
-                && let Ok(batch) = FinalBatch::from_untrusted(self.genesis, &body)
+                && let Ok(batch) = FinalBatch::from_untrusted(&self.history.genesis(), &body)
                 && *batch.header() == signed.header
                 && !batch.is_hollow()
             {

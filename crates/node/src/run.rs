@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use tidemark_client::{Directory, Server};
-use tidemark_protocol::{Machine, Record, Setup, Validator};
+use tidemark_protocol::{
+    Machine, MakeSeat, ProcessSetup, Record, Seats, Setup, Tuning, VERSION, Validator,
+};
 use tidemark_types::FinalBatch;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -18,10 +20,11 @@ use tracing::info;
 
 use crate::disk::{self, Writer};
 use crate::driver::drive;
-use crate::identity::Identity;
+use crate::follower::follow;
+use crate::identity::{Identity, read_shares};
 use crate::mender::mend_holes;
-use crate::outbox::{Outbox, deliver_to};
-use crate::peers::Peers;
+use crate::outbox::Outbox;
+use crate::peers::Switchboard;
 use crate::report::Report;
 use crate::{Config, Handle, anchoring, api};
 
@@ -44,7 +47,7 @@ pub fn init(config: &Config) -> Result<()> {
 
 /// Runs a validator until it is told to stop, or its disk fails.
 pub fn run(config: &Config) -> Result<()> {
-    run_machine(config, Validator::new, terminated())
+    run_machine(config, VERSION, Validator::new, terminated())
 }
 
 /// Resolves on SIGTERM or SIGINT.
@@ -57,11 +60,13 @@ pub async fn terminated() {
     }
 }
 
-/// Runs the shell until `stop` resolves, around whatever `make` builds from the last batches and the
-/// journal's records. It blocks, and the calling thread serves the peers.
-pub fn run_machine<M: Machine>(
+/// Runs the shell until `stop` resolves, around whatever `make` builds for each seat from the last
+/// batches and the seat's records. Those machines speak the protocol up to `version`. It blocks, and
+/// the calling thread serves the peers.
+pub fn run_machine<M: Machine + 'static>(
     config: &Config,
-    make: impl FnOnce(Setup, Vec<Arc<FinalBatch>>, Vec<Record>) -> M + Send,
+    version: u32,
+    mut make: impl FnMut(Setup, Vec<Arc<FinalBatch>>, Vec<Record>) -> M + Send + 'static,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
     let cores = || thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
@@ -73,10 +78,14 @@ pub fn run_machine<M: Machine>(
         clients.worker_threads(threads.div_ceil(2)).thread_name("api").enable_all().build()?;
 
     // All that can be refused comes before the first write.
-    let published = config.directory.as_deref().map(Directory::load).transpose()?.map(Into::into);
+    let directory = config.directory.as_deref().map(Directory::load).transpose()?;
+    let founders = directory.iter().flat_map(|it| it.validators.clone()).collect();
+    let published = directory.map(Into::into);
     let identity = Identity::read(config)?;
-    let Identity { genesis, me, key, .. } = &identity;
-    let addresses = identity.addresses(config)?;
+    let Identity { genesis, key } = &identity;
+    if !config.data_dir.exists() {
+        identity.check_addresses(config, genesis)?;
+    }
     let anchor_log = Server::at(&config.anchor)?;
     // A connection of its own keeps a large amendment from holding up a batch.
     let amendments_log = Server::at(&config.anchor)?;
@@ -84,20 +93,20 @@ pub fn run_machine<M: Machine>(
     let api_port = clients
         .block_on(async { listen(tidemark_http::listen, config.api_listen, "api_listen") })?;
     let (folder, history) = disk::open(&config.data_dir, genesis, key.public())?;
-    info!(validator = %me, genesis = %genesis.hash(), next = %history.next(), "starting");
+    identity.check_addresses(config, &history.genesis())?;
+    info!(key = %key.public(), genesis = %genesis.hash(), next = %history.next(), "starting");
 
-    let report = Arc::new(Report::new(genesis.clone(), *me));
+    let report = Arc::new(Report::new(history.genesis(), key.public(), version));
     let handle = Handle { inbox: Arc::default(), history: history.clone(), report: report.clone() };
     let (outbox, mending) = network.block_on(async {
-        tokio::spawn(anchoring::fill(anchor_log, history.clone(), report.clone()));
+        tokio::spawn(anchoring::fill(anchor_log.clone(), history.clone(), report.clone()));
         tokio::spawn(anchoring::fill_amendments(amendments_log, history.clone()));
         tokio::spawn(report.clone().warn_until_connected());
         let (mender, copies) = mpsc::channel(1);
-        let deliver = deliver_to(handle.clone());
-        let peers = Peers::start(genesis, key, &addresses, peer_port, deliver, &report.metrics)?;
-        let outbox = Outbox::start(peers, history, mender);
+        let outbox = Outbox::start(Switchboard::start(key, peer_port)?, &handle, config, mender);
         io::Result::Ok((outbox, mend_holes(handle.clone(), copies)))
     })?;
+    let following = follow(handle.clone(), config.clone(), anchor_log, founders);
     let (serving, stop_serving) = oneshot::channel::<()>();
     let stop_serving = async { _ = stop_serving.await };
     let api = clients.spawn(api::serve(api_port, handle.clone(), published, threads, stop_serving));
@@ -106,7 +115,18 @@ pub fn run_machine<M: Machine>(
         let (driving, driver_ended) = oneshot::channel::<()>();
         let driver = thread::Builder::new().name("driver".into()).spawn_scoped(scope, || {
             let _driving = driving;
-            let make = |recent, records| make(identity.setup(threads), recent, records);
+            let setup = ProcessSetup {
+                genesis: history.genesis(),
+                key: key.clone(),
+                shares: read_shares(config),
+                version,
+                nonce: rand::random(),
+                workers: threads,
+                tuning: Tuning::default(),
+            };
+            let seat: MakeSeat<Box<dyn Machine>> =
+                Box::new(move |setup, recent, records| Box::new(make(setup, recent, records)));
+            let make = |recent, records| Seats::new(setup, recent, records, seat);
             drive(&folder, &handle, &outbox, threads, make)
         })?;
         let mended = network.block_on(async {
@@ -114,6 +134,7 @@ pub fn run_machine<M: Machine>(
                 () = stop => info!("stopping"),
                 _ = driver_ended => {}
                 error = mending => return Err(error),
+                error = following => return Err(error),
             }
             Ok(())
         });

@@ -8,7 +8,8 @@
 //! 4. A batch [adopts](adopted) a proposal that f + 1 of its digests make, for the epoch that it opens.
 //!
 //! So no agreement ever waits for an amendment's bytes, and the reduction never reads them. One of
-//! the f + 1 is honest, so the amendment is valid, and f + 1 honest validators have it on disk.
+//! the f + 1 is honest, so the amendment is valid, and f + 1 honest validators have it on disk. The
+//! exception is the committee's, which is small: it travels in the digests, and its council in the header.
 //!
 //! A validator may find that a final header names amendments that it lacks. It then fetches them
 //! by hash, and meanwhile does not open the epochs in which they are in force.
@@ -21,8 +22,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{
-    AmendmentKind, AmendmentLog, Committee, Editions, Epoch, Hash, Membership, MissingAmendments,
-    Registry, SignedAmendment, Terms, ValidatorId, ValidatorSet,
+    Amendment, AmendmentKind, AmendmentLog, Committee, Editions, Epoch, Hash, Membership,
+    MissingAmendments, Registry, SignedAmendment, Terms, ValidatorId, ValidatorSet,
 };
 
 use crate::context::Context;
@@ -306,6 +307,13 @@ impl Amendments {
             let ask = self.fetcher.want(cx, peers, missing.last, cx.peers(), Urgency::Background);
             cx.multicast(ask, Message::AskAmendments(missing));
         }
+    }
+
+    /// The amendment that we propose, if it is the committee's.
+    pub fn handover(&self, proposal: Proposal) -> Option<Arc<Amendment>> {
+        let (kind, missing) = proposal.amendment();
+        let signed = self.log.get(&missing.last).filter(|_| kind == AmendmentKind::Committee)?;
+        Some(Arc::new(signed.amendment.clone()))
     }
 
     /// What our digest for an epoch should propose: an amendment that a quorum hold, the committee's first.

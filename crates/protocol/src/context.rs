@@ -81,6 +81,11 @@ impl Context {
         self.genesis.committee()
     }
 
+    /// The number of the era in which this validator has its seat.
+    pub fn era(&self) -> u64 {
+        self.genesis.era().number()
+    }
+
     pub fn limits(&self) -> Limits {
         *self.genesis.limits()
     }

@@ -1,8 +1,10 @@
 //! Digests: what each validator puts forward for an epoch. About a kilobyte, at any load.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{
-    Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey, Signature, ValidatorId,
+    Amendment, Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey, Signature, ValidatorId,
 };
 
 use crate::Proposal;
@@ -25,6 +27,8 @@ pub struct Digest {
     pub evidence: Vec<Evidence>,
     /// An amendment that the owner and a quorum hold, for this epoch's batch to apply.
     pub proposal: Option<Proposal>,
+    /// That amendment, if it is the committee's. The batch's header must carry its council.
+    pub handover: Option<Arc<Amendment>>,
 }
 
 /// The last parcel of a chain.

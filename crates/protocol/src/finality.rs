@@ -245,7 +245,7 @@ fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &Outcome)
     Reduction {
         ledger: ledger.clone(),
         parcels: open.lanes.parcels_under(tips),
-        order: outcome.next_order(ledger.schedule().into(), &hints, cx.committee()),
+        order: outcome.next_order(ledger.order(cx.genesis.era()), &hints, cx.committee()),
         presorted: open.presorter.sorted(),
         digests,
     }

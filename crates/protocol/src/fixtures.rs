@@ -133,7 +133,7 @@ pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u
             peers.on_heartbeat(
                 cx,
                 peer,
-                &Heartbeat { phase, next_epoch, ping, holdings: Vec::new() },
+                &Heartbeat { phase, version: 1, next_epoch, ping, holdings: Vec::new() },
             );
         }
         peers.tick(cx, 0);

@@ -76,10 +76,15 @@ impl Job {
                 Finding::Submissions(number, checks.verdicts())
             }
             Work::CheckParcels(track, tasks) => Finding::Parcels(track, check::run(genesis, tasks)),
-            Work::CheckBatches(peer, batches) => Finding::Batches(
-                peer,
-                batches.iter().map(|bytes| FinalBatch::from_untrusted(genesis, bytes)).collect(),
-            ),
+            Work::CheckBatches(peer, batches) => {
+                // A handover among the batches says who signs those that follow it.
+                let mut genesis = Genesis::clone(genesis);
+                let check = |bytes: &Vec<u8>| {
+                    let batch = FinalBatch::from_untrusted(&genesis, bytes)?;
+                    genesis.follow_trusted(&batch.signed).and(Ok(batch))
+                };
+                Finding::Batches(peer, batches.iter().map(check).collect())
+            }
             Work::Presort(epoch, merge) => Finding::Presorted(epoch, Box::new(merge.run())),
             Work::Reduce(outcome, reduction) => {
                 let (batch, forked) = reduction.run(genesis);

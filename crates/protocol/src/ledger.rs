@@ -4,7 +4,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidemark_types::{Claim, Epoch, FinalBatch, Genesis, Hash, Receipt, Schedule, SignedHeader};
+use tidemark_types::{
+    Claim, Epoch, Era, FinalBatch, Genesis, Hash, Receipt, Schedule, SignedHeader,
+};
+
+use crate::subset::Order;
 
 #[derive(Clone)]
 pub(crate) struct Ledger {
@@ -24,7 +28,7 @@ impl Ledger {
             keep: genesis.limits().late_window as usize,
             next_epoch: Epoch(0),
             previous: genesis.hash(),
-            schedule: Schedule::at_genesis(genesis),
+            schedule: Schedule::at_genesis(&genesis.eras()[0].membership),
             rescued_at: 0,
         }
     }
@@ -55,6 +59,24 @@ impl Ledger {
 
     pub fn schedule(&self) -> &Schedule {
         &self.schedule
+    }
+
+    /// Whose picks the next agreement prefers. Each era begins with an order of its own.
+    pub fn order(&self, era: &Era) -> Order {
+        if self.schedule.agreements == era.agreements_before {
+            (&Schedule::at_genesis(&era.membership)).into()
+        } else {
+            (&self.schedule).into()
+        }
+    }
+
+    /// The era of the epoch that was opened last.
+    pub fn newest_era(&self) -> u64 {
+        self.schedule.newest().era()
+    }
+
+    pub fn recent(&self) -> Vec<Arc<FinalBatch>> {
+        self.recent.iter().cloned().collect()
     }
 
     pub fn first_open(&self) -> Epoch {

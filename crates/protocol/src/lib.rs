@@ -19,6 +19,7 @@
 //! | `amendments` | a change of membership is spread, proposed and put in force |
 //! | `peers`, `fetch`, `clock` | peers are timed, charged and judged; what is missing is asked for; the time is agreed |
 //! | `evidence`, `catch_up`, `recovery` | forks, absence and lost disks are dealt with |
+//! | `seats` | one validator is run for each committee that has this process's key |
 
 mod amendments;
 mod catch_up;
@@ -45,6 +46,7 @@ mod position;
 mod record;
 mod recovery;
 mod reduce;
+mod seats;
 pub mod subset;
 mod validator;
 
@@ -62,4 +64,5 @@ pub use message::{
 };
 pub use position::{Position, SignedPosition, Standing};
 pub use record::Record;
+pub use seats::{Lack, MakeSeat, News, ProcessSetup, ProcessStatus, Seats, VERSION};
 pub use validator::{Setup, Validator};

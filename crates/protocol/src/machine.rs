@@ -4,12 +4,13 @@
 //! say to the world is locked inside [`Unsynced`], which opens only by syncing the step's writes.
 //! So nothing leaves before what it depends on is on disk, and syncs come in groups.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_types::{
-    Claim, Epoch, Evidence, FinalBatch, Receipt, Refusal, SignedAmendment, Submission, Terms,
-    ValidatorId, ValidatorSet,
+    Claim, Epoch, Evidence, FinalBatch, Genesis, Receipt, Refusal, SignedAmendment, Submission,
+    Terms, ValidatorId, ValidatorSet,
 };
 
 use crate::{Channel, Done, Event, Job, Message, Packet, Phase, Record};
@@ -32,6 +33,28 @@ pub trait Machine: Send {
 
     /// The newest evidence against each validator that has forked.
     fn evidence(&self) -> Vec<Evidence>;
+}
+
+impl Machine for Box<dyn Machine> {
+    fn handle(&mut self, now: Now, input: Input) {
+        (**self).handle(now, input);
+    }
+
+    fn step(&mut self, now: Now) -> Step {
+        (**self).step(now)
+    }
+
+    fn status(&self, now: Now) -> Status {
+        (**self).status(now)
+    }
+
+    fn holds(&self, claim: &Claim) -> bool {
+        (**self).holds(claim)
+    }
+
+    fn evidence(&self) -> Vec<Evidence> {
+        (**self).evidence()
+    }
 }
 
 /// The time, by two clocks.
@@ -60,6 +83,10 @@ pub enum Input {
     Amendment(Arc<SignedAmendment>),
     /// A job has been run.
     Done(Done),
+    /// These batches are final, and someone else writes them. Any that are here already are ignored.
+    Final(Vec<Arc<FinalBatch>>),
+    /// More eras are known. The genesis still dereferences to this validator's.
+    Eras(Arc<Genesis>),
 }
 
 /// Matches a reply to its request. The shell never uses one twice.
@@ -114,6 +141,11 @@ impl Unsynced {
         Self { writes, output }
     }
 
+    /// The writes and the output, for [`Seats`](crate::Seats) to share out among one turn's steps.
+    pub(crate) fn parts(&mut self) -> (&mut Writes, &mut Output) {
+        (&mut self.writes, &mut self.output)
+    }
+
     /// Whether there is anything to sync.
     pub fn has_writes(&self) -> bool {
         !self.writes.batches.is_empty() || !self.writes.records.is_empty()
@@ -137,7 +169,7 @@ impl Unsynced {
         }
         let Output { packets, replies, serves, old_batches, muted } = later.output;
         self.output.old_batches.extend(old_batches);
-        self.output.muted = muted;
+        self.output.muted.extend(muted);
         self.writes.records.extend(later.writes.records);
         self.output.packets.extend(packets);
         self.output.replies.extend(replies);
@@ -200,13 +232,15 @@ pub struct Output {
     pub serves: Vec<Serve>,
     /// For the archive: the old batch that was wanted and some that follow it, checked and whole.
     pub old_batches: Vec<Arc<FinalBatch>>,
-    /// The peers whose packets will be ignored for now, and so need not be decoded.
-    pub muted: ValidatorSet,
+    /// By era, the peers whose packets will be ignored for now, and so need not be decoded.
+    pub muted: BTreeMap<u64, ValidatorSet>,
 }
 
 /// An addressed packet.
 #[derive(Clone, Debug)]
 pub struct Envelope {
+    /// The era whose committee the peer is in.
+    pub era: u64,
     /// The peer.
     pub to: ValidatorId,
     /// Which of the connections to it.
@@ -218,6 +252,8 @@ pub struct Envelope {
 /// A peer's request for final batches.
 #[derive(Clone, Copy, Debug)]
 pub struct Serve {
+    /// The era whose committee the peer is in.
+    pub era: u64,
     /// The peer.
     pub to: ValidatorId,
     /// The first epoch that it lacks.
@@ -248,7 +284,7 @@ impl Serve {
             epoch = epoch.next();
         }
         let packet = Packet { position: None, messages: vec![Message::Batches(batches)] };
-        Envelope { to: self.to, channel: Channel::Bulk, packet }
+        Envelope { era: self.era, to: self.to, channel: Channel::Bulk, packet }
     }
 }
 
@@ -290,6 +326,8 @@ pub struct PeerStatus {
     pub round_trip_ms: Option<u64>,
     /// The phase that it last reported.
     pub phase: Option<Phase>,
+    /// The newest version of the protocol that it last said it speaks.
+    pub version: Option<u32>,
     /// The first epoch that it last reported as not final.
     pub next_epoch: Epoch,
     /// How many submissions of our lane it is not known to hold yet.

@@ -34,6 +34,8 @@ pub enum Record {
     Rescued,
     /// An amendment that is valid, or that a final header names. It [is never pruned](Self::is_permanent).
     Amendment(Arc<SignedAmendment>),
+    /// A record of the seat in an era after era 0.
+    InEra(u64, Box<Record>),
 }
 
 impl Record {
@@ -52,12 +54,27 @@ impl Record {
         if let Self::Amendment(signed) = self { Some(signed.clone()) } else { None }
     }
 
+    /// The form in which the journal holds this record of the seat in an era. Amendments belong to all.
+    #[must_use]
+    pub fn in_era(self, era: u64) -> Self {
+        if era == 0 || self.is_permanent() { self } else { Self::InEra(era, Box::new(self)) }
+    }
+
+    /// The era whose seat wrote this record of the journal, and the record as it wrote it.
+    pub fn split_era(self) -> (u64, Self) {
+        match self {
+            Self::InEra(era, record) => (era, *record),
+            record => (0, record),
+        }
+    }
+
     /// The epoch that needs this record. The others are written afresh before each pruning.
     pub fn epoch(&self) -> Option<Epoch> {
         match self {
             Self::Parcel(parcel) => Some(parcel.header().epoch),
             Self::Digest(signed) => Some(signed.digest.epoch),
             Self::Note(epoch, _) => Some(*epoch),
+            Self::InEra(_, record) => record.epoch(),
             Self::Evidence(_)
             | Self::Witnessed(..)
             | Self::Standing(_)

@@ -6,9 +6,11 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidemark_ceremony::{Acceptance, Card, Closing, Dealing, Letter, Message, Operator, Roster};
+use tidemark_ceremony::{
+    Acceptance, Card, Closing, Dealing, Letter, Message, Operator, Outcome, Roster,
+};
 use tidemark_types::files::{read_genesis, read_key, write_genesis, write_key, write_secret};
-use tidemark_types::{Charter, Genesis, Limits, PublicKey, SecretKey};
+use tidemark_types::{Charter, Genesis, Limits, Member, PublicKey, SecretKey};
 
 use crate::output::{Output, read, write, write_json};
 
@@ -32,7 +34,7 @@ impl Keygen {
 /// Found a network with other operators, by passing public files.
 ///
 /// Each takes these steps in order, and waits for everyone's file before the next. Any step can be
-/// repeated.
+/// repeated. A new committee takes the first four in a new folder, and then uses `tidemark amend`.
 #[derive(clap::Subcommand)]
 pub enum Ceremony {
     /// Step 1: write this operator's card.
@@ -99,10 +101,10 @@ impl Ceremony {
             Self::Card { name, desk } => desk.card(&name),
             Self::Deal(desk) => desk.step::<Dealing>("accept", |_, operator| Ok(operator.deal())),
             Self::Accept(desk) => desk.step::<Acceptance>("close", |roster, operator| {
-                Ok(operator.accept(&desk.letters(roster)?)?)
+                Ok(operator.accept(&desk.files().letters(roster)?)?)
             }),
             Self::Close(desk) => desk.step::<Closing>("finish", |roster, operator| {
-                Ok(operator.close(&desk.letters(roster)?)?)
+                Ok(operator.close(&desk.files().letters(roster)?)?)
             }),
             Self::Finish(finish) => finish.run(),
         }
@@ -110,11 +112,15 @@ impl Ceremony {
 }
 
 impl Desk {
+    fn files(&self) -> Files<'_> {
+        Files { dir: &self.dir }
+    }
+
     fn card(&self, name: &str) -> Result<()> {
         let card = Card::new(name, &read_key(&self.key)?)?;
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("cannot make {}", self.dir.display()))?;
-        let file = self.file(name, "card");
+        let file = self.files().file(name, "card");
         write_json(&file, &card)?;
         self.output.show(&json!({ "file": file }), what_next(&file, "deal"))
     }
@@ -124,9 +130,9 @@ impl Desk {
         next: &str,
         take: impl FnOnce(&Roster, &Operator) -> Result<Letter>,
     ) -> Result<()> {
-        let roster = self.roster()?;
+        let roster = self.files().roster()?;
         let operator = Operator::new(&roster, &read_key(&self.key)?)?;
-        let file = self.file(operator.name(), M::FILE);
+        let file = self.files().file(operator.name(), M::FILE);
         write(&file, take(&roster, &operator)?)?;
         let names: Vec<_> = roster.cards().iter().map(|card| card.name.as_str()).collect();
         let text = format!(
@@ -137,11 +143,19 @@ impl Desk {
         );
         self.output.show(&json!({ "file": file, "operators": names }), text)
     }
+}
 
-    fn roster(&self) -> Result<Roster> {
+/// A ceremony's public files.
+#[derive(Clone, Copy)]
+struct Files<'a> {
+    dir: &'a Path,
+}
+
+impl Files<'_> {
+    fn roster(self) -> Result<Roster> {
         let mut cards = Vec::new();
-        for entry in fs::read_dir(&self.dir)
-            .with_context(|| format!("cannot read {}", self.dir.display()))?
+        for entry in
+            fs::read_dir(self.dir).with_context(|| format!("cannot read {}", self.dir.display()))?
         {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == "card") {
@@ -153,15 +167,22 @@ impl Desk {
             .with_context(|| format!("cannot use the cards in {}", self.dir.display()))
     }
 
-    fn letters<M: Message>(&self, roster: &Roster) -> Result<Vec<M>> {
+    fn letters<M: Message>(self, roster: &Roster) -> Result<Vec<M>> {
         let files = roster.cards().iter().map(|card| self.file(&card.name, M::FILE));
         let letters = files.map(|file| file.exists().then(|| read(&file)).transpose());
         Ok(roster.open(&letters.collect::<Result<Vec<_>>>()?)?)
     }
 
-    fn file(&self, name: &str, kind: &str) -> PathBuf {
+    fn file(self, name: &str, kind: &str) -> PathBuf {
         self.dir.join(name).with_extension(kind)
     }
+}
+
+/// The validators of a ceremony whose files are all there, the coin, and the share of `key`'s holder.
+pub fn finish_ceremony(dir: &Path, key: &SecretKey) -> Result<(Vec<Member>, Outcome)> {
+    let (files, roster) = (Files { dir }, Files { dir }.roster()?);
+    let operator = Operator::new(&roster, key)?;
+    Ok((roster.members(), operator.finish(&files.letters(&roster)?, &files.letters(&roster)?)?))
 }
 
 fn what_next(file: &Path, step: &str) -> String {
@@ -174,14 +195,12 @@ fn what_next(file: &Path, step: &str) -> String {
 impl Finish {
     fn run(self) -> Result<()> {
         let (desk, submitters) = (&self.desk, read_registry(&self.submitters)?);
-        let roster = desk.roster()?;
-        let operator = Operator::new(&roster, &read_key(&desk.key)?)?;
-        let outcome = operator.finish(&desk.letters(&roster)?, &desk.letters(&roster)?)?;
+        let (validators, outcome) = finish_ceremony(&desk.dir, &read_key(&desk.key)?)?;
         let genesis = Genesis::new(Charter {
             start_ms: self.start.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?,
             epoch_ms: self.epoch_ms,
-            limits: Limits::for_network(roster.cards().len(), submitters.len()),
-            validators: roster.members(),
+            limits: Limits::for_network(validators.len(), submitters.len()),
+            validators,
             coin: outcome.coin,
             projects: self.projects,
             submitters,

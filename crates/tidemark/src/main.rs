@@ -1,5 +1,6 @@
 //! The command line. It parses, calls the other crates and prints; it decides nothing.
 
+mod amend;
 mod batch;
 mod config;
 mod found;
@@ -45,6 +46,8 @@ enum Command {
     Validator(serve::Validator),
     Anchor(serve::Anchor),
     Rescue(serve::Rescue),
+    #[command(subcommand)]
+    Amend(amend::Amend),
 
     #[cfg(feature = "lab")]
     Bench(tidemark_lab::bench::Args),
@@ -74,6 +77,7 @@ impl Command {
             Self::Validator(args) => args.run().map(success),
             Self::Anchor(args) => args.run().map(success),
             Self::Rescue(args) => args.run().map(success),
+            Self::Amend(step) => mesh::block_on(step.run()),
             #[cfg(feature = "lab")]
             Self::Bench(args) => args.run(),
             #[cfg(feature = "lab")]

@@ -18,7 +18,14 @@ pub struct Mesh {
 }
 
 impl Mesh {
+    /// A client that knows the present committee, if any server answers.
     pub async fn client(&self) -> Result<Client> {
+        let client = self.open().await?;
+        client.refresh().await;
+        Ok(client)
+    }
+
+    async fn open(&self) -> Result<Client> {
         if let Some(url) = self.mesh.to_str().filter(|mesh| mesh.contains("://")) {
             let advice = "a URL proves nothing by itself: add --network, with the genesis's hash";
             return Ok(Client::connect(url, self.network.context(advice)?).await?);

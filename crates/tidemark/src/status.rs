@@ -4,9 +4,9 @@ use anyhow::{Result, ensure};
 use futures_util::future::{join, join_all};
 use serde::Serialize;
 use serde_json::json;
-use tidemark_client::Client;
+use tidemark_client::{Client, Server};
 use tidemark_types::api::{self, AnchorStatus, State};
-use tidemark_types::{Hash, Member, ValidatorId};
+use tidemark_types::{Council, Hash, Member};
 
 use crate::mesh::Mesh;
 use crate::output::Output;
@@ -38,16 +38,19 @@ impl<T> From<Result<T>> for Answer<T> {
 impl Status {
     pub async fn run(self) -> Result<ExitCode> {
         let client = self.mesh.client().await?;
-        let (genesis, epoch) = (client.genesis(), client.current_epoch());
-        let asked = genesis.committee().members().map(|id| validator(&client, id));
+        let (roster, epoch) = (client.roster(), client.current_epoch());
+        let asked = roster.validators().map(|(member, server)| validator(&client, member, server));
         let (validators, anchor) = join(join_all(asked), anchor(&client)).await;
         let validators: Vec<Answer<_>> = validators.into_iter().map(Answer::from).collect();
         let anchor = Answer::from(anchor);
 
-        let members = &genesis.charter().validators;
+        let Council { validators: members, version, .. } = roster.era.membership.council();
         let width =
             members.iter().map(|member| member.name.len()).fold("anchor log".len(), usize::max);
-        let mut lines = vec![format!("{:width$}  state       peers  next epoch  last lag", "")];
+        let mut lines = vec![format!(
+            "{:width$}  state       peers  next epoch  last lag  protocol  program",
+            ""
+        )];
         for (member, answer) in members.iter().zip(&validators) {
             lines.push(format!("{:width$}  {}", member.name, answer.describe(row)));
         }
@@ -59,7 +62,7 @@ impl Status {
 
         let is_ready = |answer: &&Answer<api::Status>| matches!(answer, Answer::Given(status) if status.state == State::Ready);
         let (ready, quorum) =
-            (validators.iter().filter(is_ready).count(), genesis.committee().quorum());
+            (validators.iter().filter(is_ready).count(), roster.committee().quorum());
         lines.push(format!(
             "\nEpoch {epoch}: {ready} of {} validators are ready, and {quorum} are needed.",
             members.len()
@@ -68,7 +71,17 @@ impl Status {
             Answer::Given(status) => duplicate_key_warning(&member.name, status, members),
             Answer::Failed { .. } => None,
         }));
-        let report = json!({ "epoch": epoch, "ready": ready, "quorum": quorum, "validators": validators, "anchor": anchor });
+        let (era, known) = (roster.era.number(), client.eras());
+        if era > 0 {
+            lines.push(format!(
+                "This is era {era}, which speaks version {version} of the protocol."
+            ));
+        }
+        if known.newest().number() > era {
+            lines
+                .push(format!("A new council takes over in epoch {}.", known.newest().first_epoch));
+        }
+        let report = json!({ "epoch": epoch, "era": era, "protocol": version, "ready": ready, "quorum": quorum, "validators": validators, "anchor": anchor });
         self.output.show(&report, lines.join("\n"))?;
         Ok(if ready >= quorum { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
@@ -84,11 +97,11 @@ impl<T> Answer<T> {
     }
 }
 
-async fn validator(client: &Client, id: ValidatorId) -> Result<api::Status> {
-    let status = client.validator(id).status().await?;
+async fn validator(client: &Client, member: &Member, server: &Server) -> Result<api::Status> {
+    let status = server.status().await?;
     same_network(client, status.genesis)?;
     ensure!(
-        status.validator == id,
+        status.key == member.key,
         "its URL leads to {}: correct the URLs in mesh.json",
         status.name
     );
@@ -123,12 +136,15 @@ fn row(status: &api::Status) -> String {
         State::Behind => "behind",
         State::NoQuorum => "no quorum",
         State::Ready => "ready",
+        State::Observing => "observing",
     };
     let peers = status.peers.iter().filter(|peer| peer.reachable).count();
     let lag = status.recent.last().and_then(|epoch| epoch.lag_ms);
     format!(
-        "{state:10}{peers:>7}{:>12}{:>10}",
+        "{state:10}{peers:>7}{:>12}{:>10}{:>10}  {}",
         status.next,
-        lag.map_or("-".into(), |ms| format!("{ms} ms"))
+        lag.map_or("-".into(), |ms| format!("{ms} ms")),
+        status.protocol,
+        status.version.replace(char::is_control, " "),
     )
 }

@@ -82,8 +82,8 @@ impl Submit {
 
 /// Calls each validator once more, to say what went wrong: an untrusted certificate, for example.
 async fn why_unanswered(client: &Client) -> Error {
-    let validators = client.genesis().committee().members();
-    let statuses = join_all(validators.map(|validator| client.validator(validator).status())).await;
+    let roster = client.roster();
+    let statuses = join_all(roster.validators().map(|(_, server)| server.status())).await;
     match statuses.into_iter().find_map(Result::err) {
         Some(cause) => Error::new(cause).context(Failure::Unanswered),
         None => Failure::Unanswered.into(),

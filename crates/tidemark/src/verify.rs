@@ -33,6 +33,9 @@ pub struct Verify {
     /// Use no network: check only the signatures and proofs, against this genesis.
     #[arg(long, value_name = "GENESIS")]
     offline: Option<PathBuf>,
+    /// With --offline: the reply of /v1/handovers, for what a later committee has signed.
+    #[arg(long, value_name = "FILE", requires = "offline")]
+    handovers: Vec<PathBuf>,
     /// Wait until the batch that will tell is anchored.
     #[arg(long, conflicts_with = "offline")]
     wait: bool,
@@ -62,10 +65,10 @@ impl Verify {
             serde_json::from_slice(&read(&self.file)?).with_context(invalid)?;
         let check = |genesis: &Genesis| document.check(genesis).with_context(invalid);
         let proves = if let Some(genesis) = &self.offline {
-            check(&read_genesis(genesis)?)?
+            check(&with_handovers(read_genesis(genesis)?, &self.handovers)?)?
         } else {
             let client = self.mesh.client().await?;
-            let proves = check(client.genesis())?;
+            let proves = check(&client.eras())?;
             if let Document::Receipt(receipt) = &document {
                 return judge(&client, receipt, self.wait, &self.output).await;
             }
@@ -78,6 +81,16 @@ impl Verify {
         self.output.show(&json!({ "verdict": "valid" }), format!("Valid. {proves}"))?;
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn with_handovers(mut genesis: Genesis, files: &[PathBuf]) -> Result<Genesis> {
+    for file in files {
+        let invalid = || format!("{} does not list this network's handovers", file.display());
+        for handover in serde_json::from_slice::<Vec<_>>(&read(file)?).with_context(invalid)? {
+            genesis.follow(&handover).with_context(invalid)?;
+        }
+    }
+    Ok(genesis)
 }
 
 impl Document {
@@ -102,8 +115,9 @@ impl Document {
             }
             Self::Evidence(forks) => {
                 forks.iter().try_fold(format!("{} forks.", forks.len()), |text, fork| {
-                    fork.verify(genesis)?;
-                    let name = &genesis.charter().validators[fork.lane().index()].name;
+                    let membership = &genesis.at(fork.epoch()).membership;
+                    fork.verify(membership)?;
+                    let name = &membership.council().validators[fork.lane().index()].name;
                     Ok(format!("{text} {name} forked its lane in epoch {}.", fork.epoch()))
                 })
             }

@@ -108,6 +108,11 @@ pub enum AmendmentError {
     Forged(PublicKey),
     #[error("it has {signed} of the {needed} signatures that it needs")]
     TooFewSignatures { signed: usize, needed: usize },
+    #[error(
+        "it could leave the mesh without a quorum: every newcomer and a quorum of the next \
+         committee must sign to say that they are ready, which takes {0} more"
+    )]
+    NotReady(usize),
     #[error(transparent)]
     Registry(#[from] RegistryError),
     #[error("{0}")]
@@ -157,6 +162,11 @@ impl SignedAmendment {
     /// The most that an amendment's encoding may take, with its signatures. That is room for about
     /// 20,000 new submitters with three projects each.
     pub const MOST_BYTES: usize = 1 << 20;
+
+    /// Whether it lists a signature of this key, genuine or not.
+    pub fn is_signed_by(&self, key: &PublicKey) -> bool {
+        self.signatures.iter().any(|approval| approval.key == *key)
+    }
 
     /// How many bytes its encoding takes.
     pub fn size(&self) -> usize {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchHeader, Claim, Entry, FinalBatch, Invalid, Listing, Membership, ProjectResult, RangeProof,
+    BatchHeader, Claim, Entry, FinalBatch, Genesis, Invalid, Listing, ProjectResult, RangeProof,
     SignedHeader, data,
 };
 
@@ -79,18 +79,14 @@ impl Fate {
 
     /// The fate that proofs from consecutive batches establish, starting with the claim's own epoch.
     /// Proofs that stop short of both a listing and the end of the late window establish `Pending`.
-    pub fn verify(
-        membership: &Membership,
-        claim: &Claim,
-        proofs: &[FateProof],
-    ) -> Result<Self, Invalid> {
-        let window = claim.window(membership);
+    pub fn verify(genesis: &Genesis, claim: &Claim, proofs: &[FateProof]) -> Result<Self, Invalid> {
+        let window = claim.window(genesis);
         for (offset, proof) in (0..).zip(proofs) {
             let epoch = proof.batch.header.epoch;
             if epoch != claim.epoch.plus(offset) {
                 return Err(Invalid::Coverage);
             }
-            proof.batch.verify(membership)?;
+            proof.batch.verify(genesis)?;
             match proof.read(claim)? {
                 Some(fate) => return Ok(fate),
                 None if epoch == *window.end() => return Ok(Self::Absent),

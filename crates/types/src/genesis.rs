@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use crate::batch::MOST_ENTRY_BYTES;
 use crate::{
-    Access, Committee, Council, Hash, Membership, Project, ProjectId, PublicKey, Registration,
-    Registry, RegistryChange, RegistryError, SubmitterId, data,
+    Access, Committee, Council, Epoch, Era, Hash, Invalid, Membership, Project, ProjectId,
+    PublicKey, Registration, Registry, RegistryChange, RegistryError, SignedHeader, SubmitterId,
+    data,
 };
 
 data! {
@@ -171,11 +172,14 @@ pub enum GenesisError {
     Limit(&'static str),
 }
 
-/// A checked charter. It is also the network's first [`Membership`], and can be used as one.
+/// A checked charter, and the [eras](Era) that are known to follow from it. It is cheap to clone.
+///
+/// It dereferences to the membership of one era: era 0, unless another has been [chosen](Self::in_era).
 #[derive(Clone, Debug)]
 pub struct Genesis {
-    charter: Charter,
-    founding: Membership,
+    charter: Arc<Charter>,
+    eras: Arc<[Arc<Era>]>,
+    chosen: usize,
 }
 
 impl Genesis {
@@ -184,7 +188,8 @@ impl Genesis {
         if charter.epoch_ms < 100 {
             return Err(GenesisError::Limit("epoch_ms must be at least 100"));
         }
-        Ok(Self { founding: Membership::founded_by(&charter)?, charter })
+        let founding = Era::founding(Membership::founded_by(&charter)?);
+        Ok(Self { charter: Arc::new(charter), eras: [Arc::new(founding)].into(), chosen: 0 })
     }
 
     /// What the genesis file says.
@@ -196,13 +201,68 @@ impl Genesis {
     pub fn hash(&self) -> Hash {
         self.genesis_hash()
     }
+
+    /// The eras that are known, from era 0 on.
+    pub fn eras(&self) -> &[Arc<Era>] {
+        &self.eras
+    }
+
+    /// The era that this dereferences to.
+    pub fn era(&self) -> &Era {
+        &self.eras[self.chosen]
+    }
+
+    /// The last era that is known.
+    pub fn newest(&self) -> &Era {
+        self.eras.last().expect("era 0 is always known")
+    }
+
+    /// The era of an epoch, as far as is known.
+    pub fn at(&self, epoch: Epoch) -> &Era {
+        &self.eras[self.eras.partition_point(|era| era.first_epoch <= epoch) - 1]
+    }
+
+    /// The same genesis, dereferencing to another era.
+    #[must_use]
+    pub fn in_era(&self, era: &Era) -> Self {
+        Self { chosen: era.number() as usize, ..self.clone() }
+    }
+
+    /// The headers that announced the eras after this one.
+    pub fn handovers_after(&self, era: u64) -> impl Iterator<Item = &Arc<SignedHeader>> {
+        let known = usize::try_from(era).unwrap_or(usize::MAX);
+        self.eras.iter().filter_map(|era| era.handover.as_ref()).skip(known)
+    }
+
+    /// Learns the era that a header from anywhere announces, and says whether that was news.
+    pub fn follow(&mut self, signed: &SignedHeader) -> Result<bool, Invalid> {
+        if self.is_news(signed) {
+            signed.verify(self)?;
+        }
+        self.follow_trusted(signed)
+    }
+
+    /// The same for a header whose signatures have been checked.
+    pub fn follow_trusted(&mut self, signed: &SignedHeader) -> Result<bool, Invalid> {
+        let is_news = self.is_news(signed);
+        if is_news {
+            let next = Arc::new(self.newest().next(signed)?);
+            self.eras = self.eras.iter().cloned().chain([next]).collect();
+        }
+        Ok(is_news)
+    }
+
+    /// Whether a header is a handover that comes after all that are known.
+    pub fn is_news(&self, signed: &SignedHeader) -> bool {
+        signed.header.handover.is_some() && signed.header.epoch >= self.newest().first_epoch
+    }
 }
 
 impl std::ops::Deref for Genesis {
     type Target = Membership;
 
     fn deref(&self) -> &Membership {
-        &self.founding
+        &self.era().membership
     }
 }
 
@@ -210,7 +270,8 @@ impl Charter {
     /// The council that the network starts with.
     pub(crate) fn council(&self) -> Council {
         let (validators, coin) = (self.validators.clone(), self.coin.clone());
-        Council { validators, coin, limits: self.limits, registrar: self.registrar }
+        let (limits, registrar) = (self.limits, self.registrar);
+        Council { validators, contacts: Vec::new(), coin, limits, registrar, version: 1 }
     }
 
     /// The registry that the network starts with.

@@ -8,6 +8,8 @@ mod amendment;
 mod amendment_log;
 pub mod api;
 mod batch;
+mod council;
+mod era;
 mod fate;
 pub mod files;
 mod genesis;
@@ -34,12 +36,14 @@ pub use batch::{
     Bar, Batch, BatchHeader, Commitment, Entries, EntriesBuilder, Entry, FinalBatch, Listing, PAGE,
     Page, Paged, ProjectResult, RangeProof, Schedule, SignedHeader, Terms, Totals,
 };
+pub use council::{Contact, Council};
+pub use era::Era;
 pub use fate::{Fate, FateProof};
 pub use genesis::{Charter, Genesis, GenesisError, Limits, Member};
 pub use hash::Hash;
 pub use hex::ParseHexError;
 pub use ids::{Committee, Epoch, Height, ProjectId, SubmitterId, ValidatorId, ValidatorSet};
-pub use membership::{Council, Membership};
+pub use membership::Membership;
 pub use parcel::{Certificate, Evidence, Parcel, ParcelHeader, SignedParcelHeader};
 pub use quorum::Quorum;
 pub use receipt::{AckedParcel, Receipt};
@@ -57,6 +61,9 @@ pub enum Invalid {
     /// A signature fails, or its signer is not in the genesis.
     #[error("a signature does not verify against this genesis")]
     Signature,
+    /// It claims to be signed by a committee of which the handovers so far say nothing.
+    #[error("it is signed by a later committee than any that is known: fetch /v1/handovers")]
+    Era,
     /// Fewer than n − f validators signed.
     #[error("it is not signed by a quorum of validators")]
     Quorum,

@@ -11,43 +11,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::{
-    Amendment, AmendmentError, AmendmentKind, Approval, Change, Charter, Committee, Domain,
-    Edition, Editions, Epoch, GenesisError, Hash, Limits, Member, PublicKey, Registry,
-    SignedAmendment, ValidatorId, data,
+    Amendment, AmendmentError, AmendmentKind, Approval, Change, Charter, Committee, Council,
+    Domain, Edition, Editions, Epoch, GenesisError, Hash, Limits, Member, PublicKey, Registry,
+    SignedAmendment, ValidatorId,
 };
-
-data! {
-    /// All that only a quorum of the committee can change.
-    #[serde(deny_unknown_fields)]
-    pub struct Council {
-        /// The validators, in ascending order of key.
-        pub validators: Vec<Member>,
-        /// The coin's public polynomial, as the key ceremony wrote it.
-        #[serde(with = "crate::genesis::hex_vec")]
-        #[schema(value_type = String)]
-        pub coin: Vec<u8>,
-        /// What bounds a validator's work and memory.
-        pub limits: Limits,
-        /// The key that may amend the registry, if any may.
-        pub registrar: Option<PublicKey>,
-    }
-}
-
-impl Council {
-    /// Checks the rules that every council keeps, and gives its thresholds.
-    fn check(&self) -> Result<Committee, GenesisError> {
-        let size = self.validators.len();
-        let committee = Committee::new(size).ok_or(GenesisError::Size(size))?;
-        if !self.validators.is_sorted_by(|a, b| a.key < b.key) {
-            return Err(GenesisError::Order);
-        }
-        // The registrar does not ask the committee before it adds projects.
-        self.limits.check(committee, Registry::MOST_PROJECTS).map_err(GenesisError::Limit)?;
-        let mut keys = self.validators.iter().map(|member| &member.key).chain(&self.registrar);
-        keys.find(|key| !key.is_sound())
-            .map_or(Ok(committee), |key| Err(GenesisError::UnsoundKey(*key)))
-    }
-}
 
 /// One network's council and registry, after some amendments. It is cheap to clone.
 #[derive(Clone, Debug)]
@@ -110,7 +77,8 @@ impl Membership {
         match &amendment.change {
             Change::Registry(change) => next.registry = Arc::new(self.registry.changed(change)?),
             Change::Committee(council) => {
-                next.committee = self.check_council(council)?;
+                next.committee =
+                    self.council.check_successor(council).map_err(AmendmentError::Council)?;
                 next.council = Arc::new(council.clone());
             }
         }
@@ -133,7 +101,7 @@ impl Membership {
 
     /// Checks that enough of those who may sign an amendment have, and nobody else.
     pub fn authorize(&self, signed: &SignedAmendment) -> Result<(), AmendmentError> {
-        let (mut signers, needed): (BTreeSet<_>, _) = match signed.amendment.kind() {
+        let (signers, needed): (BTreeSet<_>, _) = match signed.amendment.kind() {
             AmendmentKind::Registry => {
                 ([self.council.registrar.ok_or(AmendmentError::NoRegistrar)?].into(), 1)
             }
@@ -141,25 +109,54 @@ impl Membership {
                 (self.council.validators.iter().map(|it| it.key).collect(), self.committee.quorum())
             }
         };
+        let mut allowed = signers.clone();
+        if let Change::Committee(next) = &signed.amendment.change {
+            allowed.extend(next.validators.iter().take(*Committee::SIZES.end()).map(|it| it.key));
+        }
         let hash = signed.amendment.hash();
         for Approval { key, signature } in &signed.signatures {
-            if !signers.remove(key) {
+            if !allowed.remove(key) {
                 return Err(AmendmentError::Unauthorized(*key));
             }
             if !key.verify(self, Domain::Amendment, &hash, signature) {
                 return Err(AmendmentError::Forged(*key));
             }
         }
-        let signed = signed.signatures.len();
-        (signed >= needed).then_some(()).ok_or(AmendmentError::TooFewSignatures { signed, needed })
+        let agreed = signers.iter().filter(|key| signed.is_signed_by(key)).count();
+        if agreed < needed {
+            return Err(AmendmentError::TooFewSignatures { signed: agreed, needed });
+        }
+        match self.unready(signed) {
+            (newcomers, 0) if newcomers.is_empty() => Ok(()),
+            (newcomers, more) => Err(AmendmentError::NotReady(more.max(newcomers.len()))),
+        }
     }
 
-    /// Checks that a council may take the place of this one.
-    fn check_council(&self, next: &Council) -> Result<Committee, AmendmentError> {
-        if *self.council != (Council { registrar: self.council.registrar, ..next.clone() }) {
-            return Err(AmendmentError::Council("only the registrar can be changed".into()));
-        }
-        next.check().map_err(|why| AmendmentError::Council(why.to_string()))
+    /// The newcomers that have not signed a committee amendment, and how many more of the next
+    /// committee must. A signature of one of its validators says that it is ready.
+    pub fn unready<'a>(&'a self, signed: &'a SignedAmendment) -> (Vec<&'a Member>, usize) {
+        let Change::Committee(next) = &signed.amendment.change else { return (Vec::new(), 0) };
+        let quorum = Committee::new(next.validators.len()).map_or(0, Committee::quorum);
+        let ready = next.validators.iter().filter(|member| signed.is_signed_by(&member.key));
+        let newcomers = next.missing_from(&self.council);
+        let silent = newcomers.filter(|member| !signed.is_signed_by(&member.key));
+        (silent.collect(), quorum.saturating_sub(ready.count()))
+    }
+
+    /// This membership under the council that a final header announces.
+    pub(crate) fn under(&self, edition: Edition, council: &Arc<Council>) -> Option<Self> {
+        Some(Self {
+            editions: self.editions.with(AmendmentKind::Committee, edition),
+            committee: Committee::new(council.validators.len())?,
+            council: council.clone(),
+            ..self.clone()
+        })
+    }
+
+    /// The hash that a signature of this domain covers. A validator's signature is good in its own
+    /// era only, or a reader who knew only a smaller committee would take too few for a quorum.
+    pub(crate) fn scope(&self, domain: Domain) -> Hash {
+        if domain.outlasts_eras() { self.genesis_hash } else { self.editions.committee.hash }
     }
 
     /// The network's identity, which every signature covers.

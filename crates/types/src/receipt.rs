@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::{
-    Acks, Claim, Entry, Epoch, Hash, Invalid, Membership, ParcelHeader, RangeProof, SignedHeader,
+    Acks, Claim, Entry, Epoch, Genesis, Hash, Invalid, ParcelHeader, RangeProof, SignedHeader,
     Submission, data, merkle,
 };
 
@@ -44,8 +44,8 @@ data! {
 
 impl AckedParcel {
     /// Checks the acks.
-    pub fn verify(&self, membership: &Membership) -> Result<(), Invalid> {
-        self.acks.verify(membership, self.header.hash())
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
+        self.acks.verify(&genesis.at(self.header.epoch).membership, self.header.hash())
     }
 }
 
@@ -67,11 +67,11 @@ impl Receipt {
     }
 
     /// Checks the whole receipt, offline.
-    pub fn verify(&self, membership: &Membership) -> Result<(), Invalid> {
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
         self.verify_inclusion()?;
         match self {
-            Self::Acked { parcel, .. } => parcel.verify(membership),
-            Self::Listed { batch, .. } => batch.verify(membership),
+            Self::Acked { parcel, .. } => parcel.verify(genesis),
+            Self::Listed { batch, .. } => batch.verify(genesis),
         }
     }
 

@@ -117,6 +117,8 @@ pub enum RefusalCode {
     Retired,
     #[error("That project is restricted, and you are not assigned to it; ask the registrar.")]
     NotAssigned,
+    #[error("This validator is not in the committee now; see /v1/handovers, and ask one that is.")]
+    HandedOver,
 }
 
 impl RefusalCode {
@@ -137,6 +139,7 @@ impl RefusalCode {
             Self::Revoked => "revoked",
             Self::Retired => "retired",
             Self::NotAssigned => "not_assigned",
+            Self::HandedOver => "handed_over",
         }
     }
 

@@ -46,6 +46,11 @@ pub enum Domain {
 }
 
 impl Domain {
+    /// Whether such a signature is good under every committee, and not only under one.
+    pub(crate) fn outlasts_eras(self) -> bool {
+        matches!(self, Self::Submission | Self::Amendment)
+    }
+
     /// The tag that opens every message signed in this domain.
     pub fn tag(self) -> &'static str {
         match self {
@@ -101,7 +106,7 @@ impl SecretKey {
         Operation::Sign.count(1);
         let signature = self
             .0
-            .sign(domain.tag().as_bytes(), &crate::encode(&(membership.genesis_hash(), payload)));
+            .sign(domain.tag().as_bytes(), &crate::encode(&(membership.scope(domain), payload)));
         Signature(commonware_codec::EncodeFixed::encode_fixed(&signature))
     }
 }
@@ -136,6 +141,7 @@ impl PublicKey {
 /// Signatures to be checked together, which costs about a quarter as much as one by one.
 pub struct Checks {
     genesis: Hash,
+    era: Hash,
     checks: Vec<Check>,
     /// Every check's key, signature, domain and message, end to end.
     transcript: Vec<u8>,
@@ -158,7 +164,12 @@ impl Checks {
 
     /// No checks yet.
     pub fn new(membership: &Membership) -> Self {
-        Self { genesis: membership.genesis_hash(), checks: Vec::new(), transcript: Vec::new() }
+        Self {
+            genesis: membership.genesis_hash(),
+            era: membership.editions().committee.hash,
+            checks: Vec::new(),
+            transcript: Vec::new(),
+        }
     }
 
     /// Adds one signature to check.
@@ -173,7 +184,8 @@ impl Checks {
         let begins = self.transcript.len();
         (key, signature, domain as u8).serialize(&mut self.transcript).expect(write);
         let start = self.transcript.len();
-        (self.genesis, payload).serialize(&mut self.transcript).expect(write);
+        let scope = if domain.outlasts_eras() { self.genesis } else { self.era };
+        (scope, payload).serialize(&mut self.transcript).expect(write);
         let end = self.transcript.len();
         (end as u64).serialize(&mut self.transcript).expect(write);
         self.checks.push(Check {

@@ -14,10 +14,9 @@ from urllib.parse import quote
 
 from . import reading
 from .codec import Invalid, dump, load
-from .experience import Experience
-from .failover import Failover
 from .hashes import parse_hash
 from .keys import SecretKey
+from .roster import Roster
 from .shapes import (
     Batch,
     Charter,
@@ -34,7 +33,7 @@ from .shapes import (
     Submission,
 )
 from .submitting import MAX_SUBMISSIONS, Answer, Submitting
-from .transport import Http, Unavailable
+from .transport import FAILURES, Http, Unavailable
 from .verify import Genesis, proven_result
 
 T = TypeVar("T")
@@ -47,6 +46,8 @@ PATIENCE_S = 15
 _POLL_S = 0.25
 # How long after the cutoff a validator may wait for the batch before the next is asked as well.
 _BATCH_HEDGE_S = 3
+# How long a client that nobody has answered waits for the anchor log to name a new committee.
+_QUICK_LOOK_S = 1
 # The most claims in one request for outcomes.
 _MAX_CLAIMS = 64
 
@@ -69,24 +70,52 @@ class _ResultReply:
 
 
 class AsyncClient:
-    """A way into one mesh. It prefers the first of `validators`. Use it in `async with`."""
+    """A way into one mesh. It prefers the first of `validators`. Use it in `async with`.
 
-    def __init__(self, genesis: Genesis, validators: list[str], anchor: str) -> None:
+    It follows changes of the committee by itself. `names` says which validator of the genesis each
+    URL leads to, so that it can stop asking those that have left.
+    """
+
+    def __init__(
+        self,
+        genesis: Genesis,
+        validators: list[str],
+        anchor: str,
+        names: Mapping[str, str] | None = None,
+    ) -> None:
         self.genesis = genesis
-        self.validators = list(dict.fromkeys(url.rstrip("/") for url in validators))
+        self._founders = list(dict.fromkeys(url.rstrip("/") for url in validators))
+        self._names = {url.rstrip("/"): name for url, name in (names or {}).items()}
+        self._rosters: dict[int, Roster] = {}
         self.anchor = anchor.rstrip("/")
-        self._http = Http()
+        self._http = Http(genesis)
         self._projects = {p.name: p.project for p in genesis.charter.described if p.name}
-        self._failover = Failover(Experience(genesis.faults))
+
+    @property
+    def validators(self) -> list[str]:
+        """The URLs of the committee in office, as far as this client knows."""
+        return self._roster().urls
+
+    def _roster(self, at_least: int = 0) -> Roster:
+        number = max(at_least, self.genesis.era_at(self.genesis.current_epoch()).number)
+        if number not in self._rosters:
+            self._rosters[number] = Roster(self.genesis.eras[number], self._founders, self._names)
+        return self._rosters[number]
+
+    @classmethod
+    def _spread(cls, genesis: Genesis, urls: list[str] | dict[str, str], anchor: str) -> Self:
+        """A client for URLs that are given by name or in the order of the genesis."""
+        if isinstance(urls, list):
+            urls = dict(zip((it.name for it in genesis.charter.validators), urls, strict=False))
+        names = {url: name for name, url in urls.items()}
+        return cls(genesis, random.sample(list(names), len(names)), anchor, names)
 
     @classmethod
     def open(cls, path: str | Path) -> Self:
         """Reads a `mesh.json`, and prefers a random validator to spread the load."""
         mesh = json.loads(Path(path).read_bytes())
         genesis = Genesis.read(Path(path).parent / mesh["genesis"])
-        urls = mesh["validators"]
-        urls = list(urls.values()) if isinstance(urls, dict) else urls
-        return cls(genesis, random.sample(urls, len(urls)), mesh["anchor"])
+        return cls._spread(genesis, mesh["validators"], mesh["anchor"])
 
     @classmethod
     async def connect(cls, url: str, network: bytes | str) -> Self:
@@ -98,11 +127,12 @@ class AsyncClient:
             if genesis.hash != expected:
                 raise Invalid(f"{url} does not serve the network with that hash")
             mesh = load(_Addresses, await http.fetch(f"{url}/v1/directory"))
-        return cls(genesis, random.sample(mesh.validators, len(mesh.validators)), mesh.anchor)
+        return cls._spread(genesis, mesh.validators, mesh.anchor)
 
     async def close(self) -> None:
         """Closes its connections."""
-        await self._failover.close()
+        for roster in self._rosters.values():
+            await roster.failover.close()
         await self._http.aclose()
 
     async def __aenter__(self) -> Self:
@@ -157,8 +187,29 @@ class AsyncClient:
             Submitting(self.genesis, self._http, submissions[at : at + MAX_SUBMISSIONS])
             for at in range(0, len(submissions), MAX_SUBMISSIONS)
         ]
-        await asyncio.gather(*(self._failover.run(e, self.validators, timeout) for e in errands))
+        await asyncio.gather(*(self._run(errand, timeout) for errand in errands))
         return [answer for errand in errands for answer in errand.answers()]
+
+    async def _run(self, errand: Submitting, timeout: float) -> None:
+        """Asks the committee in office, and then the next if that one has handed over or is gone."""
+        roster = self._roster()
+        while True:
+            await roster.failover.run(errand, roster.urls, timeout)
+            era = roster.era.number
+            if errand.is_handed_over() and self.genesis.eras[-1].number > era:
+                roster = self._roster(era + 1)
+            elif errand.time_wanted() and await self._has_moved_on_from(era):
+                roster = self._roster()
+            else:
+                return
+            errand.start_again()
+
+    async def _has_moved_on_from(self, era: int) -> bool:
+        """Whether another committee is in office, now that the anchor log has been asked."""
+        with contextlib.suppress(*FAILURES):
+            async with asyncio.timeout(_QUICK_LOOK_S):
+                await self._http.fetch(f"{self.anchor}/v1/handovers?after={era}")
+        return self._roster().era.number > era
 
     async def fate(self, claim: Claim, timeout: float = 30) -> Fate:
         """What has become of a submission so far. Every fate but `PENDING` is proved."""
@@ -201,7 +252,9 @@ class AsyncClient:
 
     def follow(self, epoch: int) -> AsyncGenerator[Batch, None]:
         """Every batch from `epoch` on, for ever: from the anchor log, or else a validator."""
-        return reading.follow(self.genesis, self._http, [self.anchor, *self.validators], epoch)
+        return reading.follow(
+            self.genesis, self._http, lambda: [self.anchor, *self.validators], epoch
+        )
 
     async def _agreed(self, ask: Callable[[str], Coroutine[Any, Any, T]], timeout: float) -> T:
         try:
@@ -256,6 +309,7 @@ class AsyncClient:
                         reason, pause = "it is not final yet", _POLL_S
                     except Unavailable as failure:
                         reason, pause = str(failure), 2 * pause
+                        await self._has_moved_on_from(self._roster().era.number)
                     await asyncio.sleep(pause * random.uniform(0.5, 1.5))
         except TimeoutError:
             raise Unavailable(reason) from None

@@ -98,9 +98,9 @@ async def agreed_answer(
 
 
 async def follow(
-    genesis: Genesis, http: Http, servers: list[str], epoch: int
+    genesis: Genesis, http: Http, sources: Callable[[], list[str]], epoch: int
 ) -> AsyncGenerator[Batch, None]:
-    """Every batch from `epoch` on.
+    """Every batch from `epoch` on, from the servers that `sources` names at the time.
 
     It reads one server's stream. When a batch is overdue it opens more streams beside that one,
     and stays with the first to deliver. So a server that withholds batches, or drips them out,
@@ -114,6 +114,8 @@ async def follow(
                 if batch.epoch != epoch:
                     raise Invalid("the stream skips or repeats a batch")
                 genesis.verify_batch(batch)
+                # A stream names the newest era only as it begins.
+                genesis.follow(batch.batch)
                 yield batch
                 epoch += 1
 
@@ -128,12 +130,13 @@ async def follow(
             del streams[server]
             raise
 
+    winner = None
     try:
         while True:
+            servers = sorted(sources(), key=lambda server: server != winner)
             grace = max(HEDGE_S, genesis.cutoff(epoch) + _OVERDUE_S - time.time())
             # The anchor log and f + 1 validators, of which one is honest.
             winner, batch = await _race(servers, read, grace, enough=genesis.faults + 2)
-            servers = sorted(servers, key=lambda server: server != winner)
             for loser in set(streams) - {winner}:
                 await streams.pop(loser).aclose()
             yield batch

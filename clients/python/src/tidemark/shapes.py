@@ -192,6 +192,27 @@ class Schedule:
 
 
 @dataclass(frozen=True)
+class Contact:
+    """Where to find a validator that has joined, or moved, since the genesis."""
+
+    name: str
+    peer: str
+    api: str
+
+
+@dataclass(frozen=True)
+class Council:
+    """All that only a quorum of the committee can change."""
+
+    validators: list[Member]
+    contacts: list[Contact]
+    coin: bytes
+    limits: Limits
+    registrar: Bytes32 | None
+    version: U32
+
+
+@dataclass(frozen=True)
 class BatchHeader:
     epoch: U64
     previous: Bytes32
@@ -200,6 +221,7 @@ class BatchHeader:
     totals: Totals
     digests: ValidatorSet
     schedule: Schedule
+    handover: Council | None
 
 
 @dataclass(frozen=True)

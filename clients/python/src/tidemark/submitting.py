@@ -55,6 +55,15 @@ class Submitting:
     def answers(self) -> list[Answer]:
         return [item.answer(self._last_failure) for item in self._items]
 
+    def is_handed_over(self) -> bool:
+        """Whether something has no receipt, and a validator says that the committee has changed."""
+        return any(item.is_handed_over() for item in self._items)
+
+    def start_again(self) -> None:
+        """Forgets one committee's refusals, so that the next can be asked."""
+        for item in self._items:
+            item.start_again()
+
     def _verified(self, reply: Any, items: list["_Item"]) -> list[Receipt | Refused]:
         try:
             answers = [
@@ -121,6 +130,13 @@ class _Item:
         votes = Counter(refusal.code for refusal in refusals)
         commonest = max(refusals, key=lambda refusal: votes[refusal.code])
         return commonest if final else Unavailable(f"{commonest.code}: {commonest}")
+
+    def is_handed_over(self) -> bool:
+        return not self._receipt and any(r.code == "handed_over" for r in self._refusals)
+
+    def start_again(self) -> None:
+        if not self._receipt:
+            self._refusals, self._naysayers = [], set()
 
     def _is_final(self) -> bool:
         return len(self._naysayers) > self._genesis.faults

@@ -10,7 +10,9 @@ from typing import Any
 
 import aiohttp
 
-from .codec import Invalid
+from .codec import Invalid, load
+from .shapes import SignedHeader
+from .verify import Genesis
 
 MAX_REPLY_BYTES = 32 << 20
 _MAX_PROBLEM_BYTES = 16 << 10
@@ -48,9 +50,14 @@ FAILURES = (Refused, Invalid, OSError, aiohttp.ClientError)
 
 
 class Http:
-    """A pool of connections, each opened when it is first needed."""
+    """A pool of connections, each opened when it is first needed.
 
-    def __init__(self) -> None:
+    Every reply names the newest era that its server knows. If that is news to `genesis`, the
+    handovers are fetched from that server before the reply is looked at.
+    """
+
+    def __init__(self, genesis: Genesis | None = None) -> None:
+        self._genesis = genesis
         self._session: aiohttp.ClientSession | None = None
 
     async def aclose(self) -> None:
@@ -79,17 +86,34 @@ class Http:
 
     async def _open(self, url: str, body: Any) -> aiohttp.ClientResponse:
         """The reply if it is a success. Otherwise this raises the problem that it states."""
+        reply = await self._request(url, body)
+        try:
+            await self._learn(url.rpartition("/v1/")[0], reply.headers.get("tidemark-era", ""))
+            if reply.status != 200:
+                raise Refused.from_problem(_parse(await _read(reply, _MAX_PROBLEM_BYTES)))
+        except BaseException:
+            reply.release()
+            raise
+        return reply
+
+    async def _learn(self, server: str, era: str) -> None:
+        """Fetches and verifies a server's handovers, for as long as they lead on toward an era."""
+        genesis, asked = self._genesis, None
+        while genesis and era.isdecimal() and asked != len(genesis.eras) <= int(era[:20]):
+            asked = len(genesis.eras)
+            url = f"{server}/v1/handovers?after={asked - 1}"
+            async with await self._request(url, None) as reply:
+                for header in load(list[SignedHeader], _parse(await _read(reply, MAX_REPLY_BYTES))):
+                    genesis.follow(header)
+
+    async def _request(self, url: str, body: Any) -> aiohttp.ClientResponse:
         session = self._session = self._session or _new_session()
         method = "GET" if body is None else "POST"
         try:
-            reply = await session.request(method, url, json=body, allow_redirects=False)
+            return await session.request(method, url, json=body, allow_redirects=False)
         except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError):
             # An idle connection may have died unnoticed, and any request may be repeated.
-            reply = await session.request(method, url, json=body, allow_redirects=False)
-        if reply.status == 200:
-            return reply
-        async with reply:
-            raise Refused.from_problem(_parse(await _read(reply, _MAX_PROBLEM_BYTES)))
+            return await session.request(method, url, json=body, allow_redirects=False)
 
 
 def _new_session() -> aiohttp.ClientSession:

@@ -1,8 +1,9 @@
-"""Everything that can be signed or checked offline, with the genesis alone."""
+"""Everything that can be signed or checked offline, with the genesis and its handovers."""
 
 import json
 import time
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, TypeVar
@@ -17,10 +18,12 @@ from .shapes import (
     Charter,
     Claim,
     Commitment,
+    Contact,
     Entry,
     Fate,
     FateProof,
     Listing,
+    Member,
     Outcomes,
     Page,
     ProjectResult,
@@ -34,17 +37,58 @@ T = TypeVar("T")
 _PAGE = 16
 
 
+@dataclass(frozen=True)
+class Era:
+    """The epochs that have one committee. It lasts until the next begins."""
+
+    number: int
+    first_epoch: int
+    # What its validators' signatures cover: the hash of its amendment, or of the genesis.
+    hash: bytes
+    validators: list[Member]
+    contacts: list[Contact]
+
+    @property
+    def faults(self) -> int:
+        """How many of its validators may be faulty."""
+        return (len(self.validators) - 1) // 3
+
+
 class Genesis:
     """One network. Each `verify_` method raises `Invalid` unless its argument proves itself."""
 
     def __init__(self, charter: Charter) -> None:
         self.charter = charter
         self.hash = tagged("genesis", charter)
-        self.faults = (len(charter.validators) - 1) // 3
+        self.eras = [Era(0, 0, self.hash, charter.validators, [])]
+        """The eras that are known. `follow` adds to them."""
 
     @classmethod
     def read(cls, path: str | Path) -> "Genesis":
         return cls(load(Charter, json.loads(Path(path).read_bytes())))
+
+    @property
+    def faults(self) -> int:
+        """How many validators of the committee in office may be faulty."""
+        return self.era_at(self.current_epoch()).faults
+
+    def era_at(self, epoch: int) -> Era:
+        """The era of an epoch, as far as is known."""
+        return next(era for era in reversed(self.eras) if era.first_epoch <= epoch)
+
+    def follow(self, signed: SignedHeader) -> None:
+        """Learns the next era, if this header announces it. `/v1/handovers` lists such headers."""
+        header, newest = signed.header, self.eras[-1]
+        if header.handover and header.epoch >= newest.first_epoch:
+            self.verify_header(signed)
+            *_, last_old, first_new = header.schedule.open
+            edition, council = first_new.editions.committee, header.handover
+            if edition.number != newest.number + 1:
+                raise Invalid("the handover does not follow the last that is known")
+            first = last_old.epoch + 1
+            self.eras.append(
+                Era(edition.number, first, edition.hash, council.validators, council.contacts)
+            )
 
     def current_epoch(self) -> int:
         """The epoch in progress by this machine's clock."""
@@ -54,10 +98,10 @@ class Genesis:
         """When an epoch ends, as `time.time()` counts."""
         return (self.charter.start_ms + (epoch + 1) * self.charter.epoch_ms) / 1000
 
-    def message(self, domain: str, payload: bytes) -> bytes:
-        """The bytes that Ed25519 signs."""
+    def message(self, domain: str, payload: bytes, era: Era | None = None) -> bytes:
+        """The bytes that Ed25519 signs. A validator signs for one era, and a submitter for all."""
         tag = f"tidemark/v1/{domain}".encode()
-        return bytes([len(tag)]) + tag + self.hash + payload
+        return bytes([len(tag)]) + tag + (era.hash if era else self.hash) + payload
 
     def sign(self, claim: Claim, key: SecretKey) -> Submission:
         return Submission(claim, key.sign(self.message("submission", encode(claim))))
@@ -67,11 +111,11 @@ class Genesis:
             header = receipt.parcel.header
             _check_inclusion(receipt)
             acks = receipt.parcel.acks
-            checkers = set(acks.checkers)
-            if len(checkers) <= self.faults or not checkers <= set(acks.signers):
+            checkers, era = set(acks.checkers), self.era_at(header.epoch)
+            if len(checkers) <= era.faults or not checkers <= set(acks.signers):
                 raise Invalid("too few validators say that the parcel is valid")
             domains = ["ack" if signer in checkers else "stored" for signer in acks.signers]
-            self._verify_quorum(acks, domains, tagged("parcel-header", header))
+            self._verify_quorum(era, acks, domains, tagged("parcel-header", header))
         else:
             self.verify_header(receipt.batch)
             if _entry(receipt.batch.header, receipt.claim, receipt.proof) is None:
@@ -90,7 +134,8 @@ class Genesis:
 
     def verify_header(self, signed: SignedHeader) -> None:
         domains = ["batch"] * len(signed.signatures.signers)
-        self._verify_quorum(signed.signatures, domains, tagged("batch-header", signed.header))
+        era = self.era_at(signed.header.epoch)
+        self._verify_quorum(era, signed.signatures, domains, tagged("batch-header", signed.header))
 
     def verify_batch(self, batch: Batch) -> None:
         self.verify_header(batch.batch)
@@ -141,15 +186,15 @@ class Genesis:
                 return Fate.NO_CONSENSUS
         return Fate.PENDING
 
-    def _verify_quorum(self, quorum: Quorum, domains: list[str], signed: bytes) -> None:
+    def _verify_quorum(self, era: Era, quorum: Quorum, domains: list[str], signed: bytes) -> None:
         """Checks that a quorum signed a hash, each signer in its own domain."""
-        members = self.charter.validators
-        if not len(quorum.signatures) == len(set(quorum.signers)) >= len(members) - self.faults:
+        members = era.validators
+        if not len(quorum.signatures) == len(set(quorum.signers)) >= len(members) - era.faults:
             raise Invalid("it is not signed by a quorum of validators")
         for signer, signature, domain in zip(
             quorum.signers, quorum.signatures, domains, strict=True
         ):
-            message = self.message(domain, signed)
+            message = self.message(domain, signed, era)
             if signer >= len(members) or not is_valid(members[signer].key, message, signature):
                 raise Invalid("a signature does not verify against this genesis")
 

@@ -61,6 +61,7 @@ impl Network {
             };
             let results: Vec<_> = (0..projects).map(result).collect();
             let header = BatchHeader {
+                handover: None,
                 epoch: Epoch(epoch),
                 previous,
                 results: Commitment::of(&results),

@@ -132,6 +132,7 @@ impl Network {
             let results =
                 Paged::new(claims.iter().filter(|c| c.epoch.0 == epoch).map(result).collect());
             let header = BatchHeader {
+                handover: None,
                 epoch: Epoch(epoch),
                 previous,
                 results: results.commitment(),

@@ -118,6 +118,11 @@ impl Mesh {
                 self.killed = self.killed - set(validators);
                 self.forgot = self.forgot | set(validators);
             }
+            Action::Replace { validators } => {
+                for lot in [&mut self.killed, &mut self.paused, &mut self.forgot] {
+                    *lot = *lot - set(validators);
+                }
+            }
             Action::Pause { validators } => self.paused = self.paused | set(validators),
             Action::Resume { validators } => self.paused = self.paused - set(validators),
             Action::Partition { sides } => self.sides = sides.iter().map(|s| set(s)).collect(),

@@ -129,7 +129,8 @@ async fn start(
         plan: args.liar_plan.clone(),
     });
     let own_clocks = faults::needs_clocks(&spec.faults);
-    let setup = Setup { program: std::env::current_exe()?, logs, conditions, liars, own_clocks };
+    let (program, newcomers) = (std::env::current_exe()?, faults::newcomers(&spec.faults));
+    let setup = Setup { program, logs, conditions, liars, own_clocks, newcomers };
     Mesh::start(network, setup).await
 }
 

@@ -74,7 +74,7 @@ impl<'a> Player<'a> {
                     let begun_ms = unix_ms();
                     self.act(action, line, &mut backups).await?;
                     self.note(action, begun_ms)?;
-                    if let Action::AwaitWhole { .. } = action {
+                    if let Action::AwaitWhole { .. } | Action::Replace { .. } = action {
                         origin_ms += unix_ms().saturating_sub(due_ms);
                     }
                 }
@@ -127,6 +127,7 @@ impl<'a> Player<'a> {
                     self.mesh.until_ready(node, epoch * RECOVERY_EPOCHS + RECOVERY_SLACK).await?;
                 }
             }
+            Action::Replace { validators } => self.mesh.replace(validators).await?,
             Action::Pause { .. } | Action::Resume { .. } => {
                 let paused = matches!(action, Action::Pause { .. });
                 nodes.into_iter().try_for_each(|node| self.mesh.set_paused(node, paused))?;
@@ -185,6 +186,15 @@ pub fn needs_clocks(script: &[Fault]) -> bool {
     script.iter().any(|fault| matches!(fault.action, Action::StepClock { .. }))
 }
 
+/// The place of each newcomer that playing this script takes, in order.
+pub fn newcomers(script: &[Fault]) -> Vec<usize> {
+    let places = |fault: &Fault| match &fault.action {
+        Action::Replace { validators } => validators.clone(),
+        _ => Vec::new(),
+    };
+    script.iter().flat_map(places).collect()
+}
+
 /// The processes that an action names.
 pub fn nodes(action: &Action) -> Vec<Node> {
     use Action::*;
@@ -195,6 +205,7 @@ pub fn nodes(action: &Action) -> Vec<Node> {
         | Rollback { validators }
         | Damage { validators }
         | AwaitWhole { validators }
+        | Replace { validators }
         | StepClock { validators, .. }
         | Pause { validators }
         | Resume { validators } => validators.iter().copied().map(Node::Validator).collect(),

@@ -8,7 +8,7 @@ use futures_util::future::{join, join_all};
 use parking_lot::Mutex;
 use tidemark_client::{Client, Error, unix_ms};
 use tidemark_types::api::State;
-use tidemark_types::{Epoch, ValidatorId};
+use tidemark_types::{Epoch, Genesis, ValidatorId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
@@ -82,16 +82,18 @@ impl<'a> Reader<'a> {
         tally: &Tally,
         progress: &mpsc::Sender<Progress>,
     ) -> Result<Infallible, Error> {
-        let genesis = &self.plan.genesis;
         let from = *self.next.borrow();
         let mut stream = self.client.anchor().stream(from).await?;
+        let mut genesis = Genesis::clone(&self.client.eras());
         loop {
             let batch = stream.next().await?;
-            let seen = Sighting::of(genesis, &batch, unix_ms());
+            let seen = Sighting::of(&genesis, &batch, unix_ms());
+            // A handover that does not verify leaves the batches after it unsigned, for the audit to see.
+            let _ = genesis.follow(&batch.batch);
             if self.keeps_notes() {
                 self.seen.lock().anchored.push(seen);
             }
-            let lag_ms = seen.lag_ms(genesis);
+            let lag_ms = seen.lag_ms(&genesis);
             let (sent, receipted) = (tally.sent.load(Relaxed), tally.receipted.load(Relaxed));
             progress.try_send(Progress { batch, lag_ms, sent, receipted }).ok();
             self.next.send_replace(seen.epoch.next());
@@ -99,17 +101,16 @@ impl<'a> Reader<'a> {
     }
 
     async fn poll(&self, validator: ValidatorId) -> Infallible {
-        let server = self.client.validator(validator);
         let mut last_hash = None;
         loop {
-            let at_ms = unix_ms();
+            let (server, at_ms) = (self.client.validator(validator), unix_ms());
             if server.status().await.is_ok_and(|status| status.state == State::Ready) {
                 self.seen.lock().recoveries.push(Recovery { validator, at_ms });
             }
             if let Ok(Some(latest)) = server.latest_header().await
                 && last_hash.replace(latest.batch.header.hash()) != last_hash
             {
-                let seen = Sighting::of(&self.plan.genesis, &latest, unix_ms());
+                let seen = Sighting::of(&self.client.eras(), &latest, unix_ms());
                 self.seen.lock().reports.push(Report::Final(validator, seen));
             }
             sleep(POLL).await;

@@ -1,6 +1,7 @@
 //! A mesh of real processes on this machine, started as an operator would start them.
 
 mod clock;
+mod committee;
 mod disk;
 mod liar;
 mod network;
@@ -8,7 +9,7 @@ mod ports;
 mod process;
 mod wiring;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fmt::Display;
 use std::fs;
@@ -54,12 +55,21 @@ pub struct Setup {
     pub liars: Option<Liars>,
     /// Whether each process gets a wall clock of its own, which can be stepped.
     pub own_clocks: bool,
+    /// For each validator that may join later, the place whose links it has. They are numbered after the founders.
+    pub newcomers: Vec<usize>,
 }
 
 impl Setup {
     /// Honest validators that connect directly and share the machine's clock.
     pub fn plain(program: PathBuf, logs: PathBuf) -> Self {
-        Self { program, logs, conditions: None, liars: None, own_clocks: false }
+        Self {
+            program,
+            logs,
+            conditions: None,
+            liars: None,
+            own_clocks: false,
+            newcomers: Vec::new(),
+        }
     }
 }
 
@@ -77,6 +87,9 @@ pub struct Mesh {
     clocks: Option<Clocks>,
     http: reqwest::Client,
     running: Mutex<BTreeMap<Node, Process>>,
+    /// The process that has each founder's place, where that is no longer the founder.
+    holders: Mutex<BTreeMap<usize, Node>>,
+    started_newcomers: Mutex<BTreeSet<usize>>,
     deaths: Mutex<Vec<String>>,
     tether: Tether,
     ports: Ports,
@@ -89,9 +102,12 @@ impl Mesh {
         let _ = rlimit::increase_nofile_limit(1 << 20);
         fs::create_dir_all(&setup.logs)?;
         let ports = Ports::claim()?;
+        let newcomers = (network.size()..).take(setup.newcomers.len()).map(Node::Validator);
+        newcomers.clone().try_for_each(|node| network.make_newcomer(node))?;
         let wiring::Wiring { directory, regions, links } =
-            wiring::wire(&network, &ports, setup.conditions.clone())?;
-        let build_clocks = || Clocks::build(&network.folder.join("clocks"), network.nodes());
+            wiring::wire(&network, &ports, setup.conditions.clone(), &setup.newcomers)?;
+        let build_clocks =
+            || Clocks::build(&network.folder.join("clocks"), network.nodes().chain(newcomers));
         let clocks = setup.own_clocks.then(build_clocks).transpose()?;
         let mesh = Self {
             network,
@@ -102,11 +118,13 @@ impl Mesh {
             clocks,
             http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?,
             running: Mutex::default(),
+            holders: Mutex::default(),
+            started_newcomers: Mutex::default(),
             deaths: Mutex::default(),
             tether: Tether::new().context("can't start a shell to watch over the processes")?,
             ports,
         };
-        mesh.init().await?;
+        mesh.init((0..mesh.network.size()).map(Node::Validator)).await?;
         mesh.network.nodes().try_for_each(|node| mesh.launch(node))?;
         for node in mesh.network.nodes() {
             mesh.until_ready(node, LONGEST_START).await?;
@@ -114,9 +132,9 @@ impl Mesh {
         Ok(mesh)
     }
 
-    async fn init(&self) -> Result<()> {
+    async fn init(&self, nodes: impl Iterator<Item = Node>) -> Result<()> {
         let mut inits = Vec::new();
-        for node in (0..self.network.size()).map(Node::Validator) {
+        for node in nodes {
             fs::write(self.log(node), "")?;
             inits.push((node, self.spawn(node, self.tidemark("init"))?));
         }
@@ -164,6 +182,7 @@ impl Mesh {
 
     /// The same, with these added to its environment.
     pub fn launch_with(&self, node: Node, variables: &[(&str, &OsStr)]) -> Result<()> {
+        let node = self.holder(node);
         let lying = self.setup.liars.as_ref().and_then(|liars| liars.command(node));
         let mut command = lying.unwrap_or_else(|| self.tidemark(node.role()));
         if let Some(clocks) = &self.clocks {
@@ -173,6 +192,12 @@ impl Mesh {
         let process = self.spawn(node, command)?;
         self.running.lock().insert(node, process);
         Ok(())
+    }
+
+    /// The process that a node stands for: itself, unless it has been [replaced](Self::replace).
+    fn holder(&self, node: Node) -> Node {
+        let Node::Validator(place) = node else { return node };
+        self.holders.lock().get(&place).copied().unwrap_or(node)
     }
 
     fn tidemark(&self, subcommand: &str) -> Command {
@@ -202,7 +227,8 @@ impl Mesh {
     pub fn kill(&self, nodes: &[Node]) {
         self.notice_deaths();
         let mut running = self.running.lock();
-        let mut doomed: Vec<_> = nodes.iter().filter_map(|node| running.remove(node)).collect();
+        let mut doomed: Vec<_> =
+            nodes.iter().filter_map(|node| running.remove(&self.holder(*node))).collect();
         doomed.iter_mut().for_each(Process::kill);
     }
 
@@ -211,24 +237,24 @@ impl Mesh {
         Ok(self
             .running
             .lock()
-            .get_mut(&node)
+            .get_mut(&self.holder(node))
             .map_or(Ok(()), |process| process.set_paused(paused))?)
     }
 
     /// Moves a process's wall clock: forward, or back if `by_ms` is negative.
     pub fn step_clock(&self, node: Node, by_ms: i64) -> Result<()> {
         let clocks = self.clocks.as_ref().context("this mesh's processes share one clock")?;
-        clocks.step(node, by_ms)
+        clocks.step(self.holder(node), by_ms)
     }
 
     /// The operating system's number for a process, if it is running.
     pub fn process_id(&self, node: Node) -> Option<u32> {
-        self.running.lock().get(&node).map(Process::id)
+        self.running.lock().get(&self.holder(node)).map(Process::id)
     }
 
     /// A process's disk.
     pub fn disk(&self, node: Node) -> Disk {
-        Disk(self.network.disk(node))
+        Disk(self.network.disk(self.holder(node)))
     }
 
     /// A sentence on each process that has ended without being killed from here, oldest first.
@@ -262,7 +288,7 @@ impl Mesh {
 
     /// Reads a page from a process directly, past any link.
     pub async fn get(&self, node: Node, path: &str) -> reqwest::Result<String> {
-        let address = match node {
+        let address = match self.holder(node) {
             Node::Anchor => self.ports.anchor(),
             Node::Validator(index) => self.ports.api(index),
         };

@@ -31,7 +31,7 @@ const GENESIS_FILE: &str = "genesis.json";
 pub enum Node {
     /// The anchor log.
     Anchor,
-    /// The validator with this index in the genesis.
+    /// The validator with this index in the genesis. Newcomers take the numbers after those.
     Validator(usize),
 }
 
@@ -124,7 +124,14 @@ impl Network {
         Ok(network)
     }
 
-    /// How many validators there are.
+    /// Makes the folder and the key of a validator that is not in the genesis.
+    pub(super) fn make_newcomer(&self, node: Node) -> Result<()> {
+        fs::create_dir_all(self.home(node))?;
+        let file = self.home(node).join(tidemark_node::Config::default().key);
+        Ok(write_key(&file, &SecretKey::generate(&mut rand::rng()))?)
+    }
+
+    /// How many validators the genesis has.
     pub fn size(&self) -> usize {
         self.genesis.committee().size()
     }
@@ -154,6 +161,7 @@ impl Network {
         let named = |(peer, address)| (Node::Validator(peer).to_string(), address);
         let config = tidemark_node::Config {
             genesis: Path::new("..").join(GENESIS_FILE),
+            newcomer: addresses.peers.iter().any(|(peer, _)| index.max(*peer) >= self.size()),
             peer_listen: addresses.peer_listen,
             api_listen: addresses.api_listen,
             anchor: url(&addresses.anchor),

@@ -22,6 +22,7 @@ pub(super) fn wire(
     network: &Network,
     ports: &Ports,
     conditions: Option<Conditions>,
+    newcomers: &[usize],
 ) -> Result<Wiring> {
     let regions = conditions.as_ref().map_or(1, |conditions| conditions.round_trips.regions());
     let links = conditions.map(Links::start).transpose()?;
@@ -37,10 +38,11 @@ pub(super) fn wire(
     let validators = 0..network.size();
 
     network.configure_anchor(ports.anchor())?;
-    for index in validators.clone() {
-        let here = Place::Validator(index);
-        let reach = |peer| Ok((peer, route_peers(index, peer, ports.peer(peer))?));
-        let others = validators.clone().filter(|&peer| peer != index);
+    let places: Vec<_> = validators.clone().chain(newcomers.iter().copied()).collect();
+    for (index, &place) in places.iter().enumerate() {
+        let here = Place::Validator(place);
+        let reach = |peer: usize| Ok((peer, route_peers(place, places[peer], ports.peer(peer))?));
+        let others = (0..places.len()).filter(|&peer| places[peer] != place);
         let addresses = Addresses {
             publishes_directory: true,
             peer_listen: ports.peer(index),

@@ -24,6 +24,7 @@ const POLL: Duration = Duration::from_millis(200);
 pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
     let manifest = Manifest::open(&[folder.to_owned()], 0)?;
     ensure!(manifest.genesis == client.genesis().hash(), "the record is of another mesh");
+    client.refresh().await;
     let seen = manifest.anchored.last().map(|seen| seen.epoch.next());
     // A validator whose clock is behind may pack the first submissions into the epoch before.
     let until = |end: Epoch| (manifest.measured.start.minus(1).0..end.0).map(Epoch).collect();
@@ -59,7 +60,7 @@ pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
         let anchored = anchored.with_context(|| format!("the anchor log skips epoch {epoch}"))?;
         batches.push(fetch_whole(client, &mut sources, anchored.batch).await?);
     }
-    files::save_collected(folder, client.genesis(), &batches, &reports)
+    files::save_collected(folder, &client.eras(), &batches, &reports)
 }
 
 /// The first epoch that the anchor log lacks, once it has had time to reach `expected`.
@@ -81,7 +82,7 @@ async fn header_at(
     epoch: Epoch,
 ) -> Result<Option<Sighting>, Error> {
     match client.validator(validator).header(epoch).await {
-        Ok(reply) => Ok(reply.map(|reply| Sighting::of(client.genesis(), &reply, unix_ms()))),
+        Ok(reply) => Ok(reply.map(|reply| Sighting::of(&client.eras(), &reply, unix_ms()))),
         Err(Error::Problem(problem))
             if problem.is(RequestCode::Unreadable) || problem.is(RefusalCode::Recovering) =>
         {
@@ -137,13 +138,13 @@ async fn read_back(
 /// The compact form of an anchored batch: with its entries, unless no validator can supply them.
 async fn fetch_whole(
     client: &Client,
-    sources: &mut VecDeque<&Server>,
+    sources: &mut VecDeque<Server>,
     anchored: SignedHeader,
 ) -> Result<Vec<u8>> {
     let epoch = anchored.header.epoch;
     for _ in 0..sources.len() {
         if let Ok(bytes) = sources[0].bytes_of(&anchored).await
-            && let Ok(batch) = FinalBatch::from_untrusted(client.genesis(), &bytes)
+            && let Ok(batch) = FinalBatch::from_untrusted(&client.eras(), &bytes)
             && *batch.header() == anchored.header
             && !batch.is_hollow()
         {

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `load-I.json` | shard I of the load, at its end | a [`Manifest`] |
 //! | `sends-I.zst` | the same, as it goes | each [`Sent`], encoded end to end and compressed |
-//! | `genesis.json`, `batches.bin`, `reports.json` | [`collect`](super::collect()) | what the mesh held afterwards |
+//! | `genesis.json`, `handovers.json`, `batches.bin`, `reports.json` | [`collect`](super::collect()) | what the mesh held afterwards |
 //! | `conditions.json` | whoever played the faults, if anyone | the [`Conditions`] |
 
 use std::fs::{self, File};
@@ -23,6 +23,7 @@ use tidemark_types::{Epoch, FinalBatch, Genesis, Hash, files};
 use super::{Batch, Conditions, OutcomeWait, Record, Recovery, Report, Sent, Sighting};
 
 const GENESIS: &str = "genesis.json";
+const HANDOVERS: &str = "handovers.json";
 const BATCHES: &str = "batches.bin";
 const REPORTS: &str = "reports.json";
 const CONDITIONS: &str = "conditions.json";
@@ -93,6 +94,7 @@ pub(super) fn save_collected(
     reports: &[Report],
 ) -> Result<()> {
     write_json(&folder.join(GENESIS), genesis.charter())?;
+    write_json(&folder.join(HANDOVERS), &genesis.handovers_after(0).collect::<Vec<_>>())?;
     write_json(&folder.join(REPORTS), &reports)?;
     Ok(fs::write(folder.join(BATCHES), tidemark_types::encode(&batches))?)
 }
@@ -118,7 +120,11 @@ impl Record {
             ..
         } = Manifest::open(folders, 0)?;
         let genesis_path = find(folders, GENESIS).context("the batches have not been collected")?;
-        let genesis = Arc::new(files::read_genesis(&genesis_path)?);
+        let mut genesis = files::read_genesis(&genesis_path)?;
+        for handover in read_json::<Vec<_>>(&find(folders, HANDOVERS)?)? {
+            genesis.follow(&handover).context("the collected handovers are damaged")?;
+        }
+        let genesis = Arc::new(genesis);
         ensure!(genesis.hash() == hash, "the batches were collected from another mesh");
 
         let (mut sends, mut outcome_waits) = (Vec::new(), Vec::new());

@@ -116,6 +116,9 @@ pub enum Action {
     Damage { validators: Vec<usize> },
     /// Hold back the later faults until these validators have recovered from a lost disk.
     AwaitWhole { validators: Vec<usize> },
+    /// Hand their seats to new processes with new keys and empty disks, through a real amendment.
+    /// Later faults are held back until the new committee has signed a batch, and mean the new processes.
+    Replace { validators: Vec<usize> },
     /// Freeze them, with their connections left open.
     Pause { validators: Vec<usize> },
     /// Let them go on.

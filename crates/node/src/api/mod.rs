@@ -92,6 +92,7 @@ fn router(
         .routes(routes!(operate::readyz))
         .routes(routes!(operate::metrics))
         .with_state(Arc::new(api))
-        .merge(tidemark_http::batch_routes(reader));
-    tidemark_http::finish("Tidemark validator", routes.merge(page::routes().into()))
+        .merge(tidemark_http::batch_routes(reader.clone()));
+    let router = tidemark_http::finish("Tidemark validator", routes.merge(page::routes().into()));
+    tidemark_http::name_the_era(router, reader)
 }

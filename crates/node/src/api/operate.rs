@@ -56,12 +56,14 @@ pub(super) async fn evidence(State(api): State<Arc<Api>>) -> Result<Json> {
 /// Whether this validator can give receipts.
 #[utoipa::path(get, path = "/readyz", responses(
     (status = 200, description = "It can.", body = String),
+    (status = 421, description = "`handed_over`: it only observes.", body = Problem),
     (status = 503, description = "`recovering` or `no_quorum`.", body = Problem),
 ))]
 pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Result<&'static str> {
     match api.validator.state() {
         api::State::Ready => Ok("ready\n"),
         api::State::NoQuorum => Err(RefusalCode::NoQuorum.retry_after(1000).into()),
+        api::State::Observing => Err(Problem::from(RefusalCode::HandedOver).into()),
         _ => Err(RefusalCode::Recovering.retry_after(1000).into()),
     }
 }

@@ -27,6 +27,10 @@ impl Source for Handle {
         self.library()
     }
 
+    fn eras(&self) -> Arc<Genesis> {
+        self.history.genesis()
+    }
+
     fn next(&self) -> watch::Receiver<Epoch> {
         self.next()
     }
@@ -37,7 +41,7 @@ impl Source for Handle {
 
     fn vouch(&self) -> Result<()> {
         match self.state() {
-            api::State::Ready | api::State::NoQuorum => Ok(()),
+            api::State::Ready | api::State::NoQuorum | api::State::Observing => Ok(()),
             api::State::Starting | api::State::Recovering | api::State::Behind => {
                 Err(RefusalCode::Recovering.retry_after(1000).into())
             }

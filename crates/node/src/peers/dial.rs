@@ -16,6 +16,9 @@ use super::{HANDSHAKE, RETRY};
 
 /// Enough for a handshake's one round trip between any two places on Earth.
 const BRIEF: Duration = Duration::from_millis(500);
+/// How many calls may be turned away before that is worth a warning. Around a handover, validators
+/// take and leave their seats a moment apart.
+const TOLERATED: usize = 8;
 
 pub struct Dialer {
     pub port: Arc<Port>,
@@ -58,6 +61,7 @@ impl Dialer {
                 Ok(connection) => return connection,
                 Err(error)
                     if error.kind() == io::ErrorKind::InvalidData
+                        && attempt >= TOLERATED
                         && !self.warned.swap(true, Ordering::Relaxed) =>
                 {
                     warn!(%peer, address, %error, "a peer's address is wrong, or what answers there has another key, genesis or version");

@@ -13,8 +13,8 @@ use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tracing::debug;
 
-use super::HANDSHAKE;
-use super::quic::{Port, Session};
+use super::quic::Session;
+use super::{HANDSHAKE, Switchboard};
 
 /// Room for every call of the largest mesh at once, twice over.
 pub const SLOTS: usize = 512;
@@ -22,9 +22,9 @@ pub const SLOTS: usize = 512;
 /// The links that wait to be called.
 pub type Callers = HashMap<ValidatorId, mpsc::Sender<Session>>;
 
-pub async fn listen(port: Arc<Port>, callers: Arc<Callers>) {
+pub async fn listen(switchboard: Arc<Switchboard>) {
     let mut unproven: VecDeque<(IpAddr, AbortHandle)> = VecDeque::new();
-    while let Some(call) = port.endpoint.accept().await {
+    while let Some(call) = switchboard.endpoint.accept().await {
         // A flood of callers gets one turn for each turn of the peers.
         tokio::task::yield_now().await;
         unproven.retain(|(_, task)| !task.is_finished());
@@ -39,9 +39,9 @@ pub async fn listen(port: Arc<Port>, callers: Arc<Callers>) {
         }
         let from = call.remote_address();
         let Ok(call) = call.accept() else { continue };
-        let (port, callers) = (port.clone(), callers.clone());
+        let switchboard = switchboard.clone();
         let task = tokio::spawn(async move {
-            if let Ok(Err(error)) = timeout(HANDSHAKE, admit(call, &port, &callers)).await {
+            if let Ok(Err(error)) = timeout(HANDSHAKE, admit(call, &switchboard)).await {
                 debug!(%from, %error, "turned a caller away");
             }
         });
@@ -60,9 +60,9 @@ fn evict(unproven: &mut VecDeque<(IpAddr, AbortHandle)>) {
     }
 }
 
-async fn admit(call: Connecting, port: &Port, callers: &Callers) -> io::Result<()> {
-    let (peer, connection) = port.answer(call).await?;
-    let link = callers.get(&peer).ok_or(io::Error::other("it is for us to call"))?;
+async fn admit(call: Connecting, switchboard: &Switchboard) -> io::Result<()> {
+    let connection = call.await?;
+    let link = switchboard.link_for(&connection)?;
     let session = Session::accept(connection).await?;
     link.try_send(session).map_err(|_| io::Error::other("it calls too often"))
 }

@@ -13,7 +13,7 @@
 //! From the top down: a [`link`] keeps a connection to one peer, which it gets from [`dial`] or
 //! [`listen`] and watches through [`health`]. For each channel it has a [`pipe`], which turns the
 //! messages in a [`queue`] into the bytes of [`wire`], and back. [`quic`], [`tls`] and [`congestion`]
-//! set up the library underneath.
+//! set up the library underneath. The [`switchboard`] holds the links of each era.
 
 mod congestion;
 mod dial;
@@ -27,20 +27,20 @@ mod oversize;
 mod pipe;
 mod queue;
 mod quic;
+mod switchboard;
 #[cfg(test)]
 mod tests;
 mod tls;
 mod wire;
 
 use std::collections::BTreeMap;
-use std::io;
-use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_protocol::{Channel, Message, SignedPosition};
-use tidemark_types::{Genesis, SecretKey, ValidatorId};
+use tidemark_types::{Genesis, ValidatorId};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use self::dial::Dialer;
@@ -49,6 +49,7 @@ use self::link::{Link, Source, State};
 use self::oversize::Oversize;
 use self::pipe::Pipe;
 pub use self::quic::Port;
+pub use self::switchboard::Switchboard;
 use crate::metrics::Metrics;
 
 const CHANNELS: [Channel; 2] = [Channel::Control, Channel::Bulk];
@@ -94,17 +95,16 @@ pub struct Peers {
 }
 
 impl Peers {
-    /// Starts a link's task for each peer on the current runtime, and ends with it.
-    pub fn start(
+    /// Starts a link's task for each peer. Also gives the links that wait to be called, and the tasks.
+    fn start(
         genesis: &Genesis,
-        key: &SecretKey,
+        me: ValidatorId,
         addresses: &BTreeMap<ValidatorId, String>,
-        socket: UdpSocket,
-        deliver: Deliver,
+        port: &Arc<Port>,
+        deliver: &Deliver,
         metrics: &Metrics,
-    ) -> io::Result<Self> {
-        let me = genesis.validator_with(&key.public()).expect("the key was checked");
-        let (port, origin) = (Arc::new(Port::new(genesis, key, socket)?), Instant::now());
+    ) -> (Self, listen::Callers, JoinSet<()>) {
+        let (mut tasks, origin) = (JoinSet::new(), Instant::now());
         let oversize = Arc::new(Oversize::new(genesis));
         let (mut links, mut callers) = (BTreeMap::new(), listen::Callers::new());
         for (&peer, address) in addresses {
@@ -119,7 +119,7 @@ impl Peers {
             let pipe = |channel| {
                 Pipe::new(peer, channel, oversize.clone(), metrics.traffic(name(channel)))
             };
-            let peer_name = &genesis.charter().validators[peer.index()].name;
+            let peer_name = &genesis.council().validators[peer.index()].name;
             let link = Arc::new(Link {
                 peer,
                 pipes: CHANNELS.map(pipe),
@@ -127,11 +127,10 @@ impl Peers {
                 gauges: Gauges::new(metrics, peer_name),
                 duplicates: duplicate::Reports::new(metrics, peer_name),
             });
-            tokio::spawn(link.clone().run(source, deliver.clone(), origin));
+            tasks.spawn(link.clone().run(source, deliver.clone(), origin));
             links.insert(peer, link);
         }
-        tokio::spawn(listen::listen(port, Arc::new(callers)));
-        Ok(Self { links })
+        (Self { links }, callers, tasks)
     }
 
     /// Queues a message for a peer that is connected. It arrives after all that were sent before it

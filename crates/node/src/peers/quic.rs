@@ -5,10 +5,10 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn::{
-    AckFrequencyConfig, ClientConfig, Connecting, Connection, Endpoint, EndpointConfig, RecvStream,
-    SendStream, ServerConfig, TokioRuntime, TransportConfig,
+    AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig, RecvStream, SendStream,
+    ServerConfig, TokioRuntime, TransportConfig,
 };
 use rustls::pki_types::CertificateDer;
 use socket2::SockRef;
@@ -32,10 +32,11 @@ const WAITING_BYTES: u64 = 16 << 10;
 const ACK_AFTER_PACKETS: u32 = 16;
 const ACK_AFTER: Duration = Duration::from_millis(50);
 
-/// One validator's UDP port, on which it both calls and is called.
+/// One validator's UDP port, on which it both calls and is called, as one era's committee sees it.
 pub struct Port {
     pub(super) endpoint: Endpoint,
     tls: Tls,
+    client: ClientConfig,
 }
 
 /// A connection on which both sides have proved their keys, and which the caller has chosen to use.
@@ -45,30 +46,48 @@ pub struct Session {
     pub streams: [(SendStream, RecvStream); 2],
 }
 
-impl Port {
-    /// Starts to serve `socket` on the current runtime.
-    pub fn new(genesis: &Genesis, key: &SecretKey, socket: UdpSocket) -> io::Result<Self> {
-        let _ = SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER);
-        let _ = SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER);
-        let tls = Tls::new(genesis, key);
-        let crypto = QuicServerConfig::try_from(tls.server()).expect("it is TLS 1.3");
+/// Starts to serve `socket` on the current runtime. It answers no call [yet](answer_for).
+pub(super) fn endpoint(socket: UdpSocket) -> io::Result<Endpoint> {
+    let _ = SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER);
+    let _ = SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER);
+    Endpoint::new(EndpointConfig::default(), None, socket, Arc::new(TokioRuntime))
+}
+
+/// Has an endpoint answer the calls for these ports' eras, and no others.
+pub(super) fn answer_for(endpoint: &Endpoint, ports: &[&Port]) {
+    let eras: Vec<_> = ports.iter().map(|port| &port.tls).collect();
+    let server = Tls::server(&eras).map(|tls| {
+        let crypto = QuicServerConfig::try_from(tls).expect("it is TLS 1.3");
         let mut server = ServerConfig::with_crypto(Arc::new(crypto));
         server.transport_config(transport(2)).migration(false);
         server.max_incoming(WAITING_CALLS).incoming_buffer_size(WAITING_BYTES);
-        let (config, runtime) = (EndpointConfig::default(), Arc::new(TokioRuntime));
-        let mut endpoint = Endpoint::new(config, Some(server), socket, runtime)?;
+        server
+    });
+    endpoint.set_server_config(server);
+}
 
+impl Port {
+    /// Starts to serve `socket` on the current runtime, for one era only.
+    pub fn new(genesis: &Genesis, key: &SecretKey, socket: UdpSocket) -> io::Result<Self> {
+        let mut port = Self::on(endpoint(socket)?, genesis, key);
+        port.endpoint.set_default_client_config(port.client.clone());
+        answer_for(&port.endpoint, &[&port]);
+        Ok(port)
+    }
+
+    pub(super) fn on(endpoint: Endpoint, genesis: &Genesis, key: &SecretKey) -> Self {
+        let tls = Tls::new(genesis, key);
         let crypto = QuicClientConfig::try_from(tls.client()).expect("it is TLS 1.3");
         let mut client = ClientConfig::new(Arc::new(crypto));
         client.transport_config(transport(0));
-        endpoint.set_default_client_config(client);
-        Ok(Self { endpoint, tls })
+        Self { endpoint, tls, client }
     }
 
     /// Shakes hands as the side that calls, and insists that it is `peer` who answers. The error is
     /// `InvalidData` if something answered that has another key, genesis or version.
     pub async fn call(&self, address: SocketAddr, peer: ValidatorId) -> io::Result<Connection> {
-        let call = self.endpoint.connect(address, "tidemark").map_err(io::Error::other)?;
+        let call = self.endpoint.connect_with(self.client.clone(), address, "tidemark");
+        let call = call.map_err(io::Error::other)?;
         let mismatch = |error| io::Error::new(io::ErrorKind::InvalidData, error);
         let connection = call.await.map_err(|error| match error {
             _ if is_from_tls(&error) => mismatch(error.to_string()),
@@ -80,13 +99,15 @@ impl Port {
         Ok(connection)
     }
 
-    /// Shakes hands as the side that was called, and says who called.
-    pub(super) async fn answer(&self, call: Connecting) -> io::Result<(ValidatorId, Connection)> {
-        let connection = call.await?;
-        Ok((self.other_side(&connection)?, connection))
+    /// Whether a call that has been answered is for this port's era.
+    pub(super) fn is_meant_by(&self, call: &Connection) -> bool {
+        let handshake =
+            call.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
+        handshake.is_some_and(|it| it.protocol.as_ref() == Some(&self.tls.protocol))
     }
 
-    fn other_side(&self, connection: &Connection) -> io::Result<ValidatorId> {
+    /// The validator at the other end of a connection.
+    pub(super) fn other_side(&self, connection: &Connection) -> io::Result<ValidatorId> {
         let keys = connection.peer_identity();
         let keys = keys.and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
         let peer = keys.and_then(|keys| self.tls.validator_with(keys.first()?));

@@ -1,6 +1,7 @@
 //! The links over real sockets.
 
-use std::net::SocketAddr;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
@@ -9,8 +10,8 @@ use rand::{RngExt, SeedableRng};
 use tidemark_protocol::Position;
 use tidemark_types::{
     BatchHeader, Charter, Claim, Commitment, Domain, Epoch, Hash, Height, Limits, Member, Parcel,
-    ParcelHeader, ProjectId, Quorum, Schedule, Signature, SignedHeader, Submission, SubmitterId,
-    Totals, ValidatorSet, decode, encode,
+    ParcelHeader, ProjectId, Quorum, Schedule, SecretKey, Signature, SignedHeader, Submission,
+    SubmitterId, Totals, ValidatorSet, decode, encode,
 };
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, sleep_until, timeout};
@@ -51,7 +52,7 @@ fn socket() -> UdpSocket {
 }
 
 struct Node {
-    peers: Peers,
+    peers: Arc<Peers>,
     address: SocketAddr,
     metrics: Metrics,
     packets: mpsc::Receiver<(ValidatorId, Option<SignedPosition>, Message, OwnedSemaphorePermit)>,
@@ -76,7 +77,8 @@ impl Node {
             }
         });
         let key = &keys()[me.index()];
-        let peers = Peers::start(&genesis(0), key, &addresses, socket, deliver, &metrics).unwrap();
+        let switchboard = Switchboard::start(key, socket).unwrap();
+        let peers = switchboard.connect(&genesis(0), &addresses, &deliver, &metrics);
         Self { peers, address, metrics, packets, connections }
     }
 
@@ -107,6 +109,7 @@ impl Node {
 fn header(entries: u32) -> SignedHeader {
     let genesis = genesis(0);
     let header = BatchHeader {
+        handover: None,
         epoch: Epoch(0),
         previous: genesis.hash(),
         results: Commitment { count: 0, root: Hash::ZERO },
@@ -295,9 +298,13 @@ async fn strangers_that_hold_every_slot_do_not_keep_a_peer_out() {
 
 #[tokio::test]
 async fn calls_from_forged_addresses_hold_only_half_the_slots() {
-    let (port, ear) = (Port::new(&genesis(0), &keys()[2], socket()).unwrap(), socket());
-    let port = Arc::new(port);
-    tokio::spawn(listen::listen(port.clone(), Arc::default()));
+    let (port, ear) = (Switchboard::start(&keys()[2], socket()).unwrap(), socket());
+    port.connect(
+        &genesis(0),
+        &BTreeMap::new(),
+        &(Arc::new(|_: Arrival| {}) as _),
+        &Metrics::default(),
+    );
     ear.set_nonblocking(true).unwrap();
     // The first packets of real calls are sent on from an address that never answers.
     let stranger = Port::new(&genesis(0), &SecretKey::from_seed([9; 32]), socket()).unwrap();

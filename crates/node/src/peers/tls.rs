@@ -1,8 +1,8 @@
 //! TLS 1.3 with raw public keys (RFC 7250): each side proves a key of the genesis, and there are
 //! no certificates to issue or to expire.
 //!
-//! The application protocol names the format's version and the genesis, so two sides that differ on
-//! either never finish a handshake.
+//! The application protocol names the format's version and the era, by the hash of its amendment or
+//! of the genesis. Two sides that differ on either never finish a handshake.
 
 use std::sync::Arc;
 
@@ -30,7 +30,7 @@ const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\
 pub struct Tls {
     members: Arc<Members>,
     identity: Arc<CertifiedKey>,
-    protocol: Vec<u8>,
+    pub protocol: Vec<u8>,
 }
 
 impl Tls {
@@ -41,26 +41,28 @@ impl Tls {
         let public = [PUBLIC_PREFIX, &key.public().0].concat();
         let identity = Arc::new(CertifiedKey::new(vec![public.into()], signer));
         let keys = genesis
-            .charter()
+            .council()
             .validators
             .iter()
             .map(|member| [PUBLIC_PREFIX, &member.key.0].concat());
         let members = Arc::new(Members(keys.collect()));
-        let protocol = format!("tidemark/{FORMAT}/{}", genesis.hash()).into_bytes();
+        let protocol =
+            format!("tidemark/{FORMAT}/{}", genesis.editions().committee.hash).into_bytes();
         Self { members, identity, protocol }
     }
 
-    /// The side that is called.
-    pub fn server(&self) -> ServerConfig {
-        let identity = AlwaysResolvesServerRawPublicKeys::new(self.identity.clone());
+    /// The side that is called, for all the eras in which one validator has a seat, if it has any.
+    pub fn server(eras: &[&Self]) -> Option<ServerConfig> {
+        let identity = AlwaysResolvesServerRawPublicKeys::new(eras.first()?.identity.clone());
+        let members = Members(eras.iter().flat_map(|era| era.members.0.clone()).collect());
         let mut server = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
-            .with_client_cert_verifier(self.members.clone())
+            .with_client_cert_verifier(Arc::new(members))
             .with_cert_resolver(Arc::new(identity));
-        server.alpn_protocols = vec![self.protocol.clone()];
+        server.alpn_protocols = eras.iter().map(|era| era.protocol.clone()).collect();
         server.send_tls13_tickets = 0;
-        server
+        Some(server)
     }
 
     /// The side that calls.

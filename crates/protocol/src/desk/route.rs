@@ -182,6 +182,9 @@ impl Desk {
             }
         }
 
+        if target.is_none() && space.ledger.newest_era() > cx.era() {
+            return Route::Answer(Err(RefusalCode::HandedOver.into()));
+        }
         let now = cx.genesis.epoch_at(cx.unix_ms);
         let Some(target) = target.filter(|&target| target <= last && target <= now.next()) else {
             let expired = last < now.max(earliest)

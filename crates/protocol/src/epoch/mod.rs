@@ -149,6 +149,7 @@ impl OpenEpoch {
             | Record::Witnessed(..)
             | Record::Standing(_)
             | Record::Rescued
+            | Record::InEra(..)
             | Record::Amendment(_) => {}
         }
     }
@@ -281,6 +282,7 @@ impl OpenEpoch {
             return;
         }
         let lanes = cx.committee().members().map(|owner| &self.lanes[owner]);
+        let proposal = shared.amendments.proposal(cx, self.epoch);
         let digest = Digest {
             epoch: self.epoch,
             owner: cx.me,
@@ -288,7 +290,8 @@ impl OpenEpoch {
             clock: cx.genesis.epoch_at(cx.unix_ms),
             hint: lessons.hint,
             evidence: shared.evidence.unpunished(self.epoch, ledger.schedule(), &cx.limits()),
-            proposal: shared.amendments.proposal(cx, self.epoch),
+            proposal,
+            handover: proposal.and_then(|proposal| shared.amendments.handover(proposal)),
         };
         let signed = Arc::new(digest.sign(&cx.genesis, &cx.key));
         // All that it lists is held, so this same step offers it to the subset and writes it down.

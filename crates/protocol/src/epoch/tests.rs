@@ -170,8 +170,16 @@ impl Scene {
         let mut tips = vec![None; self.cx.committee().size()];
         tips[LANE.index()] = Some(Tip { height: Height(height), hash: parcel.hash() });
         let (epoch, hint) = (Epoch(0), Default::default());
-        let digest =
-            Digest { epoch, owner, tips, clock: epoch, hint, evidence: Vec::new(), proposal: None };
+        let digest = Digest {
+            epoch,
+            owner,
+            tips,
+            clock: epoch,
+            hint,
+            evidence: Vec::new(),
+            proposal: None,
+            handover: None,
+        };
         Arc::new(digest.sign(&self.cx.genesis, &self.network.validators[owner.index()]))
     }
 

@@ -179,6 +179,8 @@ impl Message {
 pub struct Heartbeat {
     /// How far it is from taking part.
     pub phase: Phase,
+    /// The newest version of the protocol that its program speaks.
+    pub version: u32,
     /// The first epoch that is not final there.
     pub next_epoch: Epoch,
     /// Its clocks.

@@ -2,7 +2,7 @@
 //! decoding can take many times the memory and time that reading did.
 
 use borsh::BorshSerialize;
-use tidemark_types::{Genesis, SignedAmendment, decode};
+use tidemark_types::{Committee, Council, Genesis, SignedAmendment, decode};
 
 use super::{Cost, Message, Pull};
 use crate::event::Fault;
@@ -51,7 +51,7 @@ impl Message {
             // Quorum.
             [9, ..] => signatures,
             // Digest: for each lane a tip, and evidence of two signed headers.
-            [10, ..] => 4 * SMALL + size * 4 * SMALL,
+            [10, ..] => 4 * SMALL + size * 4 * SMALL + Council::MOST_BYTES,
             // Ballot.
             [12, ..] => SMALL + Ballot::most_bytes(genesis.committee()),
             // BatchSignatures.
@@ -61,8 +61,8 @@ impl Message {
                 let count = u32::from_le_bytes([*a, *b, *c, *d]) as usize;
                 if count <= 1 + start.len() / LEAST_BATCH { usize::MAX } else { 0 }
             }
-            // Recalled: two positions, and a signed batch header with an order, handicaps and bars.
-            [17, ..] => 5 * SMALL + window * SMALL + size * 24 + signatures,
+            // Recalled: two positions, and a signed batch header, which may be any committee's handover.
+            [17, ..] => (6 + window + Committee::SIZES.end()) * SMALL + Council::MOST_BYTES,
             // Proposals: one of each kind.
             [18, ..] => 3 * SMALL,
             // Amendments.
@@ -117,6 +117,7 @@ mod tests {
         };
         let heartbeat = Heartbeat {
             phase: Phase::Serving,
+            version: 1,
             next_epoch: epoch,
             ping: Ping { stamp: 0, unix_ms: 0, echo: Some(Echo { stamp: 0, held_ms: 0 }) },
             holdings: vec![holding; limits.window as usize],
@@ -126,7 +127,10 @@ mod tests {
         let approval = Approval { key: PublicKey([0; 32]), signature };
         let approvals = vec![approval; SignedAmendment::MOST_BYTES / 96 - 1];
         let amendment = Arc::new(SignedAmendment { amendment, signatures: approvals });
+        let mut council = genesis.council().clone();
+        council.coin.resize(council.coin.len() + Council::MOST_BYTES - encode(&council).len(), 0);
         let digest = Digest {
+            handover: Some(Arc::new(genesis.draft(Change::Committee(council.clone()), epoch))),
             proposal: Some(proposal),
             epoch,
             owner: ValidatorId(0),
@@ -136,8 +140,9 @@ mod tests {
             evidence: vec![Evidence { first: signed, second: signed }; size],
         };
         let bars = everyone.iter().map(|lane| Bar { lane, until: epoch }).collect();
-        let batch =
+        let mut batch =
             crate::reduce::gap(epoch, hash, Schedule { bars, ..Schedule::at_genesis(genesis) });
+        batch.header.handover = Some(Arc::new(council));
         let recalled = Recalled {
             nonce: 0,
             positions: [Some(SignedPosition { position: Position::default(), signature }); 2],
@@ -208,7 +213,8 @@ mod tests {
         };
         let ping = Ping { stamp: 0, unix_ms: 0, echo: None };
         let holdings = vec![holding; 1000];
-        let heartbeat = Heartbeat { phase: Phase::Serving, next_epoch: Epoch(0), ping, holdings };
+        let heartbeat =
+            Heartbeat { phase: Phase::Serving, version: 1, next_epoch: Epoch(0), ping, holdings };
         for message in
             [Message::Heartbeat(Box::new(heartbeat)), Message::Batches(vec![Vec::new(); 1000])]
         {

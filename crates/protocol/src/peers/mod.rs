@@ -53,6 +53,7 @@ struct LastHeartbeat {
     at: u64,
     stamp: u64,
     phase: Phase,
+    version: u32,
     next_epoch: Epoch,
     /// None if the peer does not hear us.
     clock: Option<Reading>,
@@ -82,7 +83,7 @@ impl Peers {
 
     /// Notes a heartbeat, and says whether its sender has just begun to serve.
     pub fn on_heartbeat(&mut self, cx: &Context, from: ValidatorId, heartbeat: &Heartbeat) -> bool {
-        let Heartbeat { phase, next_epoch, ping, .. } = *heartbeat;
+        let Heartbeat { phase, version, next_epoch, ping, .. } = *heartbeat;
         let round_trip_ms = ping.echo.and_then(|echo| {
             let elapsed = cx.now.checked_sub(echo.stamp.wrapping_sub(self.stamp_base))?;
             Some(elapsed.saturating_sub(echo.held_ms))
@@ -96,7 +97,8 @@ impl Peers {
         if let Some(sample_ms) = round_trip_ms {
             peer.round_trip.get_or_insert(RoundTrip::new(sample_ms)).update(sample_ms);
         }
-        let last = LastHeartbeat { at: cx.now, stamp: ping.stamp, phase, next_epoch, clock };
+        let last =
+            LastHeartbeat { at: cx.now, stamp: ping.stamp, phase, version, next_epoch, clock };
         let before = peer.last.replace(last);
         phase == Phase::Serving && before.is_none_or(|before| before.phase != Phase::Serving)
     }
@@ -211,6 +213,7 @@ impl Peers {
             muted: self.is_muted(cx, validator),
             round_trip_ms: self.round_trip_ms(validator),
             phase: last.map(|last| last.phase),
+            version: last.map(|last| last.version),
             next_epoch: last.map_or(Epoch(0), |last| last.next_epoch),
             backlog: 0,
             lane_source: validator,

@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_types::{
-    Bar, Batch, BatchHeader, Epoch, Evidence, Genesis, Hash, Paged, Schedule, Terms, ValidatorSet,
+    Bar, Batch, BatchHeader, Change, Council, Epoch, Evidence, Genesis, Hash, Paged, Schedule,
+    Terms, ValidatorSet,
 };
 
 use self::count::{Contents, count};
@@ -41,7 +42,24 @@ impl Reduction {
         let owners = self.digests.iter().map(|signed| signed.digest.owner).collect();
         let schedule = self.schedule(genesis, &forks);
         let (epoch, previous) = (self.ledger.next_epoch(), self.ledger.previous());
-        (assemble(epoch, previous, contents, owners, schedule), !forks.is_empty())
+        let handover = self.handover(&schedule);
+        let mut batch = assemble(epoch, previous, contents, owners, schedule);
+        batch.header.handover = handover;
+        (batch, !forks.is_empty())
+    }
+
+    /// The council of the era that this batch announces, if it announces one.
+    fn handover(&self, after: &Schedule) -> Option<Arc<Council>> {
+        let edition = after.newest().editions.committee;
+        if edition == self.ledger.schedule().newest().editions.committee {
+            return None;
+        }
+        // One of the digests that proposed the amendment is honest, and so carries it.
+        let mut carried = self.digests.iter().filter_map(|it| it.digest.handover.as_deref());
+        match &carried.find(|amendment| amendment.hash() == edition.hash)?.change {
+            Change::Committee(council) => Some(Arc::new(council.clone())),
+            Change::Registry(_) => None,
+        }
     }
 
     fn forks(&self) -> Vec<Evidence> {
@@ -77,11 +95,15 @@ impl Reduction {
             }
         }
         bars.retain(|_, until| *until > self.ledger.next_epoch());
-        let barred =
-            bars.iter().filter(|(_, until)| **until > epoch).map(|(lane, _)| *lane).collect();
 
         let proposals = digests().filter_map(|digest| digest.proposal);
         let editions = adopted(genesis.committee(), before.newest().editions, proposals);
+        // The next era numbers its lanes afresh.
+        if editions.committee != genesis.editions().committee {
+            bars.clear();
+        }
+        let barred =
+            bars.iter().filter(|(_, until)| **until > epoch).map(|(lane, _)| *lane).collect();
         Schedule {
             agreements: before.agreements + 1,
             open: before.open[1..]
@@ -118,6 +140,7 @@ fn assemble(
         totals,
         digests,
         schedule,
+        handover: None,
     };
     Batch { header, results, entries }
 }

@@ -28,6 +28,7 @@ fn reduce(
     let digest = |(owner, clock): (u8, u64)| {
         let digest = Digest {
             proposal: None,
+            handover: None,
             epoch: ledger.next_epoch(),
             owner: ValidatorId(owner),
             tips: Vec::new(),

@@ -19,7 +19,7 @@ use commonware_cryptography::bls12381::primitives::variant::{MinSig, PartialSign
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
 use tidemark_types::meter::Operation;
-use tidemark_types::{Epoch, Genesis, Hash, ValidatorId, ValidatorSet, encode};
+use tidemark_types::{Epoch, Hash, Membership, ValidatorId, ValidatorSet, encode};
 
 use super::ballot::{CoinShare, Round};
 use super::voice::Voice;
@@ -51,12 +51,16 @@ pub enum CoinKeyError {
 }
 
 impl CoinKey {
-    /// Checks `share` against the public sharing in the genesis.
-    pub fn new(genesis: &Genesis, me: ValidatorId, share: &[u8]) -> Result<Self, CoinKeyError> {
-        let committee = genesis.committee();
+    /// Checks `share` against the public sharing in the council.
+    pub fn new(
+        membership: &Membership,
+        me: ValidatorId,
+        share: &[u8],
+    ) -> Result<Self, CoinKeyError> {
+        let committee = membership.committee();
         let size = NonZeroU32::new(committee.size() as u32).expect("a committee has members");
         let sharing =
-            Sharing::decode_cfg(Copying(&genesis.charter().coin), &(size, ModeVersion::v0()))
+            Sharing::decode_cfg(Copying(&membership.council().coin), &(size, ModeVersion::v0()))
                 .ok()
                 .filter(|sharing: &Sharing<MinSig>| sharing.total() == size)
                 .filter(|sharing| sharing.required() as usize == committee.quorum())
@@ -66,7 +70,7 @@ impl CoinKey {
         if share.index != participant(me) || listed != Some(share.public::<MinSig>()) {
             return Err(CoinKeyError::NotMine);
         }
-        Ok(Self { genesis: genesis.hash(), holder: me, sharing, share })
+        Ok(Self { genesis: membership.genesis_hash(), holder: me, sharing, share })
     }
 
     /// This validator's share of the coin of one round of the agreement about `subject`.

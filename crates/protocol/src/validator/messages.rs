@@ -47,7 +47,7 @@ impl Validator {
             Message::AskBatches(epoch) => {
                 let peers = &mut self.shared.peers;
                 if epoch < self.ledger.next_epoch() && peers.charge(cx, from, Cost::Batches) {
-                    cx.out.serves.push(Serve { to: from, from: epoch });
+                    cx.out.serves.push(Serve { era: cx.era(), to: from, from: epoch });
                 }
             }
             Message::Batches(batches) => self.catch_up.on_batches(cx, from, batches),

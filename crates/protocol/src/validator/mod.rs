@@ -35,12 +35,14 @@ const WRONG_CLOCK_MS: u64 = 1000;
 
 /// What a validator is given at each start.
 pub struct Setup {
-    /// The network.
+    /// The network, dereferencing to the era in which this validator has its seat.
     pub genesis: Arc<Genesis>,
     /// The key of one of its validators.
     pub key: SecretKey,
     /// That validator's share of the coin.
     pub coin: CoinKey,
+    /// The newest version of the protocol that its program speaks, which it tells its peers.
+    pub version: u32,
     /// A random number, new at every start.
     pub nonce: u64,
     /// How many jobs the shell can run at once.
@@ -53,6 +55,7 @@ pub struct Setup {
 pub struct Validator {
     cx: Context,
     coin: Arc<CoinKey>,
+    version: u32,
     phase: Phase,
     recovery: Recovery,
     witness: Witness,
@@ -83,7 +86,7 @@ impl Validator {
         recent: Vec<Arc<FinalBatch>>,
         records: impl IntoIterator<Item = Record>,
     ) -> Self {
-        let Setup { genesis, key, coin, nonce, workers, tuning } = setup;
+        let Setup { genesis, key, coin, version, nonce, workers, tuning } = setup;
         let me = genesis.validator_with(&key.public()).expect("the shell has checked the key");
         let mut ledger = Ledger::new(&genesis);
         recent.into_iter().for_each(|batch| ledger.push(batch));
@@ -111,6 +114,7 @@ impl Validator {
         ledger.note_rescue(recovery.rescued_at(&cx));
         let mut validator = Self {
             coin: Arc::new(coin),
+            version,
             phase: Phase::Starting,
             recovery,
             witness,
@@ -140,7 +144,8 @@ impl Validator {
     /// Opens the epochs of the schedule in order, as far as their registries are known.
     fn open_epochs(&mut self) {
         self.unrestored.retain(|record| record.epoch() >= Some(self.ledger.next_epoch()));
-        for terms in &self.ledger.schedule().open {
+        let era = self.cx.era();
+        for terms in self.ledger.schedule().open.iter().filter(|terms| terms.era() == era) {
             if let Entry::Vacant(place) = self.epochs.entry(terms.epoch) {
                 let cx = &mut self.cx;
                 let Some(registry) = self.shared.amendments.registry_for(cx, terms) else { return };
@@ -173,9 +178,16 @@ impl Validator {
     fn current_phase(&self) -> Phase {
         match self.recovery.phase(&self.ledger) {
             Phase::Serving if !self.clock.is_set() => Phase::Starting,
-            Phase::Serving if self.epochs.is_empty() => Phase::CatchingUp,
+            Phase::Serving if self.epochs.is_empty() && !self.has_handed_over() => {
+                Phase::CatchingUp
+            }
             phase => phase,
         }
+    }
+
+    /// Whether all the epochs of our era are final. Requests that were waiting must still be answered.
+    fn has_handed_over(&self) -> bool {
+        self.ledger.schedule().open[0].era() > self.cx.era()
     }
 
     fn is_serving(&self) -> bool {
@@ -273,14 +285,15 @@ impl Validator {
         for open in self.epochs.values_mut() {
             // Gaps pass the order on unchanged, so the first open epoch's is settled.
             if open.epoch == self.ledger.first_open() {
-                open.subset.rank(&self.ledger.schedule().order);
+                open.subset.rank(&self.ledger.order(cx.genesis.era()).validators);
             }
             open.seal_if_due(cx, shared, (&self.ledger, self.lessons), open.epoch < silent_before);
             open.carry(cx, shared);
             open.agree(cx, &mut shared.peers);
         }
         shared.queue.dispatch(cx, shared.peers.distance_ms());
-        if let Some(first) = self.epochs.values().next() {
+        // Another era's committee signs that era's batches, and the gaps before them.
+        if let Some(first) = self.epochs.get(&self.ledger.first_open()) {
             self.finality.advance(cx, &shared.peers, &self.ledger, first);
         }
     }
@@ -290,8 +303,22 @@ impl Validator {
         if batches.is_empty() {
             return;
         }
+        let batches: Vec<_> = batches.into_iter().map(Arc::new).collect();
+        self.move_past(&batches);
         let cx = &mut self.cx;
-        for batch in batches.into_iter().map(Arc::new) {
+        cx.out.writes.batches.extend(batches);
+        self.witness.write_all(cx);
+        self.shared
+            .evidence
+            .all()
+            .for_each(|evidence| cx.write(Record::Evidence(Box::new(evidence))));
+        cx.out.writes.prune_below = Some(self.ledger.next_epoch());
+    }
+
+    /// All of finalizing but the writes. Those move our position, which must stay put until the start is over.
+    fn move_past(&mut self, batches: &[Arc<FinalBatch>]) {
+        let (cx, next_epoch) = (&mut self.cx, self.ledger.next_epoch());
+        for batch in batches.iter().filter(|batch| batch.epoch() >= next_epoch) {
             if let Some(done) = self.epochs.remove(&batch.epoch()) {
                 self.lessons = done.conclude(cx, &mut self.shared);
                 cx.start(Work::FindOverspending(batch.clone(), done.lanes.registry.clone()));
@@ -301,17 +328,11 @@ impl Validator {
                 cx.mark(Mark::Barred);
             }
             self.ledger.push(batch.clone());
-            cx.out.writes.batches.push(batch);
         }
-        self.finality.on_final(&self.ledger);
-
-        self.witness.write_all(cx);
-        self.shared
-            .evidence
-            .all()
-            .for_each(|evidence| cx.write(Record::Evidence(Box::new(evidence))));
-        cx.out.writes.prune_below = Some(self.ledger.next_epoch());
-        self.open_epochs();
+        if self.ledger.next_epoch() > next_epoch {
+            self.finality.on_final(&self.ledger);
+            self.open_epochs();
+        }
     }
 
     /// Tells each peer how we stand, and chases whatever is overdue.
@@ -333,6 +354,7 @@ impl Validator {
         for peer in cx.peers().iter() {
             let heartbeat = Heartbeat {
                 phase: self.phase,
+                version: self.version,
                 next_epoch: self.ledger.next_epoch(),
                 ping: shared.peers.ping(cx, now, peer),
                 holdings: holdings.iter().map(|by_peer| by_peer[peer.index()].clone()).collect(),
@@ -372,14 +394,16 @@ impl Validator {
                 packets.entry((message.channel(), peer)).or_default().push(message.clone())
             });
         }
-        let position = self.recovery.position();
+        let (era, position) = (cx.era(), self.recovery.position());
         let address = |((channel, to), messages)| Envelope {
+            era,
             to,
             channel,
             packet: Packet { position, messages },
         };
         let muted =
             cx.peers().iter().filter(|peer| self.shared.peers.is_muted(cx, *peer)).collect();
+        let muted = BTreeMap::from([(era, muted)]);
         let packets = packets.into_iter().map(address).collect();
         let output = Output { packets, replies, serves, old_batches, muted };
         let wake_at = wake_at.expect("a heartbeat is always to come");
@@ -406,6 +430,8 @@ impl Machine for Validator {
             }
             Input::WantOldBatch(epoch) => self.catch_up.want_old(epoch),
             Input::Amendment(signed) => self.shared.amendments.on_handed(&mut self.cx, signed),
+            Input::Final(batches) => self.move_past(&batches),
+            Input::Eras(genesis) => self.cx.genesis = genesis,
             Input::Done(done) => self.on_done(done.0),
         }
         self.mute_blamed();

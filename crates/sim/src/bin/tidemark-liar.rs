@@ -1,6 +1,7 @@
 //! A validator that lies, on the real shell: real sockets, real disks and the real API.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -48,18 +49,23 @@ fn main() -> Result<()> {
     let config: Config = toml::from_str(&std::fs::read_to_string(&path)?)?;
     // Paths in the file start from its folder.
     std::env::set_current_dir(path.parent().context("the configuration is not a file")?)?;
-    let apis = Apis::find(Path::new("../mesh.json"))?;
+    let apis = Arc::new(Apis::find(Path::new("../mesh.json"))?);
     let make = move |setup: Setup, recent, records| {
         let plot = Plot {
             seed: args.seed,
-            accomplices: args.accomplices.into_iter().collect(),
+            accomplices: args.accomplices.iter().copied().collect(),
             from: args.from_epoch,
             submitters: spare_submitters(&setup.genesis, args.seed),
-            plan: args.plan,
+            plan: args.plan.clone(),
         };
-        RealLiar { liar: Liar::new(plot, setup, recent, records), apis }
+        RealLiar { liar: Liar::new(plot, setup, recent, records), apis: apis.clone() }
     };
-    tidemark_node::run_machine(&config, make, tidemark_node::terminated())
+    tidemark_node::run_machine(
+        &config,
+        tidemark_protocol::VERSION,
+        make,
+        tidemark_node::terminated(),
+    )
 }
 
 fn spare_submitters(genesis: &Genesis, seed: u64) -> Vec<(SubmitterId, SecretKey)> {
@@ -101,7 +107,7 @@ impl Apis {
 /// Does what the simulator would do for a liar, besides running it.
 struct RealLiar {
     liar: Liar,
-    apis: Apis,
+    apis: Arc<Apis>,
 }
 
 impl Machine for RealLiar {

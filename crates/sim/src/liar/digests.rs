@@ -111,6 +111,7 @@ pub(super) fn blank(kit: &Kit, epoch: Epoch) -> Digest {
         hint: Hint::default(),
         evidence: Vec::new(),
         proposal: None,
+        handover: None,
     }
 }
 

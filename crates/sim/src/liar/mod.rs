@@ -123,8 +123,9 @@ impl Machine for Liar {
         for Letter { peer, message, .. } in self.unsent.pass(now, mail) {
             packets.entry((message.channel(), peer)).or_default().push(message);
         }
-        let position = self.kit.shown_position;
+        let (era, position) = (self.kit.genesis.era().number(), self.kit.shown_position);
         output.packets.extend(packets.into_iter().map(|((channel, to), messages)| Envelope {
+            era,
             to,
             channel,
             packet: Packet { position, messages },

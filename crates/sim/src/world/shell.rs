@@ -65,6 +65,7 @@ impl World<'_> {
             genesis: founding.genesis.clone(),
             key: founding.keys[host.id.index()].clone(),
             coin: founding.coins[host.id.index()].clone(),
+            version: 1,
             nonce: self.dice.roll(0..=u64::MAX),
             workers,
             tuning: self.scenario.tuning,

@@ -13,7 +13,11 @@ use crate::log::Rule;
 const FRAME_BYTES: usize = 4;
 
 impl World<'_> {
-    pub(super) fn send(&mut self, index: usize, Envelope { to, channel, mut packet }: Envelope) {
+    pub(super) fn send(
+        &mut self,
+        index: usize,
+        Envelope { to, channel, mut packet, .. }: Envelope,
+    ) {
         let (from, now) = (self.hosts[index].id, self.agenda.now());
         let route = (from, to, channel);
         if !self.network.connects(from, to) || !self.network.has_lasted(route, now) {

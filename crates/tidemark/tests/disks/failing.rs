@@ -66,8 +66,12 @@ impl<'a> Trial<'a> {
         Self { rig, node, traffic: Traffic::start(rig), platter: Platter::under(rig, node) }
     }
 
-    fn server(&self) -> &Server {
-        if self.node == Node::Anchor { self.rig.client.anchor() } else { self.rig.server(0) }
+    fn server(&self) -> Server {
+        if self.node == Node::Anchor {
+            self.rig.client.anchor().clone()
+        } else {
+            self.rig.server(0)
+        }
     }
 
     async fn suffer(&self, fault: Fault) {

@@ -28,6 +28,7 @@ fn large_batch(rig: &Rig) -> FinalBatch {
     let mut schedule = Schedule { agreements: 1, ..Schedule::at_genesis(genesis) };
     schedule.open.iter_mut().for_each(|terms| terms.epoch = terms.epoch.next());
     let header = BatchHeader {
+        handover: None,
         epoch: Epoch(0),
         previous: genesis.hash(),
         results: results.commitment(),

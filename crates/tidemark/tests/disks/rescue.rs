@@ -30,7 +30,8 @@ async fn losing_more_than_f_disks_stops_the_mesh_until_a_rescue_extends_the_anch
     rig.mesh.kill(lost);
     assert_fails_saying(rig.rescue(lost[0], &[]), "--accept-the-risk");
     for &node in lost {
-        let sources = ["--from", rig.server(2).url(), "--from", rig.server(3).url()];
+        let intact = [rig.server(2), rig.server(3)];
+        let sources = ["--from", intact[0].url(), "--from", intact[1].url()];
         assert_succeeds(rig.rescue(node, &[&sources[..], &["--accept-the-risk"]].concat()));
     }
     rig.mesh.kill(intact);

@@ -51,7 +51,7 @@ impl Rig {
         Self { client: mesh.client().unwrap(), mesh, folder }
     }
 
-    pub fn server(&self, index: u8) -> &Server {
+    pub fn server(&self, index: u8) -> Server {
         self.client.validator(ValidatorId(index))
     }
 

@@ -55,6 +55,7 @@ fn batch(rig: &Rig, epoch: Epoch, previous: Hash) -> FinalBatch {
     let mut schedule = Schedule { agreements: epoch.0 + 1, ..Schedule::at_genesis(genesis) };
     schedule.open.iter_mut().for_each(|terms| terms.epoch.0 += epoch.0 + 1);
     let header = BatchHeader {
+        handover: None,
         epoch,
         previous,
         results: results.commitment(),

@@ -48,7 +48,7 @@ async fn no_mix_of_readers_and_stalled_connections_costs_300_mb_or_keeps_honest_
     let rig = Rig::start().await;
     history::invent(&rig).await;
     rig.save().await;
-    let targets = [(Node::Validator(0), rig.server(0)), (Node::Anchor, rig.client.anchor())];
+    let targets = [(Node::Validator(0), &rig.server(0)), (Node::Anchor, rig.client.anchor())];
     for (node, server) in targets {
         let process = Process(rig.mesh.process_id(node).unwrap());
         let before = process.megabytes("VmRSS");

@@ -5,6 +5,7 @@
 //! that fails leaves its report, record, logs and plots under `target/tmp`.
 
 mod clocks;
+mod committee;
 mod crashes;
 mod devnet;
 mod disks;

@@ -26,6 +26,11 @@ pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
 /// The content type with which a request is sent, and so answered, in the binary encoding.
 pub const BINARY: &str = "application/x-borsh";
 
+/// The header in which a server names the newest era that it knows, if that is not era 0.
+pub const ERA_HEADER: &str = "tidemark-era";
+/// The most handovers in one reply.
+pub const MAX_HANDOVERS: usize = 64;
+
 /// Gives a plain data type its JSON form and its schema.
 macro_rules! json {
     ($($item:item)*) => {$(

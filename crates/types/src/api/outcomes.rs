@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use crate::{
-    Claim, Entry, Epoch, Fate, FinalBatch, Invalid, Listing, Membership, ProjectResult, RangeProof,
+    Claim, Entry, Epoch, Fate, FinalBatch, Genesis, Invalid, Listing, ProjectResult, RangeProof,
     SignedHeader, data,
 };
 
@@ -70,8 +70,8 @@ impl OutcomesReply {
     /// What the proofs establish for each of the claims that were asked about, **provided that** the
     /// caller also verifies the signatures on each of [`batches`](Self::batches). Those are left to
     /// it, because it may have verified them before.
-    pub fn read(&self, membership: &Membership, claims: &[Claim]) -> Result<Vec<Proved>, Invalid> {
-        let most_batches = membership.limits().late_window as usize + 1;
+    pub fn read(&self, genesis: &Genesis, claims: &[Claim]) -> Result<Vec<Proved>, Invalid> {
+        let most_batches = genesis.limits().late_window as usize + 1;
         if self.proofs.len() != claims.len() || self.batches.len() > most_batches {
             return Err(Invalid::Coverage);
         }
@@ -83,7 +83,7 @@ impl OutcomesReply {
                 }
                 match Fate::in_batch(&batch.header, claim, entries, results)? {
                     Some(fate) => return Ok(Proved::Settled(fate)),
-                    None if epoch == *claim.window(membership).end() => {
+                    None if epoch == *claim.window(genesis).end() => {
                         return Ok(Proved::Settled(Fate::Absent));
                     }
                     None => epoch = epoch.next(),

@@ -2,7 +2,7 @@
 
 use super::json;
 use crate::{
-    Claim, Entry, Epoch, Fate, FateProof, FinalBatch, Hash, Invalid, Membership, ProjectResult,
+    Claim, Entry, Epoch, Fate, FateProof, FinalBatch, Genesis, Hash, Invalid, ProjectResult,
     RangeProof, SignedHeader, data,
 };
 
@@ -90,12 +90,12 @@ impl BatchReply {
     }
 
     /// Checks every field against the signatures.
-    pub fn verify(&self, membership: &Membership) -> Result<(), Invalid> {
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
         let header = &self.batch.header;
         if (self.epoch, self.hash) != (header.epoch, header.hash()) {
             return Err(Invalid::Contents);
         }
-        self.batch.verify(membership)?;
+        self.batch.verify(genesis)?;
         self.results.as_ref().map_or(Ok(()), |results| header.verify_results(results))
     }
 }

@@ -44,7 +44,9 @@ impl From<AmendmentError> for Problem {
             AmendmentError::NoRegistrar | AmendmentError::Unauthorized(_) => {
                 RequestCode::Unauthorized.into()
             }
-            AmendmentError::TooFewSignatures { .. } => RequestCode::TooFewSignatures.into(),
+            AmendmentError::TooFewSignatures { .. } | AmendmentError::NotReady(_) => {
+                RequestCode::TooFewSignatures.into()
+            }
             _ => super::Code::Request(RequestCode::InvalidAmendment),
         };
         Self::new(code, format!("This amendment is refused, because {error}."))

@@ -1,17 +1,23 @@
 //! What servers say of themselves. None of it is signed.
 
 use super::json;
-use crate::{BatchHeader, Epoch, Hash, Totals, ValidatorId, ValidatorSet};
+use crate::{BatchHeader, Epoch, Hash, PublicKey, Totals, ValidatorId, ValidatorSet};
 
 json! {
     /// A validator's view of itself and of the mesh.
     pub struct Status {
-        /// Its index in the genesis.
-        pub validator: ValidatorId,
-        /// Its name in the genesis.
+        /// Its number in the committee of `era`, unless it only observes.
+        pub validator: Option<ValidatorId>,
+        /// Its name in the last committee that it was in. A newcomer has none yet.
         pub name: String,
+        /// Its public key.
+        pub key: PublicKey,
+        /// The era in which it has its seat, or the newest that it knows if it only observes.
+        pub era: u64,
         /// The version of its program.
         pub version: String,
+        /// The newest version of the protocol that its program speaks.
+        pub protocol: u32,
         /// The hash of its genesis.
         pub genesis: Hash,
         /// Whether it can give receipts.
@@ -48,14 +54,18 @@ json! {
         NoQuorum,
         /// It can.
         Ready,
+        /// It is not in the committee, and follows the batches.
+        Observing,
     }
 
     /// Another validator, as this one sees it.
     pub struct PeerStatus {
-        /// Its index in the genesis.
+        /// Its number in the committee.
         pub validator: ValidatorId,
-        /// Its name in the genesis.
+        /// Its name in the committee.
         pub name: String,
+        /// The newest version of the protocol that its program speaks, once it has been heard.
+        pub protocol: Option<u32>,
         /// Whether it has been heard from lately.
         pub reachable: bool,
         /// Whether it is being ignored, for having sent something that no honest validator sends.

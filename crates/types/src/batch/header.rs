@@ -1,10 +1,12 @@
 //! A batch's header: all that a reader needs to trust its contents, and a validator to carry on from it.
 
+use std::sync::Arc;
+
 use super::compact::MOST_ENTRY_BYTES;
 use super::{Commitment, Entry, ProjectResult, RangeProof};
 use crate::{
-    Claim, Domain, Editions, Epoch, Hash, Invalid, Membership, ProjectId, Quorum, Signature,
-    ValidatorId, ValidatorSet, data, encode,
+    Claim, Committee, Council, Domain, Editions, Epoch, Genesis, Hash, Invalid, Membership,
+    ProjectId, Quorum, Signature, ValidatorId, ValidatorSet, data, encode,
 };
 
 data! {
@@ -24,6 +26,8 @@ data! {
         pub digests: ValidatorSet,
         /// What comes after this batch.
         pub schedule: Schedule,
+        /// The council of the next [era](crate::Era), if this batch applies a committee amendment.
+        pub handover: Option<Arc<Council>>,
     }
 
     /// How much of a batch is out of the ordinary.
@@ -103,6 +107,13 @@ impl Schedule {
     }
 }
 
+impl Terms {
+    /// The number of the epoch's [era](crate::Era).
+    pub fn era(&self) -> u64 {
+        self.editions.committee.number
+    }
+}
+
 impl BatchHeader {
     /// The batch's identity, and what validators sign.
     pub fn hash(&self) -> Hash {
@@ -140,16 +151,19 @@ impl BatchHeader {
 }
 
 impl SignedHeader {
-    /// Checks that a quorum signed the header.
-    pub fn verify(&self, membership: &Membership) -> Result<(), Invalid> {
-        self.signatures.verify(membership, Domain::Batch, self.header.hash())
+    /// Checks that a quorum of its epoch's committee signed the header.
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
+        let membership = &genesis.at(self.header.epoch).membership;
+        let named = self.header.schedule.open.first().map_or(0, Terms::era);
+        let verdict = self.signatures.verify(membership, Domain::Batch, self.header.hash());
+        verdict.map_err(|why| if named > genesis.newest().number() { Invalid::Era } else { why })
     }
 
     /// The most that this batch's compact form can take, whichever quorum's signatures it has.
     pub fn most_bytes(&self) -> usize {
         let result =
             ProjectResult { hash: Some(Hash::ZERO), ..ProjectResult::unsubmitted(ProjectId(0)) };
-        let signatures = self.header.schedule.order.len() * size_of::<Signature>();
+        let signatures = Committee::SIZES.end() * size_of::<Signature>();
         let outline = encode(&(self, Vec::<ProjectResult>::new())).len() + signatures;
         outline
             + self.header.results.count as usize * encode(&result).len()

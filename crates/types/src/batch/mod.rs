@@ -13,7 +13,7 @@ pub use entries::{Entries, EntriesBuilder};
 pub use header::{Bar, BatchHeader, Schedule, SignedHeader, Terms, Totals};
 pub use paged::{Commitment, PAGE, Page, Paged, RangeProof};
 
-use crate::{Claim, Epoch, Hash, Invalid, Membership, ProjectId, Quorum, data};
+use crate::{Claim, Epoch, Genesis, Hash, Invalid, ProjectId, Quorum, data};
 
 data! {
     /// One submission in a batch.
@@ -147,8 +147,8 @@ impl FinalBatch {
     }
 
     /// Reads the compact form from anywhere, checking everything. It may be hollow.
-    pub fn from_untrusted(membership: &Membership, bytes: &[u8]) -> Result<Self, Invalid> {
-        Self::read(bytes, |signed| signed.verify(membership))
+    pub fn from_untrusted(genesis: &Genesis, bytes: &[u8]) -> Result<Self, Invalid> {
+        Self::read(bytes, |signed| signed.verify(genesis))
     }
 
     /// The header is checked first, so that only a quorum can make us expand many entries.

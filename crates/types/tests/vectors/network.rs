@@ -177,6 +177,7 @@ fn batch(
     };
     let (results, entries) = (Paged::new(results), tidemark_types::Entries::from_iter(entries));
     let header = BatchHeader {
+        handover: None,
         epoch,
         previous,
         results: results.commitment(),

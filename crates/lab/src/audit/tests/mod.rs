@@ -98,6 +98,7 @@ fn honest() -> Record {
         });
         record.sends.extend(entries.map(|entry| receipted(entry.claim, at(epoch, 100))));
         let header = BatchHeader {
+            handover: None,
             epoch: Epoch(epoch),
             previous,
             results: Commitment::of(&RESULTS),

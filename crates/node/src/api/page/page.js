@@ -11,6 +11,7 @@ const STATES = {
   behind: ["warn", "This validator is fetching batches that its peers already have."],
   recovering: ["warn", "This validator’s disk was empty, old or damaged. It is not yet whole again."],
   no_quorum: ["bad", "This validator cannot reach a quorum, so it gives no receipts."],
+  observing: ["warn", "This validator is not in the committee. It only follows the batches."],
   unreachable: ["bad", "This validator is not answering. What is shown may be out of date."],
 };
 
@@ -85,7 +86,7 @@ function drawSummary() {
   const { name, validator, version, genesis, epoch, next, anchor_next, peers, recent } = view.status;
   document.title = `${name} · Tidemark`;
   $("name").textContent = name;
-  $("identity").replaceChildren(`validator ${validator} · genesis `, hash(genesis, 12), ` · v${version}`);
+  $("identity").replaceChildren(`${validator === null ? "observer" : `validator ${validator}`} · genesis `, hash(genesis, 12), ` · v${version}`);
 
   const lags = recent.map((batch) => batch.lag_ms).filter((lag) => lag != null).sort((a, b) => a - b);
   const size = peers.length + 1;

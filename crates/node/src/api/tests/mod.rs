@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 use tidemark_http::Reader;
-use tidemark_protocol::{Phase, Status};
+use tidemark_protocol::{Phase, ProcessStatus, Status};
 use tidemark_store::Folder;
 use tidemark_types::api::Problem;
 use tidemark_types::*;
@@ -49,7 +49,7 @@ impl Fixture {
         let genesis = Arc::new(Genesis::new(charter).unwrap());
         let scratch = TempDir::new().unwrap();
         let (folder, history) = disk::open(scratch.path(), &genesis, keys[0].public()).unwrap();
-        let report = Arc::new(Report::new(genesis, ValidatorId(0)));
+        let report = Arc::new(Report::new(genesis, keys[0].public(), 1));
         let handle = Handle { inbox: Arc::default(), history, report };
 
         let listener = tidemark_http::listen(([127, 0, 0, 1], 0).into()).unwrap();
@@ -75,7 +75,7 @@ impl Fixture {
     }
 
     fn enter(&self, phase: Phase, quorum: bool) {
-        self.handle.report.stands(&Status {
+        let seat = Status {
             validator: ValidatorId(0),
             phase,
             quorum,
@@ -86,7 +86,15 @@ impl Fixture {
             open: Vec::new(),
             waiting: 0,
             peers: Vec::new(),
-        });
+        };
+        let process = ProcessStatus {
+            next_epoch: seat.next_epoch,
+            seat: Some((0, seat)),
+            wants_batches: false,
+            has_forgotten: false,
+            lack: None,
+        };
+        self.handle.report.stands(self.genesis(), &process);
     }
 
     /// Waits for what the API asks of the protocol.
@@ -109,6 +117,7 @@ impl Fixture {
         let (entries, results) =
             (tidemark_types::Entries::from_iter(entries), Paged::new(results.to_vec()));
         let header = BatchHeader {
+            handover: None,
             epoch: self.handle.history.next(),
             previous: Hash::ZERO,
             results: results.commitment(),

@@ -1,0 +1,145 @@
+//! Who the validators are by now, and where to find them.
+//!
+//! Every reply names the newest era that its server knows. If that is news, the handovers are fetched
+//! from the same server before the reply is looked at. So whatever a server sends can be verified, and
+//! a client usually knows the next committee several epochs before it is needed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tidemark_types::{Committee, Era, Genesis, Invalid, Member, SignedHeader, ValidatorId};
+use tokio::time::timeout;
+
+use crate::{Client, Error, Server};
+
+/// How long a client that nobody has answered waits for the anchor log to say that the committee has changed.
+const QUICK_LOOK: Duration = Duration::from_secs(2);
+
+/// The genesis, with the eras that have been learned so far.
+pub(crate) struct KnownEras(RwLock<Arc<Genesis>>);
+
+impl KnownEras {
+    pub fn new(genesis: Arc<Genesis>) -> Arc<Self> {
+        Arc::new(Self(RwLock::new(genesis)))
+    }
+
+    pub fn genesis(&self) -> Arc<Genesis> {
+        self.0.read().clone()
+    }
+
+    /// Learns the era that a header from anywhere announces, if it announces the next.
+    pub fn follow(&self, signed: &SignedHeader) -> Result<(), Invalid> {
+        if self.genesis().is_news(signed) {
+            signed.verify(&self.genesis())?;
+            Arc::make_mut(&mut self.0.write()).follow_trusted(signed)?;
+        }
+        Ok(())
+    }
+}
+
+/// One era's validators.
+pub struct Roster {
+    /// The era.
+    pub era: Arc<Era>,
+    /// By validator.
+    servers: Vec<Server>,
+    /// For each validator of the genesis, the one that has its place now.
+    places: Vec<ValidatorId>,
+}
+
+impl Roster {
+    pub(crate) fn founding(genesis: &Genesis, servers: Vec<Server>) -> Self {
+        let era = genesis.eras()[0].clone();
+        Self { places: era.membership.committee().members().collect(), era, servers }
+    }
+
+    /// Its size and thresholds.
+    pub fn committee(&self) -> Committee {
+        self.era.membership.committee()
+    }
+
+    /// Each validator with its server, in order.
+    pub fn validators(&self) -> impl Iterator<Item = (&Member, &Server)> {
+        self.era.membership.council().validators.iter().zip(&self.servers)
+    }
+
+    /// The server of one of this era's validators.
+    pub fn server(&self, validator: ValidatorId) -> &Server {
+        &self.servers[validator.index()]
+    }
+
+    /// Who has the place of a validator of the genesis: itself, or else whoever joined when it left.
+    /// Any other number stands for some validator too.
+    pub fn successor(&self, founder: ValidatorId) -> ValidatorId {
+        let any = ValidatorId(founder.0 % self.servers.len() as u8);
+        self.places.get(founder.index()).copied().unwrap_or(any)
+    }
+
+    /// The roster of the next era. A validator keeps its server, unless the council gives a new URL.
+    fn next(&self, era: &Arc<Era>, connect: impl Fn(&str) -> Result<Server, Error>) -> Self {
+        let (old, new) = (self.era.membership.council(), era.membership.council());
+        let known: BTreeMap<_, _> =
+            self.validators().map(|(it, server)| (it.key, server)).collect();
+        let server = |member: &Member| {
+            let moved = new.contact(&member.name).filter(|it| old.contact(&it.name) != Some(it));
+            let server =
+                moved.map_or(known.get(&member.key).copied().cloned(), |it| connect(&it.api).ok());
+            server.unwrap_or_else(Server::nowhere)
+        };
+        let newcomers = new.contacts.iter().filter(|it| old.member(&it.name).is_none());
+        let mut newcomers = newcomers.filter_map(|it| new.member(&it.name));
+        let place = |holder: &ValidatorId| {
+            let member = &old.validators[holder.index()];
+            let heir = || era.membership.validator_with(&newcomers.next()?.key);
+            let any = ValidatorId(holder.0 % new.validators.len() as u8);
+            era.membership.validator_with(&member.key).or_else(heir).unwrap_or(any)
+        };
+        Self {
+            era: era.clone(),
+            servers: new.validators.iter().map(server).collect(),
+            places: self.places.iter().map(place).collect(),
+        }
+    }
+}
+
+impl Client {
+    /// The genesis with every era that this client has learned of. Everything is verified against it.
+    pub fn eras(&self) -> Arc<Genesis> {
+        self.known.genesis()
+    }
+
+    /// The validators of the epoch in progress, as far as this client knows.
+    pub fn roster(&self) -> Arc<Roster> {
+        self.roster_of(self.eras().at(self.current_epoch()).number())
+    }
+
+    /// The validators of an era that this client knows.
+    pub(crate) fn roster_of(&self, era: u64) -> Arc<Roster> {
+        let mut rosters = self.rosters.lock();
+        while rosters.len() as u64 <= era {
+            let connect = |url: &str| Server::new(url, self.options.connections, Some(&self.known));
+            let last = rosters.last().expect("it begins with era 0");
+            let next = last.next(&self.eras().eras()[rosters.len()], connect);
+            rosters.push(Arc::new(next));
+        }
+        rosters[era as usize].clone()
+    }
+
+    /// Whether another committee than this era's is in office, now that the anchor log has been asked.
+    pub(crate) async fn has_moved_on_from(&self, era: u64) -> bool {
+        if self.roster().era.number() == era {
+            let _ = timeout(QUICK_LOOK, self.anchor().handovers(era)).await;
+        }
+        self.roster().era.number() > era
+    }
+
+    /// Learns of changes to the committee, from the anchor log or else from a validator. A client that
+    /// is in touch with the mesh does so by itself. If nobody answers, it stays as it is.
+    pub async fn refresh(&self) {
+        let newest = self.eras().newest().number();
+        let ask = |server: Server| async move { server.handovers(newest).await.map(Some) };
+        let _ = self.first_answer(self.all_servers(), ask).await;
+    }
+}

@@ -1,0 +1,53 @@
+//! How a reader learns that the committee has changed.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::middleware::map_response_with_state;
+use axum::response::Response;
+use axum::{Extension, Router};
+use serde::Deserialize;
+use tidemark_types::SignedHeader;
+use tidemark_types::api::{ERA_HEADER, MAX_HANDOVERS, Problem};
+use utoipa::IntoParams;
+
+use crate::{Account, Json, Query, Reader, Result};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Known {
+    /// The last era that the reader knows. By default, 0.
+    after: Option<u64>,
+}
+
+/// The headers that changed the committee, oldest first, and 64 at most.
+///
+/// Each is signed by the committee that the one before it names, and the first by that of the genesis.
+#[utoipa::path(get, path = "/v1/handovers", params(Known), responses(
+    (status = 200, description = "The headers.", body = Vec<SignedHeader>),
+    (status = "default", description = "`busy`.", body = Problem),
+))]
+pub(crate) async fn handovers(
+    State(reader): State<Arc<Reader>>,
+    Extension(account): Extension<Account>,
+    Query(known): Query<Known>,
+) -> Result<Json> {
+    let genesis = reader.eras();
+    let write = move || {
+        let headers = genesis.handovers_after(known.after.unwrap_or(0)).take(MAX_HANDOVERS);
+        Ok(Json::of(&headers.collect::<Vec<_>>()))
+    };
+    reader.pool.run(&account, write).await
+}
+
+/// Has every reply name the newest era that is known here, once there is more than one.
+pub fn name_the_era(router: Router, reader: Arc<Reader>) -> Router {
+    let name = async |State(reader): State<Arc<Reader>>, mut response: Response| {
+        let era = reader.eras().newest().number();
+        if era > 0 {
+            response.headers_mut().insert(ERA_HEADER, era.into());
+        }
+        response
+    };
+    router.layer(map_response_with_state(reader, name))
+}

@@ -1,0 +1,86 @@
+//! The one UDP port that all of a process's seats share. A call names its era in the handshake, so
+//! each era has connections of its own, and only between validators that both have their seats.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::UdpSocket;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use quinn::{Connection, Endpoint};
+use tidemark_types::{Genesis, SecretKey, ValidatorId};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::listen::{Callers, listen};
+use super::quic::{self, Port, Session};
+use super::{Deliver, Peers};
+use crate::metrics::Metrics;
+
+pub struct Switchboard {
+    pub(super) endpoint: Endpoint,
+    key: SecretKey,
+    eras: RwLock<BTreeMap<u64, Lines>>,
+}
+
+/// One era's links. Dropping this ends them.
+struct Lines {
+    port: Arc<Port>,
+    callers: Callers,
+    peers: Arc<Peers>,
+    _tasks: JoinSet<()>,
+}
+
+impl Switchboard {
+    /// Starts to serve `socket` on the current runtime, and ends with it.
+    pub fn start(key: &SecretKey, socket: UdpSocket) -> io::Result<Arc<Self>> {
+        let (endpoint, key) = (quic::endpoint(socket)?, key.clone());
+        let switchboard = Arc::new(Self { endpoint, key, eras: RwLock::default() });
+        tokio::spawn(listen(switchboard.clone()));
+        Ok(switchboard)
+    }
+
+    /// Starts the links to the committee of the era that `genesis` dereferences to.
+    pub fn connect(
+        &self,
+        genesis: &Genesis,
+        addresses: &BTreeMap<ValidatorId, String>,
+        deliver: &Deliver,
+        metrics: &Metrics,
+    ) -> Arc<Peers> {
+        let me = genesis.validator_with(&self.key.public()).expect("we have a seat in this era");
+        let port = Arc::new(Port::on(self.endpoint.clone(), genesis, &self.key));
+        let (peers, callers, _tasks) =
+            Peers::start(genesis, me, addresses, &port, deliver, metrics);
+        let peers = Arc::new(peers);
+        let lines = Lines { port, callers, peers: peers.clone(), _tasks };
+        self.change(|eras| drop(eras.insert(genesis.era().number(), lines)));
+        peers
+    }
+
+    /// Ends the links of every era but these.
+    pub fn keep_only(&self, kept: &[u64]) {
+        self.change(|eras| eras.retain(|era, _| kept.contains(era)));
+    }
+
+    /// The links of one era, if it has any.
+    pub fn peers(&self, era: u64) -> Option<Arc<Peers>> {
+        self.eras.read().get(&era).map(|lines| lines.peers.clone())
+    }
+
+    /// The link that waits for a call which has just been answered.
+    pub(super) fn link_for(&self, call: &Connection) -> io::Result<mpsc::Sender<Session>> {
+        let eras = self.eras.read();
+        let lines = eras.values().find(|lines| lines.port.is_meant_by(call));
+        let lines = lines.ok_or(io::Error::other("our seat in its era has ended"))?;
+        let link = lines.callers.get(&lines.port.other_side(call)?);
+        link.cloned().ok_or(io::Error::other("it is for us to call"))
+    }
+
+    fn change(&self, change: impl FnOnce(&mut BTreeMap<u64, Lines>)) {
+        let mut eras = self.eras.write();
+        change(&mut eras);
+        let ports: Vec<_> = eras.values().map(|lines| &*lines.port).collect();
+        quic::answer_for(&self.endpoint, &ports);
+    }
+}

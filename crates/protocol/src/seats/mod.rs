@@ -1,0 +1,383 @@
+//! One process through the eras. `docs/committee.md` has the design and its proofs.
+//!
+//! Each era is a mesh of its own, with its own numbering of validators. A process has a *seat* in
+//! each era whose committee has its key, and runs one whole [`Machine`] for each seat. That is one
+//! at most times, two around a handover, and none for a newcomer or a leaver. Seats share the disk
+//! and the final batches, and know nothing else of each other.
+
+mod memory;
+mod relay;
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+
+use tidemark_types::{
+    Claim, Epoch, Era, Evidence, FinalBatch, Genesis, RefusalCode, SecretKey, SignedAmendment,
+    SignedHeader,
+};
+
+use self::memory::Memory;
+use self::relay::{Relay, Relayed};
+use crate::ledger::Ledger;
+use crate::subset::CoinKey;
+use crate::{
+    Input, Machine, Now, Output, Record, Reply, Request, Setup, Status, Step, Tuning, Unsynced,
+    Writes,
+};
+
+/// The newest version of the protocol that this program speaks. It speaks every earlier one too.
+pub const VERSION: u32 = 1;
+
+/// What a process is given at each start.
+pub struct ProcessSetup {
+    /// The network, with every era that the disk knows of.
+    pub genesis: Arc<Genesis>,
+    /// The operator's key.
+    pub key: SecretKey,
+    /// The operator's shares of coins, of any eras.
+    pub shares: Vec<Vec<u8>>,
+    /// The newest version of the protocol that it speaks.
+    pub version: u32,
+    /// A random number, new at every start.
+    pub nonce: u64,
+    /// How many jobs the shell can run at once.
+    pub workers: usize,
+    /// Its waits.
+    pub tuning: Tuning,
+}
+
+/// Builds one seat's machine, from the last batches and that seat's records.
+pub type MakeSeat<M> = Box<dyn FnMut(Setup, Vec<Arc<FinalBatch>>, Vec<Record>) -> M + Send>;
+
+/// What the shell has found out by itself, and not from a seat's peers.
+#[derive(Debug)]
+pub enum News {
+    /// A handover that has been verified, and is on the disk.
+    Handover(Arc<SignedHeader>),
+    /// A batch that has been verified. It is taken if it is the next.
+    Batch(Arc<FinalBatch>),
+    /// An amendment that a final header names.
+    Amendment(Arc<SignedAmendment>),
+    /// The operator's shares of coins, read afresh.
+    Shares(Vec<Vec<u8>>),
+}
+
+/// Why a process does not take a seat that is its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
+pub enum Lack {
+    #[error("it has no share of that committee's coin")]
+    Share,
+    #[error("that committee speaks version {0} of the protocol, which takes a newer program")]
+    Version(u32),
+}
+
+/// How a process stands.
+#[derive(Clone, Debug)]
+pub struct ProcessStatus {
+    /// The seat that will act next and its era, unless the process only observes.
+    pub seat: Option<(u64, Status)>,
+    /// The first epoch that is not final here.
+    pub next_epoch: Epoch,
+    /// Whether no seat can be relied on for that epoch's batch, so that the shell must fetch it.
+    pub wants_batches: bool,
+    /// Whether a seat in the next era would have to sit out, because the disk was lost.
+    pub has_forgotten: bool,
+    /// A seat that it cannot take, and why.
+    pub lack: Option<(u64, Lack)>,
+}
+
+/// All the seats of one process.
+pub struct Seats<M> {
+    setup: ProcessSetup,
+    make: MakeSeat<M>,
+    /// By era.
+    seats: BTreeMap<u64, M>,
+    lack: Option<(u64, Lack)>,
+    memory: Memory,
+    ledger: Ledger,
+    relay: Relay,
+    /// The batches and replies that no seat has made, for the next step.
+    writes: Writes,
+    replies: Vec<Reply>,
+}
+
+impl<M: Machine> Seats<M> {
+    /// Restores a process from its disk: the archive's last `late_window` batches, and the whole journal.
+    pub fn new(
+        setup: ProcessSetup,
+        recent: Vec<Arc<FinalBatch>>,
+        records: Vec<Record>,
+        make: MakeSeat<M>,
+    ) -> Self {
+        let mut ledger = Ledger::new(&setup.genesis);
+        recent.into_iter().for_each(|batch| ledger.push(batch));
+        let mut seats = Self {
+            setup,
+            make,
+            seats: BTreeMap::new(),
+            lack: None,
+            memory: Memory::new(records),
+            ledger,
+            relay: Relay::default(),
+            writes: Writes::default(),
+            replies: Vec::new(),
+        };
+        seats.take_seats();
+        seats
+    }
+
+    /// The network, with every era that is known.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.setup.genesis
+    }
+
+    /// The eras in which it has a seat. The shell keeps links to the committee of each.
+    pub fn eras(&self) -> impl Iterator<Item = u64> {
+        self.seats.keys().copied()
+    }
+
+    /// Each seat's era and machine.
+    pub fn machines(&mut self) -> impl Iterator<Item = (u64, &mut M)> {
+        self.seats.iter_mut().map(|(era, machine)| (*era, machine))
+    }
+
+    /// Takes in a packet, a connection or a finished job of one era. It is dropped if that seat is gone.
+    pub fn handle(&mut self, now: Now, era: u64, input: Input) {
+        if let Some(seat) = self.seats.get_mut(&era) {
+            seat.handle(now, input);
+        }
+    }
+
+    /// Takes in a client's request. It gets exactly one reply, from whichever seats can serve it.
+    pub fn submit(&mut self, now: Now, request: Request) {
+        let Some((&newest, _)) =
+            self.seats.last_key_value().filter(|(era, _)| !self.is_over(**era))
+        else {
+            let answers = vec![Err(RefusalCode::HandedOver.into()); request.submissions.len()];
+            return self.replies.push(Reply { ticket: request.ticket, answers });
+        };
+        let is_still_packing = |(era, seat): &(&u64, &M)| {
+            **era < newest
+                && !self.is_over(**era)
+                && self.genesis().at(seat.status(now).clock_epoch).number() <= **era
+        };
+        let era = self.seats.iter().find(is_still_packing).map_or(newest, |(era, _)| *era);
+        if era != newest {
+            self.relay.remember(&request);
+        }
+        self.handle(now, era, Input::Submit(request));
+    }
+
+    /// Takes in an amendment from anywhere. Each seat judges it for itself.
+    pub fn hand_in(&mut self, now: Now, signed: Arc<SignedAmendment>) {
+        self.seats.values_mut().for_each(|seat| seat.handle(now, Input::Amendment(signed.clone())));
+    }
+
+    /// Takes in an input that concerns no era in particular. The newest seat gets it.
+    pub fn handle_newest(&mut self, now: Now, input: Input) {
+        if let Some(mut seat) = self.seats.last_entry() {
+            seat.get_mut().handle(now, input);
+        }
+    }
+
+    /// Takes in something that the shell has found out.
+    pub fn hear(&mut self, now: Now, news: News) {
+        match news {
+            News::Handover(header) => self.learn(now, &header),
+            News::Batch(batch) => {
+                if batch.header().previous == self.ledger.previous() && !batch.is_hollow() {
+                    self.finalize(now, vec![batch]);
+                }
+            }
+            News::Amendment(signed) => {
+                self.write(0, Record::Amendment(signed.clone()));
+                self.hand_in(now, signed);
+            }
+            News::Shares(shares) => self.setup.shares = shares,
+        }
+        self.take_seats();
+    }
+
+    /// Steps every seat. Gives at least one step, each with its era, to be carried out in order.
+    /// The first has all the writes, so that none of the output leaves before them.
+    pub fn step(&mut self, now: Now) -> Vec<(u64, Step)> {
+        let mut steps = Vec::new();
+        let mut has_news = false;
+        for era in Vec::from_iter(self.eras()) {
+            let mut step = self.seats.get_mut(&era).expect("it was just listed").step(now);
+            let (writes, output) = step.unsynced.parts();
+            let Writes { batches, records, prune_below } = mem::take(writes);
+            records.into_iter().for_each(|record| self.write(era, record));
+            self.writes.prune_below = self.writes.prune_below.max(prune_below);
+            has_news |= self.finalize(now, batches);
+            has_news |= self.relay_replies(now, output);
+            steps.push((era, step));
+        }
+        if has_news || self.seats.len() > 1 || steps.iter().any(|(era, _)| self.is_over(*era)) {
+            self.leave_seats(now);
+        }
+        if has_news {
+            self.take_seats();
+        }
+
+        // A seat that prunes writes its own lasting records afresh, but not those of another.
+        let newest = self.genesis().newest().number();
+        if !steps.iter().map(|(era, _)| *era).eq([newest]) {
+            self.writes.prune_below = None;
+        }
+        if steps.is_empty() {
+            let unsynced = Unsynced::new(Writes::default(), Output::default());
+            let idle = Step { jobs: Vec::new(), events: Vec::new(), wake_at: u64::MAX, unsynced };
+            steps.push((newest, idle));
+        }
+        let (_, first) = &mut steps[0];
+        let (writes, output) = first.unsynced.parts();
+        *writes = mem::take(&mut self.writes);
+        output.replies.append(&mut self.replies);
+        if has_news && self.seats.keys().any(|era| *era > 0) {
+            // Another seat has just been given something, or has just been taken.
+            first.wake_at = first.wake_at.min(now.steady_ms + 1);
+        }
+        steps
+    }
+
+    /// How the process stands. As with [`Machine::status`], show nobody before the last step is synced.
+    pub fn status(&self, now: Now) -> ProcessStatus {
+        let (genesis, next_epoch) = (self.genesis(), self.ledger.next_epoch());
+        let acting = self.seats.iter().find(|(era, _)| !self.is_over(**era));
+        let seat = acting.map(|(era, seat)| (*era, seat.status(now)));
+        // An old committee may have ended its era and gone, while we were away.
+        let is_reliable = |(era, status): &(u64, Status)| {
+            *era == genesis.at(next_epoch).number()
+                && (status.quorum || *era == genesis.newest().number())
+        };
+        ProcessStatus {
+            wants_batches: !seat.as_ref().is_some_and(is_reliable),
+            has_forgotten: self.memory.has_forgotten(genesis, self.ledger.schedule().agreements),
+            lack: self.lack,
+            next_epoch,
+            seat,
+        }
+    }
+
+    /// Whether a parcel of an open epoch carries this claim.
+    pub fn holds(&self, claim: &Claim) -> bool {
+        self.seats.values().any(|seat| seat.holds(claim))
+    }
+
+    /// The newest evidence against each validator of its seats' eras that has forked.
+    pub fn evidence(&self) -> Vec<Evidence> {
+        self.seats.values().flat_map(Machine::evidence).collect()
+    }
+
+    fn write(&mut self, era: u64, record: Record) {
+        self.memory.note(era, &record);
+        self.writes.records.push(record.in_era(era));
+    }
+
+    /// Writes those of the batches that are new, gives them to every seat, and says whether there were any.
+    fn finalize(&mut self, now: Now, mut batches: Vec<Arc<FinalBatch>>) -> bool {
+        batches.retain(|batch| batch.epoch() >= self.ledger.next_epoch());
+        if batches.is_empty() {
+            return false;
+        }
+        for batch in &batches {
+            self.learn(now, &batch.signed);
+            self.ledger.push(batch.clone());
+        }
+        self.seats.values_mut().for_each(|seat| seat.handle(now, Input::Final(batches.clone())));
+        self.writes.batches.extend(batches);
+        true
+    }
+
+    fn learn(&mut self, now: Now, header: &SignedHeader) {
+        if self.genesis().is_news(header)
+            && Arc::make_mut(&mut self.setup.genesis).follow_trusted(header).is_ok()
+        {
+            let genesis = &self.setup.genesis;
+            for (era, seat) in &mut self.seats {
+                seat.handle(now, Input::Eras(Arc::new(genesis.in_era(era_of(genesis, *era)))));
+            }
+        }
+    }
+
+    /// Lets out the replies that are whole, and says whether the new seat was given the rest of any.
+    fn relay_replies(&mut self, now: Now, output: &mut Output) -> bool {
+        let mut relayed = false;
+        for reply in mem::take(&mut output.replies) {
+            match self.relay.on_reply(reply) {
+                Relayed::ToClient(reply) => output.replies.push(reply),
+                Relayed::ToNewSeat(request) => {
+                    self.handle_newest(now, Input::Submit(request));
+                    relayed = true;
+                }
+            }
+        }
+        relayed
+    }
+
+    /// Whether all of an era's epochs are final here.
+    fn is_over(&self, era: u64) -> bool {
+        self.genesis().at(self.ledger.next_epoch()).number() > era
+    }
+
+    /// The first era whose committee may still be needed. A batch of a later committee shows that a
+    /// quorum of that one holds all that came before, and so does a later committee's handover.
+    fn oldest_at_work(&self) -> u64 {
+        let genesis = self.genesis();
+        let last_signers = genesis.at(self.ledger.next_epoch().minus(1)).number();
+        last_signers.max(genesis.newest().number().saturating_sub(1))
+    }
+
+    fn leave_seats(&mut self, now: Now) {
+        let oldest = self.oldest_at_work();
+        self.seats.retain(|era, seat| *era >= oldest || seat.status(now).waiting > 0);
+    }
+
+    fn take_seats(&mut self) {
+        let (genesis, oldest) = (self.genesis().clone(), self.oldest_at_work());
+        self.memory.drop_records_before(oldest);
+        self.lack = None;
+        for era in &genesis.eras()[oldest as usize..] {
+            if !self.seats.contains_key(&era.number())
+                && let Some(setup) = self.setup_for(era).transpose()
+            {
+                match setup {
+                    Ok(setup) => {
+                        let records = self.memory.take_records(&genesis, era.number());
+                        let seat = (self.make)(setup, self.ledger.recent(), records);
+                        self.seats.insert(era.number(), seat);
+                    }
+                    Err(lack) => self.lack = Some((era.number(), lack)),
+                }
+            }
+        }
+    }
+
+    /// What our seat in an era is given, if the era's committee has our key.
+    fn setup_for(&self, era: &Era) -> Result<Option<Setup>, Lack> {
+        let ProcessSetup { genesis, key, shares, version, nonce, workers, tuning } = &self.setup;
+        let Some(me) = era.membership.validator_with(&key.public()) else { return Ok(None) };
+        let spoken = era.membership.council().version;
+        if spoken > *version {
+            return Err(Lack::Version(spoken));
+        }
+        let genesis = Arc::new(genesis.in_era(era));
+        let coin = shares.iter().find_map(|share| CoinKey::new(&genesis, me, share).ok());
+        Ok(Some(Setup {
+            genesis,
+            key: key.clone(),
+            coin: coin.ok_or(Lack::Share)?,
+            version: *version,
+            nonce: *nonce,
+            workers: *workers,
+            tuning: *tuning,
+        }))
+    }
+}
+
+fn era_of(genesis: &Genesis, number: u64) -> &Era {
+    &genesis.eras()[number as usize]
+}

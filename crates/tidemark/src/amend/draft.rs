@@ -1,0 +1,108 @@
+//! Writing an amendment, as changes to the council that is in office.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tidemark_client::unix_ms;
+use tidemark_types::files::read_key;
+use tidemark_types::{Change, Contact, Council, Limits, PublicKey, SignedAmendment};
+
+use super::report::Report;
+use crate::found::finish_ceremony;
+use crate::mesh::Mesh;
+use crate::output::{Output, create_json};
+
+/// Write an amendment, with no signatures yet. What no option names stays as it is.
+#[derive(clap::Args)]
+pub struct Draft {
+    /// Where to write it. An existing file is never replaced.
+    file: PathBuf,
+    /// A ceremony among the next committee, after its `close` step. Its cards say who is in that committee.
+    #[arg(long, value_name = "DIR")]
+    ceremony: Option<PathBuf>,
+    /// The secret key of one who took part in that ceremony.
+    #[arg(long, env = "TIDEMARK_KEY", value_name = "FILE", default_value = "validator.key")]
+    key: PathBuf,
+    /// Where peers and clients find a validator. Give it for each newcomer, and any that has moved.
+    #[arg(long, value_name = "NAME=HOST:PORT,URL", value_parser = contact)]
+    address: Vec<Contact>,
+    /// A new value for one of the limits in the genesis, such as submitter_quota=16.
+    #[arg(long, value_name = "NAME=N", value_parser = limit)]
+    limit: Vec<(String, u32)>,
+    /// The public key of a new registrar.
+    #[arg(long, value_name = "KEY")]
+    registrar: Option<PublicKey>,
+    /// Dismiss the registrar, and name no other.
+    #[arg(long, conflicts_with = "registrar")]
+    no_registrar: bool,
+    /// The version of the protocol to switch to.
+    #[arg(long, value_name = "N")]
+    protocol: Option<u32>,
+    /// How long it stays good. Nobody can withdraw a signature, or a word that they are ready, sooner.
+    #[arg(long, value_name = "TIME", default_value = "1day", value_parser = humantime::parse_duration)]
+    expires_in: Duration,
+    #[command(flatten)]
+    mesh: Mesh,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Draft {
+    pub async fn run(self) -> Result<()> {
+        let client = self.mesh.client().await?;
+        let known = client.eras();
+        let present = &known.newest().membership;
+        let next = self.changed(present.council().clone())?;
+        ensure!(next != *present.council(), "this would change nothing: see --help");
+
+        let expires = known.epoch_at(unix_ms().saturating_add(self.expires_in.as_millis() as u64));
+        let amendment = present.draft(Change::Committee(next), expires);
+        present.apply(&amendment)?;
+        let unsigned = SignedAmendment { amendment, signatures: Vec::new() };
+        create_json(&self.file, &unsigned)?;
+        let report = Report::of(&client, &unsigned)?;
+        let advice = format!("Each operator now runs: tidemark amend sign {}", self.file.display());
+        self.output.show(&report, format!("{report}\n{advice}"))
+    }
+
+    fn changed(&self, mut council: Council) -> Result<Council> {
+        if let Some(folder) = &self.ceremony {
+            let (validators, outcome) = finish_ceremony(folder, &read_key(&self.key)?)?;
+            (council.validators, council.coin) = (validators, outcome.coin);
+        }
+        let Council { validators, contacts, .. } = &mut council;
+        contacts.retain(|old| {
+            validators.iter().any(|member| member.name == old.name)
+                && self.address.iter().all(|new| new.name != old.name)
+        });
+        contacts.extend(self.address.iter().cloned());
+        for (name, value) in &self.limit {
+            council.limits = with_limit(council.limits, name, *value)?;
+        }
+        council.registrar = self.registrar.or(council.registrar).filter(|_| !self.no_registrar);
+        council.version = self.protocol.unwrap_or(council.version);
+        Ok(council)
+    }
+}
+
+fn with_limit(limits: Limits, name: &str, value: u32) -> Result<Limits> {
+    let mut limits = serde_json::to_value(limits)?;
+    *limits.get_mut(name).with_context(|| format!("there is no limit named {name}"))? =
+        value.into();
+    Ok(serde_json::from_value(limits)?)
+}
+
+fn contact(text: &str) -> Result<Contact> {
+    let parts = text.split_once('=').and_then(|(name, rest)| Some((name, rest.split_once(',')?)));
+    let (name, (peer, api)) = parts.ok_or_else(|| anyhow!("expected NAME=HOST:PORT,URL"))?;
+    let port = peer.rsplit_once(':').map(|(_, port)| port.parse::<u16>());
+    ensure!(matches!(port, Some(Ok(_))), "{peer} is not a HOST:PORT");
+    tidemark_client::Server::at(api)?;
+    Ok(Contact { name: name.into(), peer: peer.into(), api: api.into() })
+}
+
+fn limit(text: &str) -> Result<(String, u32)> {
+    let (name, value) = text.split_once('=').ok_or_else(|| anyhow!("expected NAME=N"))?;
+    Ok((name.into(), value.parse()?))
+}

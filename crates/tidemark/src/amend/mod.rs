@@ -1,0 +1,167 @@
+//! Changing the council: the validators, the limits, the registrar or the protocol's version.
+
+mod draft;
+mod ready;
+mod report;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use tidemark_types::files::{read_key, write_secret};
+use tidemark_types::{Change, Council, SignedAmendment};
+
+use self::draft::Draft;
+use self::report::Report;
+use crate::config::ValidatorFlags;
+use crate::found::finish_ceremony;
+use crate::mesh::Mesh;
+use crate::output::{Output, read, write_json};
+
+/// Change the validators, the limits, the registrar or the protocol's version.
+///
+/// One operator drafts an amendment, each signs it on their own machine, and anyone submits it.
+#[derive(clap::Subcommand)]
+pub enum Amend {
+    Draft(Draft),
+    /// Show what an amendment does, and whose signatures it still lacks.
+    ///
+    /// Exits with 0 if it can be submitted, and 1 otherwise.
+    Show(Copies),
+    Sign(Box<Sign>),
+    /// Hand an amendment to the validators, and wait until a batch has applied it.
+    Submit(Copies),
+    Share(Box<Share>),
+}
+
+#[derive(clap::Args)]
+pub struct Copies {
+    /// The amendment. Name several copies of it to put their signatures together.
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    mesh: Mesh,
+    #[command(flatten)]
+    output: Output,
+}
+
+/// Add this operator's signature to an amendment.
+///
+/// If the next committee has this validator, the signature also says that it is ready. So it must be
+/// running, be up to date and speak the version. Its share of a new coin is written beside its first.
+#[derive(clap::Args)]
+pub struct Sign {
+    /// The amendment, which is changed in place.
+    file: PathBuf,
+    /// The folder of the ceremony's public files, if the amendment has a new coin.
+    #[arg(long, value_name = "DIR")]
+    ceremony: Option<PathBuf>,
+    #[command(flatten)]
+    flags: ValidatorFlags,
+    #[command(flatten)]
+    mesh: Mesh,
+    #[command(flatten)]
+    output: Output,
+}
+
+/// Write this operator's share of a new committee's coin, as `sign` does, without signing anything.
+#[derive(clap::Args)]
+pub struct Share {
+    /// The folder of the ceremony's public files.
+    #[arg(long, value_name = "DIR")]
+    ceremony: PathBuf,
+    #[command(flatten)]
+    flags: ValidatorFlags,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Amend {
+    pub async fn run(self) -> Result<ExitCode> {
+        match self {
+            Self::Draft(draft) => draft.run().await?,
+            Self::Show(copies) => return copies.show().await,
+            Self::Sign(sign) => sign.run().await?,
+            Self::Share(share) => share.run()?,
+            Self::Submit(copies) => copies.submit().await?,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Copies {
+    async fn show(self) -> Result<ExitCode> {
+        let report = Report::of(&self.mesh.client().await?, &self.merged()?)?;
+        self.output.show(&report, &report)?;
+        Ok(if report.obstacle.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    async fn submit(self) -> Result<()> {
+        let (client, signed) = (self.mesh.client().await?, self.merged()?);
+        client.eras().newest().membership.judge(&signed, client.current_epoch())?;
+        let (era, first) = (signed.amendment.number, client.amend(&signed).await?);
+        let text = format!(
+            "Applied. Era {era} is in force in epoch {first}. A validator that is leaving may be stopped \
+             once that epoch is anchored."
+        );
+        self.output.show(&json!({ "era": era, "in_force": first }), text)
+    }
+
+    fn merged(&self) -> Result<SignedAmendment> {
+        let mut merged = open(&self.files[0])?;
+        for file in &self.files[1..] {
+            let copy = open(file)?;
+            ensure!(copy.amendment == merged.amendment, "{} is another amendment", file.display());
+            let more = copy.signatures.into_iter().filter(|it| !merged.is_signed_by(&it.key));
+            merged.signatures.extend(more.collect::<Vec<_>>());
+        }
+        Ok(merged)
+    }
+}
+
+impl Sign {
+    async fn run(self) -> Result<()> {
+        let (client, config) = (self.mesh.client().await?, self.flags.resolve()?);
+        let (mut signed, key) = (open(&self.file)?, read_key(&config.key)?);
+        let known = client.eras();
+        let (present, next) = (&known.newest().membership, council_of(&signed)?);
+        let future = present.apply(&signed.amendment)?;
+        if future.validator_with(&key.public()).is_some() {
+            ready::keep_share(&config, &key, (present.council(), next), self.ceremony.as_deref())?;
+            ready::check(&client, &config, &key, &future).await.context("not signed")?;
+        } else if present.validator_with(&key.public()).is_none() {
+            bail!("the key in {} is in neither committee", config.key.display());
+        }
+        signed.signatures.retain(|approval| approval.key != key.public());
+        signed.signatures.extend(signed.amendment.clone().sign(present, [&key]).signatures);
+        write_json(&self.file, &signed)?;
+        let report = Report::of(&client, &signed)?;
+        self.output.show(&report, &report)
+    }
+}
+
+impl Share {
+    fn run(self) -> Result<()> {
+        let config = self.flags.resolve()?;
+        let (_, outcome) = finish_ceremony(&self.ceremony, &read_key(&config.key)?)?;
+        let file = config.share_of(&outcome.coin);
+        write_secret(&file, &outcome.share)?;
+        let text = format!("Wrote {}. A running validator finds it by itself.", file.display());
+        self.output.show(&json!({ "file": file }), text)
+    }
+}
+
+fn open(file: &Path) -> Result<SignedAmendment> {
+    let signed = serde_json::from_slice(&read(file)?);
+    signed.with_context(|| format!("{} is not an amendment", file.display()))
+}
+
+fn council_of(signed: &SignedAmendment) -> Result<&Council> {
+    match &signed.amendment.change {
+        Change::Committee(council) => Ok(council),
+        Change::Registry(_) => {
+            bail!("this amendment changes the registry: see `tidemark registry`")
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Whether this operator's validator is ready for its seat in the next committee.
+
+use std::net::Ipv4Addr;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use tidemark_client::{Client, Server};
+use tidemark_node::Config;
+use tidemark_types::api::State;
+use tidemark_types::files::write_secret;
+use tidemark_types::{Council, Membership, SecretKey};
+
+use crate::found::finish_ceremony;
+
+/// If the next council has a new coin, checks it against the ceremony and writes our share of it.
+pub fn keep_share(
+    config: &Config,
+    key: &SecretKey,
+    (present, next): (&Council, &Council),
+    ceremony: Option<&Path>,
+) -> Result<()> {
+    let file = config.share_of(&next.coin);
+    if next.coin == present.coin || file.exists() {
+        return Ok(());
+    }
+    let ceremony = ceremony.context("it has a new coin: name its folder with --ceremony")?;
+    let (validators, outcome) = finish_ceremony(ceremony, key)?;
+    ensure!(
+        (&validators, &outcome.coin) == (&next.validators, &next.coin),
+        "its committee or its coin is not that of the ceremony in {}",
+        ceremony.display()
+    );
+    Ok(write_secret(&file, &outcome.share)?)
+}
+
+/// Fails, saying what to do, unless our validator could vote in the `future` era from its first epoch.
+pub async fn check(
+    client: &Client,
+    config: &Config,
+    key: &SecretKey,
+    future: &Membership,
+) -> Result<()> {
+    config.check_share(future, &key.public())?;
+    config.check_addresses(future.council(), &key.public())?;
+
+    let mut api = config.api_listen;
+    if api.ip().is_unspecified() {
+        api.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    let status = Server::at(&format!("http://{api}"))?.status().await;
+    let status = status.context("your validator must be running")?;
+    ensure!(
+        (status.key, status.genesis) == (key.public(), future.genesis_hash()),
+        "the validator at {api} has another key or genesis"
+    );
+    let (spoken, wanted) = (status.protocol, future.council().version);
+    ensure!(spoken >= wanted, "your validator speaks protocol {spoken}, not {wanted}: upgrade it");
+    match status.state {
+        State::Recovering if status.validator.is_none() => {
+            bail!("a newcomer needs a data folder on which `tidemark init` has been run")
+        }
+        State::Starting | State::Recovering | State::Behind | State::NoQuorum => {
+            bail!("your validator is not ready: see `tidemark status`")
+        }
+        _ => ensure!(
+            status.next.plus(future.limits().window) >= client.current_epoch(),
+            "your validator has only reached epoch {}: let it catch up",
+            status.next
+        ),
+    }
+    Ok(())
+}

@@ -1,0 +1,173 @@
+//! Changing the committee by the guide, each operator in a folder of their own.
+
+use std::fs;
+use std::thread::{self, JoinHandle};
+
+use tidemark_node::Config;
+use tidemark_protocol::Validator;
+use tokio::sync::oneshot;
+
+use crate::desk::{Desk, contents, error_of, eventually};
+use crate::network::{Network, get, terminate};
+
+const HASH: &str = "b94d27b9934d3e08a52e52d7da7dabfac484efe37a5380ee9088f7ace2efcde9";
+
+/// Gives each operator the outsider's `mesh.json`, and has its validator use it.
+fn share_the_directory(network: &Network) {
+    for desk in &network.operators {
+        desk.write("mesh.json", network.outsider.read("mesh.json"));
+        desk.write(
+            "validator.toml",
+            "directory = 'mesh.json'\n".to_owned() + &desk.read("validator.toml"),
+        );
+    }
+}
+
+/// Each takes a step of the ceremony in `next/`, and sends the others its files.
+fn take_step(desks: &[&Desk], step: &str) {
+    for desk in desks {
+        desk.run(&format!("ceremony {} --dir next", step.replace("NAME", desk.name)));
+    }
+    for sender in desks {
+        for (path, bytes) in contents(&sender.folder.join("next")) {
+            let file = path.strip_prefix(&sender.folder).unwrap();
+            desks.iter().for_each(|desk| fs::write(desk.folder.join(file), &bytes).unwrap());
+        }
+    }
+}
+
+/// What `amend show` prints of an amendment that cannot be submitted yet.
+fn lacks(desk: &Desk, files: &str) -> String {
+    let output = desk.attempt(&format!("amend show {files}"));
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
+    let network = Network::founded();
+    share_the_directory(&network);
+    let ([ash, birch, cedar, _], outsider) = (&network.operators, &network.outsider);
+    let mut processes = network.start();
+    outsider.run(&format!("submit --key 0.key --project 0 --hash {HASH} --out old.json"));
+    terminate(&mut processes[4]);
+
+    let fir = &Desk::new(ash.folder.parent().unwrap(), "fir");
+    let (peer, api) = (network.ports.peer(4), network.ports.api(4));
+    let settings =
+        ash.read("validator.toml").replace(&network.ports.api(0).to_string(), &api.to_string());
+    let listens = |address| format!("peer_listen = '{address}'");
+    let settings = settings.replace(&listens(network.ports.peer(0)), &listens(peer));
+    fir.write("validator.toml", "newcomer = true\n".to_owned() + &settings);
+    ["genesis.json", "mesh.json"].into_iter().for_each(|file| fir.write(file, ash.read(file)));
+    fir.run("keygen validator.key");
+    fir.run("init");
+
+    let next = [ash, birch, cedar, fir];
+    ["card --name NAME", "deal", "accept", "close"].into_iter().for_each(|it| take_step(&next, it));
+    ash.refuses("amend draft 1.json --ceremony next", "fir needs an address");
+    ash.refuses("amend draft 1.json --limit window=4", "can never change");
+    let address = format!("--address fir={peer},http://{api}");
+    let shown =
+        ash.run(&format!("amend draft 1.json --ceremony next {address} --limit submitter_quota=9"));
+    for words in ["removes elm", "adds fir", "submitter_quota from 64 to 9", "agreement of 3 of"] {
+        assert!(shown.contains(words), "{shown}");
+    }
+
+    let draft = ash.read("1.json");
+    next.iter().for_each(|desk| desk.write("1.json", &draft));
+    ash.refuses("amend sign 1.json", "--ceremony");
+    for desk in [ash, birch, cedar] {
+        desk.run("amend sign 1.json --ceremony next");
+        outsider.write(&format!("{}.json", desk.name), desk.read("1.json"));
+    }
+    outsider.refuses("amend submit ash.json birch.json", "2 of the 3 signatures");
+    let agreed = "ash.json birch.json cedar.json";
+    assert!(lacks(outsider, agreed).contains("readiness of each of: fir."));
+    outsider.refuses(&format!("amend submit {agreed}"), "without a quorum");
+
+    assert!(
+        error_of(&mut fir.command("amend sign 1.json --ceremony next")).contains("must be running")
+    );
+    processes.push(network.spawn(fir, "validator"));
+    eventually("the newcomer has caught up", || fir.attempt("amend sign 1.json").status.success());
+    outsider.write("fir.json", fir.read("1.json"));
+    outsider.run(&format!("amend show {agreed} fir.json"));
+    let first = outsider.json(&format!("amend submit {agreed} fir.json"))["in_force"].clone();
+    outsider.refuses(&format!("amend submit {agreed} fir.json"), "applied already");
+
+    // From here on nothing is final without the newcomer's votes.
+    eventually("the new era has a batch", || {
+        outsider.attempt(&format!("batch {first}")).status.success()
+    });
+    terminate(&mut processes[1]);
+    outsider.run(&format!("submit --key 0.key --project 1 --hash {HASH} --out new.json --wait"));
+    assert!(outsider.run("status").contains("This is era 1"));
+    assert!(outsider.run("verify old.json").contains("Kept"));
+    outsider.run("verify old.json --offline genesis.json");
+    outsider.refuses("verify new.json --offline genesis.json", "is not valid");
+    outsider.write("handovers.json", get(network.ports.anchor(), "/v1/handovers").unwrap());
+    outsider.run("verify new.json --offline genesis.json --handovers handovers.json");
+}
+
+/// A validator of a later release, which speaks version 2 as well. It runs in this process.
+struct Upgraded(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
+
+impl Upgraded {
+    fn start(desk: &Desk) -> Self {
+        let file: Config = toml::from_str(&desk.read("validator.toml")).unwrap();
+        let [genesis, key, coin_share, data_dir] =
+            [&file.genesis, &file.key, &file.coin_share, &file.data_dir]
+                .map(|it| desk.folder.join(it));
+        let config = Config { genesis, key, coin_share, data_dir, directory: None, ..file };
+        let (running, stopped) = oneshot::channel();
+        let stop = async { _ = stopped.await };
+        let run = move || tidemark_node::run_machine(&config, 2, Validator::new, stop).unwrap();
+        Self(Some((running, thread::spawn(run))))
+    }
+}
+
+impl Drop for Upgraded {
+    fn drop(&mut self) {
+        self.0.take().map(|(_running, thread)| thread).map(JoinHandle::join);
+    }
+}
+
+#[test]
+fn an_upgrade_is_rolled_out_one_validator_at_a_time_and_switches_with_no_pause() {
+    let network = Network::founded();
+    share_the_directory(&network);
+    let ([ash, birch, cedar, elm], outsider) = (&network.operators, &network.outsider);
+    let mut processes = network.start();
+    outsider.run("amend draft 1.json --protocol 2");
+
+    let mut upgraded = Vec::new();
+    for (seat, desk) in [ash, birch, cedar].into_iter().enumerate() {
+        desk.write("1.json", outsider.read("1.json"));
+        desk.refuses("amend sign 1.json", "speaks protocol 1, not 2");
+        terminate(&mut processes[1 + seat]);
+        upgraded.push(Upgraded::start(desk));
+        eventually("it is ready again", || desk.attempt("amend sign 1.json").status.success());
+        outsider.write("1.json", desk.read("1.json"));
+    }
+    let metrics = || get(network.ports.api(3), "/metrics").unwrap();
+    eventually("peers know", || metrics().contains("peer_protocol_version{peer=\"cedar\"} 2"));
+    let status = outsider.json("status");
+    let speaks = status["validators"].as_array().unwrap().iter().map(|it| it["protocol"].as_u64());
+    assert_eq!(speaks.flatten().sum::<u64>(), 2 + 2 + 2 + 1);
+
+    let first = outsider.json("amend submit 1.json")["in_force"].as_u64().unwrap();
+    let batch = |epoch| outsider.attempt(&format!("batch {epoch}"));
+    eventually("the new era has a batch", || batch(first).status.success());
+    for epoch in first - 1..=first {
+        let header = &outsider.json(&format!("batch {epoch}"))["batch"]["header"];
+        assert!(header["digests"].as_array().unwrap().len() >= 3, "epoch {epoch} is a gap");
+    }
+    assert_eq!(outsider.json("status")["protocol"], 2);
+
+    // The one that was left behind says so, and takes its seat once it can.
+    assert!(metrics().contains("seat_untaken 1") && network.log(elm).contains("a newer program"));
+    terminate(&mut processes[4]);
+    upgraded.push(Upgraded::start(elm));
+    eventually("it has its seat", || get(network.ports.api(3), "/readyz").is_some());
+}

@@ -1,0 +1,107 @@
+//! The council: all that only a quorum of the committee can change, and the rules for changing it.
+
+use std::collections::BTreeSet;
+
+use crate::{Committee, GenesisError, Limits, Member, PublicKey, Registry, data};
+
+data! {
+    /// The validators, their coin, the limits, the registrar and the protocol's version.
+    #[serde(deny_unknown_fields)]
+    pub struct Council {
+        /// The validators, in ascending order of key.
+        pub validators: Vec<Member>,
+        /// Where to find the validators that have joined since the genesis, and any that have moved.
+        pub contacts: Vec<Contact>,
+        /// The coin's public polynomial, as the key ceremony wrote it.
+        #[serde(with = "crate::genesis::hex_vec")]
+        #[schema(value_type = String)]
+        pub coin: Vec<u8>,
+        /// What bounds a validator's work and memory.
+        pub limits: Limits,
+        /// The key that may amend the registry, if any may.
+        pub registrar: Option<PublicKey>,
+        /// The version of the protocol that the validators speak. A network starts with 1.
+        pub version: u32,
+    }
+
+    /// Where to find one validator. A wrong address costs only time, since a validator proves its key.
+    #[serde(deny_unknown_fields)]
+    pub struct Contact {
+        /// The validator's name.
+        pub name: String,
+        /// The `host:port` at which its peers call it.
+        pub peer: String,
+        /// The base URL of its API.
+        pub api: String,
+    }
+}
+
+impl Council {
+    /// The most that a council's encoding may take. It travels in digests and in a batch's header.
+    pub const MOST_BYTES: usize = 32 << 10;
+
+    /// The validator with this name.
+    pub fn member(&self, name: &str) -> Option<&Member> {
+        self.validators.iter().find(|member| member.name == name)
+    }
+
+    /// Where to find the validator with this name, if the council says.
+    pub fn contact(&self, name: &str) -> Option<&Contact> {
+        self.contacts.iter().find(|contact| contact.name == name)
+    }
+
+    /// The validators of this council that are not in another.
+    pub fn missing_from<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Member> {
+        self.validators.iter().filter(|member| !other.validators.contains(member))
+    }
+
+    /// Checks the rules that every council keeps, and gives its thresholds.
+    pub(crate) fn check(&self) -> Result<Committee, GenesisError> {
+        let size = self.validators.len();
+        let committee = Committee::new(size).ok_or(GenesisError::Size(size))?;
+        if !self.validators.is_sorted_by(|a, b| a.key < b.key) {
+            return Err(GenesisError::Order);
+        }
+        // The registrar does not ask the committee before it adds projects.
+        self.limits.check(committee, Registry::MOST_PROJECTS).map_err(GenesisError::Limit)?;
+        let mut keys = self.validators.iter().map(|member| &member.key).chain(&self.registrar);
+        keys.find(|key| !key.is_sound())
+            .map_or(Ok(committee), |key| Err(GenesisError::UnsoundKey(*key)))
+    }
+
+    /// Checks that `next` may take the place of this council, or says in a sentence why not.
+    pub(crate) fn check_successor(&self, next: &Self) -> Result<Committee, String> {
+        let committee = next.check().map_err(|why| why.to_string())?;
+        // Operators and clients find a validator by its name, so a name must never change hands.
+        for Member { name, key } in next.missing_from(self) {
+            if self.validators.iter().any(|old| old.name == *name || old.key == *key) {
+                return Err(format!("the newcomer {name} needs a new name and a new key"));
+            }
+            if next.contact(name).is_none() {
+                return Err(format!("the newcomer {name} needs an address"));
+            }
+        }
+        let names: BTreeSet<_> = next.validators.iter().map(|member| &member.name).collect();
+        let contacts: BTreeSet<_> = next.contacts.iter().map(|contact| &contact.name).collect();
+        let windows = |council: &Self| (council.limits.window, council.limits.late_window);
+        let has_new_members = self.validators != next.validators;
+        let rules = [
+            (names.len() == next.validators.len(), "two validators have the same name"),
+            (
+                contacts.len() == next.contacts.len() && contacts.is_subset(&names),
+                "each address must be that of a different validator",
+            ),
+            (windows(self) == windows(next), "window and late_window can never change"),
+            (next.version >= self.version, "the protocol's version cannot go back"),
+            (
+                !has_new_members || next.coin != self.coin,
+                "a new committee needs a new coin: hold a ceremony",
+            ),
+            (crate::encode(next).len() <= Self::MOST_BYTES, "the council takes more than 32 KiB"),
+        ];
+        rules
+            .iter()
+            .find(|(holds, _)| !holds)
+            .map_or(Ok(committee), |(_, rule)| Err((*rule).into()))
+    }
+}

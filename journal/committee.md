@@ -1,0 +1,46 @@
+# Changing the committee
+
+**The problem.** A validator whose operator left, or whose key was lost or stolen, could be replaced only by founding a new network.
+Everything in the protocol assumed one committee: tables by validator, the coin, the order of favourites, and above all recovery, whose
+proof counts on the same peers remembering a validator's position and reporting the highest batch.
+
+## The options
+
+| | what it takes | what a client sees |
+|---|---|---|
+| One validator, whose committee is looked up for each epoch | Stable, sparse seat numbers in every table. A recovery proof in which witnesses come and go, and a start that needs a quorum of two committees at once | nothing |
+| Stop at the old era's last batch, then start the new | The least code | Receipts wait for the last batch, a handshake, a recall and an announcement: about five round trips, and more if the last batch is slow |
+| **One whole validator for each era, side by side** | A wrapper, and connections for each era | nothing |
+
+Only the third was built. The other two were set aside on paper, so there are no figures for them. The second looked simplest until
+it turned out to need two validators at once anyway: the old committee must go on serving its last batch to those who lag.
+
+The third leaves the protocol almost as it was. `Validator` gained a filter on the epochs that it opens, an input for batches that another
+seat has made final, and one refusal. The proof of recovery stays inside one committee, with three additions, which
+[docs/committee.md](../docs/committee.md) has.
+
+## What writing the proof first showed
+
+- **A signature must name its era.** If a committee grows from 4 to 25 and keeps the 4, a liar can strip a receipt down to three honest acks of
+  those 4, and a client that has not heard of the change takes that for a quorum. So validators sign under the hash of their era's amendment.
+- **A new seat cannot simply begin as `init` would.** A wiped disk that catches up passes the handover again, and would look new each time. Nor can it
+  count as forgotten, or a power cut between the handover's batch and the seat's first record would stop the whole mesh for good. Hence the rule that a
+  seat inherits the answer from the journal.
+- **Batches from another seat must not move a position.** The position would then run ahead of the disk as it was found, before the peers had been
+  asked, and a crash would hide a rollback.
+
+## Smaller choices
+
+- **The header carries the whole council**, and so do the digests that propose it. It costs 32 KiB at most, once, and a reader needs nothing but headers.
+- **One signature is both agreement and readiness.** A second list would let an operator agree while their validator is down, and would double the commands.
+- **Newcomers follow over HTTP**, and are not guests on the peers' port. A validator that has slept through its era needs HTTP anyway, since nobody that it knows
+  may be left.
+- **Validators are numbered afresh in each era**, in order of key, as the ceremony numbers its shares. Bars and the order of favourites therefore start afresh too.
+
+## What is not done
+
+- Readiness is a word given when signing. A validator that dies between then and the handover counts among the f.
+- The ceremony needs every member of the next committee. One that is down must be left out, and added again later under a new name and key.
+- No amendment is applied between a handover and the new era's first batch, so a change to the registry may wait `window` epochs longer.
+- A validator that has slept through a handover finds the present committee only through the anchor log, or through the URLs in its `directory`.
+- Every release so far speaks version 1. The switch is tested with the same code under the number 2.
