@@ -86,7 +86,7 @@ impl Founding {
 }
 
 /// Limits that a handful of clients can reach.
-fn limits(variant: u64, submitters: usize) -> Limits {
+pub(crate) fn limits(variant: u64, submitters: usize) -> Limits {
     if variant == 0 {
         return Limits::for_submitters(submitters);
     }

@@ -25,6 +25,8 @@ pub struct Sweep {
     pub receipts: usize,
     /// How many batches there were in all.
     pub batches: usize,
+    /// How many of them changed the committee.
+    pub handovers: usize,
 }
 
 /// One thread for each core.
@@ -70,6 +72,7 @@ impl Sweep {
         outcome.marks.into_keys().for_each(|mark| *self.marks.entry(mark).or_default() += 1);
         self.receipts += outcome.receipts;
         self.batches += outcome.batches;
+        self.handovers += outcome.handovers;
     }
 }
 
@@ -80,6 +83,7 @@ impl fmt::Display for Sweep {
             writeln!(f, "{runs:>9} runs with {size} validators, {each_ms} ms each")?;
         }
         writeln!(f, "{:>9} receipts\n{:>9} batches", self.receipts, self.batches)?;
+        writeln!(f, "{:>9} handovers", self.handovers)?;
         for (mark, runs) in &self.marks {
             writeln!(f, "{runs:>9} runs reached {mark:?}")?;
         }

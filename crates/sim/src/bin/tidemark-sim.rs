@@ -25,6 +25,9 @@ struct Args {
     /// The size of the mesh. By default seeds take turns at 4, 6 and 7, and now and then 25.
     #[arg(long, value_parser = clap::value_parser!(u8).range(4..=100))]
     validators: Option<u8>,
+    /// Draw scenarios in which the committee changes. Give it with --trace too, to replay one of them.
+    #[arg(long)]
+    handovers: bool,
     /// Stop once this many seeds have failed.
     #[arg(long, default_value_t = 20)]
     max_failures: usize,
@@ -83,7 +86,10 @@ fn main() -> ExitCode {
     let args = Args::parse();
 
     let size = |seed| args.validators.map_or(Scenario::usual_size(seed), usize::from);
-    let scenario = |seed| Scenario::draw(size(seed), seed);
+    let scenario = |seed| match args.handovers {
+        true => Scenario::draw_handovers(seed),
+        false => Scenario::draw(size(seed), seed),
+    };
     let passed = match (args.command, args.trace) {
         (Some(Command::Pace { plan, epochs, liars, seed, trace: traced }), _) => {
             let liars = match &plan {

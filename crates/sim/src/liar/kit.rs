@@ -294,8 +294,15 @@ impl Kit {
         mail
     }
 
-    fn learn(&mut self, batch: &Arc<FinalBatch>) {
-        self.schedule = batch.header().schedule.clone();
+    pub fn learn(&mut self, batch: &Arc<FinalBatch>) {
+        if self.batches.back().is_some_and(|last| batch.epoch() <= last.epoch()) {
+            return;
+        }
+        // Another era's order names validators that this one may not have.
+        let before = std::mem::replace(&mut self.schedule, batch.header().schedule.clone());
+        if self.schedule.order.len() != self.genesis.committee().size() {
+            self.schedule.order = before.order;
+        }
         self.first_batch.get_or_insert_with(|| batch.clone());
         self.batches.push_back(batch.clone());
         self.batches.drain(..self.batches.len().saturating_sub(BATCHES));

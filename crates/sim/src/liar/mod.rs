@@ -88,6 +88,9 @@ impl Liar {
 impl Machine for Liar {
     fn handle(&mut self, now: Now, input: Input) {
         self.kit.now = now;
+        if let Input::Final(batches) = &input {
+            batches.iter().for_each(|batch| self.kit.learn(batch));
+        }
         let Input::Packet(peer, Packet { position, messages }) = input else {
             return self.core.handle(now, input);
         };

@@ -79,7 +79,7 @@ impl Scenario {
     }
 
     /// Stops the mesh for longer than its open epochs last, and moves the rest of the storm back.
-    fn add_outage(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
+    pub(super) fn add_outage(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
         let start = moment(dice, storm_epochs - 1);
         let (harm, epochs) = match dice.roll(0..=9) {
             0 => (Harm::Crash(committee.everyone(), Aftermath::Intact), dice.magnitude(400)),
@@ -110,7 +110,7 @@ fn roles(dice: &mut Dice, committee: Committee) -> Vec<Role> {
     roles
 }
 
-fn role(dice: &mut Dice) -> Role {
+pub(super) fn role(dice: &mut Dice) -> Role {
     match dice.roll(0..=10) {
         0 => Role::WrongClock,
         1 | 2 => Role::Twins,
@@ -128,7 +128,7 @@ fn role(dice: &mut Dice) -> Role {
 }
 
 /// No timer may matter to safety.
-fn tuning(dice: &mut Dice) -> Tuning {
+pub(super) fn tuning(dice: &mut Dice) -> Tuning {
     let usual = Tuning::default();
     Tuning {
         fill_ms: dice.pick(&[1, usual.fill_ms, 200]),
@@ -139,7 +139,7 @@ fn tuning(dice: &mut Dice) -> Tuning {
     }
 }
 
-fn weather(dice: &mut Dice) -> Weather {
+pub(super) fn weather(dice: &mut Dice) -> Weather {
     Weather {
         link_ms: dice.pick(&[2, 40, 40, 200, 600]),
         loss: dice.pick(&[0, 0, 0, 2, 10, 30]),
@@ -165,7 +165,7 @@ fn traffic(dice: &mut Dice) -> Traffic {
     }
 }
 
-fn blows(dice: &mut Dice, committee: Committee, storm_epochs: u64) -> Vec<Blow> {
+pub(super) fn blows(dice: &mut Dice, committee: Committee, storm_epochs: u64) -> Vec<Blow> {
     let kinds: [DrawHarm; 8] = [crash, power_cut, amnesia, ambush, pause, partition, choke, choke];
     let mut blows = Vec::new();
     for kind in kinds {

@@ -4,12 +4,14 @@
 //! is up and the network is sound. Liars go on lying. Times count from the start of epoch 0.
 
 mod draw;
+mod handovers;
 
 use std::ops::Range;
 
 use tidemark_protocol::{Channel, Tuning};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
+pub use self::handovers::Term;
 use crate::founding::EPOCH_MS;
 use crate::liar::{Attack, Plan};
 
@@ -25,6 +27,8 @@ pub struct Scenario {
     pub scale: Scale,
     /// Each validator's part. At most f are not [`Role::Honest`].
     pub roles: Vec<Role>,
+    /// The committees in turn, if the committee changes. The roles are then those of all their members.
+    pub terms: Vec<Term>,
     /// Which set of limits the genesis has. 0 is the default, and the others are tight.
     pub limits: u64,
     /// The validators' timers.
@@ -210,6 +214,7 @@ impl Scenario {
             seed,
             scale: Scale::Toy,
             roles: vec![Role::Honest; size],
+            terms: Vec::new(),
             limits: 0,
             tuning: Tuning::default(),
             skew_ms: 0,

@@ -2,6 +2,7 @@
 
 mod agenda;
 mod clients;
+mod eras;
 mod host;
 mod inbox;
 mod load;
@@ -43,6 +44,8 @@ pub struct Outcome {
     pub receipts: usize,
     /// How many batches were anchored.
     pub batches: usize,
+    /// How many of them changed the committee.
+    pub handovers: usize,
     /// The longest that an honest validator took to answer a client.
     pub longest_wait_ms: u64,
     /// The longest that one step occupied an honest validator's voting thread.
@@ -58,12 +61,19 @@ pub struct Outcome {
 impl Scenario {
     /// Plays the scenario. The outcome depends on nothing else.
     pub fn run(&self) -> Outcome {
-        World::new(self, Log::new(None)).run()
+        self.play(Log::new(None))
     }
 
     /// Plays the scenario, and tells all that happens, a line at a time.
     pub fn trace(&self, mut line: impl FnMut(std::fmt::Arguments<'_>)) -> Outcome {
-        World::new(self, Log::new(Some(&mut line))).run()
+        self.play(Log::new(Some(&mut line)))
+    }
+
+    fn play<'a>(&'a self, log: Log<'a>) -> Outcome {
+        match self.terms.is_empty() {
+            true => World::new(self, log).run(),
+            false => eras::World::new(self, log).run(),
+        }
     }
 }
 
@@ -178,6 +188,7 @@ impl<'a> World<'a> {
             marks: self.marks,
             receipts: self.clients.receipts,
             batches: self.record.batches.len(),
+            handovers: 0,
         }
     }
 
