@@ -101,6 +101,7 @@ class Mesh:
         self.keys = {first + i: SigningKey.generate() for i in range(OWN_SUBMITTERS)}
         for submitter, key in self.keys.items():
             charter["submitters"][submitter] = bytes(key.verify_key).hex()
+            charter["assignments"][submitter] = []  # our own projects are open
         self.projects = range(charter["projects"], charter["projects"] + max(8, epoch_ms // 300))
         charter["projects"] = self.projects.stop
         path.write_text(json.dumps(charter))

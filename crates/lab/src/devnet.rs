@@ -65,7 +65,9 @@ impl Args {
         let seed = workload::DEFAULT_SEED;
 
         println!("Starting {} validators and an anchor log...", self.validators);
-        let network = Network::found(&self.dir, &spec, seed, || Mesh::genesis_ms(&spec, Epoch(1)))?;
+        let trace = Trace::generate(Workload::Quarry, spec.clone(), seed);
+        let network =
+            Network::found_for(&self.dir, &trace, seed, || Mesh::genesis_ms(&spec, Epoch(1)))?;
         for spare in 0..SPARE_SUBMITTERS {
             let key = workload::submitter_key(seed, spec.submitters + spare);
             write_key(&self.dir.join(format!("submitter-{spare}.key")), &key)?;
@@ -79,7 +81,6 @@ impl Args {
             if load <= 0.0 {
                 return std::future::pending().await;
             }
-            let trace = Trace::generate(Workload::Quarry, spec, seed);
             let plan = mesh.plan(trace, seed, first);
             load::run(plan, mpsc::channel(1).0).await
         };
@@ -101,7 +102,7 @@ The anchor log is at {anchor}. In another terminal, try:
 
   export TIDEMARK_MESH={dir}/mesh.json
   {program} status
-  {program} submit --key {dir}/submitter-0.key --project 0 --hash {hash} --out receipt.json
+  {program} submit --key {dir}/submitter-0.key --project project-0 --hash {hash} --out receipt.json
   {program} verify receipt.json --wait
   {program} batch
   kill -9 {process}    # {last}, which the mesh can do without; to bring it back:

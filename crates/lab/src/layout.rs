@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use tidemark_client::unix_ms;
 
 use crate::mesh::{Addresses, Network};
-use crate::workload::{DEFAULT_SEED, Workload};
+use crate::workload::{DEFAULT_SEED, Trace, Workload};
 
 /// Write the folders of a test network that runs on several machines, and start nothing.
 ///
@@ -29,6 +29,9 @@ pub struct Args {
     /// Multiply their numbers by this.
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     scale: f64,
+    /// Leave every project open, as `tidemark load --trace` needs, and assign nobody.
+    #[arg(long)]
+    open_projects: bool,
     /// Draws the submitters' keys. Give `tidemark load` the same.
     #[arg(long, value_name = "S", default_value_t = DEFAULT_SEED)]
     seed: u64,
@@ -54,7 +57,16 @@ impl Args {
         let mut spec = self.workload.spec(self.hosts.len(), 0).scaled(self.scale);
         spec.epoch_ms = self.epoch_ms;
         let start_ms = || self.start_ms.unwrap_or_else(unix_ms);
-        let network = Network::found(&self.dir, &spec, self.seed, start_ms)?;
+        let network = if self.open_projects {
+            Network::found(&self.dir, &spec, self.seed, start_ms)?
+        } else {
+            Network::found_for(
+                &self.dir,
+                &Trace::generate(self.workload, spec, self.seed),
+                self.seed,
+                start_ms,
+            )?
+        };
 
         let peer_port = |index: usize| self.port + 2 * index as u16 + 1;
         let api_port = |index| peer_port(index) + 1;

@@ -10,6 +10,7 @@ use tidemark_client::Server;
 use tidemark_protocol::Record;
 use tidemark_types::api::BatchReply;
 use tidemark_types::{Epoch, FinalBatch, Genesis, SignedHeader};
+use tracing::warn;
 
 use crate::Config;
 use crate::anchoring::backlog;
@@ -40,7 +41,9 @@ pub fn rescue(config: &Config, sources: &[String], allow_hollow: bool) -> Result
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let rescue = runtime.block_on(async {
         let next = anchor_surplus(&log, &history).await.context("cannot use the anchor log")?;
-        fetcher.fill(&history, next, allow_hollow).await
+        let rescue = fetcher.fill(&history, next, allow_hollow).await?;
+        fetch_amendments(&log, &genesis, &history).await?;
+        anyhow::Ok(rescue)
     })?;
     Writer::open(&folder, history)?.0.write(Record::Rescued)?;
     Ok(rescue)
@@ -55,6 +58,23 @@ async fn anchor_surplus(log: &Server, history: &History) -> Result<Epoch> {
         ensure!(next > before, "it did not take epoch {before} from this validator's archive");
     }
     Ok(next)
+}
+
+/// Copies from the log the amendments that the last batch names. If the log lacks one, a peer may
+/// still have it, and the validator will ask its peers when it starts.
+async fn fetch_amendments(log: &Server, genesis: &Genesis, history: &History) -> Result<()> {
+    let Some(last) = history.latest().pop() else { return Ok(()) };
+    let editions = last.header().schedule.newest().editions;
+    while let Err(missing) = history.library.log().path(genesis.editions(), editions) {
+        match log.amendments(missing).await {
+            Ok(amendments) => history.library.add(amendments)?,
+            Err(error) => {
+                warn!(hash = %missing.last, %error, "the anchor log did not give an amendment: if no validator has it either, post its file to /v1/amendments");
+                break;
+            }
+        }
+    }
+    Ok(())
 }
 
 struct Fetcher<'a> {

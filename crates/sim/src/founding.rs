@@ -72,7 +72,7 @@ impl Founding {
                 submitters: submitters.iter().map(SecretKey::public).collect(),
                 described: Vec::new(),
                 assignments: Vec::new(),
-                registrar: None,
+                registrar: Some(crate::guests::registrar_key().public()),
             };
             let genesis = Arc::new(Genesis::new(charter).expect("the charter is sound"));
             let coins = genesis.committee().members().zip(&coin.shares).map(|(id, share)| {

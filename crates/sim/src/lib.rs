@@ -24,6 +24,7 @@
 mod dice;
 mod disk;
 mod founding;
+mod guests;
 pub mod liar;
 mod log;
 mod pace;

@@ -31,6 +31,9 @@ pub enum Rule {
     Recovery,
     /// Nothing that it sends or signs grows without bound.
     Bounded,
+    /// Only what the registrar signed is applied, in order and in time, and batches list only what
+    /// their epoch's registry allows.
+    Amendments,
 
     /// Nothing that it is sent makes it panic.
     NoPanic,

@@ -68,12 +68,15 @@ pub struct Desk {
 
 #[derive(clap::Args)]
 pub struct Finish {
-    /// The registry: one submitter's public key on each line.
-    #[arg(long, value_name = "FILE")]
-    submitters: PathBuf,
-    /// How many projects there are.
-    #[arg(long, value_name = "N")]
+    /// The first submitters: one public key on each line.
+    #[arg(long, value_name = "FILE", required_unless_present = "registrar")]
+    submitters: Option<PathBuf>,
+    /// How many projects there are at first. They are open to every submitter, and have no names.
+    #[arg(long, value_name = "N", default_value_t = 0, required_unless_present = "registrar")]
     projects: u32,
+    /// The public key that may change the registry later. Without one, the committee must name one first.
+    #[arg(long, value_name = "KEY")]
+    registrar: Option<PublicKey>,
     /// When epoch 0 begins, in UTC, such as 2027-03-01T12:00:00Z.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
     start: SystemTime,
@@ -173,7 +176,9 @@ fn what_next(file: &Path, step: &str) -> String {
 
 impl Finish {
     fn run(self) -> Result<()> {
-        let (desk, submitters) = (&self.desk, read_registry(&self.submitters)?);
+        let submitters =
+            self.submitters.as_deref().map(read_registry).transpose()?.unwrap_or_default();
+        let desk = &self.desk;
         let roster = desk.roster()?;
         let operator = Operator::new(&roster, &read_key(&desk.key)?)?;
         let outcome = operator.finish(&desk.letters(&roster)?, &desk.letters(&roster)?)?;
@@ -187,7 +192,7 @@ impl Finish {
             submitters,
             described: Vec::new(),
             assignments: Vec::new(),
-            registrar: None,
+            registrar: self.registrar,
         })?;
         ensure!(
             !self.genesis.exists() || read_genesis(&self.genesis)?.hash() == genesis.hash(),
@@ -262,9 +267,12 @@ fn show(output: &Output, genesis: &Genesis, advice: &str) -> Result<()> {
     for (index, member) in validators.iter().enumerate() {
         text += &format!("{index:>4}  {}  {}\n", member.key, member.name);
     }
+    let registrar = genesis.charter().registrar;
+    text += &registrar
+        .map_or("There is no registrar.\n".into(), |key| format!("The registrar is {key}.\n"));
     let summary = json!({
         "hash": hash, "start_ms": start_ms, "epoch_ms": epoch_ms, "validators": validators,
-        "quorum": quorum, "submitters": submitters, "projects": projects,
+        "quorum": quorum, "submitters": submitters, "projects": projects, "registrar": registrar,
     });
     output.show(&summary, format!("{text}Genesis {hash}{advice}"))
 }

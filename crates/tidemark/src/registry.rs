@@ -9,7 +9,7 @@ use tidemark_types::files::read_key;
 use tidemark_types::{Access, Change, Project, Registration, RegistryChange};
 
 use crate::mesh::Mesh;
-use crate::output::{Output, read};
+use crate::output::{Output, read, write_json};
 
 /// Read or change the registry of submitters and projects.
 #[derive(clap::Subcommand)]
@@ -61,6 +61,9 @@ pub struct Apply {
     /// For how many epochs each amendment stays valid, if it is not applied.
     #[arg(long, value_name = "EPOCHS", default_value_t = 25)]
     lifetime: u32,
+    /// Keep each signed amendment in this folder, before it is sent.
+    #[arg(long, value_name = "DIR")]
+    save: Option<PathBuf>,
     #[command(flatten)]
     mesh: Mesh,
     #[command(flatten)]
@@ -95,7 +98,14 @@ impl Apply {
             let (in_force, outcome) = match &key {
                 None => (None, "Nothing was sent.".into()),
                 Some(key) => {
-                    let epoch = client.amend(&amendment.clone().sign(&membership, [key])).await?;
+                    let signed = amendment.clone().sign(&membership, [key]);
+                    if let Some(folder) = &self.save {
+                        write_json(
+                            &folder.join(format!("registry-{number}-{hash}.json")),
+                            &signed,
+                        )?;
+                    }
+                    let epoch = client.amend(&signed).await?;
                     (Some(epoch), format!("It is in force from epoch {epoch}."))
                 }
             };

@@ -120,7 +120,7 @@ async fn start(
     // The mesh starts up during epoch 0.
     let first = Epoch(1);
     let start_ms = || Mesh::genesis_ms(spec, first) + notice.as_millis() as u64;
-    let network = Network::found(folder, spec, args.seed, start_ms)?;
+    let network = Network::found_for(folder, trace, args.seed, start_ms)?;
     let liars = program.map(|program| Liars {
         program,
         validators: faulty.to_vec(),

@@ -114,7 +114,8 @@ impl Args {
             spec.validators = genesis.committee().size();
             spec.epoch_ms = genesis.charter().epoch_ms.into();
         }
-        Ok(Trace::generate(workload, spec, self.seed))
+        let trace = Trace::generate(workload, spec, self.seed);
+        Ok(genesis.iter().fold(trace, |trace, genesis| trace.assigned_by(genesis.charter())))
     }
 
     fn plan(&self) -> Result<Plan> {

@@ -1,7 +1,7 @@
 //! A new network's files: one genesis, and a folder for each process.
 //!
 //! ```text
-//! genesis.json  mesh.json
+//! genesis.json  mesh.json  registrar.key
 //! anchor/        anchor.toml  data/
 //! validator-0/   validator.toml  validator.key  coin.share  data/
 //! ```
@@ -16,9 +16,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tidemark_client::Directory;
 use tidemark_types::files::{write_genesis, write_key, write_secret};
-use tidemark_types::{Charter, Committee, Genesis, GenesisError, Limits, Member, SecretKey};
+use tidemark_types::{
+    Access, Charter, Committee, Genesis, GenesisError, Limits, Member, Project, ProjectId,
+    SecretKey,
+};
 
-use crate::workload::{self, Spec};
+use crate::workload::{self, Assignments, Spec, Trace};
 
 /// Registered after the workload's submitters, for people and liars to sign with. Their quotas
 /// add up to one submission for each parcel that a lane may have, so liars can try to fill lanes.
@@ -79,10 +82,31 @@ pub struct Network {
 
 impl Network {
     /// Makes the keys, holds the coin's ceremony and writes the genesis. That takes seconds, so
-    /// `start_ms` is asked only at the end.
+    /// `start_ms` is asked only at the end. Every project is open.
     pub fn found(
         folder: &Path,
         spec: &Spec,
+        seed: u64,
+        start_ms: impl FnOnce() -> u64,
+    ) -> Result<Self> {
+        Self::found_with(folder, spec, None, seed, start_ms)
+    }
+
+    /// The same for a trace. If it is a built-in workload, each project is restricted to the submitters
+    /// that send for it and to the spare ones, and is named `project-0`, `project-1` and so on.
+    pub fn found_for(
+        folder: &Path,
+        trace: &Trace,
+        seed: u64,
+        start_ms: impl FnOnce() -> u64,
+    ) -> Result<Self> {
+        Self::found_with(folder, &trace.spec, trace.assignments()?, seed, start_ms)
+    }
+
+    fn found_with(
+        folder: &Path,
+        spec: &Spec,
+        assignments: Option<Assignments>,
         seed: u64,
         start_ms: impl FnOnce() -> u64,
     ) -> Result<Self> {
@@ -96,6 +120,9 @@ impl Network {
             name: Node::Validator(index).to_string(),
             key: key.public(),
         };
+        let (described, assignments) =
+            assignments.map(|it| restricted(spec, &it)).unwrap_or_default();
+        let registrar = SecretKey::generate(&mut rand::rng());
         let genesis = Genesis::new(Charter {
             epoch_ms: spec.epoch_ms.try_into().context("the epoch is too long")?,
             limits: Limits::for_submitters(submitters.len()),
@@ -103,10 +130,10 @@ impl Network {
             coin: coin.public,
             projects: spec.projects,
             submitters,
+            described,
+            assignments,
+            registrar: Some(registrar.public()),
             start_ms: start_ms(),
-            described: Vec::new(),
-            assignments: Vec::new(),
-            registrar: None,
         })?;
 
         let network = Self { folder: std::path::absolute(folder)?, genesis: Arc::new(genesis) };
@@ -115,6 +142,7 @@ impl Network {
             fs::create_dir_all(&home).with_context(|| format!("can't make {}", home.display()))?;
         }
         write_genesis(&folder.join(GENESIS_FILE), network.genesis.charter())?;
+        write_key(&network.registrar_key(), &registrar)?;
         let files = tidemark_node::Config::default();
         for (index, (key, share)) in keys.iter().zip(&coin.shares).enumerate() {
             let home = network.home(Node::Validator(index));
@@ -142,6 +170,11 @@ impl Network {
     /// A process's data folder.
     pub fn disk(&self, node: Node) -> PathBuf {
         self.home(node).join("data")
+    }
+
+    /// The file that holds the registrar's secret key.
+    pub fn registrar_key(&self) -> PathBuf {
+        self.folder.join("registrar.key")
     }
 
     /// The file by which clients find the mesh.
@@ -185,6 +218,18 @@ impl Network {
     fn home(&self, node: Node) -> PathBuf {
         self.folder.join(node.to_string())
     }
+}
+
+/// The records that restrict every project, and the assignments of all submitters, the spare ones last.
+fn restricted(spec: &Spec, workload: &Assignments) -> (Vec<Project>, Vec<Arc<[ProjectId]>>) {
+    let all: Arc<[_]> = (0..spec.projects).map(ProjectId).collect();
+    let describe = |&project| Project {
+        project,
+        name: Some(format!("project-{project}")),
+        access: Access::Restricted,
+    };
+    let spare = std::iter::repeat_n(all.clone(), SPARE_SUBMITTERS as usize);
+    (all.iter().map(describe).collect(), workload.iter().cloned().chain(spare).collect())
 }
 
 pub(super) fn url(address: impl std::fmt::Display) -> String {

@@ -1,9 +1,13 @@
 //! Quarry's traffic and its variations, an epoch at a time.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidemark_types::ProjectId;
 
 use super::{Row, Spec, Workload};
 
@@ -31,6 +35,9 @@ const DISSENTING_VARIANTS: std::ops::Range<u64> = 2..5;
 const CONFLICTING_VARIANT: u64 = 5;
 const FORGED_VARIANT: u64 = 6;
 
+/// The projects that each submitter in turn is assigned to.
+pub type Assignments = Arc<[Arc<[ProjectId]>]>;
+
 /// What a submitter does the same way in every epoch.
 struct Habits {
     projects: Vec<usize>,
@@ -41,11 +48,22 @@ pub(super) struct Generator {
     workload: Workload,
     spec: Spec,
     rng: ChaCha8Rng,
+    /// The projects of each submitter in turn, which take the place of those that it would draw.
+    assignments: Assignments,
 }
 
 impl Generator {
-    pub(super) fn new(workload: Workload, spec: Spec, seed: u64) -> Self {
-        Self { workload, spec, rng: ChaCha8Rng::seed_from_u64(seed) }
+    pub(super) fn new(workload: Workload, spec: Spec, seed: u64, assignments: Assignments) -> Self {
+        Self { workload, spec, assignments, rng: ChaCha8Rng::seed_from_u64(seed) }
+    }
+
+    /// The projects that each submitter sends for.
+    pub(super) fn assignments(mut self) -> Assignments {
+        let sorted = |mut habits: Habits| {
+            habits.projects.sort_unstable();
+            habits.projects.into_iter().map(|project| ProjectId(project as u32)).collect()
+        };
+        self.habits().into_iter().map(sorted).collect()
     }
 
     pub(super) fn rows(mut self) -> impl Iterator<Item = Row> {
@@ -67,18 +85,26 @@ impl Generator {
         let validators = Zipf::over(self.spec.validators);
         let fanout = if self.workload == Workload::Fanout { FANOUT } else { 1 };
         let rng = &mut self.rng;
-        (0..self.spec.submitters)
+        let mut all: Vec<_> = (0..self.spec.submitters)
             .map(|_| Habits {
                 projects: projects.distinct(rng.random_range(1..=MOST_PROJECTS), rng),
                 validators: validators.distinct(fanout, rng),
             })
-            .collect()
+            .collect();
+        for (habits, assigned) in all.iter_mut().zip(self.assignments.iter()) {
+            let is_assigned = |project: &usize| assigned.contains(&ProjectId(*project as u32));
+            if !assigned.is_empty() && !habits.projects.iter().all(is_assigned) {
+                habits.projects =
+                    assigned.iter().take(MOST_PROJECTS).map(|it| it.0 as usize).collect();
+            }
+        }
+        all
     }
 
     fn fill_epoch(&mut self, epoch: u64, habits: &[Habits], rows: &mut Vec<Row>) {
         let epoch_ms = self.spec.epoch_ms;
         let burst_ms = self.rng.random_range(0..=epoch_ms - self.burst_length_ms());
-        let mut tie_sides = vec![0; self.spec.projects as usize];
+        let mut tie_sides = HashMap::new();
         for (submitter, habits) in (0..).zip(habits) {
             let at_ms = epoch * epoch_ms + self.offset_ms(burst_ms);
             let retry_ms = self.rng.random_bool(RETRY).then(|| at_ms + self.delay_ms(epoch_ms / 6));
@@ -92,8 +118,7 @@ impl Generator {
                     );
                 };
                 let variant = if (project as u64 + epoch) % TIE_EVERY == TIE_EVERY - 1 {
-                    tie_sides[project] ^= 1;
-                    tie_sides[project]
+                    *tie_sides.entry(project).and_modify(|side| *side ^= 1).or_insert(1)
                 } else if self.rng.random_bool(DISSENT) {
                     self.rng.random_range(DISSENTING_VARIANTS)
                 } else {

@@ -10,6 +10,7 @@ mod spec;
 mod tests;
 mod trace;
 
+pub use generate::Assignments;
 pub(crate) use keys::submitter_seed;
 pub use keys::{DEFAULT_SEED, content_hash, registry, submitter_key};
 pub use spec::{Action, Fault, Spec, Workload};

@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tidemark_types::Charter;
 
-use super::generate::Generator;
+use super::generate::{Assignments, Generator};
 use super::{Spec, Workload};
 
 const SPEC_FILE: &str = "workload.json";
@@ -44,14 +45,39 @@ pub struct Trace {
 
 #[derive(Clone, Debug)]
 enum Source {
-    Generated { workload: Workload, seed: u64 },
+    Generated { workload: Workload, seed: u64, assignments: Assignments },
     File { path: PathBuf, epochs: u64 },
 }
 
 impl Trace {
     /// A named workload at the size of `spec`. One seed always gives the same rows.
     pub fn generate(workload: Workload, spec: Spec, seed: u64) -> Self {
-        Self { spec, shares: Vec::new(), source: Source::Generated { workload, seed } }
+        Self {
+            spec,
+            shares: Vec::new(),
+            source: Source::Generated { workload, seed, assignments: [].into() },
+        }
+    }
+
+    /// The same for a mesh that may have been founded for another workload or size. A submitter
+    /// sends for the projects that it is assigned to there. A trace from a folder is left as it is.
+    #[must_use]
+    pub fn assigned_by(mut self, charter: &Charter) -> Self {
+        if let Source::Generated { assignments, .. } = &mut self.source {
+            *assignments = charter.assignments.as_slice().into();
+        }
+        self
+    }
+
+    /// The projects that each submitter sends for. A trace from a folder does not say.
+    pub fn assignments(&self) -> Result<Option<Assignments>> {
+        self.spec.check()?;
+        let Source::Generated { workload, seed, assignments } = &self.source else {
+            return Ok(None);
+        };
+        Ok(Some(
+            Generator::new(*workload, self.spec.clone(), *seed, assignments.clone()).assignments(),
+        ))
     }
 
     /// The trace kept in `folder`.
@@ -96,9 +122,13 @@ impl Trace {
 
     fn all_rows(&self) -> Result<Box<dyn Iterator<Item = Result<Row>> + Send>> {
         match &self.source {
-            Source::Generated { workload, seed } => {
+            Source::Generated { workload, seed, assignments } => {
                 self.spec.check()?;
-                Ok(Box::new(Generator::new(*workload, self.spec.clone(), *seed).rows().map(Ok)))
+                Ok(Box::new(
+                    Generator::new(*workload, self.spec.clone(), *seed, assignments.clone())
+                        .rows()
+                        .map(Ok),
+                ))
             }
             Source::File { path, epochs } => {
                 // A whole trace may end with stragglers, sent after its last cutoff.

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::kit::{Kit, Mail};
 use super::{
-    bait, ballots, digests, favourite, fetches, history, lanes, noise, strangers, streams,
+    amendments, bait, ballots, digests, favourite, fetches, history, lanes, noise, strangers,
+    streams,
 };
 
 /// One way to lie.
@@ -115,11 +116,19 @@ pub enum Attack {
     Swamp,
     /// Asks every honest validator for a receipt from each parcel of the epoch, just before the cutoff.
     BorrowAll,
+
+    /// Packs submissions that are really signed, and that the registry may not allow.
+    Trespass,
+    /// Proposes and serves an amendment that nobody signed, and withholds the real ones.
+    Invent,
 }
 
 impl Attack {
     /// The attacks that work on any part of the protocol. The rest are each aimed at one mechanism.
     pub const GENERAL: &[Self] = Self::ALL.split_at(Self::Silent as usize).0;
+
+    /// The attacks that need no registrar.
+    pub const UNAMENDED: &[Self] = Self::ALL.split_at(Self::Trespass as usize).0;
 
     /// All of them.
     pub const ALL: &[Self] = &[
@@ -173,6 +182,8 @@ impl Attack {
         Self::EarnTrust,
         Self::Swamp,
         Self::BorrowAll,
+        Self::Trespass,
+        Self::Invent,
     ];
 
     /// Tampers with mail on its way to the honest core.
@@ -193,6 +204,7 @@ impl Attack {
             Self::Usurp => favourite::campaign(kit, mail),
             Self::Rewind => streams::rewind(kit, mail),
             Self::BorrowAll => strangers::sample_parcels(kit, mail),
+            Self::Invent => amendments::serve_invention(kit, mail),
             _ => {}
         }
     }
@@ -245,6 +257,8 @@ impl Attack {
             Self::BorrowAll => strangers::borrow_everything(kit),
             Self::Glut => streams::glut(kit, mail, false),
             Self::Smuggle => streams::glut(kit, mail, true),
+            Self::Trespass => amendments::trespass(kit, mail),
+            Self::Invent => amendments::invent(kit, mail),
             Self::Replay | Self::ReadSlowly | Self::Crowd | Self::Rewind => {}
         }
     }

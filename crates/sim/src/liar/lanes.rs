@@ -169,7 +169,7 @@ pub(super) fn withhold_acks(kit: &mut Kit, mail: &mut Mail) {
 }
 
 /// Gives all the victims of an epoch the same stand-ins for each parcel that the core pushes.
-fn replace_parcels(
+pub(super) fn replace_parcels(
     kit: &mut Kit,
     mail: &mut Mail,
     victims: impl Fn(&Kit, Epoch) -> ValidatorSet,

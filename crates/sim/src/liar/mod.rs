@@ -4,6 +4,7 @@
 //! keeps it plausible, so that its peers go on listening. Each [`Attack`] is a function or two on
 //! that mail. Liars collude without talking: they draw their victims from a seed that they share.
 
+mod amendments;
 mod attack;
 mod bait;
 mod ballots;

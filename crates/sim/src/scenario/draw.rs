@@ -46,6 +46,14 @@ impl Scenario {
         } else if dice.percent(4) {
             scenario.add_rescue(dice, committee, storm_epochs);
         }
+        scenario.amending = dice.percent(35);
+        for role in scenario.roles.iter_mut().filter(|_| scenario.amending) {
+            if let Role::Liar(attacks) = role {
+                attacks.extend(
+                    [Attack::Trespass, Attack::Invent].into_iter().filter(|_| dice.percent(40)),
+                );
+            }
+        }
         scenario
     }
 
@@ -122,7 +130,9 @@ fn role(dice: &mut Dice) -> Role {
         }
         _ => {
             let count = dice.pick(&[1, 2, 2, 3, 4, 8]);
-            Role::Liar(dice.shuffled(Attack::ALL.iter().copied()).into_iter().take(count).collect())
+            Role::Liar(
+                dice.shuffled(Attack::UNAMENDED.iter().copied()).into_iter().take(count).collect(),
+            )
         }
     }
 }

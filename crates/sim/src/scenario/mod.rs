@@ -37,6 +37,8 @@ pub struct Scenario {
     pub blows: Vec<Blow>,
     /// What clients do in it.
     pub traffic: Traffic,
+    /// Whether a registrar amends the registry meanwhile. Only a toy mesh can have one.
+    pub amending: bool,
     /// When it ends.
     pub calm_at: u64,
 }
@@ -216,6 +218,7 @@ impl Scenario {
             weather: Weather::default(),
             blows: Vec::new(),
             traffic: Traffic { errands: 6, ..Traffic::default() },
+            amending: false,
             calm_at,
         }
     }

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use tidemark_lab::record::Batch;
 use tidemark_protocol::subset::Round;
 use tidemark_protocol::{Event, Message, Packet, Record, Writes};
-use tidemark_types::{Ack, Epoch, Hash, Height, Schedule, Signature, ValidatorId, ValidatorSet};
+use tidemark_types::{
+    Ack, Epoch, Hash, Height, Registry, Schedule, Signature, ValidatorId, ValidatorSet,
+};
 
 use self::ballots::Statement;
 use self::journal::Journal;
@@ -233,8 +235,14 @@ impl Watch {
     }
 
     /// Checks what can be checked only against the anchored batches.
-    pub fn conclude(&self, batches: &[Batch], log: &mut Log) {
-        self.quorums.check_acks(&self.founding.genesis, &self.parcels, self.excused, batches, log);
+    pub fn conclude(
+        &self,
+        batches: &[Batch],
+        registries: &BTreeMap<Epoch, Arc<Registry>>,
+        log: &mut Log,
+    ) {
+        let forged = self.parcels.forged(&self.founding.genesis, registries, self.excused);
+        self.quorums.check_acks(&forged, &self.parcels, self.excused, batches, log);
         self.quorums.check_signatures(batches, log);
     }
 }

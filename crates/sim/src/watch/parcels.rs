@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_types::{
-    Checks, Epoch, Genesis, Hash, Height, Parcel, SubmitterId, ValidatorId, ValidatorSet,
+    Checks, Epoch, Genesis, Hash, Height, Parcel, Registry, SubmitterId, ValidatorId, ValidatorSet,
 };
 
 /// Every parcel that an honest validator has stored.
@@ -23,15 +23,19 @@ impl Parcels {
     }
 
     /// The parcels of these lanes that hold a forged submission, or follow one that does.
-    pub fn forged(&self, genesis: &Genesis, lanes: ValidatorSet) -> BTreeSet<Hash> {
+    pub fn forged(
+        &self,
+        genesis: &Genesis,
+        registries: &BTreeMap<Epoch, Arc<Registry>>,
+        lanes: ValidatorSet,
+    ) -> BTreeSet<Hash> {
         let mut forged = BTreeSet::new();
         let places = self.by_place.iter().filter(|((_, lane, _), _)| lanes.contains(*lane));
         for hash in places.flat_map(|(_, hashes)| hashes) {
             let (parcel, mut checks) = (&self.by_hash[hash], Checks::new(genesis));
-            let are_known = parcel
-                .submissions
-                .iter()
-                .all(|it| it.check(genesis.registry(), &mut checks).is_ok());
+            let registry = registries.get(&parcel.header().epoch).unwrap_or(genesis.registry());
+            let are_known =
+                parcel.submissions.iter().all(|it| it.check(registry, &mut checks).is_ok());
             if forged.contains(&parcel.header().previous) || !are_known || !checks.all_pass() {
                 forged.insert(*hash);
             }

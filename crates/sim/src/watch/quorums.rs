@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tidemark_lab::record::Batch;
 use tidemark_protocol::SignedDigest;
-use tidemark_types::{Claim, Committee, Epoch, Genesis, Hash, Parcel, ValidatorId, ValidatorSet};
+use tidemark_types::{Claim, Committee, Epoch, Hash, Parcel, ValidatorId, ValidatorSet};
 
 use super::parcels::Parcels;
 use crate::log::{Log, Rule};
@@ -49,7 +49,7 @@ impl Quorums {
 
     pub fn check_acks(
         &self,
-        genesis: &Genesis,
+        forged: &BTreeSet<Hash>,
         parcels: &Parcels,
         excused: ValidatorSet,
         batches: &[Batch],
@@ -66,7 +66,6 @@ impl Quorums {
             let ancestors = || parcels.chain(tip).map(|it| it.header().previous).collect();
             hash == tip || chains.entry(tip).or_insert_with(ancestors).contains(&hash)
         };
-        let forged = parcels.forged(genesis, excused);
         for signed in self.digests.values().filter(|it| !excused.contains(it.digest.owner)) {
             if signed.digest.tips.iter().flatten().any(|tip| forged.contains(&tip.hash)) {
                 log.fail(Rule::ValidParcels, format_args!("{:?} lists a forgery", signed.digest));

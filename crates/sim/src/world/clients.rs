@@ -160,7 +160,7 @@ impl Clients {
         if forged {
             match dice.roll(0..=5) {
                 0 => submission.claim.submitter = SubmitterId(u32::MAX),
-                1 => submission.claim.project = ProjectId(projects),
+                1 => submission.claim.project = ProjectId(projects + crate::guests::MOST),
                 2 => submission.claim.hash = Hash(dice.bytes()),
                 _ => submission.signature.0[40] ^= 1,
             }
@@ -257,9 +257,14 @@ impl Clients {
         now: u64,
         owed: bool,
     ) -> Result<Outcome, &'static str> {
-        use RefusalCode::{BadSignature, UnknownProject, UnknownSubmitter};
+        use RefusalCode::{
+            BadSignature, NotAssigned, Retired, Revoked, UnknownProject, UnknownSubmitter,
+        };
         let genesis = self.founding.genesis.clone();
-        let owed = owed && !sent.forged && sent.claim.epoch == genesis.epoch_at(sent.at_ms);
+        // A guest sends what its registry may not allow. The registrar judges what becomes of that.
+        let is_guest = genesis.registry().submitter(sent.claim.submitter).is_none();
+        let owed =
+            owed && !is_guest && !sent.forged && sent.claim.epoch == genesis.epoch_at(sent.at_ms);
         match answer {
             Ok(receipt) if *receipt.claim() != sent.claim || !self.verify(receipt) => {
                 Err("a receipt that does not verify")
@@ -273,11 +278,11 @@ impl Clients {
                 Ok(Outcome::Receipt { wait_us, deadline: receipt.deadline() })
             }
             Err(_) if owed => Err("a refusal, in good time on a sound mesh"),
-            Err(Refusal { code: BadSignature | UnknownProject | UnknownSubmitter, .. })
-                if !sent.forged =>
-            {
-                Err("a genuine submission refused as forged")
-            }
+            Err(Refusal {
+                code:
+                    BadSignature | UnknownProject | UnknownSubmitter | Revoked | Retired | NotAssigned,
+                ..
+            }) if !sent.forged && !is_guest => Err("a genuine submission refused as forged"),
             Err(refusal) => Ok(Outcome::Refused(refusal.code)),
         }
     }

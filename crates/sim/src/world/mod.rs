@@ -8,6 +8,7 @@ mod load;
 mod nemesis;
 mod network;
 mod processor;
+mod registrar;
 mod rescue;
 mod shell;
 mod verdict;
@@ -25,6 +26,7 @@ use self::clients::{Call, Clients};
 use self::host::{Host, Local};
 use self::nemesis::Amnesia;
 use self::network::{Network, Transit};
+use self::registrar::Registrar;
 use crate::dice::Dice;
 use crate::founding::Founding;
 use crate::log::{Failure, Log};
@@ -41,6 +43,8 @@ pub struct Outcome {
     pub marks: BTreeMap<Mark, u64>,
     /// How many receipts clients got.
     pub receipts: usize,
+    /// How many entries the batches list of submitters that amendments added.
+    pub guest_votes: usize,
     /// How many batches were anchored.
     pub batches: usize,
     /// The longest that an honest validator took to answer a client.
@@ -78,6 +82,7 @@ enum Due {
     /// An ambushed host starts again.
     Revive(usize),
     Errand,
+    Amend,
     Call(Call),
     /// Time to see whether the run is over.
     Inspection,
@@ -94,6 +99,7 @@ struct World<'a> {
     /// One for each validator, by index, and then the second of each pair of twins.
     hosts: Vec<Host>,
     clients: Clients,
+    registrar: Registrar,
     amnesia: Amnesia,
     watch: Watch,
     /// What the audit will see.
@@ -120,6 +126,7 @@ impl<'a> World<'a> {
             network: Network::new(scenario),
             hosts: hosts(scenario, &founding, &mut dice),
             clients: Clients::new(scenario, founding.clone()),
+            registrar: Registrar::new(&founding.genesis, scenario.seed),
             amnesia: Amnesia::default(),
             watch: Watch::new(founding.clone(), scenario.liars()),
             record: verdict::blank_record(scenario, &founding),
@@ -146,6 +153,9 @@ impl<'a> World<'a> {
             }
         }
         self.agenda.add(self.scenario.first_errand_at(), Due::Errand);
+        if self.scenario.amending {
+            self.agenda.add(0, Due::Amend);
+        }
         self.agenda.add(self.scenario.calm_at, Due::Inspection);
 
         while self.log.failures.is_empty()
@@ -159,11 +169,13 @@ impl<'a> World<'a> {
                 Due::End(blow) => self.end(&self.scenario.blows[blow].harm),
                 Due::Revive(host) => self.revive(host),
                 Due::Errand => self.run_errand(),
+                Due::Amend => self.amend(),
                 Due::Call(call) => self.call(call),
                 Due::Inspection if self.inspect() => break,
                 Due::Inspection => {}
             }
         }
+        let guest_votes = self.judge_amendments();
         self.judge();
         let first = Schedule::at_genesis(&self.founding.genesis);
         let later = self.anchor_log.iter().map(|batch| &batch.header().schedule);
@@ -176,6 +188,7 @@ impl<'a> World<'a> {
             pace: Pace::of(&self.record, &self.anchored_ms),
             failures: self.log.failures,
             marks: self.marks,
+            guest_votes,
             receipts: self.clients.receipts,
             batches: self.record.batches.len(),
         }

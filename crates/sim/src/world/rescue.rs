@@ -15,11 +15,13 @@ impl World<'_> {
     /// Does to the disks of a stopped mesh what `tidemark rescue` does, and lets the judges forget
     /// exactly what a rescue is documented to give up.
     pub(super) fn rescue(&mut self, lost: ValidatorSet) {
+        let amendments = self.anchored_amendments();
         for host in &mut self.hosts {
             if lost.contains(host.id) {
                 host.platter = Platter::default();
             }
             host.platter.archive.clone_from(&self.anchor_log);
+            host.platter.journal.extend_from_slice(&amendments);
             host.platter.journal.push(Record::Rescued);
             host.backups = vec![host.platter.clone()];
         }
@@ -30,7 +32,7 @@ impl World<'_> {
                 sent.outcome = Outcome::Unanswered;
             }
         }
-        self.watch.conclude(&self.record.batches, &mut self.log);
+        self.watch.conclude(&self.record.batches, &self.registries(), &mut self.log);
         self.watch = Watch::new(self.founding.clone(), self.liars);
         self.watch.inherit(self.hosts.iter().map(|host| &host.platter));
     }

@@ -7,10 +7,11 @@ use tidemark_lab::audit::{self, Kind};
 use tidemark_lab::record::{Conditions, Outcome, Record, Report, Sighting};
 use tidemark_lab::workload::{Action, Fault};
 use tidemark_protocol::Phase;
-use tidemark_types::{Epoch, FinalBatch, ValidatorId};
+use tidemark_types::{Epoch, FinalBatch, SubmitterId, ValidatorId};
 
 use super::{Due, World};
 use crate::founding::Founding;
+use crate::guests;
 use crate::log::Rule;
 use crate::scenario::Scenario;
 
@@ -19,6 +20,8 @@ const BESIDE_THE_LOG: ValidatorId = ValidatorId(0);
 
 pub(super) fn blank_record(scenario: &Scenario, founding: &Founding) -> Record {
     let last_errand = Epoch(scenario.last_errand_at() / scenario.scale.epoch_ms());
+    // Liars sign for the guests too. The registrar judges their entries.
+    let guests = (founding.submitters.len() as u32..).take(guests::MOST as usize).map(SubmitterId);
     Record {
         genesis: founding.genesis.clone(),
         measured: Epoch(0)..last_errand.next(),
@@ -32,7 +35,12 @@ pub(super) fn blank_record(scenario: &Scenario, founding: &Founding) -> Record {
             faults: Vec::new(),
             faulty: scenario.faulty(),
             liars: scenario.liars(),
-            other_submitters: founding.liars_submitters().into_iter().map(|(id, _)| id).collect(),
+            other_submitters: founding
+                .liars_submitters()
+                .into_iter()
+                .map(|(id, _)| id)
+                .chain(guests)
+                .collect(),
             clock_skew_ms: scenario.skew_ms,
         },
         ended_ms: 0,
@@ -87,6 +95,9 @@ impl World<'_> {
         if let Some((id, ticket)) = self.clients.unanswered() {
             return Some((Rule::Replies, format!("v{id} has not answered {ticket:?}")));
         }
+        if let Some(edition) = self.unapplied_amendment() {
+            return Some((Rule::Amendments, format!("{edition:?} has not been applied")));
+        }
         let deadlines = self.clients.sends.iter().filter_map(|sent| match sent.outcome {
             Outcome::Receipt { deadline, .. } => Some(deadline.next()),
             _ => None,
@@ -107,7 +118,7 @@ impl World<'_> {
     }
 
     pub(super) fn judge(&mut self) {
-        self.watch.conclude(&self.record.batches, &mut self.log);
+        self.watch.conclude(&self.record.batches, &self.registries(), &mut self.log);
         self.record.sends = mem::take(&mut self.clients.sends);
         self.record.ended_ms = self.unix_ms();
         let is_delay = |kind| matches!(kind, Kind::SlowResume | Kind::Stalled);

@@ -1,5 +1,6 @@
 //! The protocol under the simulator: drawn scenarios by the thousand, and a few written by hand.
 
+mod amendments;
 mod attacks;
 mod scenarios;
 mod seeds;

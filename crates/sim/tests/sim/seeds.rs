@@ -16,7 +16,10 @@ fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
     let streams = [Rewound, StreamPaused, ForgeryFound];
     let subset = [SealedAlone, ReadyAmplified, PickAbandoned, FavouriteSkipped];
     let agreement = [LateBvalRelay, RealCoin, BadCoinShare];
-    for mark in [&lanes[..], &streams, &subset, &agreement, &[Gap, CaughtUp, Forgot]].concat() {
+    let amendments = [Amended, AmendmentsFetched];
+    for mark in
+        [&lanes[..], &amendments, &streams, &subset, &agreement, &[Gap, CaughtUp, Forgot]].concat()
+    {
         assert!(sweep.marks.contains_key(&mark), "no run reached {mark:?}\n{sweep}");
     }
 }

@@ -109,7 +109,7 @@ impl Rig {
         let (genesis, path) =
             (self.client.genesis(), self.mesh.network.disk(VALIDATORS[usize::from(index)]));
         let key = genesis.validator_key(ValidatorId(index)).map(|key| key.0);
-        Folder::open(&path, Label { format: "validator 1", genesis: genesis.hash().0, key })
+        Folder::open(&path, Label { format: "validator 2", genesis: genesis.hash().0, key })
             .unwrap()
     }
 

@@ -12,4 +12,5 @@ mod faulty;
 mod harness;
 mod hostile;
 mod network;
+mod registry;
 mod stall;

@@ -1,0 +1,36 @@
+//! Submitters and projects that only amendments add.
+//!
+//! The ordinary clients are never amended, so that all that they are owed stays owed. The guests
+//! are amended all the time, and go on sending whatever they once could.
+
+use tidemark_types::{Claim, Epoch, Genesis, Hash, ProjectId, SecretKey, Submission, SubmitterId};
+
+use crate::dice::Dice;
+
+/// How many guest submitters there can be, and how many guest projects.
+pub(crate) const MOST: u32 = 3;
+/// How many keys each guest can have, one after another.
+pub(crate) const KEYS: u32 = 3;
+
+pub(crate) fn registrar_key() -> SecretKey {
+    SecretKey::from_seed(Hash::of(b"registrar").0)
+}
+
+/// One of a guest's keys.
+pub(crate) fn key(guest: SubmitterId, turn: u32) -> SecretKey {
+    SecretKey::from_seed(Hash::tagged("guest", &(guest, turn)).0)
+}
+
+/// What a guest claims when it signs with this key. So a batch's entry shows which key signed it.
+pub(crate) fn content(turn: u32) -> Hash {
+    Hash::tagged("guest's snapshot", &turn)
+}
+
+/// Some guest's submission for some guest project, under any of its keys. It may well not be allowed.
+pub(crate) fn submission(genesis: &Genesis, dice: &mut Dice, epoch: Epoch) -> Submission {
+    let mut draw = |most: u32| dice.pick(&[0, 0, 0, 1, 1, 2]).min(most - 1);
+    let submitter = SubmitterId(genesis.registry().submitter_count() + draw(MOST));
+    let project = ProjectId(genesis.registry().project_count() + draw(MOST));
+    let turn = draw(KEYS);
+    Claim { project, epoch, submitter, hash: content(turn) }.sign(genesis, &key(submitter, turn))
+}

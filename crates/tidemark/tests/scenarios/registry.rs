@@ -1,0 +1,272 @@
+//! The registrar's command against real processes, under load, while one loses its disk.
+
+use std::fs;
+use std::process::Output;
+use std::time::Duration;
+
+use serde_json::Value;
+use tidemark_client::{Client, Error, Failure, Submitter, unix_ms};
+use tidemark_lab::audit;
+use tidemark_lab::load::{self, Plan};
+use tidemark_lab::mesh::{Mesh, Network, Node, SPARE_SUBMITTERS, Setup};
+use tidemark_lab::record::{self, Conditions, Record};
+use tidemark_lab::workload::{DEFAULT_SEED, Spec, Trace, Workload, registry, submitter_key};
+use tidemark_types::api::{Code, RequestCode};
+use tidemark_types::files::read_key;
+use tidemark_types::{
+    Amendment, Change, Epoch, Fate, Hash, RefusalCode, Registration, RegistryChange, SecretKey,
+    SignedAmendment, SubmitterId, ValidatorId,
+};
+use tokio::time::sleep;
+
+use crate::harness::{PROGRAM, Scenario, clear_away, fresh_folder};
+
+/// Enough for two amendments.
+const NEWCOMERS: u32 = 25_000;
+const NEWCOMERS_SEED: u64 = 77;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+async fn start(name: &str, epochs: u64) -> (Mesh, Trace) {
+    let spec = Spec { validators: 4, epoch_ms: 2_000, ..Scenario::calm(name, epochs).spec };
+    let (folder, trace) =
+        (fresh_folder(name), Trace::generate(Workload::Quarry, spec, DEFAULT_SEED));
+    let start_ms = || Mesh::genesis_ms(&trace.spec, Epoch(1));
+    let network = Network::found_for(&folder, &trace, DEFAULT_SEED, start_ms).unwrap();
+    let mesh = Mesh::start(network, Setup::plain(PROGRAM.into(), folder.join("logs"))).await;
+    (mesh.unwrap(), trace)
+}
+
+async fn run(mesh: &Mesh, line: &str) -> Output {
+    let mut command = std::process::Command::new(PROGRAM);
+    command.args(line.split(' ')).current_dir(&mesh.network.folder);
+    tokio::task::spawn_blocking(move || command.output().unwrap()).await.unwrap()
+}
+
+/// Has the orders carried out, and gives the epoch from which each amendment is in force.
+async fn apply(mesh: &Mesh, orders: &str) -> Vec<Epoch> {
+    fs::write(mesh.network.folder.join("orders"), orders).unwrap();
+    let output = run(mesh, "registry apply orders --key registrar.key --json").await;
+    assert!(output.status.success(), "{output:?}");
+    let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+    lines.filter_map(|line| line.unwrap()["in_force"].as_u64()).map(Epoch).collect()
+}
+
+async fn until_begun(client: &Client, epoch: Epoch) {
+    sleep(Duration::from_millis(client.genesis().start_ms(epoch).saturating_sub(unix_ms()))).await;
+}
+
+/// What becomes of a submission for the epoch in progress.
+async fn vote(client: &Client, submitter: &Submitter, project: &str) -> Result<Fate, RefusalCode> {
+    until_begun(client, client.current_epoch().next()).await;
+    let project = client.project(project).await.unwrap();
+    let submission = submitter.sign(project, client.current_epoch(), Hash::ZERO);
+    match submitter.submit(&[submission]).await.remove(0) {
+        Ok(_) => Ok(submitter.outcomes(&[submission.claim]).await.unwrap()[0]),
+        Err(Failure::Refused(refusal)) => Err(refusal.code),
+        Err(Failure::Unanswered) => panic!("nobody answered"),
+    }
+}
+
+async fn amend_and_vote(mesh: &Mesh, client: &Client) {
+    let key = |index| submitter_key(NEWCOMERS_SEED, index);
+    let mut orders = String::from("project near restricted\nproject far open\n");
+    orders
+        .extend(registry(NEWCOMERS_SEED, NEWCOMERS).iter().map(|key| format!("add {key} near\n")));
+    let began = client.current_epoch();
+    let in_force = apply(mesh, &orders).await;
+    assert!(in_force.len() == 2 && in_force[0] <= began.plus(5), "{in_force:?} from {began}");
+    assert_eq!(apply(mesh, &orders).await, []);
+
+    // This one has to get the registry from its peers, and the mesh will need its acks.
+    let (wiped, killed) = (Node::Validator(1), Node::Validator(2));
+    mesh.kill(&[wiped]);
+    fs::remove_dir_all(mesh.network.disk(wiped)).unwrap();
+    mesh.launch(wiped).unwrap();
+
+    until_begun(client, in_force[1]).await;
+    let last = client.submitter(key(NEWCOMERS - 1)).await.unwrap();
+    let (first, founder) =
+        (client.submitter(key(0)).await.unwrap(), submitter_key(DEFAULT_SEED, 0));
+    let founder = client.submitter(founder).await.unwrap();
+    let votes = tokio::join!(
+        vote(client, &last, "near"),
+        vote(client, &last, "far"),
+        vote(client, &last, "project-0"),
+        vote(client, &founder, "near"),
+    );
+    let not_assigned = Err(RefusalCode::NotAssigned);
+    assert_eq!(votes, (Ok(Fate::Backed), Ok(Fate::Backed), not_assigned, not_assigned));
+
+    let new_key = key(NEWCOMERS).public();
+    let in_force =
+        apply(mesh, &format!("replace {} {new_key}\nrevoke {}\nretire far", last.id(), first.id()))
+            .await;
+    mesh.until_ready(wiped, PATIENCE).await.unwrap();
+    mesh.kill(&[killed]);
+    until_begun(client, in_force[0]).await;
+    let renewed = client.submitter(key(NEWCOMERS)).await.unwrap();
+    assert_eq!(renewed.id(), last.id());
+    let votes = tokio::join!(
+        vote(client, &renewed, "near"),
+        vote(client, &renewed, "far"),
+        vote(client, &first, "near"),
+    );
+    assert_eq!(votes, (Ok(Fate::Backed), Err(RefusalCode::Retired), Err(RefusalCode::Revoked)));
+    assert_eq!(vote(client, &last, "near").await, Err(RefusalCode::BadSignature));
+
+    mesh.launch(killed).unwrap();
+    mesh.until_ready(killed, PATIENCE).await.unwrap();
+    for node in [wiped, killed, Node::Anchor] {
+        let result = mesh.get(node, "/v1/batches/latest/results/near").await.unwrap();
+        assert!(result.contains("\"proof\""), "{node}: {result}");
+    }
+    let shown = run(mesh, &format!("registry show --submitter {new_key}")).await;
+    assert!(String::from_utf8_lossy(&shown.stdout).contains("assigned to near"), "{shown:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_registry_changes_under_load_and_survives_a_restart_and_a_lost_disk() {
+    let (mesh, trace) = start("registry", 20).await;
+    let (client, kept) = (mesh.client().unwrap(), mesh.network.folder.join("record"));
+    let others = (trace.spec.submitters..).take((SPARE_SUBMITTERS + NEWCOMERS) as usize);
+    let plan = mesh.plan(trace, DEFAULT_SEED, mesh.next_whole_epoch());
+    let load =
+        load::run(Plan { record: Some(kept.clone()), ..plan }, tokio::sync::mpsc::channel(1).0);
+    tokio::join!(load, amend_and_vote(&mesh, &client)).0.unwrap();
+
+    record::collect(&client, &kept).await.unwrap();
+    let other_submitters = others.map(SubmitterId).collect();
+    Conditions { other_submitters, ..Default::default() }.save(&kept).unwrap();
+    let record = Record::open(&[kept]).unwrap();
+    assert_eq!((mesh.deaths(), audit::violations(&record)), (Vec::new(), Vec::new()));
+    let figures = audit::figures(&record);
+    assert!(figures.receipted as f64 >= 0.999 * figures.sent as f64, "{:?}", figures.refusals);
+    clear_away(mesh);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_bad_amendment_gets_its_own_error_and_changes_nothing() {
+    let (mesh, _) = start("bad-amendments", 0).await;
+    let (client, registrar) =
+        (mesh.client().unwrap(), read_key(&mesh.network.registrar_key()).unwrap());
+    let (genesis, stranger) = (client.genesis(), SecretKey::from_seed([7; 32]));
+    let revoking = |numbers: std::ops::Range<u32>| {
+        let revoked = |number| Registration {
+            submitter: SubmitterId(number),
+            key: None,
+            projects: [].into(),
+        };
+        let change =
+            RegistryChange { projects: Vec::new(), submitters: numbers.map(revoked).collect() };
+        genesis.draft(Change::Registry(change), Epoch(1000))
+    };
+    let signed = |amendment: Amendment| amendment.sign(genesis, [&registrar]);
+    let answer = async |signed: &SignedAmendment| match client
+        .validator(ValidatorId(0))
+        .hand_in(signed)
+        .await
+    {
+        Ok(()) => None,
+        Err(Error::Problem(problem)) => Some(problem.code),
+        Err(error) => panic!("{error}"),
+    };
+    let (good, rival) = (signed(revoking(0..1)), signed(revoking(1..2)));
+    client.follow(client.current_epoch()).next().await.unwrap();
+
+    let bad: [(SignedAmendment, Code); 7] = [
+        (
+            SignedAmendment { amendment: revoking(1..2), ..good.clone() },
+            RefusalCode::BadSignature.into(),
+        ),
+        (revoking(1..2).sign(genesis, [&stranger]), RequestCode::Unauthorized.into()),
+        (revoking(1..2).sign(genesis, []), RequestCode::TooFewSignatures.into()),
+        (signed(Amendment { expires: Epoch(0), ..revoking(1..2) }), RequestCode::Expired.into()),
+        (signed(Amendment { number: 2, ..revoking(1..2) }), RequestCode::OutOfOrder.into()),
+        (signed(revoking(1_000_000..1_000_001)), RequestCode::InvalidAmendment.into()),
+        (signed(revoking(0..117_000)), RefusalCode::TooLarge.into()),
+    ];
+    for (amendment, code) in &bad {
+        assert_eq!(answer(amendment).await, Some(*code));
+    }
+
+    // With two of four stopped nothing can be applied, so the first stays pending.
+    let stopped = [Node::Validator(2), Node::Validator(3)];
+    mesh.kill(&stopped);
+    assert_eq!((answer(&good).await, answer(&good).await), (None, None));
+    assert_eq!(answer(&rival).await, Some(RequestCode::Conflicting.into()));
+    stopped.iter().for_each(|&node| mesh.launch(node).unwrap());
+
+    // It was handed to one validator only, and that is enough.
+    let mut batches = client.follow(client.current_epoch());
+    let applied = async {
+        while batches.next().await.unwrap().batch.header.schedule.newest().editions.registry.number
+            == 0
+        {}
+        batches.next().await.unwrap();
+    };
+    tokio::time::timeout(PATIENCE, applied).await.unwrap();
+    assert_eq!(answer(&good).await, Some(RequestCode::Replayed.into()));
+    assert_eq!(answer(&rival).await, Some(RequestCode::Stale.into()));
+    assert_eq!(client.membership().await.unwrap().editions().registry.hash, good.amendment.hash());
+    clear_away(mesh);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rescue_brings_the_registry_back_after_every_disk_is_lost() {
+    let (mesh, _) = start("registry-rescue", 0).await;
+    let (client, key) = (mesh.client().unwrap(), submitter_key(NEWCOMERS_SEED, 0));
+    let in_force =
+        apply(&mesh, &format!("project near restricted\nadd {} near", key.public())).await;
+    until_begun(&client, in_force[0].next()).await;
+
+    let validators = Vec::from_iter((0..4).map(Node::Validator));
+    mesh.kill(&validators);
+    for &node in &validators {
+        fs::remove_dir_all(mesh.network.disk(node)).unwrap();
+        let output =
+            run(&mesh, &format!("rescue --without-entries --config {node}/validator.toml")).await;
+        assert!(output.status.success(), "{output:?}");
+    }
+    validators.iter().for_each(|&node| mesh.launch(node).unwrap());
+    // A rescued validator packs nothing in the epochs in which it might have packed before.
+    client.follow(client.current_epoch().plus(5)).next().await.unwrap();
+    assert_eq!(
+        vote(&client, &client.submitter(key).await.unwrap(), "near").await,
+        Ok(Fate::Backed)
+    );
+    clear_away(mesh);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_that_flood_every_lane_add_little_to_the_batches() {
+    const EPOCHS: u32 = 12;
+    let (mesh, _) = start("flooding-keys", 0).await;
+    let client = mesh.client().unwrap();
+    let (genesis, submitter) = (client.genesis(), SubmitterId(0));
+    let project = genesis.registry().submitter(submitter).unwrap().projects[0];
+    let allowance = genesis.registry().allowance(submitter, genesis.limits());
+    let (key, first) = (submitter_key(DEFAULT_SEED, 0), mesh.next_whole_epoch());
+
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    for epoch in (0..EPOCHS).map(|nth| first.plus(nth)) {
+        until_begun(&client, epoch).await;
+        let flood = |url: &String| {
+            let claim =
+                |_| tidemark_types::Claim { project, epoch, submitter, hash: Hash(rand::random()) };
+            let submissions: Vec<_> = (0..64).map(claim).map(|it| it.sign(genesis, &key)).collect();
+            let body = serde_json::json!({ "submissions": submissions, "sole": true });
+            http.post(format!("{url}/v1/submissions")).body(body.to_string()).send()
+        };
+        futures_util::future::join_all(mesh.directory.validators.iter().map(flood)).await;
+    }
+    let (mut batches, mut entries) = (client.follow(first), 0);
+    for _ in 0..=EPOCHS {
+        entries += batches.next().await.unwrap().batch.header.entries.count;
+    }
+    // Without debts it would be four allowances in every epoch, one for each lane.
+    assert!(
+        (4 * allowance..=2 * EPOCHS * allowance).contains(&entries),
+        "{entries} of {allowance}"
+    );
+    clear_away(mesh);
+}
