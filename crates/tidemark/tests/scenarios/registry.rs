@@ -224,7 +224,7 @@ async fn a_rescue_brings_the_registry_back_after_every_disk_is_lost() {
     for &node in &validators {
         fs::remove_dir_all(mesh.network.disk(node)).unwrap();
         let output =
-            run(&mesh, &format!("rescue --without-entries --config {node}/validator.toml")).await;
+            run(&mesh, &format!("rescue --accept-the-risk --without-entries --config {node}/validator.toml")).await;
         assert!(output.status.success(), "{output:?}");
     }
     validators.iter().for_each(|&node| mesh.launch(node).unwrap());
