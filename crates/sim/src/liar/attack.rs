@@ -127,9 +127,6 @@ impl Attack {
     /// The attacks that work on any part of the protocol. The rest are each aimed at one mechanism.
     pub const GENERAL: &[Self] = Self::ALL.split_at(Self::Silent as usize).0;
 
-    /// The attacks that need no registrar.
-    pub const UNAMENDED: &[Self] = Self::ALL.split_at(Self::Trespass as usize).0;
-
     /// All of them.
     pub const ALL: &[Self] = &[
         Self::ForkLane,
