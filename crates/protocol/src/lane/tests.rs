@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use tidemark_types::{Claim, Epoch, ProjectId, ValidatorId};
+use tidemark_types::{Claim, Epoch, ProjectId, Registration, ValidatorId};
 
 use super::*;
 use crate::check::{self, Purpose, Task, Unchecked};
@@ -102,6 +102,19 @@ fn a_certificate_makes_unchecked_parcels_valid_and_a_fork_is_only_as_valid_as_it
 }
 
 #[test]
+fn a_fork_is_held_back_by_the_same_allowance_as_the_chain() {
+    let net = Network::new();
+    let (mut lane, _) = lane_of(&net, [0..1; 1]);
+    let fork = net.parcel(None, &claims(1..5));
+    let tip = Tip { height: Height(0), hash: fork.hash() };
+    lane.add(fork, true).unwrap();
+    lane.accept(Height(0), 3);
+    assert!(!lane.holds(tip));
+    lane.accept(Height(0), 4);
+    assert!(lane.holds(tip));
+}
+
+#[test]
 fn a_tail_that_is_held_back_is_accepted_once_a_certificate_shortens_it() {
     let net = Network::new();
     let (mut lane, [first, second]) = lane_of(&net, [0..2, 2..4]);
@@ -142,4 +155,21 @@ fn one_bad_parcel_spoils_no_other_in_its_batch() {
         let checked = check::run(&net.genesis, vec![deliver(&bad), deliver(&good)]);
         assert!(checked[0].passed.is_none() && checked[1].passed.is_some(), "{:?}", *bad);
     }
+}
+
+#[test]
+fn a_lane_carries_four_submissions_of_a_submitter_with_one_assignment_and_more_of_one_with_none() {
+    let net = Network::new();
+    let (submitter, mut registry) = (SubmitterId(0), Registry::clone(net.genesis.registry()));
+    let key = registry.key(submitter).copied();
+    registry
+        .put_submitter(Registration { submitter, key, projects: [ProjectId(0)].into() })
+        .unwrap();
+    let registry = Arc::new(registry);
+    let add = |submitter, count| {
+        let claims: Vec<_> = (0..count).map(|hash| claim(submitter, 0, hash)).collect();
+        Lane::new(Limits::for_submitters(0), false, registry.clone())
+            .add(net.parcel(None, &claims), true)
+    };
+    assert_eq!([add(0, 4), add(0, 5), add(1, 5)], [Ok(()), Err(Breach::Quota), Ok(())]);
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use tidemark_types::{AmendmentLog, Genesis};
 
-use crate::{Record, Standing};
+use crate::{Archived, Record, Standing};
 
 #[derive(Default)]
 pub(super) struct Memory {
@@ -65,7 +65,7 @@ impl Memory {
 }
 
 fn was_whole(standing: &Standing, agreements: u64) -> bool {
-    standing.next_epoch.0 != u64::MAX && standing.sit_out <= agreements
+    standing.archived != Archived::Forgotten && standing.sit_out <= agreements
 }
 
 /// How many agreements there were when an era was handed over, or `otherwise` if it has not been.

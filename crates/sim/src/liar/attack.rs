@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::kit::{Kit, Mail};
 use super::{
-    bait, ballots, digests, favourite, fetches, history, lanes, noise, strangers, streams,
+    amendments, bait, ballots, digests, favourite, fetches, history, lanes, noise, strangers,
+    streams,
 };
 
 /// One way to lie.
@@ -115,6 +116,11 @@ pub enum Attack {
     Swamp,
     /// Asks every honest validator for a receipt from each parcel of the epoch, just before the cutoff.
     BorrowAll,
+
+    /// Packs submissions that are really signed, and that the registry may not allow.
+    Trespass,
+    /// Proposes and serves an amendment that nobody signed, and withholds the real ones.
+    Invent,
 }
 
 impl Attack {
@@ -173,6 +179,8 @@ impl Attack {
         Self::EarnTrust,
         Self::Swamp,
         Self::BorrowAll,
+        Self::Trespass,
+        Self::Invent,
     ];
 
     /// Tampers with mail on its way to the honest core.
@@ -193,6 +201,7 @@ impl Attack {
             Self::Usurp => favourite::campaign(kit, mail),
             Self::Rewind => streams::rewind(kit, mail),
             Self::BorrowAll => strangers::sample_parcels(kit, mail),
+            Self::Invent => amendments::serve_invention(kit, mail),
             _ => {}
         }
     }
@@ -245,6 +254,8 @@ impl Attack {
             Self::BorrowAll => strangers::borrow_everything(kit),
             Self::Glut => streams::glut(kit, mail, false),
             Self::Smuggle => streams::glut(kit, mail, true),
+            Self::Trespass => amendments::trespass(kit, mail),
+            Self::Invent => amendments::invent(kit, mail),
             Self::Replay | Self::ReadSlowly | Self::Crowd | Self::Rewind => {}
         }
     }

@@ -6,6 +6,7 @@ use super::draw::{blows, role, tuning, weather};
 use super::{Role, Scenario};
 use crate::dice::Dice;
 use crate::founding::{EPOCH_MS, Founding};
+use crate::liar::Attack;
 
 /// One committee of a run. Its members are named by their places in [`Scenario::roles`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,7 +78,7 @@ fn roles(dice: &mut Dice, terms: &[Term]) -> Vec<Role> {
     for machine in dice.shuffled((0..MACHINES as u8).map(ValidatorId)).into_iter().take(wanted) {
         let more = liars | ValidatorSet::of(machine);
         if terms.iter().all(|term| (term.members & more).len() <= term.faults())
-            && let role @ Role::Liar(_) = role(dice)
+            && let role @ Role::Liar(_) = role(dice, Attack::ALL)
         {
             (roles[machine.index()], liars) = (role, more);
         }

@@ -1,6 +1,7 @@
 use std::fmt::Write;
 
 use tidemark_protocol::Mark::*;
+use tidemark_sim::liar::Attack;
 use tidemark_sim::{Scenario, all_cores, sweep};
 
 #[test]
@@ -16,7 +17,10 @@ fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
     let streams = [Rewound, StreamPaused, ForgeryFound];
     let subset = [SealedAlone, ReadyAmplified, PickAbandoned, FavouriteSkipped];
     let agreement = [LateBvalRelay, RealCoin, BadCoinShare];
-    for mark in [&lanes[..], &streams, &subset, &agreement, &[Gap, CaughtUp, Forgot]].concat() {
+    let amendments = [Amended, AmendmentsFetched];
+    for mark in
+        [&lanes[..], &amendments, &streams, &subset, &agreement, &[Gap, CaughtUp, Forgot]].concat()
+    {
         assert!(sweep.marks.contains_key(&mark), "no run reached {mark:?}\n{sweep}");
     }
 }
@@ -32,4 +36,19 @@ fn a_seed_replays_line_for_line() {
         assert!(story(seed) == story(seed), "seed {seed} went two ways");
     }
     assert!(story(0) != story(1));
+}
+
+/// In each of these, one submitter's quota is enough to fill every lane.
+#[test]
+fn the_seeds_in_which_a_single_key_once_shut_everyone_out_pass() {
+    for (seed, newest) in [
+        (622, Attack::EarnTrust),
+        (18, Attack::BorrowAll),
+        (336, Attack::BorrowAll),
+        (369, Attack::BorrowAll),
+    ] {
+        let attacks = &Attack::ALL[..=newest as usize];
+        let scenario = Scenario::draw_among(Scenario::usual_size(seed), seed, attacks);
+        assert_eq!(scenario.run().failures, [], "seed {seed}");
+    }
 }

@@ -13,4 +13,5 @@ mod faulty;
 mod harness;
 mod hostile;
 mod network;
+mod registry;
 mod stall;
