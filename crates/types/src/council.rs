@@ -86,7 +86,10 @@ impl Council {
         let windows = |council: &Self| (council.limits.window, council.limits.late_window);
         let has_new_members = self.validators != next.validators;
         let rules = [
-            (names.len() == next.validators.len(), "two validators have the same name"),
+            (
+                !has_new_members || names.len() == next.validators.len(),
+                "two validators have the same name",
+            ),
             (
                 contacts.len() == next.contacts.len() && contacts.is_subset(&names),
                 "each address must be that of a different validator",

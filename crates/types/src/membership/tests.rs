@@ -1,5 +1,8 @@
 use super::*;
-use crate::{Genesis, Registration, RegistryChange, RegistryError, SecretKey, SubmitterId};
+use crate::{
+    BatchHeader, Commitment, Contact, Genesis, Invalid, Quorum, Registration, RegistryChange,
+    RegistryError, Schedule, SecretKey, SignedHeader, SubmitterId, Terms, ValidatorSet,
+};
 
 fn secret(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])
@@ -7,11 +10,16 @@ fn secret(seed: u8) -> SecretKey {
 
 const REGISTRAR: u8 = 9;
 
+fn members(seeds: impl IntoIterator<Item = u8>) -> Vec<Member> {
+    let member = |seed| Member { name: format!("v{seed}"), key: secret(seed).public() };
+    let mut members = Vec::from_iter(seeds.into_iter().map(member));
+    members.sort_by_key(|member| member.key);
+    members
+}
+
 /// Four validators with the seeds below 4, and a registrar.
 fn genesis(start_ms: u64) -> Genesis {
-    let member = |seed| Member { name: String::new(), key: secret(seed).public() };
-    let mut validators = Vec::from_iter((0..4).map(member));
-    validators.sort_by_key(|member| member.key);
+    let validators = members(0..4);
     let charter = Charter {
         start_ms,
         epoch_ms: 1000,
@@ -102,4 +110,119 @@ fn an_amendment_that_is_too_large_or_has_one_bad_record_is_refused_whole() {
     let of = |numbers| signed(&start, adding(numbers, 20), &[REGISTRAR]);
     assert!(matches!(error(&start, &of(0..120_000)), AmendmentError::Oversized(_)));
     assert_eq!(error(&start, &of(1..2)), RegistryError::NoSubmitter(SubmitterId(1)).into());
+}
+
+/// A council of the validators with these seeds, with an address for each and a new coin.
+fn council_of(before: &Membership, seeds: impl IntoIterator<Item = u8>) -> Council {
+    let validators = members(seeds);
+    let contact = |it: &Member| Contact { name: it.name.clone(), peer: "".into(), api: "".into() };
+    let contacts = validators.iter().map(contact).collect();
+    Council { validators, contacts, coin: vec![1], ..before.council().clone() }
+}
+
+#[test]
+fn a_new_committee_needs_a_quorum_of_each_committee_and_every_newcomer() {
+    let start = genesis(0);
+    let by = |next: &Council, seeds| {
+        start.judge(&signed(&start, Change::Committee(next.clone()), seeds), Epoch(0)).err()
+    };
+    let grown = &council_of(&start, [0, 1, 2, 3, 10, 11, 12]);
+    assert_eq!(by(grown, &[0, 1, 2, 10, 11, 12]), None);
+    assert_eq!(by(grown, &[0, 1, 2, 3, 10, 11]), Some(AmendmentError::NotReady(1)));
+    let too_few = AmendmentError::TooFewSignatures { signed: 2, needed: 3 };
+    assert_eq!(by(grown, &[0, 1, 10, 11, 12]), Some(too_few));
+
+    // Nobody needs the word of a validator that is being removed.
+    assert_eq!(by(&council_of(&start, [0, 1, 2, 10]), &[0, 1, 2, 10]), None);
+
+    // A quorum agrees, but three of them are leaving, and the two that are ready are too few.
+    let start =
+        start.apply(&signed(&start, Change::Committee(grown.clone()), &[]).amendment).unwrap();
+    let shrunk = Council { coin: vec![2], ..council_of(&start, [0, 1, 2, 3]) };
+    let signed = signed(&start, Change::Committee(shrunk), &[0, 1, 10, 11, 12]);
+    assert_eq!(error(&start, &signed), AmendmentError::NotReady(1));
+}
+
+#[test]
+fn a_council_that_breaks_a_rule_is_refused_with_that_rule() {
+    let start = genesis(0);
+    type Spoil = fn(&mut Council);
+    let breaks: [(Spoil, &str); 7] = [
+        (|next| next.limits.window += 1, "can never change"),
+        (|next| next.limits.submitter_quota = 0, "submitter_quota"),
+        (|next| next.version = 0, "cannot go back"),
+        (|next| next.coin.clear(), "needs a new coin"),
+        (|next| next.coin = vec![0; Council::MOST_BYTES], "32 KiB"),
+        (|next| next.contacts.clear(), "needs an address"),
+        (|next| next.validators.iter_mut().for_each(|it| it.name = "v3".into()), "a new name"),
+    ];
+    for (spoil, words) in breaks {
+        let mut next = council_of(&start, [0, 1, 2, 10]);
+        spoil(&mut next);
+        let why = error(&start, &signed(&start, Change::Committee(next), &[0, 1, 2, 10]));
+        assert!(why.to_string().contains(words), "{why}");
+    }
+}
+
+/// The header of an epoch, with `handover` if it is given, signed in `era` by the keys with these seeds.
+fn header(era: &Membership, epoch: u64, handover: Option<Council>, seeds: &[u8]) -> SignedHeader {
+    let terms = |ahead| Terms {
+        epoch: Epoch(epoch + ahead),
+        barred: ValidatorSet::EMPTY,
+        editions: era.editions(),
+    };
+    let mut open = Vec::from_iter((1..=3).map(terms));
+    if let Some(council) = &handover {
+        let amendment = era.draft(Change::Committee(council.clone()), Epoch(epoch));
+        open[2].editions = era.apply(&amendment).unwrap().editions();
+    }
+    let nothing = Commitment { count: 0, root: Hash::ZERO };
+    let header = BatchHeader {
+        epoch: Epoch(epoch),
+        previous: Hash::ZERO,
+        results: nothing,
+        entries: nothing,
+        totals: Default::default(),
+        digests: ValidatorSet::EMPTY,
+        schedule: Schedule { agreements: epoch + 1, open, ..Schedule::at_genesis(era) },
+        handover: handover.map(Arc::new),
+    };
+    let mut keys = Vec::from_iter(seeds.iter().copied().map(secret));
+    keys.sort_by_key(SecretKey::public);
+    let signatures = Quorum {
+        signers: keys.iter().filter_map(|key| era.validator_with(&key.public())).collect(),
+        signatures: keys.iter().map(|key| key.sign(era, Domain::Batch, &header.hash())).collect(),
+    };
+    SignedHeader { header, signatures }
+}
+
+#[test]
+fn a_reader_follows_a_handover_and_holds_each_epoch_to_its_own_committee() {
+    let (stale, mut reader) = (genesis(0), genesis(0));
+    let next = council_of(&stale, 10..14);
+    assert_eq!(
+        reader.follow(&header(&stale, 5, Some(next.clone()), &[0, 1])),
+        Err(Invalid::Quorum)
+    );
+    let handover = header(&stale, 5, Some(next), &[0, 1, 2]);
+    assert_eq!((reader.follow(&handover), reader.follow(&handover)), (Ok(true), Ok(false)));
+
+    let era = reader.newest();
+    assert_eq!((era.first_epoch, era.agreements_before), (Epoch(8), 8));
+    let old = |epoch| header(&stale, epoch, None, &[0, 1, 2]);
+    let new = |epoch| header(&era.membership, epoch, None, &[10, 11, 12]);
+    let holds = |signed: SignedHeader| signed.verify(&reader).is_ok();
+    assert_eq!([old(7), new(7), old(8), new(8)].map(holds), [true, false, false, true]);
+    assert_eq!(new(8).verify(&stale), Err(Invalid::Era));
+}
+
+/// Otherwise three acks of a committee of 25 could pass for a quorum of the four that it grew from.
+#[test]
+fn what_validators_sign_in_one_era_means_nothing_to_a_reader_of_the_one_before() {
+    let (stale, mut reader) = (genesis(0), genesis(0));
+    let same = Council { version: 2, ..stale.council().clone() };
+    reader.follow(&header(&stale, 5, Some(same), &[0, 1, 2])).unwrap();
+    let (key, later) = (secret(0), &reader.newest().membership);
+    let passes = |domain| key.public().verify(&stale, domain, &7, &key.sign(later, domain, &7));
+    assert_eq!([Domain::Ack, Domain::Batch, Domain::Submission].map(passes), [false, false, true]);
 }

@@ -227,6 +227,16 @@ impl World<'_> {
             self.anchor_log.push(batch.clone());
             let named = batch.header().schedule.newest().era();
             let followed = Arc::make_mut(&mut self.genesis).follow(&batch.signed);
+            let machines = self.operators.machines_of(&self.genesis.newest().membership);
+            let barred = batch
+                .header()
+                .schedule
+                .bars
+                .iter()
+                .map(|bar| machines.iter().nth(bar.lane.index()));
+            if barred.flatten().any(|machine| self.judge.trusts(machine)) {
+                self.log.fail(Rule::NoSlander, format_args!("batch {epoch} bars an honest lane"));
+            }
             if followed.is_err() || self.genesis.newest().number() != named {
                 self.log.fail(Rule::Agreement, format_args!("no reader can follow batch {epoch}"));
             }
