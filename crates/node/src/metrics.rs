@@ -85,7 +85,7 @@ metrics! {
     peer_backlog_submissions: By<Gauge>,
     /// The number of the validator from which each lane is being received. It is usually the lane's own.
     lane_source: By<Gauge>,
-    /// How many validators make a quorum.
+    /// How many validators make a quorum. It is 0 while this one only observes, and needs none.
     quorum_size: Gauge,
     /// Copies of submissions received from peers, repairs and repeats included.
     submission_deliveries: Counter,
@@ -139,7 +139,6 @@ impl Metrics {
         let council = era.membership.council();
         self.era.set(era.number() as i64);
         self.era_protocol_version.set(council.version.into());
-        self.quorum_size.set(era.membership.committee().quorum() as i64);
         for member in &council.validators {
             labelled(&self.forks, "lane", &member.name);
             labelled(&self.peer_faults, "peer", &member.name);

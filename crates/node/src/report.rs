@@ -173,6 +173,8 @@ impl Report {
                 if process.has_forgotten { State::Recovering } else { State::Observing }
             }
         };
+        let quorum = status.validator.map_or(0, |_| era.membership.committee().quorum());
+        self.metrics.quorum_size.set(quorum as i64);
         let was = std::mem::replace(&mut status.state, state);
         drop(status);
         match (was, state) {
