@@ -215,6 +215,9 @@ impl Charter {
 
     /// The registry that the network starts with.
     pub(crate) fn registry(&self) -> Result<Registry, RegistryError> {
+        if self.projects > Registry::MOST_PROJECTS {
+            return Err(RegistryError::Full);
+        }
         let mut registry = Registry::default();
         for project in (0..self.projects).map(ProjectId) {
             registry.put_project(Project { project, name: None, access: Access::Open })?;
