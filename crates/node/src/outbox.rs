@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::thread::{self, Thread};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_protocol::{Envelope, Message, Packet, Serve};
@@ -20,6 +22,12 @@ use crate::{Config, Handle};
 
 /// How many steps the driver may run ahead of the network's thread.
 const STEPS: usize = 64;
+
+/// Holds the network's thread for a moment whenever it has run out of work, unless the driver has
+/// something to send. Packets come in bursts, and waking for each costs more than reading it does.
+pub fn nap() {
+    thread::park_timeout(Duration::from_millis(1));
+}
 
 /// Keeps links to the committee of each era in which there is a seat, and to no other.
 async fn link_seats(
@@ -63,6 +71,8 @@ fn deliver_to(handle: Handle, genesis: Genesis) -> Deliver {
 #[derive(Clone)]
 pub struct Outbox {
     steps: mpsc::Sender<Vec<Envelope>>,
+    /// The thread to rouse from its [`nap`].
+    network: Thread,
     serves: Arc<Serves>,
     mender: mpsc::Sender<Copies>,
     seats: watch::Sender<Vec<u64>>,
@@ -76,7 +86,7 @@ struct Serves {
 }
 
 impl Outbox {
-    /// Starts the tasks that empty it, on the current runtime.
+    /// Starts the tasks that empty it, on the current runtime, which has only this thread.
     pub fn start(
         peers: Arc<Switchboard>,
         handle: &Handle,
@@ -93,7 +103,7 @@ impl Outbox {
                 envelopes.iter().for_each(|envelope| post(&peers, envelope));
             }
         });
-        Self { steps, serves, mender, seats }
+        Self { steps, network: thread::current(), serves, mender, seats }
     }
 
     /// Says in which eras there are seats now. The disk must know of each.
@@ -106,6 +116,7 @@ impl Outbox {
         if !envelopes.is_empty() {
             // This fails only while the validator stops.
             let _ = self.steps.blocking_send(envelopes);
+            self.network.unpark();
         }
     }
 

@@ -23,7 +23,7 @@ use crate::driver::drive;
 use crate::follower::follow;
 use crate::identity::{Identity, read_shares};
 use crate::mender::mend_holes;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, nap};
 use crate::peers::Switchboard;
 use crate::report::Report;
 use crate::{Config, Handle, anchoring, api};
@@ -72,7 +72,7 @@ pub fn run_machine<M: Machine + 'static>(
     let cores = || thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
     let threads = config.threads.unwrap_or_else(cores).max(1);
     // Clients have threads of their own, so that no flood of them can delay a vote.
-    let network = Builder::new_current_thread().enable_all().build()?;
+    let network = Builder::new_current_thread().on_thread_park(nap).enable_all().build()?;
     let mut clients = Builder::new_multi_thread();
     let clients =
         clients.worker_threads(threads.div_ceil(2)).thread_name("api").enable_all().build()?;

@@ -36,7 +36,7 @@ pub struct Verify {
     /// With --offline: the reply of /v1/handovers, for what a later committee has signed.
     #[arg(long, value_name = "FILE", requires = "offline")]
     handovers: Vec<PathBuf>,
-    /// Wait until the batch that will tell is anchored.
+    /// If the receipt's batch is not in the anchor log yet, wait for it.
     #[arg(long, conflicts_with = "offline")]
     wait: bool,
     #[command(flatten)]

@@ -4,6 +4,9 @@ mod clients;
 mod committee;
 mod deploy;
 mod desk;
+#[expect(dead_code, reason = "the test calls what `main` calls")]
+#[path = "../../../client/examples/snapshotter.rs"]
+mod example;
 mod founding;
 mod network;
 mod settings;
