@@ -253,7 +253,7 @@ mod tests {
             inbox.state.lock().deadline = Some(Instant::now() + sleep);
             let credit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
             inbox.packet(
-                ValidatorId(1),
+                (0, ValidatorId(1)),
                 Packet { position: None, messages: vec![message] },
                 credit,
             );

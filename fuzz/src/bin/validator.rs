@@ -144,7 +144,8 @@ impl Liar {
                     Some(Tip { height: Height(height), hash: header.hash() })
                 };
                 let digest = Digest {
-                    proposal: None, handover: None,
+                    proposal: None,
+                    handover: None,
                     epoch: epoch.plus((ahead % 3).into()).minus(1),
                     owner: LIAR,
                     tips: GENESIS.committee().members().zip(tips).map(tip).collect(),

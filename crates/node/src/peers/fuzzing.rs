@@ -114,8 +114,10 @@ impl Handshake {
                 ClientConnection::new(self.0.client().into(), version, name, parameters)
                     .map(Connection::from)
             }
-            Side::Called => ServerConnection::new(self.0.server().into(), version, parameters)
-                .map(Connection::from),
+            Side::Called => {
+                let server = Tls::server(&[&self.0]).expect("it has a seat");
+                ServerConnection::new(server.into(), version, parameters).map(Connection::from)
+            }
         };
         connection.expect("it is TLS 1.3")
     }
