@@ -37,4 +37,5 @@ won, and our wrong guesses.
 | [reduction.md](reduction.md) | sorting during the epoch, and what is left of the lag |
 | [cost.md](cost.md) | slow disks, fair turns, and where the CPU goes |
 | [first-use.md](first-use.md) | noticing a stolen key, compressing replies, and a project's history |
+| [amendments.md](amendments.md) | how an amendment reaches a batch, how the registry is kept, and what one key can add |
 | [bugs.md](bugs.md) | every bug found, and by what |

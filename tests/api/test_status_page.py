@@ -82,6 +82,8 @@ def test_a_project_and_a_submission_can_be_looked_up(page: Page, devnet: Devnet)
     expect(look_up(page, **claim).locator(".pill")).to_have_text("backed")
     expect(look_up(page, **{**claim, "epoch": 10**9}).locator(".pill")).to_have_text("pending")
     expect(look_up(page, **{**claim, "hash": "nonsense"})).to_contain_text("malformed")
+    name = f"project-{result['project']}"
+    expect(look_up(page, project=name, epoch=epoch)).to_contain_text(result["hash"])
     expect(look_up(page, project=10**9)).to_contain_text("no such project")
 
 

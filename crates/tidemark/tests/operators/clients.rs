@@ -38,7 +38,7 @@ fn a_snapshotter_submits_reads_and_verifies_and_a_doctored_copy_fails() {
     assert!(refusal("--key 1.key --project 10").contains("no such project"));
     assert!(
         refusal("--key ../ash/validator.key --project 1")
-            .contains("not in this genesis's registry")
+            .contains("not in the registry")
     );
     assert!(error_of(&mut desk.command("batch 1000000")).contains("not final yet"));
 }
