@@ -115,6 +115,11 @@ impl Client {
         self.roster_of(self.eras().at(self.current_epoch()).number())
     }
 
+    /// The validators of the genesis.
+    pub fn founders(&self) -> Arc<Roster> {
+        self.roster_of(0)
+    }
+
     /// The validators of an era that this client knows.
     pub(crate) fn roster_of(&self, era: u64) -> Arc<Roster> {
         let mut rosters = self.rosters.lock();

@@ -10,11 +10,11 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use parking_lot::Mutex;
 use tidemark_protocol::{
-    Disk, Event, Input, Machine, Now, Output, Packet, ProcessStatus, Record, Reply, Request, Seats,
-    Step, Ticket, Writes,
+    Disk, Event, Input, Machine, Now, Output, Packet, Phase, ProcessStatus, Record, Reply, Request,
+    Seats, Status, Step, Ticket, Writes,
 };
 use tidemark_store::Folder;
-use tidemark_types::{Epoch, FinalBatch, Receipt, Refusal};
+use tidemark_types::{FinalBatch, Receipt, Refusal};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -24,7 +24,6 @@ use crate::disk::Writer;
 use crate::fair::PeerQueues;
 use crate::inbox::{Answer, Turn};
 use crate::outbox::Outbox;
-use crate::report::RECENT;
 
 /// How stale the published status may be, if no event or batch refreshes it.
 const STATUS_MS: u64 = 100;
@@ -40,9 +39,7 @@ pub fn drive(
     make: impl FnOnce(Vec<Arc<FinalBatch>>, Vec<Record>) -> Seats<Box<dyn Machine>>,
 ) -> Result<()> {
     let Handle { inbox, history, report } = handle;
-    let next = history.next();
-    let recent = (next.minus(RECENT as u32).0..next.0).map(|epoch| history.outline(Epoch(epoch)));
-    recent.flatten().for_each(|outline| report.finalized(&outline.batch.header, None));
+    report.recall(history);
 
     let (writer, records) = Writer::open(folder, history.clone())?;
     let seats = make(history.latest(), records);
@@ -58,6 +55,7 @@ pub fn drive(
             handle,
             workers: pool("worker", workers)?,
             urgent_workers: pool("reducer", URGENT_WORKERS)?,
+            idle_worker: pool("backfill", 1)?,
             packets: PeerQueues::new(),
             origin: Instant::now(),
             tickets: 0,
@@ -80,6 +78,8 @@ struct Driver<'a, 'b> {
     workers: Runtime,
     /// The same, for the jobs that must not wait behind signature checks.
     urgent_workers: Runtime,
+    /// The same, for the jobs that signature checks must not wait behind.
+    idle_worker: Runtime,
     packets: PeerQueues<(Packet, OwnedSemaphorePermit)>,
     origin: Instant,
     tickets: u64,
@@ -138,7 +138,11 @@ impl Driver<'_, '_> {
         for (era, Step { jobs, events, mut unsynced, .. }) in steps {
             for job in jobs {
                 let inbox = self.handle.inbox.clone();
-                let pool = if job.is_urgent() { &self.urgent_workers } else { &self.workers };
+                let pool = match &job {
+                    job if job.is_urgent() => &self.urgent_workers,
+                    job if job.is_idle() => &self.idle_worker,
+                    _ => &self.workers,
+                };
                 pool.spawn_blocking(move || inbox.done(era, job.run()));
             }
             self.clients.answer(unsynced.take_settled_replies());
@@ -160,8 +164,8 @@ impl Driver<'_, '_> {
         for (era, peer) in turn.malformed {
             self.seats.handle(now, era, Input::Malformed(peer));
         }
-        if let Some(epoch) = turn.old_batch {
-            self.seats.handle_newest(now, Input::WantOldBatch(epoch));
+        if let Some(epochs) = turn.old_batches {
+            self.seats.handle_newest(now, Input::WantOldBatches(epochs));
         }
         turn.amendments.into_iter().for_each(|signed| self.seats.hand_in(now, signed));
         turn.news.into_iter().for_each(|news| self.seats.hear(now, news));
@@ -211,6 +215,10 @@ impl Sink for Outlet<'_> {
         for StepNotes { status, era, events, unix_ms, answers } in steps {
             let genesis = || self.handle.history.genesis();
             if let Some((status, eras)) = status {
+                let is_recovering = |(_, seat): &(_, Status)| seat.phase == Phase::Recovering;
+                if status.seat.as_ref().map_or(status.has_forgotten, is_recovering) {
+                    self.handle.history.distrust();
+                }
                 report.stands(&genesis(), &status);
                 self.outbox.seated_in(eras);
             }
@@ -226,12 +234,11 @@ impl Disk for Outlet<'_> {
     type Error = tidemark_store::Error;
 
     fn sync(&mut self, writes: &Writes) -> Result<(), Self::Error> {
-        let Handle { history, report, .. } = self.handle;
+        let report = &self.handle.report;
         let start = Instant::now();
         self.writer.sync(writes)?;
         report.metrics.sync_seconds.observe(start.elapsed().as_secs_f64());
         report.metrics.journal_bytes.set(self.writer.journal_size() as i64);
-        report.metrics.archive_bytes.set(history.size() as i64);
         writes.batches.iter().for_each(|batch| report.finalized(batch.header(), Some(unix_ms())));
         Ok(())
     }

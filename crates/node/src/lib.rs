@@ -24,14 +24,18 @@ mod identity;
 mod inbox;
 mod mender;
 mod metrics;
+mod observer;
 mod outbox;
 mod peers;
 mod report;
 mod rescue;
 mod run;
+mod sources;
+mod upkeep;
 
 pub use config::Config;
 pub use handle::Handle;
+pub use observer::{ObserverConfig, observe};
 pub use peers::Port as PeerPort;
 #[cfg(fuzzing)]
 pub use peers::fuzzing;

@@ -2,33 +2,37 @@
 //!
 //! A warning means that something is wrong: a sound mesh logs none.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use axum::http::HeaderValue;
 use parking_lot::Mutex;
 use tidemark_protocol::{self as protocol, Event, Lack, Phase, ProcessStatus};
-use tidemark_types::api::{EpochSummary, PeerStatus, State, Status};
+use tidemark_types::api::{EpochSummary, HistoryStatus, PeerStatus, State, Status};
 use tidemark_types::{
-    BatchHeader, BusyReason, Epoch, Era, Genesis, PublicKey, RefusalCode, ValidatorId,
+    BatchHeader, BusyReason, Epoch, Era, Evidence, Genesis, JamProof, PublicKey, RefusalCode,
+    ValidatorId, ValidatorSet,
 };
 use tokio::time::{Instant, sleep};
 use tracing::{debug, info, warn};
 
+use crate::history::History;
 use crate::metrics::{Metrics, labelled};
 
 /// How many epochs a status shows.
-pub const RECENT: usize = 50;
+const RECENT: usize = 50;
 
 /// How long a validator that has just started may take to reach a quorum before it warns.
 const TIME_TO_CONNECT: Duration = Duration::from_secs(15);
 
-const STATES: [(State, &str); 6] = [
+const STATES: [(State, &str); 7] = [
     (State::Starting, "starting"),
     (State::Recovering, "recovering"),
     (State::Behind, "behind"),
     (State::NoQuorum, "no_quorum"),
+    (State::Voting, "voting"),
     (State::Ready, "ready"),
     (State::Observing, "observing"),
 ];
@@ -37,8 +41,12 @@ const STATES: [(State, &str); 6] = [
 pub struct Report {
     pub genesis: Arc<Genesis>,
     pub metrics: Metrics,
+    /// Proof that the whole mesh is overloaded, ready to be sent.
+    pub jam: Mutex<Option<HeaderValue>>,
     status: Mutex<Status>,
     recent: Mutex<VecDeque<EpochSummary>>,
+    /// If this is an observer, the newest evidence that it has verified against each validator.
+    observed_forks: Option<Mutex<BTreeMap<ValidatorId, Evidence>>>,
     /// Whether the follower must fetch the next batch.
     wants_batches: AtomicBool,
     /// A seat that cannot be taken, and why.
@@ -46,10 +54,16 @@ pub struct Report {
 }
 
 impl Report {
-    pub fn new(genesis: Arc<Genesis>, key: PublicKey, protocol: u32) -> Self {
+    pub fn for_observer(genesis: Arc<Genesis>) -> Self {
+        let report = Self::new(genesis, None, protocol::VERSION);
+        report.status.lock().name = "observer".into();
+        Self { observed_forks: Some(Mutex::default()), ..report }
+    }
+
+    pub fn new(genesis: Arc<Genesis>, key: Option<PublicKey>, protocol: u32) -> Self {
         let status = Status {
-            validator: genesis.newest().membership.validator_with(&key),
-            name: name_of(&genesis, &key),
+            validator: key.and_then(|key| genesis.newest().membership.validator_with(&key)),
+            name: name_of(&genesis, key),
             key,
             era: genesis.newest().number(),
             protocol,
@@ -59,6 +73,7 @@ impl Report {
             epoch: Epoch(0),
             next: Epoch(0),
             anchor_next: None,
+            history: HistoryStatus::default(),
             open: Vec::new(),
             peers: Vec::new(),
             duplicate_key_reporters: Vec::new(),
@@ -79,6 +94,8 @@ impl Report {
             recent: Mutex::default(),
             wants_batches: AtomicBool::new(false),
             lack: Mutex::default(),
+            jam: Mutex::default(),
+            observed_forks: None,
         }
     }
 
@@ -90,6 +107,58 @@ impl Report {
         matches!(*self.lack.lock(), Some((_, Lack::Share)))
     }
 
+    /// Takes in the last batches that were on the disk at the start.
+    pub fn recall(&self, history: &History) {
+        let next = history.next();
+        let recent =
+            (next.minus(RECENT as u32).0..next.0).map(|epoch| history.outline(Epoch(epoch)));
+        recent.flatten().for_each(|outline| self.finalized(&outline.batch.header, None));
+    }
+
+    pub fn is_observer(&self) -> bool {
+        self.observed_forks.is_some()
+    }
+
+    /// The evidence that an observer has collected. A validator's is kept by its protocol.
+    pub fn observed_forks(&self) -> Option<Vec<Evidence>> {
+        Some(self.observed_forks.as_ref()?.lock().values().copied().collect())
+    }
+
+    /// Takes in evidence that an observer has verified, against a validator of this era.
+    pub fn observed_fork(&self, era: &Era, fork: Evidence) {
+        let Some(mut forks) = self.observed_forks.as_ref().map(Mutex::lock) else { return };
+        let header = fork.first.header;
+        if forks.get(&header.lane).is_none_or(|known| known.first.header.epoch < header.epoch) {
+            forks.insert(header.lane, fork);
+            self.event(era, Event::Forked(header.lane, header.epoch), 0);
+        }
+    }
+
+    /// Takes in how an observer stands, and which of an era's validators answer it.
+    pub fn observes(&self, state: State, clock_epoch: Epoch, era: &Era, answering: ValidatorSet) {
+        let peer = |validator| PeerStatus {
+            validator,
+            name: name(era, validator).into(),
+            protocol: None,
+            reachable: answering.contains(validator),
+            muted: false,
+            round_trip_ms: None,
+            backlog: 0,
+            lane_source: validator,
+        };
+        let mut status = self.status.lock();
+        status.peers = era.membership.committee().members().map(peer).collect();
+        (status.epoch, status.era) = (clock_epoch, era.number());
+        if std::mem::replace(&mut status.state, state) != state {
+            info!(?state, "changed state");
+        }
+    }
+
+    pub fn anchor_next(&self) -> Option<Epoch> {
+        self.status.lock().anchor_next
+    }
+
+    /// The state as the protocol sees it. That knows nothing of the history, so it is never `Voting`.
     pub fn state(&self) -> State {
         self.status.lock().state
     }
@@ -127,8 +196,8 @@ impl Report {
     }
 
     /// The metrics, with those that mirror the status brought up to date.
-    pub fn render(&self) -> String {
-        let (status, metrics) = (self.status(), &self.metrics);
+    pub fn render(&self, status: &Status) -> String {
+        let metrics = &self.metrics;
         for (state, name) in STATES {
             labelled(&metrics.state, "state", name).set((state == status.state).into());
         }
@@ -148,6 +217,8 @@ impl Report {
         }
         let reachable = status.peers.iter().filter(|peer| peer.reachable);
         metrics.peers_reachable.set(reachable.count() as i64);
+        metrics.history_missing_batches.set(status.history.missing as i64);
+        metrics.history_unchecked_batches.set(status.history.unchecked as i64);
         metrics.next_epoch.set(status.next.0 as i64);
         metrics.clock_epoch.set(status.epoch.0 as i64);
         metrics.render()
@@ -157,11 +228,15 @@ impl Report {
     pub fn stands(&self, genesis: &Genesis, process: &ProcessStatus) {
         self.wants_batches.store(process.wants_batches, Ordering::Relaxed);
         self.note_lack(process.lack);
+        let header = |proof: &JamProof| proof.to_header().try_into().expect("it is base64");
+        let jam = process.seat.as_ref().and_then(|(_, seat)| seat.jam.as_ref());
+        *self.jam.lock() = jam.map(header);
+        self.metrics.mesh_jammed.set(jam.is_some().into());
         let era =
             process.seat.as_ref().map_or(genesis.newest(), |it| &genesis.eras()[it.0 as usize]);
         let mut status = self.status.lock();
         if std::mem::replace(&mut status.era, era.number()) != era.number() {
-            status.name = name_of(genesis, &status.key);
+            status.name = name_of(genesis, status.key);
             self.metrics.describe(era);
         }
         (status.next, status.validator) = (process.next_epoch, None);
@@ -181,7 +256,7 @@ impl Report {
             _ if was == state => {}
             (State::Ready, State::NoQuorum) => warn!("lost the quorum: refusing submissions"),
             (_, State::Recovering) => warn!("the disk is empty, old or damaged: recovering"),
-            (State::Recovering, State::Ready) => info!("whole again, and ready"),
+            (State::Recovering, State::Ready) => info!("its memory is whole again, and it votes"),
             _ => info!(?state, "changed state"),
         }
     }
@@ -289,7 +364,7 @@ fn name(era: &Era, validator: ValidatorId) -> &str {
 }
 
 /// The name that a key had in the last committee that it was in.
-fn name_of(genesis: &Genesis, key: &PublicKey) -> String {
-    let named = |era: &Arc<Era>| Some(name(era, era.membership.validator_with(key)?).to_owned());
+fn name_of(genesis: &Genesis, key: Option<PublicKey>) -> String {
+    let named = |era: &Arc<Era>| Some(name(era, era.membership.validator_with(&key?)?).to_owned());
     genesis.eras().iter().rev().find_map(named).unwrap_or_default()
 }

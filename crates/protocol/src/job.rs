@@ -10,6 +10,7 @@ use tidemark_types::{
 use crate::amendments::{Candidate, Judged};
 use crate::check::{self, Checked, Task, Track};
 use crate::desk::Overspending;
+use crate::machine::OldBatch;
 use crate::reduce::{Merge, Reduction, SortedClaims};
 use crate::subset::Outcome;
 
@@ -24,6 +25,7 @@ pub(crate) enum Work {
     CheckSubmissions(u64, Vec<(Submission, PublicKey)>),
     CheckParcels(Track, Vec<Task>),
     CheckBatches(ValidatorId, Vec<Vec<u8>>),
+    CheckOldBatches(ValidatorId, Vec<Vec<u8>>),
     Presort(Epoch, Merge),
     Reduce(Outcome, Box<Reduction>),
     JudgeAmendment(Candidate),
@@ -42,6 +44,7 @@ pub(crate) enum Finding {
     Submissions(u64, Vec<bool>),
     Parcels(Track, Vec<Checked>),
     Batches(ValidatorId, Result<Vec<FinalBatch>, Invalid>),
+    OldBatches(ValidatorId, Result<Vec<OldBatch>, Invalid>),
     Presorted(Epoch, Box<SortedClaims>),
     Reduced {
         outcome: Outcome,
@@ -64,6 +67,11 @@ impl Job {
         matches!(self.work, Work::Reduce(..))
     }
 
+    /// Whether nothing waits for this job, so that it must never keep a worker from another.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.work, Work::CheckOldBatches(..))
+    }
+
     /// Does the work.
     pub fn run(self) -> Done {
         let genesis = &self.genesis;
@@ -84,6 +92,13 @@ impl Job {
                     genesis.follow_trusted(&batch.signed).and(Ok(batch))
                 };
                 Finding::Batches(peer, batches.iter().map(check).collect())
+            }
+            Work::CheckOldBatches(peer, batches) => {
+                let check = |bytes: Vec<u8>| {
+                    let batch = FinalBatch::from_untrusted(genesis, &bytes)?;
+                    Ok(OldBatch::from(&batch))
+                };
+                Finding::OldBatches(peer, batches.into_iter().map(check).collect())
             }
             Work::Presort(epoch, merge) => Finding::Presorted(epoch, Box::new(merge.run())),
             Work::Reduce(outcome, reduction) => {
@@ -110,7 +125,7 @@ impl std::fmt::Debug for Job {
                 write!(f, "check {} submissions", submissions.len())
             }
             Work::CheckParcels(_, tasks) => write!(f, "check {} sets of parcels", tasks.len()),
-            Work::CheckBatches(peer, batches) => {
+            Work::CheckBatches(peer, batches) | Work::CheckOldBatches(peer, batches) => {
                 write!(f, "check {} batches from {peer}", batches.len())
             }
             Work::Presort(epoch, _) => write!(f, "presort epoch {epoch}"),
@@ -130,7 +145,7 @@ impl std::fmt::Debug for Done {
         f.write_str(match self.0 {
             Finding::Submissions(..) => "submissions checked",
             Finding::Parcels(..) => "parcels checked",
-            Finding::Batches(..) => "batches checked",
+            Finding::Batches(..) | Finding::OldBatches(..) => "batches checked",
             Finding::Presorted(..) => "presorted",
             Finding::Reduced { .. } => "reduced",
             Finding::Judged(_) => "amendment judged",

@@ -45,6 +45,8 @@ pub enum Domain {
     Echo,
     /// An amendment's hash.
     Amendment,
+    /// The hash of a second in which the signer was overloaded.
+    Jam,
 }
 
 impl Domain {
@@ -64,6 +66,7 @@ impl Domain {
             Self::Position => "tidemark/v1/position",
             Self::Echo => "tidemark/v1/echo",
             Self::Amendment => "tidemark/v1/amendment",
+            Self::Jam => "tidemark/v1/jam",
         }
     }
 }

@@ -8,7 +8,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any, TypeVar
 
-from .codec import U32, Invalid, encode, load
+from .codec import U32, U64, Invalid, encode, load
 from .hashes import check_path, merkle_root, tagged
 from .keys import SecretKey, is_valid
 from .shapes import (
@@ -22,6 +22,7 @@ from .shapes import (
     Entry,
     Fate,
     FateProof,
+    JamProof,
     Listing,
     Member,
     Outcomes,
@@ -35,6 +36,7 @@ from .shapes import (
 
 T = TypeVar("T")
 _PAGE = 16
+_JAM_BELIEVED_FOR_S = 3
 
 
 @dataclass(frozen=True)
@@ -136,6 +138,14 @@ class Genesis:
         domains = ["batch"] * len(signed.signatures.signers)
         era = self.era_at(signed.header.epoch)
         self._verify_quorum(era, signed.signatures, domains, tagged("batch-header", signed.header))
+
+    def verify_jam(self, proof: JamProof) -> None:
+        """Checks that a quorum of validators have just said that they are overloaded."""
+        if int(time.time()) > proof.second + _JAM_BELIEVED_FOR_S:
+            raise Invalid("that jam may be over")
+        domains = ["jam"] * len(proof.signatures.signers)
+        era = self.era_at(self.current_epoch())
+        self._verify_quorum(era, proof.signatures, domains, tagged("jam", proof.second, U64))
 
     def verify_batch(self, batch: Batch) -> None:
         self.verify_header(batch.batch)

@@ -90,6 +90,12 @@ pub enum Message {
     AskAmendments(MissingAmendments),
     /// The amendment with this hash, and then those before it.
     Amendments(Hash, Vec<Arc<SignedAmendment>>),
+
+    /// The sender is overloaded in this second of Unix time, and signs that it is.
+    Jammed(u64, Signature),
+
+    /// Answers a request for batches: the sender's archive lacks this epoch, or cannot read it.
+    NoBatches(Epoch),
 }
 
 /// Something that a peer makes us spend.
@@ -110,10 +116,12 @@ impl Message {
     /// The connection that it travels on.
     pub fn channel(&self) -> Channel {
         match self {
-            Self::Parcel(..) | Self::Pushed(_) | Self::Pulled(..) | Self::Batches(_) => {
-                Channel::Bulk
-            }
-            Self::Amendments(..) => Channel::Bulk,
+            Self::Parcel(..)
+            | Self::Pushed(_)
+            | Self::Pulled(..)
+            | Self::Batches(_)
+            | Self::Amendments(..)
+            | Self::NoBatches(_) => Channel::Bulk,
             _ => Channel::Control,
         }
     }
@@ -132,12 +140,14 @@ impl Message {
             | Self::AskDigest(epoch, _)
             | Self::Ballot(epoch, _) => Some(*epoch),
             Self::Heartbeat(_)
+            | Self::Jammed(..)
             | Self::BatchSignatures(_)
             | Self::AskBatches(_)
             | Self::Batches(_)
             | Self::Proposals(_)
             | Self::AskAmendments(_)
             | Self::Amendments(..)
+            | Self::NoBatches(_)
             | Self::Recall(_)
             | Self::Recalled(_) => None,
         }
@@ -162,6 +172,7 @@ impl Message {
             Self::Amendments(..) => 10_000,
             Self::AskAmendments(_) => 2000,
             Self::Proposals(_) => 50,
+            Self::Jammed(..) => 1000,
             Self::Quorum(_, _, acks) => 20 * acks.signatures.len() as u64,
             // A coin share is checked once, however often an honest peer repeats it.
             Self::Ballot(_, ballot) => ballot.cost_us().min(10_000),
@@ -169,7 +180,7 @@ impl Message {
             Self::Digest(_) | Self::AskAck(..) | Self::Pull(_) | Self::Pulled(..) => 200,
             Self::Parcel(..) | Self::AskQuorum(..) | Self::AskDigest(..) => 100,
             Self::Heartbeat(_) | Self::Ack(..) | Self::Pushed(_) | Self::Rewind(_) => 50,
-            Self::AskBatches(_) | Self::Batches(_) => 50,
+            Self::AskBatches(_) | Self::Batches(_) | Self::NoBatches(_) => 50,
         })
     }
 }

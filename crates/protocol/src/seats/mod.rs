@@ -57,6 +57,8 @@ pub enum News {
     Handover(Arc<SignedHeader>),
     /// A batch that has been verified. It is taken if it is the next.
     Batch(Arc<FinalBatch>),
+    /// A recent batch that has been verified, to go on from without those before it.
+    Skip(Arc<FinalBatch>),
     /// An amendment that a final header names.
     Amendment(Arc<SignedAmendment>),
     /// The operator's shares of coins, read afresh.
@@ -188,6 +190,11 @@ impl<M: Machine> Seats<M> {
             News::Handover(header) => self.learn(now, &header),
             News::Batch(batch) => {
                 if batch.header().previous == self.ledger.previous() && !batch.is_hollow() {
+                    self.finalize(now, vec![batch]);
+                }
+            }
+            News::Skip(batch) => {
+                if self.ledger.may_skip_to(self.genesis(), &batch) && !batch.is_hollow() {
                     self.finalize(now, vec![batch]);
                 }
             }

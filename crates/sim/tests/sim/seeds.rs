@@ -18,8 +18,15 @@ fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
     let subset = [SealedAlone, ReadyAmplified, PickAbandoned, FavouriteSkipped];
     let agreement = [LateBvalRelay, RealCoin, BadCoinShare];
     let amendments = [Amended, AmendmentsFetched];
-    for mark in
-        [&lanes[..], &amendments, &streams, &subset, &agreement, &[Gap, CaughtUp, Forgot]].concat()
+    for mark in [
+        &lanes[..],
+        &amendments,
+        &streams,
+        &subset,
+        &agreement,
+        &[Gap, CaughtUp, Forgot, Skipped, Backfilled],
+    ]
+    .concat()
     {
         assert!(sweep.marks.contains_key(&mark), "no run reached {mark:?}\n{sweep}");
     }

@@ -83,14 +83,14 @@ impl Machine {
     }
 
     pub fn batches_from(&self, first: Epoch) -> Vec<Arc<FinalBatch>> {
-        self.platter.archive.iter().filter(|batch| batch.epoch() >= first).cloned().collect()
+        self.platter.archive.range(first..).map(|(_, batch)| batch.clone()).collect()
     }
 
     /// The amendments that its last batch names, if it has them all.
     pub fn amendments_named(&self) -> Vec<Arc<SignedAmendment>> {
         let mut log = AmendmentLog::default();
         self.platter.journal.iter().filter_map(Record::amendment).for_each(|it| _ = log.insert(it));
-        let named = self.platter.archive.last().map(|it| it.header().schedule.newest().editions);
+        let named = self.platter.last_batch().map(|it| it.header().schedule.newest().editions);
         named.and_then(|named| log.path(self.genesis.editions(), named).ok()).unwrap_or_default()
     }
 
@@ -129,10 +129,8 @@ impl World<'_> {
             workers: 2,
             tuning: self.scenario.tuning,
         };
-        let archive = &machine.platter.archive;
-        let recent = archive.len().saturating_sub(self.genesis.limits().late_window as usize);
-        let seats =
-            Seats::new(setup, archive[recent..].to_vec(), machine.platter.journal.clone(), make);
+        let recent = machine.platter.recent(self.genesis.limits().late_window);
+        let seats = Seats::new(setup, recent, machine.platter.journal.clone(), make);
         let (linked, inbox) = (Vec::new(), Vec::new());
         machine.process = Some(Process { seats, linked, inbox, step_at: 0, syncing: None });
         machine.life += 1;
@@ -270,7 +268,7 @@ impl World<'_> {
     fn release(&mut self, id: ValidatorId, era: u64, events: &[Event], output: Output) {
         events.iter().for_each(|event| self.observe(id, era, *event));
         let archive = &self.machines[id.index()].platter.archive;
-        let read = |epoch: Epoch| Some(archive.get(usize::try_from(epoch.0).ok()?)?.to_bytes());
+        let read = |epoch| archive.get(&epoch).map(|batch| batch.to_bytes());
         let served: Vec<_> = output.serves.iter().map(|serve| serve.answer(read)).collect();
         for envelope in output.packets.into_iter().chain(served) {
             self.watch(id, &envelope);

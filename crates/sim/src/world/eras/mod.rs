@@ -10,7 +10,7 @@ mod operators;
 
 use std::sync::Arc;
 
-use tidemark_protocol::{Envelope, Input, Message, News, Packet};
+use tidemark_protocol::{Envelope, Input, Message, News, Packet, Phase};
 use tidemark_types::{Era, FinalBatch, Genesis, ValidatorId, ValidatorSet, encode, meter};
 
 use self::judge::Judge;
@@ -181,7 +181,9 @@ impl<'a> World<'a> {
         let Some(status) = self.status(id) else { return };
         self.judge.stands(id, &status, self.genesis.newest().number());
         let known = self.machines[id.index()].genesis.newest().number();
-        let is_ready = status.seat.is_some_and(|(_, seat)| seat.quorum);
+        let is_ready = status
+            .seat
+            .is_some_and(|(_, seat)| seat.phase == Phase::Serving && seat.quorum && !seat.behind);
         let genesis = self.genesis.clone();
         for header in genesis.handovers_after(known).filter(|_| !is_ready) {
             self.machines[id.index()].learn(header);
@@ -191,7 +193,10 @@ impl<'a> World<'a> {
         let source = &self.machines[self.dice.one_of(sources).index()];
         if status.wants_batches && source.is_up() {
             let amendments = source.amendments_named().into_iter().map(News::Amendment);
-            let batches = source.batches_from(status.next_epoch).into_iter().map(News::Batch);
+            // A source that has skipped lacks what we want, and then we skip too.
+            let mut batches = source.batches_from(status.next_epoch).into_iter().peekable();
+            let skip = batches.next_if(|first| first.epoch() > status.next_epoch).map(News::Skip);
+            let batches = skip.into_iter().chain(batches.map(News::Batch));
             let held = self.machines[id.index()].amendments_named();
             let is_new = |news: &News| !matches!(news, News::Amendment(it) if held.contains(it));
             let news: Vec<_> = amendments.filter(is_new).chain(batches).collect();
