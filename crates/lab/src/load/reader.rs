@@ -87,7 +87,20 @@ impl<'a> Reader<'a> {
         let mut genesis = Genesis::clone(&self.client.eras());
         loop {
             let batch = stream.next().await?;
-            let seen = Sighting::of(&genesis, &batch, unix_ms());
+            let at_ms = unix_ms();
+            // The handover may have come after the stream was opened, and before its first epoch.
+            if batch
+                .batch
+                .header
+                .schedule
+                .open
+                .first()
+                .is_some_and(|it| it.era() > genesis.newest().number())
+            {
+                self.client.anchor().handovers(genesis.newest().number()).await?;
+                genesis = Genesis::clone(&self.client.eras());
+            }
+            let seen = Sighting::of(&genesis, &batch, at_ms);
             // A handover that does not verify leaves the batches after it unsigned, for the audit to see.
             let _ = genesis.follow(&batch.batch);
             if self.keeps_notes() {

@@ -18,6 +18,9 @@ use crate::log::Rule;
 use crate::scenario::{RESUME_MS, Scenario, Term};
 use crate::world::verdict::blank_record;
 
+/// Epochs in which a machine has packed, acked or voted, each with its era.
+pub(super) type Acts = BTreeSet<(Epoch, u64)>;
+
 pub(super) struct Judge {
     record: Record,
     outcome: crate::Outcome,
@@ -28,10 +31,7 @@ pub(super) struct Judge {
     rolled_back: ValidatorSet,
     /// Each machine's open requests, each with whether nothing stands in the way of a receipt.
     open: BTreeMap<(ValidatorId, Ticket), bool>,
-    /// The epochs in which each machine has packed, acked or voted, with their eras.
-    acted: BTreeSet<(ValidatorId, Epoch, u64)>,
-    /// Those in which it must never act again, having lost all trace that it did.
-    forgotten: BTreeSet<(ValidatorId, Epoch, u64)>,
+    acted: BTreeMap<ValidatorId, Acts>,
     /// Each machine's parcels by height, and its digest, in each epoch.
     said: BTreeMap<(ValidatorId, Epoch, Option<Height>), Hash>,
 }
@@ -46,8 +46,7 @@ impl Judge {
             forgetful: ValidatorSet::EMPTY,
             rolled_back: ValidatorSet::EMPTY,
             open: BTreeMap::new(),
-            acted: BTreeSet::new(),
-            forgotten: BTreeSet::new(),
+            acted: BTreeMap::new(),
             said: BTreeMap::new(),
         }
     }
@@ -67,13 +66,12 @@ impl Judge {
     }
 
     /// The disk that is left has records of no era after `last_seat`. A quorum has stored the first
-    /// incarnation of any later seat that acted, so the machine has no excuse in those eras.
-    pub fn loses_disk(&mut self, machine: ValidatorId, last_seat: Option<u64>) {
-        let lost =
-            self.acted.iter().filter(|(by, _, era)| *by == machine && Some(*era) > last_seat);
-        self.forgotten.extend(lost);
+    /// incarnation of any later seat that acted, so the machine has no excuse for its acts in those eras.
+    pub fn loses_disk(&mut self, machine: ValidatorId, last_seat: Option<u64>) -> Acts {
         if last_seat.is_some() { &mut self.rolled_back } else { &mut self.forgetful }
             .insert(machine);
+        let acted = self.acted.get(&machine).into_iter().flatten();
+        acted.copied().filter(|(_, era)| Some(*era) > last_seat).collect()
     }
 
     pub fn stands(&mut self, machine: ValidatorId, status: &ProcessStatus, newest_era: u64) {
@@ -198,11 +196,11 @@ impl World<'_> {
                 _ => continue,
             };
             let acts = format_args!("v{id} acts in epoch {epoch} of era {era}");
-            self.judge.acted.insert((id, epoch, *era));
+            self.judge.acted.entry(id).or_default().insert((epoch, *era));
             if self.genesis.at(epoch).number() != *era {
                 self.log.fail(Rule::Agreement, format_args!("{acts}, which is another era's"));
             }
-            if self.judge.forgotten.contains(&(id, epoch, *era)) {
+            if self.machines[id.index()].forgotten.contains(&(epoch, *era)) {
                 self.log
                     .fail(Rule::Recovery, format_args!("{acts}, as it did on a disk that it lost"));
             }

@@ -11,6 +11,7 @@ use tidemark_types::{
     AmendmentLog, Epoch, FinalBatch, Genesis, SignedAmendment, SignedHeader, ValidatorId,
 };
 
+use super::judge::Acts;
 use super::{Due, World};
 use crate::disk::{Platter, pry_open};
 use crate::liar::{Liar, Plan, Plot};
@@ -22,8 +23,10 @@ pub(super) struct Machine {
     /// The genesis, with the handovers on its disk.
     pub genesis: Arc<Genesis>,
     platter: Platter,
+    /// The epochs in which it must never act again, since this disk has no trace that it did.
+    pub forgotten: Acts,
     /// Earlier states of the disk, to roll back to. The first is as `init` left it.
-    backups: Vec<(Arc<Genesis>, Platter)>,
+    backups: Vec<(Arc<Genesis>, Platter, Acts)>,
     clock_ahead_ms: u64,
     life: u64,
     process: Option<Process>,
@@ -62,7 +65,8 @@ impl Machine {
         Self {
             genesis: genesis.clone(),
             platter: Platter::first_start(),
-            backups: vec![(genesis.clone(), Platter::first_start())],
+            forgotten: Acts::new(),
+            backups: vec![(genesis.clone(), Platter::first_start(), Acts::new())],
             clock_ahead_ms,
             life: 0,
             process: None,
@@ -260,7 +264,11 @@ impl World<'_> {
     fn write(&mut self, id: ValidatorId, writes: &Writes) {
         let machine = &mut self.machines[id.index()];
         if !writes.batches.is_empty() && self.agenda.now() < self.scenario.calm_at {
-            machine.backups.push((machine.genesis.clone(), machine.platter.clone()));
+            machine.backups.push((
+                machine.genesis.clone(),
+                machine.platter.clone(),
+                machine.forgotten.clone(),
+            ));
         }
         writes.batches.iter().for_each(|batch| machine.learn(&batch.signed));
         machine.platter.write(writes, &mut self.dice);
@@ -300,13 +308,13 @@ impl World<'_> {
             return;
         }
         let machine = &mut self.machines[id.index()];
-        (machine.genesis, machine.platter) = match aftermath {
-            Aftermath::Wiped => (machine.backups[0].0.clone(), Platter::default()),
+        (machine.genesis, machine.platter, machine.forgotten) = match aftermath {
+            Aftermath::Wiped => (machine.backups[0].0.clone(), Platter::default(), Acts::new()),
             _ => self.dice.pick(&machine.backups),
         };
         let left = machine.last_seat();
         self.log.note(id, format_args!("is {aftermath:?}, and last remembers era {left:?}"));
-        self.judge.loses_disk(id, left);
+        machine.forgotten.extend(self.judge.loses_disk(id, left));
     }
 
     pub(super) fn revive(&mut self, id: ValidatorId) {
