@@ -40,7 +40,8 @@ async fn link_seats(
         switchboard.keep_only(&eras);
         for era in eras.into_iter().filter(|era| switchboard.peers(*era).is_none()) {
             let genesis = known.in_era(&known.eras()[era as usize]);
-            let addresses = config.addresses(genesis.council(), &handle.status().key);
+            let key = handle.status().key.expect("only a validator has seats");
+            let addresses = config.addresses(genesis.council(), &key);
             let deliver = deliver_to(handle.clone(), genesis.clone());
             switchboard.connect(&genesis, &addresses, &deliver, &handle.report.metrics);
         }

@@ -168,7 +168,8 @@ pub fn hear_next_epochs(cx: &Context, peers: &mut Peers, next_epochs: &[u64]) {
     for (peer, next) in cx.peers().iter().zip(next_epochs) {
         let (phase, next_epoch) = (Phase::Serving, Epoch(*next));
         let ping = Ping { stamp: 0, unix_ms: cx.unix_ms, echo: None };
-        peers.on_heartbeat(cx, peer, &Heartbeat { phase, next_epoch, ping, holdings: Vec::new() });
+        let heartbeat = Heartbeat { phase, next_epoch, ping, holdings: Vec::new(), version: 1 };
+        peers.on_heartbeat(cx, peer, &heartbeat);
     }
 }
 

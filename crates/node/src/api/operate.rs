@@ -61,7 +61,8 @@ pub(super) async fn evidence(State(api): State<Arc<Api>>) -> Result<Json> {
 ))]
 pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Result<&'static str> {
     match api.validator.state() {
-        api::State::Ready | api::State::Voting | api::State::Observing => Ok("ready\n"),
+        api::State::Ready | api::State::Voting => Ok("ready\n"),
+        api::State::Observing if api.validator.report.is_observer() => Ok("ready\n"),
         api::State::NoQuorum => Err(RefusalCode::NoQuorum.retry_after(1000).into()),
         api::State::Observing => Err(Problem::from(RefusalCode::HandedOver).into()),
         _ => Err(RefusalCode::Recovering.retry_after(1000).into()),

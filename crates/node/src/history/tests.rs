@@ -29,6 +29,9 @@ impl Shelf {
             coin: Vec::new(),
             projects: 1,
             submitters: keys,
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
         };
         let (genesis, scratch) = (Genesis::new(charter).unwrap(), TempDir::new().unwrap());
         let label = Label { format: "test", genesis: [0; 32], key: None };
@@ -57,6 +60,7 @@ fn chain(genesis: &Genesis, mut previous: Hash, length: u64) -> Vec<Arc<FinalBat
             totals: Totals::default(),
             digests: ValidatorSet::EMPTY,
             schedule: Schedule::at_genesis(genesis),
+            handover: None,
         };
         previous = header.hash();
         let signatures = Quorum { signers: ValidatorSet::EMPTY, signatures: Vec::new() };

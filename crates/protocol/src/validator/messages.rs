@@ -126,7 +126,7 @@ mod tests {
         let cx = network.context();
         let coin = CoinKey::new(&cx.genesis, cx.me, &network.coin_shares[cx.me.index()]).unwrap();
         let (genesis, key, tuning) = (cx.genesis, cx.key, cx.tuning);
-        let setup = Setup { genesis, key, coin, nonce: 0, workers: 1, tuning };
+        let setup = Setup { genesis, key, coin, version: 1, nonce: 0, workers: 1, tuning };
         let mut validator = Validator::new(setup, Vec::new(), []);
         let Validator { cx, shared, ledger, catch_up, .. } = &mut validator;
         for _ in 0..2 {

@@ -50,7 +50,7 @@ pub async fn check(
     let status = Server::at(&format!("http://{api}"))?.status().await;
     let status = status.context("your validator must be running")?;
     ensure!(
-        (status.key, status.genesis) == (key.public(), future.genesis_hash()),
+        (status.key, status.genesis) == (Some(key.public()), future.genesis_hash()),
         "the validator at {api} has another key or genesis"
     );
     let (spoken, wanted) = (status.protocol, future.council().version);
