@@ -57,3 +57,13 @@ history of full batches, nor what it does to receipts meanwhile.
   batch is stored first, the gap beside it never closes, and the operator has to start on an empty folder.
 - After `--without-entries`, a stretch whose first batch no peer has is taken from the anchor log 16,384 epochs at a time, although
   a peer that keeps less may have the entries of its later part.
+
+## Across a change of committee
+
+A skip may pass over the batch that announced a new committee, and the validator would then take the next honest answer for a forgery.
+So a skip lands only on a batch whose open epochs all belong to eras that are known, and an answer from an unknown era is nobody's
+fault. The shell learns the handover over HTTP within a second, and the validator asks again. A rescue and an observer learn all the
+handovers first.
+
+A newcomer skips as well. In a committee of newcomers no peer would have the old batches, so a process whose backfill stands still
+for an epoch fetches them from the APIs of the last two committees, with the observer's code.

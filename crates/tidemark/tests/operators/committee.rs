@@ -2,7 +2,9 @@
 
 use std::fs;
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, SystemTime};
 
+use serde_json::Value;
 use tidemark_node::Config;
 use tidemark_protocol::Validator;
 use tokio::sync::oneshot;
@@ -36,6 +38,22 @@ fn take_step(desks: &[&Desk], step: &str) {
     }
 }
 
+/// Sets up a fifth operator, fir, whose validator has yet to be started.
+fn prepare_newcomer(network: &Network) -> Desk {
+    let ash = &network.operators[0];
+    let fir = Desk::new(ash.folder.parent().unwrap(), "fir");
+    let (peer, api) = (network.ports.peer(4), network.ports.api(4));
+    let settings =
+        ash.read("validator.toml").replace(&network.ports.api(0).to_string(), &api.to_string());
+    let listens = |address| format!("peer_listen = '{address}'");
+    let settings = settings.replace(&listens(network.ports.peer(0)), &listens(peer));
+    fir.write("validator.toml", "newcomer = true\n".to_owned() + &settings);
+    ["genesis.json", "mesh.json"].into_iter().for_each(|file| fir.write(file, ash.read(file)));
+    fir.run("keygen validator.key");
+    fir.run("init");
+    fir
+}
+
 /// What `amend show` prints of an amendment that cannot be submitted yet.
 fn lacks(desk: &Desk, files: &str) -> String {
     let output = desk.attempt(&format!("amend show {files}"));
@@ -52,17 +70,8 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
     outsider.run(&format!("submit --key 0.key --project 0 --hash {HASH} --out old.json"));
     terminate(&mut processes[4]);
 
-    let fir = &Desk::new(ash.folder.parent().unwrap(), "fir");
+    let fir = &prepare_newcomer(&network);
     let (peer, api) = (network.ports.peer(4), network.ports.api(4));
-    let settings =
-        ash.read("validator.toml").replace(&network.ports.api(0).to_string(), &api.to_string());
-    let listens = |address| format!("peer_listen = '{address}'");
-    let settings = settings.replace(&listens(network.ports.peer(0)), &listens(peer));
-    fir.write("validator.toml", "newcomer = true\n".to_owned() + &settings);
-    ["genesis.json", "mesh.json"].into_iter().for_each(|file| fir.write(file, ash.read(file)));
-    fir.run("keygen validator.key");
-    fir.run("init");
-
     let next = [ash, birch, cedar, fir];
     ["card --name NAME", "deal", "accept", "close"].into_iter().for_each(|it| take_step(&next, it));
     ash.refuses("amend draft 1.json --ceremony next", "fir needs an address");
@@ -108,6 +117,61 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
     outsider.refuses("verify new.json --offline genesis.json", "is not valid");
     outsider.write("handovers.json", get(network.ports.anchor(), "/v1/handovers").unwrap());
     outsider.run("verify new.json --offline genesis.json --handovers handovers.json");
+}
+
+#[test]
+fn a_newcomer_a_new_disk_and_an_observer_each_skip_a_long_history_and_then_fill_it_in() {
+    // The 150 epochs that have passed get empty batches.
+    let network = Network::founded_for(SystemTime::now() - Duration::from_secs(300));
+    share_the_directory(&network);
+    let ([ash, birch, cedar, _], outsider) = (&network.operators, &network.outsider);
+    let mut processes = network.start();
+    eventually("the past has batches", || outsider.attempt("batch 150").status.success());
+    let await_whole_history = |seat, state: &str, desk: &Desk| {
+        let read = |route| get(network.ports.api(seat), route);
+        eventually("it has all the history", || {
+            let status: Value = read("/v1/status").map_or(Value::Null, |it| it.parse().unwrap());
+            status["state"] == state
+                && status["next"].as_u64() > Some(150)
+                && status["history"]["complete"] == true
+        });
+        assert!(read("/v1/batches/0").is_some() && read("/v1/batches/100").is_some());
+        let volumes = contents(&desk.folder.join("data")).into_keys();
+        let names: Vec<_> = volumes.map(|path| path.display().to_string()).collect();
+        assert!(names.iter().any(|name| name.contains("batches-")), "it did not skip: {names:?}");
+    };
+
+    let fir = &prepare_newcomer(&network);
+    processes.push(network.spawn(fir, "validator"));
+    await_whole_history(4, "observing", fir);
+
+    let next = [ash, birch, cedar, fir];
+    ["card --name NAME", "deal", "accept", "close"].into_iter().for_each(|it| take_step(&next, it));
+    let (peer, api) = (network.ports.peer(4), network.ports.api(4));
+    ash.run(&format!("amend draft 1.json --ceremony next --address fir={peer},http://{api}"));
+    outsider.write("1.json", ash.read("1.json"));
+    for desk in next {
+        desk.write("1.json", outsider.read("1.json"));
+        desk.run("amend sign 1.json --ceremony next");
+        outsider.write("1.json", desk.read("1.json"));
+    }
+    let first = outsider.json("amend submit 1.json")["in_force"].as_u64().unwrap();
+    // Far enough on that a skip passes over the batch that announced the new committee.
+    let later = format!("batch {}", first + 2);
+    eventually("the new era has batches", || outsider.attempt(&later).status.success());
+    terminate(&mut processes[4]);
+
+    terminate(&mut processes[2]);
+    fs::remove_dir_all(birch.folder.join("data")).unwrap();
+    processes.push(network.spawn(birch, "validator"));
+    let observer = &Desk::new(ash.folder.parent().unwrap(), "observer");
+    ["genesis.json", "mesh.json"].into_iter().for_each(|file| observer.write(file, ash.read(file)));
+    let observe = format!("observer --data-dir data --api-listen {}", network.ports.api(3));
+    processes.push(network.spawn(observer, &observe));
+    await_whole_history(1, "ready", birch);
+    await_whole_history(3, "observing", observer);
+    eventually("it knows the amendment", || get(network.ports.api(3), "/v1/registry").is_some());
+    assert!(!network.log(birch).contains("a peer sent"), "it blamed an honest peer");
 }
 
 /// A validator of a later release, which speaks version 2 as well. It runs in this process.

@@ -27,8 +27,12 @@ pub struct Network {
 impl Network {
     /// Everyone has a key, and every operator has every card.
     pub fn introduced() -> Self {
+        Self::introduced_for(SystemTime::now())
+    }
+
+    fn introduced_for(start: SystemTime) -> Self {
         let root = tempfile::tempdir().unwrap();
-        let start = humantime::format_rfc3339_seconds(SystemTime::now());
+        let start = humantime::format_rfc3339_seconds(start);
         let network = Self {
             operators: ["ash", "birch", "cedar", "elm"].map(|name| Desk::new(root.path(), name)),
             outsider: Desk::new(root.path(), "outsider"),
@@ -52,7 +56,12 @@ impl Network {
 
     /// Everyone has the genesis and their settings, and nothing runs.
     pub fn founded() -> Self {
-        let network = Self::introduced();
+        Self::founded_for(SystemTime::now())
+    }
+
+    /// The same for a network whose first epoch begins at this time.
+    pub fn founded_for(start: SystemTime) -> Self {
+        let network = Self::introduced_for(start);
         for step in ["ceremony deal", "ceremony accept", "ceremony close", &network.finish] {
             network.everyone(step);
         }
