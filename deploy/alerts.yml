@@ -62,6 +62,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found its disk empty, old or damaged. It does not vote until it has recovered."
 
+      - alert: TidemarkSeatUntaken
+        expr: tidemark_seat_untaken == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is in the new committee and cannot vote. It lacks its coin share, or needs an upgrade."
+
       - alert: TidemarkSlowBatches
         expr: histogram_quantile(0.9, rate(tidemark_lag_seconds_bucket[10m])) > 4
         for: 10m

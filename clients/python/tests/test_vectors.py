@@ -12,7 +12,15 @@ from tidemark import Batch, Claim, Genesis, Invalid, SecretKey, dump, load, load
 from tidemark.codec import U32, encode
 from tidemark.hashes import check_path, merkle_root, parse_hash, tagged, to_cid
 from tidemark.keys import is_valid
-from tidemark.shapes import BatchHeader, Charter, FateProof, Page, ParcelHeader, ProjectResult
+from tidemark.shapes import (
+    BatchHeader,
+    Charter,
+    FateProof,
+    Page,
+    ParcelHeader,
+    ProjectResult,
+    SignedHeader,
+)
 from tidemark.verify import proven_result
 
 T = TypeVar("T")
@@ -113,3 +121,15 @@ def test_a_cid_that_holds_a_sha_256_is_that_hash_and_any_other_cid_is_none() -> 
     for other in (cid.replace("bafkrei", "bafkr4i"), "Qm" + "z" * 44, cid[:-1]):
         with pytest.raises(Invalid):
             parse_hash(other)
+
+
+@each("eras")
+def test_each_epoch_is_held_to_its_own_committee(case: Any) -> None:
+    reader = Genesis(GENESIS.charter)
+
+    def check() -> None:
+        for handover in case["handovers"]:
+            reader.follow(load(SignedHeader, handover))
+        reader.verify_header(load(SignedHeader, case["batch"]))
+
+    assert (verdict(check) is not Invalid) == case["valid"]

@@ -1,5 +1,6 @@
 //! Changing the committee by the guide, each operator in a folder of their own.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::thread::{self, JoinHandle};
 
@@ -36,6 +37,18 @@ fn take_step(desks: &[&Desk], step: &str) {
     }
 }
 
+/// As [`Desk::refuses`], for a desk whose validator is running, and so keeps writing in its data folder.
+#[track_caller]
+fn refuses(desk: &Desk, line: &str, words: &str) {
+    let files = || {
+        let paths = fs::read_dir(&desk.folder).unwrap().map(|entry| entry.unwrap().path());
+        BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).ok())))
+    };
+    let (before, error) = (files(), error_of(&mut desk.command(line)));
+    assert!(error.contains(words), "{line}: {error}");
+    assert!(before == files(), "{line} changed a file");
+}
+
 /// What `amend show` prints of an amendment that cannot be submitted yet.
 fn lacks(desk: &Desk, files: &str) -> String {
     let output = desk.attempt(&format!("amend show {files}"));
@@ -65,8 +78,8 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
 
     let next = [ash, birch, cedar, fir];
     ["card --name NAME", "deal", "accept", "close"].into_iter().for_each(|it| take_step(&next, it));
-    ash.refuses("amend draft 1.json --ceremony next", "fir needs an address");
-    ash.refuses("amend draft 1.json --limit window=4", "can never change");
+    refuses(ash, "amend draft 1.json --ceremony next", "fir needs an address");
+    refuses(ash, "amend draft 1.json --limit window=4", "can never change");
     let address = format!("--address fir={peer},http://{api}");
     let shown =
         ash.run(&format!("amend draft 1.json --ceremony next {address} --limit submitter_quota=9"));
@@ -76,7 +89,7 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
 
     let draft = ash.read("1.json");
     next.iter().for_each(|desk| desk.write("1.json", &draft));
-    ash.refuses("amend sign 1.json", "--ceremony");
+    refuses(ash, "amend sign 1.json", "--ceremony");
     for desk in [ash, birch, cedar] {
         desk.run("amend sign 1.json --ceremony next");
         outsider.write(&format!("{}.json", desk.name), desk.read("1.json"));
@@ -108,6 +121,18 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
     outsider.refuses("verify new.json --offline genesis.json", "is not valid");
     outsider.write("handovers.json", get(network.ports.anchor(), "/v1/handovers").unwrap());
     outsider.run("verify new.json --offline genesis.json --handovers handovers.json");
+
+    // A rescue works in a later era too, for a founder and a newcomer that have only the genesis left.
+    for process in [2, 3, 5] {
+        terminate(&mut processes[process]);
+    }
+    [birch, fir].into_iter().for_each(|desk| fs::remove_dir_all(desk.folder.join("data")).unwrap());
+    for desk in [cedar, ash, birch, fir] {
+        desk.run("rescue --accept-the-risk --without-entries");
+    }
+    processes.extend(next.map(|desk| network.spawn(desk, "validator")));
+    let submit = format!("submit --key 1.key --project 2 --hash {HASH} --wait");
+    eventually("the rescued mesh keeps a promise", || outsider.attempt(&submit).status.success());
 }
 
 /// A validator of a later release, which speaks version 2 as well. It runs in this process.
@@ -144,7 +169,7 @@ fn an_upgrade_is_rolled_out_one_validator_at_a_time_and_switches_with_no_pause()
     let mut upgraded = Vec::new();
     for (seat, desk) in [ash, birch, cedar].into_iter().enumerate() {
         desk.write("1.json", outsider.read("1.json"));
-        desk.refuses("amend sign 1.json", "speaks protocol 1, not 2");
+        refuses(desk, "amend sign 1.json", "speaks protocol 1, not 2");
         terminate(&mut processes[1 + seat]);
         upgraded.push(Upgraded::start(desk));
         eventually("it is ready again", || desk.attempt("amend sign 1.json").status.success());

@@ -72,7 +72,8 @@ async fn grow_and_replace(size: usize, epochs: u64) {
     let sizes = record.genesis.eras().iter().map(|era| era.membership.committee().size());
     assert_eq!(Vec::from_iter(sizes), [4, size, size]);
     assert!(record.genesis.newest().first_epoch.next() < record.measured.end);
-    assert_eq!(record.sends.iter().find(|it| !matches!(it.outcome, Outcome::Receipt { .. })), None);
+    let mut genuine = record.sends.iter().filter(|sent| !sent.forged);
+    assert_eq!(genuine.find(|sent| !matches!(sent.outcome, Outcome::Receipt { .. })), None);
     assert!(record.batches.iter().all(|batch| batch.entries.is_some()));
     clear_away(mesh);
 }

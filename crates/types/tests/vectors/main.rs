@@ -3,6 +3,7 @@
 //! Each case states its verdict by hand, and is written only if this crate agrees. After a
 //! deliberate change of format, run with `UPDATE_VECTORS=1` and update `docs/formats.md`.
 
+mod eras;
 mod network;
 mod proofs;
 mod zip215;
@@ -67,6 +68,7 @@ fn sections() -> Vec<(&'static str, Vec<Value>)> {
         ("batches", proofs::batches(&network)),
         ("results", proofs::results(&network)),
         ("fates", proofs::fates(&network)),
+        ("eras", eras::vectors(&network)),
     ]
 }
 

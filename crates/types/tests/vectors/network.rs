@@ -10,7 +10,7 @@ pub struct Network {
     pub batches: Vec<FinalBatch>,
 }
 
-fn validators() -> Vec<SecretKey> {
+pub fn validators() -> Vec<SecretKey> {
     let mut keys: Vec<_> = (0..4).map(|index| SecretKey::from_seed([0xa0 + index; 32])).collect();
     keys.sort_by_key(SecretKey::public);
     keys
