@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is filling up, and has {{ $value | humanize }}B left."
 
+      - alert: TidemarkSeatUntaken
+        expr: tidemark_seat_untaken == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is in the new committee and cannot vote. It lacks its coin share, or needs an upgrade."
+
       - alert: TidemarkSlowBatches
         expr: histogram_quantile(0.9, rate(tidemark_lag_seconds_bucket[10m])) > 4
         for: 10m

@@ -38,7 +38,6 @@ from tidemark import (
 )
 from tidemark.codec import U64, encode
 from tidemark.hashes import tagged
-from tidemark.keys import SecretKey
 from tidemark.shapes import JamProof, Quorum
 
 A, B = b"a" * 32, b"b" * 32
