@@ -99,7 +99,9 @@ async fn rot_in_old_batches_on_every_disk_stops_nobody_and_is_mended_for_good() 
     let anchored = rig.anchored().await;
     let unreadable = async || {
         let mut count = 0;
-        for index in 0..4 {
+        // The latest rot first. A peer that is asked for a batch reads on from there, and would find
+        // and mend its own rot before we came to it.
+        for index in (0..4).rev() {
             for (epoch, &hash) in (0..100).map(Epoch).zip(&anchored) {
                 match rig.server(index).header(epoch).await {
                     Ok(batch) => assert_eq!(batch.unwrap().hash, hash),
