@@ -1,7 +1,7 @@
 //! Committees that change.
 
 use tidemark_protocol::Mark::{AmendmentsFetched, Barred, CaughtUp, Forgot, Gap};
-use tidemark_sim::scenario::{Aftermath, Blow, Harm, Term};
+use tidemark_sim::scenario::{Aftermath, Blow, Harm, Term, Traffic};
 use tidemark_sim::{EPOCH_MS, Scenario, all_cores, sweep};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
@@ -37,6 +37,9 @@ fn handovers_amid_every_fault_break_no_rule() {
 fn a_handover_on_a_sound_mesh_refuses_nobody() {
     let committees = [machines(0..4), machines(1..8), machines([0, 2, 4, 8])];
     assert_passes(40, 3, |seed| succession(seed, 9, &committees));
+
+    let traffic = Traffic { untimely: 100, ..Traffic::default() };
+    assert_passes(40, 3, |seed| Scenario { traffic, ..succession(seed, 9, &committees) });
 }
 
 #[test]

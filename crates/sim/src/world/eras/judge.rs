@@ -105,6 +105,9 @@ impl World<'_> {
             SubmitterId(dice.roll(0..=u64::from(founding.honest_submitters) - 1) as u32);
         let (project, epoch) =
             (ProjectId(dice.roll(0..=2) as u32), present.minus(dice.pick(&[0, 0, 0, 1, 2])));
+        // A client whose clock is ahead names the next epoch, which may be the next committee's.
+        let is_early = cutoff - now < 500 && self.scenario.traffic.untimely > 0;
+        let epoch = if is_early { present.next() } else { epoch };
         let claim =
             Claim { project, epoch, submitter, hash: Hash::tagged("snapshot", &(project, epoch)) };
         let submission = claim.sign(&self.genesis, &founding.submitters[submitter.0 as usize]);
@@ -122,7 +125,7 @@ impl World<'_> {
         let is_calm = now > self.scenario.calm_at + RESUME_MS;
         let owed = (is_calm && in_good_time
             || is_untroubled && self.judge.liars.is_empty() && stays && now > EPOCH_MS)
-            && epoch == present
+            && epoch >= present
             && self.scenario.terms[era.number() as usize].limits == 0
             && !self.judge.unsound().contains(to);
 
