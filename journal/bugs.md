@@ -212,3 +212,5 @@ What was wrong, how it was found, and what changed.
 - **Liars that withheld a parcel became suspects only one or two an epoch** (the simulator), since nobody noticed their silence once another
   holder had delivered. It is now noticed when the epoch ends.
 - **A client waited 700 ms each time that it went back to a silent validator** (real processes). It now asks another at the same moment.
+- **A new client could not look up a name or a key once the founding validators had all left** (real processes). It asked only them.
+  Both clients now learn the committee first.

@@ -56,6 +56,8 @@ impl Client {
         unknown: RefusalCode,
         number: fn(R) -> N,
     ) -> Result<Option<N>, Error> {
+        // The validators that this client knows of may all have left.
+        self.refresh().await;
         let (committee, validators) = (self.roster().committee(), self.shuffled_validators());
         let mut asking: FuturesUnordered<_> =
             validators.iter().map(|it| it.get_json(route)).collect();

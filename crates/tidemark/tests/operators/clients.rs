@@ -36,10 +36,7 @@ fn a_snapshotter_submits_reads_and_verifies_and_a_doctored_copy_fails() {
     assert!(refusal("--key 1.key --project 8 --out receipt.json").contains("exists"));
     assert_eq!(desk.read("receipt.json"), kept);
     assert!(refusal("--key 1.key --project 10").contains("no such project"));
-    assert!(
-        refusal("--key ../ash/validator.key --project 1")
-            .contains("not in the registry")
-    );
+    assert!(refusal("--key ../ash/validator.key --project 1").contains("not in the registry"));
     assert!(error_of(&mut desk.command("batch 1000000")).contains("not final yet"));
 }
 

@@ -12,7 +12,7 @@ use tidemark_lab::mesh::{Mesh, Network, Node, SPARE_SUBMITTERS, Setup};
 use tidemark_lab::record::{self, Conditions, Record};
 use tidemark_lab::workload::{DEFAULT_SEED, Spec, Trace, Workload, registry, submitter_key};
 use tidemark_types::api::{Code, RequestCode};
-use tidemark_types::files::read_key;
+use tidemark_types::files::{read_key, write_key};
 use tidemark_types::{
     Amendment, Change, Epoch, Fate, Hash, RefusalCode, Registration, RegistryChange, SecretKey,
     SignedAmendment, SubmitterId, ValidatorId,
@@ -27,12 +27,17 @@ const NEWCOMERS_SEED: u64 = 77;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 async fn start(name: &str, epochs: u64) -> (Mesh, Trace) {
+    start_with(name, epochs, Vec::new()).await
+}
+
+async fn start_with(name: &str, epochs: u64, newcomers: Vec<usize>) -> (Mesh, Trace) {
     let spec = Spec { validators: 4, epoch_ms: 2_000, ..Scenario::calm(name, epochs).spec };
     let (folder, trace) =
         (fresh_folder(name), Trace::generate(Workload::Quarry, spec, DEFAULT_SEED));
     let start_ms = || Mesh::genesis_ms(&trace.spec, Epoch(1));
     let network = Network::found_for(&folder, &trace, DEFAULT_SEED, start_ms).unwrap();
-    let mesh = Mesh::start(network, Setup::plain(PROGRAM.into(), folder.join("logs"))).await;
+    let setup = Setup { newcomers, ..Setup::plain(PROGRAM.into(), folder.join("logs")) };
+    let mesh = Mesh::start(network, setup).await;
     (mesh.unwrap(), trace)
 }
 
@@ -271,5 +276,33 @@ async fn keys_that_flood_every_lane_add_little_to_the_batches() {
         (4 * allowance..=2 * EPOCHS * allowance).contains(&entries),
         "{entries} of {allowance}"
     );
+    clear_away(mesh);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_registry_outlives_its_whole_committee_and_its_registrar() {
+    let (mesh, _) = start_with("registry-handover", 0, (4..8).collect()).await;
+    let (client, key) = (mesh.client().unwrap(), |index| submitter_key(NEWCOMERS_SEED, index));
+    apply(&mesh, &format!("project near restricted\nadd {} near", key(0).public())).await;
+
+    let (nodes, successor) = (Vec::from_iter((0..8).map(Node::Validator)), key(9));
+    let registrar = Some(successor.public());
+    mesh.amend(&nodes[..4], &nodes[4..], |council| council.registrar = registrar).await.unwrap();
+    mesh.kill(&nodes[..4]);
+    let dismissed = run(&mesh, "registry apply orders --key registrar.key").await;
+    assert!(
+        String::from_utf8_lossy(&dismissed.stderr).contains("not the registrar"),
+        "{dismissed:?}"
+    );
+
+    fs::remove_file(mesh.network.registrar_key()).unwrap();
+    write_key(&mesh.network.registrar_key(), &successor).unwrap();
+    until_begun(&client, apply(&mesh, &format!("add {} near", key(1).public())).await[0]).await;
+    for index in 0..2 {
+        // Each of these clients knows only the genesis, and none of its validators is left.
+        let client = mesh.client().unwrap();
+        let submitter = client.submitter(key(index)).await.unwrap();
+        assert_eq!(vote(&client, &submitter, "near").await, Ok(Fate::Backed));
+    }
     clear_away(mesh);
 }
