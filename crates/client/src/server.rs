@@ -13,10 +13,12 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Response, Uri};
 use serde::de::DeserializeOwned;
 use tidemark_types::api::{
-    AnchorAmendmentsReply, AnchorReply, AnchorStatus, BINARY, BatchReply, ERA_HEADER, Offer,
-    Problem, RequestCode, Status,
+    AnchorAmendmentsReply, AnchorReply, AnchorStatus, BINARY, BatchReply, ERA_HEADER, JAM_HEADER,
+    Offer, Problem, RequestCode, Status,
 };
-use tidemark_types::{Epoch, Invalid, MissingAmendments, SignedAmendment, SignedHeader, encode};
+use tidemark_types::{
+    Epoch, Evidence, Invalid, MissingAmendments, SignedAmendment, SignedHeader, encode,
+};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -46,6 +48,13 @@ struct Shared {
     known: Option<Arc<KnownEras>>,
     /// Held while its handovers are fetched, so that a thousand replies cause one request.
     learning: Mutex<()>,
+}
+
+/// A validator's reply to submissions.
+pub(crate) struct Submitted {
+    pub body: Result<Bytes, Error>,
+    /// What it offers as proof that the whole mesh is overloaded.
+    pub jam: Option<HeaderValue>,
 }
 
 impl Server {
@@ -81,6 +90,11 @@ impl Server {
     /// A validator's status.
     pub async fn status(&self) -> Result<Status, Error> {
         self.get_json("status").await
+    }
+
+    /// A validator's or an observer's proofs of forks.
+    pub async fn evidence(&self) -> Result<Vec<Evidence>, Error> {
+        self.get_json("evidence").await
     }
 
     /// The anchor log's status.
@@ -163,12 +177,17 @@ impl Server {
     }
 
     /// Posts a `SubmitRequest` of so many submissions. The caller decides how long to wait.
-    pub(crate) async fn submit(&self, body: Bytes, count: usize) -> Result<Bytes, Error> {
+    pub(crate) async fn submit(&self, body: Bytes, count: usize) -> Submitted {
         let mut request = Request::new(Full::new(body));
         *request.method_mut() = Method::POST;
         *request.uri_mut() = self.0.submissions.clone();
         request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
-        self.read_all(self.exchange(request).await?, count * MAX_RECEIPT_BYTES).await
+        let response = self.send(request).await;
+        let jam = response.as_ref().ok().and_then(|it| it.headers().get(JAM_HEADER).cloned());
+        let body = async {
+            self.read_all(self.body_of(response?).await?, count * MAX_RECEIPT_BYTES).await
+        };
+        Submitted { body: body.await, jam }
     }
 
     /// Posts an `OutcomesRequest` in the binary encoding, and waits this long for the reply.
@@ -218,9 +237,12 @@ impl Server {
         Request::get(&url).body(Full::default()).map_err(|_| Error::Url(url))
     }
 
-    /// The body of a success, or the problem that any other reply states.
     async fn exchange(&self, request: Request<Full<Bytes>>) -> Result<Incoming, Error> {
-        let response = self.send(request).await?;
+        self.body_of(self.send(request).await?).await
+    }
+
+    /// The same for a reply that has begun. If it names a new era, that is learned first.
+    async fn body_of(&self, response: Response<Incoming>) -> Result<Incoming, Error> {
         let named =
             response.headers().get(ERA_HEADER).and_then(|era| era.to_str().ok()?.parse().ok());
         if let Some((era, known)) = named.zip(self.0.known.as_ref())

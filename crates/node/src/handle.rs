@@ -22,7 +22,7 @@ fn queue_full() -> Refusal {
     BusyReason::QueueFull.retry_after(250)
 }
 
-/// A running validator. Whatever it shows is on disk.
+/// A running validator or observer. Whatever it shows is on disk.
 #[derive(Clone)]
 pub struct Handle {
     pub(crate) inbox: Arc<Inbox>,
@@ -82,7 +82,10 @@ impl Handle {
 
     /// The newest evidence against each validator that has forked.
     pub async fn evidence(&self) -> Result<Vec<Evidence>, Refusal> {
-        self.ask(|machine| machine.evidence()).await
+        match self.report.observed_forks() {
+            Some(forks) => Ok(forks),
+            None => self.ask(|machine| machine.evidence()).await,
+        }
     }
 
     /// Whether the validator can give receipts.
@@ -92,12 +95,17 @@ impl Handle {
 
     /// The validator's view of itself and of the mesh.
     pub fn status(&self) -> Status {
-        Status { next: self.history.next(), ..self.report.status() }
+        let (status, history) = (self.report.status(), self.history.status());
+        let state = match status.state {
+            State::Ready if !history.complete => State::Voting,
+            state => state,
+        };
+        Status { state, history, next: self.history.next(), ..status }
     }
 
     /// The metrics, in Prometheus's text format.
     pub fn metrics(&self) -> String {
-        self.report.render()
+        self.report.render(&self.status())
     }
 
     /// Follows the first epoch that has no batch here.

@@ -70,6 +70,8 @@ metrics! {
     receipt_seconds: Histogram = Histogram::new(exponential_buckets(0.005, 2.0, 12)),
     /// Clients' submissions that await an answer.
     waiting_submissions: Gauge,
+    /// 1 while a quorum of validators say that they are overloaded.
+    mesh_jammed: Gauge,
 
     /// 1 for each peer that hears this validator and is heard by it.
     peer_reachable: By<Gauge>,
@@ -118,8 +120,14 @@ metrics! {
     journal_bytes: Gauge,
     /// The size of the archive.
     archive_bytes: Gauge,
-    /// Times that an old batch was found damaged, and asked of peers.
-    archive_holes: Counter,
+    /// How many old batches are still to be fetched, because they were skipped or are damaged.
+    history_missing_batches: Gauge,
+    /// How many old batches are still to be read back from a disk that was found old or damaged.
+    history_unchecked_batches: Gauge,
+    /// The room that is left on the disk with the data folder.
+    disk_free_bytes: Gauge,
+    /// The size of that disk.
+    disk_size_bytes: Gauge,
 
     /// The first epoch that the anchor log lacks, as of its last answer.
     anchor_next_epoch: Gauge,

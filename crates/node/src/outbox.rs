@@ -9,14 +9,13 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_protocol::{Envelope, Message, Packet, Serve};
+use tidemark_protocol::{Envelope, Message, OldBatch, Packet, Serve};
 use tidemark_types::Genesis;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 
 use crate::history::History;
 use crate::inbox::Peer;
-use crate::mender::Copies;
 use crate::peers::{Arrival, Deliver, Switchboard};
 use crate::{Config, Handle};
 
@@ -41,7 +40,8 @@ async fn link_seats(
         switchboard.keep_only(&eras);
         for era in eras.into_iter().filter(|era| switchboard.peers(*era).is_none()) {
             let genesis = known.in_era(&known.eras()[era as usize]);
-            let addresses = config.addresses(genesis.council(), &handle.status().key);
+            let key = handle.status().key.expect("only a validator has seats");
+            let addresses = config.addresses(genesis.council(), &key);
             let deliver = deliver_to(handle.clone(), genesis.clone());
             switchboard.connect(&genesis, &addresses, &deliver, &handle.report.metrics);
         }
@@ -74,14 +74,14 @@ pub struct Outbox {
     /// The thread to rouse from its [`nap`].
     network: Thread,
     serves: Arc<Serves>,
-    mender: mpsc::Sender<Copies>,
+    mender: mpsc::Sender<Vec<OldBatch>>,
     seats: watch::Sender<Vec<u64>>,
 }
 
-/// Each peer's latest request for batches.
+/// Each peer's last two requests for batches: it may be catching up and filling a gap at once.
 #[derive(Default)]
 struct Serves {
-    waiting: Mutex<BTreeMap<Peer, Serve>>,
+    waiting: Mutex<BTreeMap<Peer, [Option<Serve>; 2]>>,
     asked: Notify,
 }
 
@@ -91,7 +91,7 @@ impl Outbox {
         peers: Arc<Switchboard>,
         handle: &Handle,
         config: &Config,
-        mender: mpsc::Sender<Copies>,
+        mender: mpsc::Sender<Vec<OldBatch>>,
     ) -> Self {
         let (history, serves) = (handle.history.clone(), Arc::<Serves>::default());
         let (seats, seated) = watch::channel(Vec::new());
@@ -120,15 +120,15 @@ impl Outbox {
         }
     }
 
-    /// Hands peers' copies of old batches to the mender, which asks for one lot at a time.
-    pub fn mend(&self, copies: Copies) {
-        if !copies.is_empty() {
-            let _ = self.mender.try_send(copies);
-        }
+    /// Hands peers' copies of old batches to the mender. It asks again for any that it has no room for.
+    pub fn mend(&self, runs: Vec<Vec<OldBatch>>) {
+        runs.into_iter().for_each(|run| _ = self.mender.try_send(run));
     }
 
     pub fn serve(&self, serve: Serve) {
-        self.serves.waiting.lock().insert((serve.era, serve.to), serve);
+        let mut waiting = self.serves.waiting.lock();
+        let [earlier, latest] = waiting.entry((serve.era, serve.to)).or_default();
+        *earlier = latest.replace(serve);
         self.serves.asked.notify_one();
     }
 }
@@ -150,7 +150,7 @@ async fn serve_in_turn(serves: Arc<Serves>, peers: Arc<Switchboard>, history: Ar
         let round = std::mem::take(&mut *serves.waiting.lock());
         let has_room =
             |it: &Serve| peers.peers(it.era).is_some_and(|era| era.has_room_for_batches(it.to));
-        for serve in round.into_values().filter(has_room) {
+        for serve in round.into_values().flatten().flatten().filter(has_room) {
             let (peers, history) = (peers.clone(), history.clone());
             let answer = move || post(&peers, &serve.answer(|epoch| history.bytes(epoch)));
             let _ = spawn_blocking(answer).await;

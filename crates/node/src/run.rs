@@ -22,11 +22,10 @@ use crate::disk::{self, Writer};
 use crate::driver::drive;
 use crate::follower::follow;
 use crate::identity::{Identity, read_shares};
-use crate::mender::mend_holes;
 use crate::outbox::{Outbox, nap};
 use crate::peers::Switchboard;
 use crate::report::Report;
-use crate::{Config, Handle, anchoring, api};
+use crate::{Config, Handle, anchoring, api, mender, upkeep};
 
 /// More threads than this would only be woken more often.
 const MAX_THREADS: usize = 4;
@@ -35,7 +34,7 @@ const MAX_THREADS: usize = 4;
 /// disk, and the validator recovers before it takes part.
 pub fn init(config: &Config) -> Result<()> {
     let identity = Identity::read(config)?;
-    let (folder, history) = disk::open(&config.data_dir, &identity.genesis, identity.key.public())?;
+    let (folder, history) = disk::open(config, &identity.genesis, identity.key.public())?;
     let (mut writer, records) = Writer::open(&folder, history.clone())?;
     ensure!(
         records.is_empty() && history.next().0 == 0,
@@ -92,19 +91,19 @@ pub fn run_machine<M: Machine + 'static>(
     let peer_port = listen(UdpSocket::bind, config.peer_listen, "peer_listen")?;
     let api_port = clients
         .block_on(async { listen(tidemark_http::listen, config.api_listen, "api_listen") })?;
-    let (folder, history) = disk::open(&config.data_dir, genesis, key.public())?;
+    let (folder, history) = disk::open(config, genesis, key.public())?;
     identity.check_addresses(config, &history.genesis())?;
     info!(key = %key.public(), genesis = %genesis.hash(), next = %history.next(), "starting");
 
-    let report = Arc::new(Report::new(history.genesis(), key.public(), version));
+    let report = Arc::new(Report::new(history.genesis(), Some(key.public()), version));
     let handle = Handle { inbox: Arc::default(), history: history.clone(), report: report.clone() };
     let (outbox, mending) = network.block_on(async {
         tokio::spawn(anchoring::fill(anchor_log.clone(), history.clone(), report.clone()));
         tokio::spawn(anchoring::fill_amendments(amendments_log, history.clone()));
         tokio::spawn(report.clone().warn_until_connected());
-        let (mender, copies) = mpsc::channel(1);
-        let outbox = Outbox::start(Switchboard::start(key, peer_port)?, &handle, config, mender);
-        io::Result::Ok((outbox, mend_holes(handle.clone(), copies)))
+        let (to_mender, copies) = mpsc::channel(2 * mender::AT_ONCE);
+        let outbox = Outbox::start(Switchboard::start(key, peer_port)?, &handle, config, to_mender);
+        io::Result::Ok((outbox, mender::mend(handle.clone(), anchor_log.clone(), copies)))
     })?;
     let following = follow(handle.clone(), config.clone(), anchor_log, founders);
     let (serving, stop_serving) = oneshot::channel::<()>();
@@ -135,6 +134,7 @@ pub fn run_machine<M: Machine + 'static>(
                 _ = driver_ended => {}
                 error = mending => return Err(error),
                 error = following => return Err(error),
+                error = upkeep::keep_up(handle.clone(), config.data_dir.clone()) => return Err(error),
             }
             Ok(())
         });
@@ -152,7 +152,7 @@ pub fn run_machine<M: Machine + 'static>(
     outcome
 }
 
-fn listen<S>(
+pub fn listen<S>(
     bind: fn(SocketAddr) -> io::Result<S>,
     address: SocketAddr,
     setting: &str,

@@ -70,6 +70,8 @@ pub enum Fault {
     ContradictoryBallot,
     #[error("sent a signed echo that does not verify")]
     BadEndorsement,
+    #[error("said that it is jammed, with a signature that does not verify")]
+    BadJamSignature,
     #[error("sent a coin share that does not verify")]
     BadCoinShare,
     #[error("sent a batch signature that does not verify")]
@@ -125,6 +127,10 @@ pub enum Mark {
     Gap,
     /// A final batch was taken from a peer.
     CaughtUp,
+    /// The validator went on from a recent batch, and left a gap in its archive.
+    Skipped,
+    /// Old batches were taken from a peer, for a gap or in place of damaged ones.
+    Backfilled,
     /// The validator found that it had forgotten something.
     Forgot,
     /// An epoch was opened with a new membership.

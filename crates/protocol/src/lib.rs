@@ -18,10 +18,11 @@
 //! | `finality`, `ledger` | the batch is signed, and opens another epoch |
 //! | `amendments` | a change of membership is spread, proposed and put in force |
 //! | `peers`, `fetch`, `clock` | peers are timed, charged and judged; what is missing is asked for; the time is agreed |
-//! | `evidence`, `catch_up`, `recovery` | forks, absence and lost disks are dealt with |
+//! | `evidence`, `catch_up`, `backfill`, `recovery` | forks, absence and lost disks are dealt with |
 //! | `seats` | one validator is run for each committee that has this process's key |
 
 mod amendments;
+mod backfill;
 mod catch_up;
 mod check;
 mod check_queue;
@@ -56,8 +57,8 @@ pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};
 pub use job::{Done, Job};
 pub use machine::{
-    Disk, Envelope, Input, Machine, Now, Output, PeerStatus, Reply, Request, Serve, Status, Step,
-    Ticket, Unsynced, Writes,
+    Disk, Envelope, Input, Machine, Now, OldBatch, Output, PeerStatus, Reply, Request, Serve,
+    Status, Step, Ticket, Unsynced, Writes,
 };
 pub use message::{
     Channel, Cursor, Echo, Heartbeat, Holding, Message, Packet, Ping, Pull, Push, Recalled,

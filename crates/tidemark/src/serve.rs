@@ -1,6 +1,8 @@
-//! Running a validator or the anchor log.
+//! Running a validator, an observer or the anchor log.
 
 use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -8,6 +10,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::config::{AnchorFlags, ValidatorFlags};
+use crate::mesh::Mesh;
 use crate::output::Output;
 
 /// Prepare a validator's data folder, once, before the network's first start.
@@ -46,6 +49,53 @@ impl Validator {
     }
 }
 
+/// Follow and verify a mesh, and serve its batches to readers, until SIGTERM or Ctrl-C.
+///
+/// An observer needs no key and nobody's permission. It answers every read that a validator does.
+#[derive(clap::Args)]
+pub struct Observer {
+    #[command(flatten)]
+    mesh: Mesh,
+    /// The folder for the archive.
+    #[arg(long, env = "TIDEMARK_DATA_DIR", value_name = "DIR", default_value = "observer-data")]
+    data_dir: PathBuf,
+    /// Where to listen for readers.
+    #[arg(
+        long,
+        env = "TIDEMARK_API_LISTEN",
+        value_name = "IP:PORT",
+        default_value = "127.0.0.1:7403"
+    )]
+    api_listen: SocketAddr,
+    /// How many of the latest epochs' batches to keep [default: all].
+    #[arg(long, env = "TIDEMARK_KEEP_EPOCHS", value_name = "N")]
+    keep_epochs: Option<u64>,
+    /// Another observer, to ask for each batch before any validator. Repeat it for each.
+    #[arg(long, value_name = "URL")]
+    from: Vec<String>,
+    /// Offer the anchor log the batches that it lacks, as validators do.
+    #[arg(long)]
+    refill_anchor_log: bool,
+    #[command(flatten)]
+    logs: Logs,
+}
+
+impl Observer {
+    pub fn run(self) -> Result<()> {
+        let Self { mesh, data_dir, api_listen, keep_epochs, from, refill_anchor_log, logs } = self;
+        logs.start();
+        let config = tidemark_node::ObserverConfig {
+            data_dir,
+            api_listen,
+            keep_epochs,
+            from,
+            refill_anchor_log,
+        };
+        let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+        runtime.block_on(async { tidemark_node::observe(mesh.client().await?, &config).await })
+    }
+}
+
 /// Run the anchor log, which publishes the final batches, until SIGTERM or Ctrl-C.
 #[derive(clap::Args)]
 pub struct Anchor {
@@ -70,10 +120,10 @@ impl Anchor {
 pub struct Rescue {
     #[command(flatten)]
     flags: ValidatorFlags,
-    /// The API of a validator that may still have old batches. Repeat it for each.
+    /// The API of a validator or an observer that has the recent batches. Repeat it for each.
     #[arg(long, value_name = "URL")]
     from: Vec<String>,
-    /// Keep just the anchor log's part of any batch whose entries none of those has.
+    /// Keep just the anchor log's part of any batch whose entries nobody has.
     #[arg(long)]
     without_entries: bool,
     /// Go ahead. Without this it only says what is at risk.
@@ -94,10 +144,11 @@ impl Rescue {
         );
         let rescue =
             tidemark_node::rescue(&self.flags.resolve()?, &self.from, self.without_entries)?;
-        let tidemark_node::Rescue { next, fetched, hollow } = rescue;
+        let tidemark_node::Rescue { next, fetched, hollow, left } = rescue;
         let text = format!(
-            "Fetched {fetched} batches, {hollow} of them without entries. This validator will go on \
-             from epoch {next}: start it once every operator has seen that same number."
+            "Fetched {fetched} batches, {hollow} of them without entries, and left {left} older ones \
+             for later. This validator will go on from epoch {next}: start it once every operator has \
+             seen that same number."
         );
         self.output.show(&rescue, text)
     }

@@ -14,6 +14,7 @@ use utoipa::IntoParams;
 use super::Api;
 use super::shelf::Batches;
 use crate::Handle;
+use crate::history::NotHeld;
 
 /// The most entries in one reply: about 1.5 MB.
 const MAX_ENTRIES: u32 = 10_000;
@@ -39,9 +40,27 @@ impl Source for Handle {
         self.outline(epoch).ok_or_else(unreadable)
     }
 
+    fn require_kept(&self, epoch: Epoch) -> Result<()> {
+        let problem = match self.history.not_held(epoch) {
+            None => return Ok(()),
+            Some(NotHeld::KeptOnlyFrom(first)) => {
+                let advice = format!("This server keeps only epochs from {first} on; ask another.");
+                Problem::new(RequestCode::NotKept, advice)
+            }
+            Some(NotHeld::NotFetched) => {
+                let advice = format!("This server has yet to fetch epoch {epoch}; ask another.");
+                Problem::new(RefusalCode::Recovering, advice).retry_after(1000)
+            }
+        };
+        Err(problem.into())
+    }
+
     fn vouch(&self) -> Result<()> {
         match self.state() {
-            api::State::Ready | api::State::NoQuorum | api::State::Observing => Ok(()),
+            api::State::Ready
+            | api::State::Voting
+            | api::State::Observing
+            | api::State::NoQuorum => Ok(()),
             api::State::Starting | api::State::Recovering | api::State::Behind => {
                 Err(RefusalCode::Recovering.retry_after(1000).into())
             }
@@ -57,7 +76,7 @@ fn unreadable() -> Error {
 /// What became of a submission, with proofs.
 ///
 /// `absent` comes only with a proof from every batch that could have listed it. A validator that
-/// lacks one of those says `unknown`.
+/// lacks one of those says `unknown`, or `not_kept` if its operator keeps less than that.
 #[utoipa::path(
     get,
     path = "/v1/submissions/{epoch}/{project}/{submitter}/{hash}",
@@ -69,7 +88,7 @@ fn unreadable() -> Error {
     ),
     responses(
         (status = 200, description = "The fate.", body = FateReply),
-        (status = "default", description = "`malformed`, `unknown_project` or `busy`.", body = Problem),
+        (status = "default", description = "`malformed`, `unknown_project`, `not_kept` or `busy`.", body = Problem),
     ),
 )]
 pub(super) async fn fate(
@@ -83,6 +102,9 @@ pub(super) async fn fate(
         Err(_) => api.reader.project_number(&account, project).await?,
     };
     let claim = Claim { project, epoch, submitter, hash };
+    if let Some(NotHeld::KeptOnlyFrom(_)) = api.validator.history.not_held(claim.epoch) {
+        api.validator.require_kept(claim.epoch)?;
+    }
     // In this order: a validator that was current had by then every batch that it knew of.
     let current = api.validator.vouch().is_ok();
     let next = *api.validator.next().borrow();

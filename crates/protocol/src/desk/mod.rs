@@ -11,6 +11,7 @@
 mod crowds;
 mod debts;
 mod gate;
+mod jams;
 mod requests;
 mod route;
 
@@ -25,6 +26,7 @@ use self::crowds::Crowds;
 use self::debts::Debts;
 pub(crate) use self::debts::Overspending;
 use self::gate::{Gate, Sample};
+use self::jams::Jams;
 use self::requests::{Requests, Slot};
 use crate::context::{Context, Metronome};
 use crate::epoch::{Certified, OpenEpoch, Tails};
@@ -85,6 +87,7 @@ pub(crate) struct Workspace<'a> {
 pub(crate) struct Desk {
     pub debts: Debts,
     gate: Gate,
+    pub jams: Jams,
     requests: Requests,
     unchecked: Vec<Waiter>,
     /// By the number of the job that is checking them.
@@ -192,6 +195,9 @@ impl Desk {
         }
         self.settle(cx, space);
         self.requests.expire(cx, self.retry_ms(cx));
+        if self.gate.has_long_been_jammed(cx) {
+            self.jams.announce(cx);
+        }
 
         if let Some(ended) = space.ended(cx) {
             if self.closing.is_none_or(|(noticed, _)| noticed != ended) {

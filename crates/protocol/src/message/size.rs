@@ -167,6 +167,8 @@ mod tests {
             Message::Proposals(vec![proposal; 2]),
             Message::AskAmendments(MissingAmendments { last: hash, after: 0 }),
             Message::Amendments(hash, vec![amendment]),
+            Message::Jammed(0, signature),
+            Message::NoBatches(epoch),
             Message::Recall(0),
             Message::Recalled(Box::new(recalled)),
         ]

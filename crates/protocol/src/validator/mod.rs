@@ -12,7 +12,8 @@ use tidemark_types::{
 };
 
 use crate::amendments::Amendments;
-use crate::catch_up::CatchUp;
+use crate::backfill::Backfill;
+use crate::catch_up::{CatchUp, Haste};
 use crate::check_queue::CheckQueue;
 use crate::clock::Clock;
 use crate::context::{Context, Effects, Metronome};
@@ -73,11 +74,13 @@ pub struct Validator {
     lessons: Lessons,
     finality: Finality,
     catch_up: CatchUp,
+    backfill: Backfill,
     ledger: Ledger,
 }
 
 impl Validator {
-    /// Restores a validator from its disk: the archive's last `late_window` batches, and the whole journal.
+    /// Restores a validator from its disk: the whole journal, and the archive's last `late_window`
+    /// batches, or as many of those as follow its last gap.
     ///
     /// # Panics
     /// If the key is not a validator's in this genesis.
@@ -134,6 +137,7 @@ impl Validator {
             lessons: Lessons::default(),
             finality: Finality::default(),
             catch_up: CatchUp::default(),
+            backfill: Backfill::default(),
             ledger,
             cx,
         };
@@ -255,6 +259,7 @@ impl Validator {
             Finding::Applied(membership) => self.shared.amendments.on_applied(cx, membership),
             Finding::Overspending(overspending) => self.desk.debts.add(overspending),
             Finding::Reduced { .. } | Finding::Freed => {}
+            Finding::OldBatches(from, batches) => self.backfill.on_checked(cx, from, batches),
             Finding::Batches(from, batches) => {
                 let batches = self.catch_up.on_checked(cx, &self.ledger, from, batches);
                 if self.recovery.has_started() {
@@ -318,6 +323,13 @@ impl Validator {
     fn move_past(&mut self, batches: &[Arc<FinalBatch>]) {
         let (cx, next_epoch) = (&mut self.cx, self.ledger.next_epoch());
         for batch in batches.iter().filter(|batch| batch.epoch() >= next_epoch) {
+            if batch.epoch() > self.ledger.next_epoch() {
+                cx.mark(Mark::Skipped);
+                let later = self.epochs.split_off(&batch.epoch());
+                for skipped in std::mem::replace(&mut self.epochs, later).into_values() {
+                    cx.start(Work::Free(Box::new(skipped)));
+                }
+            }
             if let Some(done) = self.epochs.remove(&batch.epoch()) {
                 self.lessons = done.conclude(cx, &mut self.shared);
                 cx.start(Work::FindOverspending(batch.clone(), done.lanes.registry.clone()));
@@ -332,6 +344,28 @@ impl Validator {
             self.finality.on_final(&self.ledger);
             self.open_epochs();
         }
+    }
+
+    /// Asks for the batches that we have missed, and once we are up to date, for older ones.
+    fn fetch_batches(&mut self) {
+        let (cx, peers, ledger) = (&mut self.cx, &mut self.shared.peers, &self.ledger);
+        let haste = match self.phase {
+            Phase::Serving if peers.past(cx, ledger.first_open().next()).is_empty() => {
+                Haste::Voting
+            }
+            _ if self.recovery.is_far_behind(ledger) => Haste::FarBehind,
+            _ => Haste::Behind,
+        };
+        self.catch_up.advance(cx, peers, ledger, haste);
+        if !self.is_behind() {
+            self.backfill.advance(&mut self.cx, &mut self.shared.peers);
+        }
+    }
+
+    /// Whether f + 1 peers are more than one batch ahead.
+    fn is_behind(&self) -> bool {
+        let ahead = self.shared.peers.past(&self.cx, self.ledger.next_epoch().next());
+        ahead.len() > self.cx.committee().faults()
     }
 
     /// Tells each peer how we stand, and chases whatever is overdue.
@@ -427,7 +461,7 @@ impl Machine for Validator {
                 let refusal = self.refusal();
                 self.desk.admit(&mut self.cx, &self.epochs, request, refusal);
             }
-            Input::WantOldBatch(epoch) => self.catch_up.want_old(epoch),
+            Input::WantOldBatches(epochs) => self.backfill.want(&epochs),
             Input::Amendment(signed) => self.shared.amendments.on_handed(&mut self.cx, signed),
             Input::Final(batches) => self.move_past(&batches),
             Input::Eras(genesis) => self.cx.genesis = genesis,
@@ -461,10 +495,7 @@ impl Machine for Validator {
             self.serve();
         }
         if self.recovery.has_started() {
-            let (cx, peers) = (&mut self.cx, &mut self.shared.peers);
-            let voting = phase == Phase::Serving
-                && peers.past(cx, self.ledger.first_open().next()).is_empty();
-            self.catch_up.advance(cx, peers, &self.ledger, voting);
+            self.fetch_batches();
         }
         self.shared.amendments.fetch_missing(&mut self.cx, &mut self.shared.peers);
         self.mute_blamed();
@@ -482,12 +513,13 @@ impl Machine for Validator {
             validator: cx.me,
             phase: self.phase,
             quorum: self.has_quorum(),
-            behind: peers.past(cx, self.ledger.next_epoch().next()).len() > cx.committee().faults(),
+            behind: self.is_behind(),
             next_epoch: self.ledger.next_epoch(),
             clock_epoch: cx.genesis.epoch_at(self.clock.unix_ms(now)),
             clock_correction_ms: self.clock_error_ms,
             open: self.ledger.schedule().open.clone(),
             waiting: self.desk.waiting(),
+            jam: self.desk.jams.proof(cx),
             peers: cx.peers().iter().map(peer_status).collect(),
         }
     }

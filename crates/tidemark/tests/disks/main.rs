@@ -2,8 +2,10 @@
 
 mod damage;
 mod failing;
+mod history;
 mod invented;
 mod large;
+mod observer;
 mod platter;
 mod rescue;
 mod rig;

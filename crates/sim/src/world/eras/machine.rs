@@ -11,6 +11,7 @@ use tidemark_types::{
     AmendmentLog, Epoch, FinalBatch, Genesis, SignedAmendment, SignedHeader, ValidatorId,
 };
 
+use super::judge::Acts;
 use super::{Due, World};
 use crate::disk::{Platter, pry_open};
 use crate::liar::{Liar, Plan, Plot};
@@ -22,8 +23,10 @@ pub(super) struct Machine {
     /// The genesis, with the handovers on its disk.
     pub genesis: Arc<Genesis>,
     platter: Platter,
+    /// The epochs in which it must never act again, since this disk has no trace that it did.
+    pub forgotten: Acts,
     /// Earlier states of the disk, to roll back to. The first is as `init` left it.
-    backups: Vec<(Arc<Genesis>, Platter)>,
+    backups: Vec<(Arc<Genesis>, Platter, Acts)>,
     clock_ahead_ms: u64,
     life: u64,
     process: Option<Process>,
@@ -62,7 +65,8 @@ impl Machine {
         Self {
             genesis: genesis.clone(),
             platter: Platter::first_start(),
-            backups: vec![(genesis.clone(), Platter::first_start())],
+            forgotten: Acts::new(),
+            backups: vec![(genesis.clone(), Platter::first_start(), Acts::new())],
             clock_ahead_ms,
             life: 0,
             process: None,
@@ -83,14 +87,14 @@ impl Machine {
     }
 
     pub fn batches_from(&self, first: Epoch) -> Vec<Arc<FinalBatch>> {
-        self.platter.archive.iter().filter(|batch| batch.epoch() >= first).cloned().collect()
+        self.platter.archive.range(first..).map(|(_, batch)| batch.clone()).collect()
     }
 
     /// The amendments that its last batch names, if it has them all.
     pub fn amendments_named(&self) -> Vec<Arc<SignedAmendment>> {
         let mut log = AmendmentLog::default();
         self.platter.journal.iter().filter_map(Record::amendment).for_each(|it| _ = log.insert(it));
-        let named = self.platter.archive.last().map(|it| it.header().schedule.newest().editions);
+        let named = self.platter.last_batch().map(|it| it.header().schedule.newest().editions);
         named.and_then(|named| log.path(self.genesis.editions(), named).ok()).unwrap_or_default()
     }
 
@@ -129,10 +133,8 @@ impl World<'_> {
             workers: 2,
             tuning: self.scenario.tuning,
         };
-        let archive = &machine.platter.archive;
-        let recent = archive.len().saturating_sub(self.genesis.limits().late_window as usize);
-        let seats =
-            Seats::new(setup, archive[recent..].to_vec(), machine.platter.journal.clone(), make);
+        let recent = machine.platter.recent(self.genesis.limits().late_window);
+        let seats = Seats::new(setup, recent, machine.platter.journal.clone(), make);
         let (linked, inbox) = (Vec::new(), Vec::new());
         machine.process = Some(Process { seats, linked, inbox, step_at: 0, syncing: None });
         machine.life += 1;
@@ -260,7 +262,11 @@ impl World<'_> {
     fn write(&mut self, id: ValidatorId, writes: &Writes) {
         let machine = &mut self.machines[id.index()];
         if !writes.batches.is_empty() && self.agenda.now() < self.scenario.calm_at {
-            machine.backups.push((machine.genesis.clone(), machine.platter.clone()));
+            machine.backups.push((
+                machine.genesis.clone(),
+                machine.platter.clone(),
+                machine.forgotten.clone(),
+            ));
         }
         writes.batches.iter().for_each(|batch| machine.learn(&batch.signed));
         machine.platter.write(writes, &mut self.dice);
@@ -270,7 +276,7 @@ impl World<'_> {
     fn release(&mut self, id: ValidatorId, era: u64, events: &[Event], output: Output) {
         events.iter().for_each(|event| self.observe(id, era, *event));
         let archive = &self.machines[id.index()].platter.archive;
-        let read = |epoch: Epoch| Some(archive.get(usize::try_from(epoch.0).ok()?)?.to_bytes());
+        let read = |epoch| archive.get(&epoch).map(|batch| batch.to_bytes());
         let served: Vec<_> = output.serves.iter().map(|serve| serve.answer(read)).collect();
         for envelope in output.packets.into_iter().chain(served) {
             self.watch(id, &envelope);
@@ -300,13 +306,13 @@ impl World<'_> {
             return;
         }
         let machine = &mut self.machines[id.index()];
-        (machine.genesis, machine.platter) = match aftermath {
-            Aftermath::Wiped => (machine.backups[0].0.clone(), Platter::default()),
+        (machine.genesis, machine.platter, machine.forgotten) = match aftermath {
+            Aftermath::Wiped => (machine.backups[0].0.clone(), Platter::default(), Acts::new()),
             _ => self.dice.pick(&machine.backups),
         };
         let left = machine.last_seat();
         self.log.note(id, format_args!("is {aftermath:?}, and last remembers era {left:?}"));
-        self.judge.loses_disk(id, left);
+        machine.forgotten.extend(self.judge.loses_disk(id, left));
     }
 
     pub(super) fn revive(&mut self, id: ValidatorId) {
