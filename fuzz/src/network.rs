@@ -43,6 +43,9 @@ pub static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| {
         coin: COIN.public.clone(),
         projects: 4,
         submitters: (0..SUBMITTERS).map(|index| submitter(index).public()).collect(),
+        described: Vec::new(),
+        assignments: Vec::new(),
+        registrar: None,
     };
     Arc::new(Genesis::new(charter).unwrap())
 });

@@ -259,6 +259,8 @@ class AsyncClient:
     async def _agreed(self, ask: Callable[[str], Coroutine[Any, Any, T]], timeout: float) -> T:
         try:
             async with asyncio.timeout(timeout):
+                # The validators that this client knows of may all have left.
+                await self._has_moved_on_from(self._roster().era.number)
                 return await reading.agreed_answer(self.validators, ask, self.genesis.faults)
         except TimeoutError:
             raise Unavailable("too few validators gave the same answer in time") from None
