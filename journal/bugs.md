@@ -216,3 +216,7 @@ What was wrong, how it was found, and what changed.
   called, so connections that came and went could lengthen it. It now holds twice as many as can be open.
 - **A new disk sometimes asked for epoch 0 and not for the last batches** (its first test on real processes, never released). It had
   heard one heartbeat, which is too few to choose where to skip to. It now waits for f + 1.
+- **A liar could fill a gap, or replace a damaged batch, with a batch that a rescue had replaced** (an independent reading, never
+  released). It was served for ever. Old batches are now kept only if a later batch in the archive, or the anchor log, vouches for them.
+- **A validator that keeps less could drop batches that were not anchored, or call its history complete without them** (the same
+  reading). It now keeps, and fetches, everything from where the anchor log stands.

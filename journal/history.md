@@ -48,12 +48,15 @@ history of full batches, nor what it does to receipts meanwhile.
   come. The first heartbeat alone named no epoch to skip to, so it asked for epoch 0. The first test on real processes found that.
 - **That one archive could simply become several.** Opening an archive takes rot in its last few records for a torn append, and cuts
   them off. That is right for the end of the history, but would have opened a gap at the end of any old volume. Old volumes are now sealed.
+- **That a run which follows the batch before it is real.** A batch that a rescue replaced follows it just as well. Only what comes
+  after a batch can vouch for it. An independent reading found that.
 
 ## What is left
 
 - Each volume holds two files open. By default that is 40 files a year.
 - That a disk is to be read back is not written down, so a restart in the middle ends the reading.
-- After a rescue there can be two signed batches for an epoch. A run that does not join its neighbours is refused, but if the replaced
-  batch is stored first, the gap beside it never closes, and the operator has to start on an empty folder.
+- A long gap is filled only while the anchor log answers. Asking f + 1 peers for a header would do without it, but not if fewer keep that epoch.
+- A validator that catches up with the present still trusts signatures alone, as it always has, and so does an observer while the anchor
+  log is down. If it fetches the very epochs at which a rescue went on, a liar can give it a replaced batch, and it then needs an empty folder.
 - After `--without-entries`, a stretch whose first batch no peer has is taken from the anchor log 16,384 epochs at a time, although
   a peer that keeps less may have the entries of its later part.

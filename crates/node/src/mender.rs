@@ -19,6 +19,7 @@ use tidemark_types::api::State;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
+use tracing::warn;
 
 use crate::history::History;
 use crate::{Handle, sources};
@@ -60,7 +61,7 @@ pub async fn mend(
         }
         tokio::select! {
             Some(run) = fetched.recv() => {
-                if let Err(error) = restore(history, run).await {
+                if let Err(error) = restore(history, &log, run).await {
                     return error;
                 }
             }
@@ -70,10 +71,27 @@ pub async fn mend(
     }
 }
 
-/// Stores a run of old batches, away from the network's thread, and says how many were kept.
-pub async fn restore(history: &Arc<History>, run: Vec<OldBatch>) -> Result<usize, Error> {
-    let history = history.clone();
-    spawn_blocking(move || history.restore(&run)).await.unwrap_or(Ok(0))
+/// Stores a run of old batches, away from the network's thread, and says how many were kept. A run
+/// that does not reach a batch of the archive's is kept only if the anchor log has its last batch.
+pub async fn restore(
+    history: &Arc<History>,
+    log: &Server,
+    run: Vec<OldBatch>,
+) -> Result<usize, Error> {
+    let run = Arc::new(run);
+    let store = async |how: fn(&History, &[OldBatch]) -> Result<usize, Error>| {
+        let (history, run) = (history.clone(), run.clone());
+        spawn_blocking(move || how(&history, &run)).await.unwrap_or(Ok(0))
+    };
+    let kept = store(History::restore).await?;
+    let Some(last) = run.last().filter(|_| kept == 0) else { return Ok(kept) };
+    match sources::is_anchored(log, &last.signed.header).await {
+        Some(true) => return store(History::restore_anchored).await,
+        Some(false) => warn!(epoch = %last.epoch(), "refused a batch that a rescue has replaced"),
+        // Fetching the same batches again at once would only load the peers.
+        None => sleep(TICK).await,
+    }
+    Ok(0)
 }
 
 /// After a rescue that gave up lost entries, keeps the anchor log's part of batches that no peer has.
@@ -88,7 +106,7 @@ async fn take_from_anchor_log(
     let mut groups = batches.buffered(sources::AT_ONCE).chunks(128);
     while let Some(group) = groups.next().await {
         let run = group.iter().map_while(|batch| batch.as_ref().ok().map(OldBatch::from)).collect();
-        if restore(&handle.history, run).await? < group.len() {
+        if restore(&handle.history, log, run).await? < group.len() {
             break;
         }
     }

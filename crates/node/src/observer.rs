@@ -125,7 +125,7 @@ impl Observer {
             let first = if skips { next.max(end.minus(late_window)) } else { next };
             let run =
                 self.fetch(first.0..end.0.min(first.0 + WRITTEN_TOGETHER as u64), Arc::new).await;
-            if run.is_empty() {
+            if run.is_empty() || self.was_replaced(&run).await {
                 sleep(self.epoch().min(RETRY * 2u32.pow(failures.min(10)))).await;
                 failures += 1;
             } else {
@@ -133,6 +133,17 @@ impl Observer {
                 self.append(run).await?;
             }
         }
+    }
+
+    /// Whether the anchor log has another batch in place of a run's last. A liar may have kept one that a
+    /// rescue replaced, so other validators are then asked first.
+    async fn was_replaced(&self, run: &[Arc<FinalBatch>]) -> bool {
+        let last = run[run.len() - 1].header();
+        let was_replaced = sources::is_anchored(self.client.anchor(), last).await == Some(false);
+        if was_replaced {
+            self.sources.shuffle();
+        }
+        was_replaced
     }
 
     /// Waits until the anchor log, or failing that a validator, shows that this epoch is final.
@@ -183,7 +194,7 @@ impl Observer {
                 for first in stretch.clone().take(FILLED_IN_A_TURN).step_by(WRITTEN_TOGETHER) {
                     let epochs = first..stretch.end.min(first + WRITTEN_TOGETHER as u64);
                     let run = self.fetch(epochs, |batch| OldBatch::from(&batch)).await;
-                    let count = mender::restore(history, run).await?;
+                    let count = mender::restore(history, self.client.anchor(), run).await?;
                     restored += count;
                     if count < WRITTEN_TOGETHER {
                         break;

@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tidemark_client::Server;
-use tidemark_types::{Epoch, FinalBatch, Genesis};
+use tidemark_types::{BatchHeader, Epoch, FinalBatch, Genesis};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -64,6 +64,11 @@ impl Sources {
         hollow.into_iter().nth(self.genesis.committee().faults())
     }
 
+    /// Draws a new order in which to ask the validators.
+    pub fn shuffle(&self) {
+        self.validators.lock().shuffle(&mut rand::rng());
+    }
+
     fn ask_last(&self, slow: &Server) {
         self.validators.lock().sort_by_key(|server| server.url() == slow.url());
     }
@@ -77,6 +82,12 @@ impl Sources {
         ensure!(batch.epoch() == epoch, "it gave another epoch's batch");
         Ok(batch)
     }
+}
+
+/// Whether the anchor log has this header for its epoch, or none if the log cannot say.
+pub async fn is_anchored(log: &Server, header: &BatchHeader) -> Option<bool> {
+    let anchored = timeout(HEDGE, log.header(header.epoch)).await.ok()?.ok()??;
+    Some(anchored.batch.header == *header)
 }
 
 /// The anchor log's part of a batch, which is all but the entries.

@@ -2,12 +2,13 @@
 
 use std::num::NonZeroU64;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use tidemark_protocol::OldBatch;
 use tidemark_store::Error;
 use tidemark_types::api::HistoryStatus;
 use tidemark_types::{BatchHeader, Epoch};
-use tracing::{error, info};
+use tracing::info;
 
 use super::History;
 
@@ -44,9 +45,11 @@ impl History {
         })
     }
 
-    /// The first epoch that the operator wants kept. It moves a volume at a time.
+    /// The first epoch to keep: the oldest that the operator wants, or that is not known to have been
+    /// anchored. It moves a volume at a time.
     fn kept_from(&self) -> Epoch {
         let oldest = self.keep_epochs.map_or(0, |keep| self.next().0.saturating_sub(keep));
+        let oldest = oldest.min(self.anchored_until.load(Ordering::Relaxed));
         Epoch(oldest - oldest % volume_epochs(self.keep_epochs))
     }
 
@@ -94,58 +97,73 @@ impl History {
     }
 
     /// Keeps as many of these consecutive, verified batches as fill a gap or replace damaged ones,
-    /// and says how many those were.
+    /// provided that a batch which is here already follows them. It says how many it kept.
+    ///
+    /// Signatures are not enough. A rescue may replace batches that were never anchored, and a liar
+    /// may still have those. They follow the real chain, but nothing real follows them.
     pub fn restore(&self, run: &[OldBatch]) -> Result<usize, Error> {
+        self.restore_if(run, |last| {
+            let next = self.outline(last.epoch.next());
+            next.is_some_and(|next| next.batch.header.previous == last.hash())
+        })
+    }
+
+    /// The same for a run whose last batch is in the anchor log, and so need not reach one that is here.
+    pub fn restore_anchored(&self, run: &[OldBatch]) -> Result<usize, Error> {
+        self.restore_if(run, |_| true)
+    }
+
+    fn restore_if(
+        &self,
+        run: &[OldBatch],
+        is_real: impl Fn(&BatchHeader) -> bool,
+    ) -> Result<usize, Error> {
         let _restoring = self.restoring.lock();
         let Some(first) = run.first().map(OldBatch::epoch) else { return Ok(0) };
-        let Some(gap) = self.gaps().find(|gap| gap.contains(&first.0)) else {
-            return self.patch_damaged(run);
+        let is_chain = run.windows(2).all(|pair| pair[1].follows(&pair[0]));
+        let gap = self.gaps().find(|gap| gap.contains(&first.0));
+        let length = match &gap {
+            Some(gap) => run.len().min((gap.end - first.0) as usize),
+            None => run.iter().take_while(|batch| self.is_damaged(batch.epoch())).count(),
         };
-        let run = &run[..run.len().min((gap.end - first.0) as usize)];
-        if !self.fits_the_chain(run) {
-            // A rescue may replace a batch that was never anchored, and a liar may still have that one.
-            error!(epoch = %first, "refused old batches that a quorum signed, but for another chain");
+        let run = &run[..length];
+        if !is_chain || !run.last().is_some_and(|last| is_real(&last.signed.header)) {
             return Ok(0);
         }
-        self.archive.write(first.0, &Vec::from_iter(run.iter().map(|batch| &batch.bytes)))?;
-        Ok(run.len())
-    }
-
-    /// Whether a run is one chain with the batches on each side of it, as far as those are here.
-    fn fits_the_chain(&self, run: &[OldBatch]) -> bool {
-        let header = |epoch: Epoch| self.outline(epoch).map(|outline| outline.batch.header);
-        let before = run[0].epoch().0.checked_sub(1).and_then(|epoch| header(Epoch(epoch)));
-        let after = header(run[run.len() - 1].epoch().next());
-        let headers = run.iter().map(|batch| &batch.signed.header);
-        let chain: Vec<&BatchHeader> = before.iter().chain(headers).chain(&after).collect();
-        chain.windows(2).all(|pair| pair[1].previous == pair[0].hash())
-    }
-
-    /// Keeps copies of the first batches of a run, for as long as the archive's own are damaged.
-    fn patch_damaged(&self, run: &[OldBatch]) -> Result<usize, Error> {
-        for (done, batch) in run.iter().enumerate() {
-            let epoch = batch.epoch();
-            let is_damaged = self.archive.holds(epoch.0) && self.bytes(epoch).is_none();
-            if is_damaged {
-                let number = self.patches.count();
-                self.patches.append(&[&batch.bytes])?;
-                self.patched.write().insert(epoch, number);
-                info!(%epoch, "replaced a damaged batch with a peer's copy");
+        match gap {
+            Some(_) => {
+                self.archive.write(first.0, &Vec::from_iter(run.iter().map(|it| &it.bytes)))?
             }
-            self.damaged.lock().remove(&epoch);
-            if !is_damaged {
-                return Ok(done);
-            }
+            None => run.iter().try_for_each(|batch| self.patch(batch))?,
         }
-        Ok(run.len())
+        Ok(length)
     }
 
-    /// Deletes the volumes that the operator does not want kept, but no batch that the anchor log is
-    /// about to need from us.
+    /// Reads a batch again, since a read may fail once and work the next time.
+    fn is_damaged(&self, epoch: Epoch) -> bool {
+        let is_damaged = self.archive.holds(epoch.0) && self.bytes(epoch).is_none();
+        if !is_damaged {
+            self.damaged.lock().remove(&epoch);
+        }
+        is_damaged
+    }
+
+    /// Keeps a copy of a damaged batch, to be read in its place.
+    fn patch(&self, batch: &OldBatch) -> Result<(), Error> {
+        let (epoch, number) = (batch.epoch(), self.patches.count());
+        self.patches.append(&[&batch.bytes])?;
+        self.patched.write().insert(epoch, number);
+        self.damaged.lock().remove(&epoch);
+        info!(%epoch, "replaced a damaged batch with a peer's copy");
+        Ok(())
+    }
+
+    /// Takes in where the anchor log stands, and deletes the volumes that the operator does not want
+    /// kept. It deletes no batch that the log lacks.
     pub fn drop_unwanted(&self, anchor_next: Epoch) -> Result<(), Error> {
         let _restoring = self.restoring.lock();
-        let needed = if self.archive.holds(anchor_next.0) { anchor_next } else { self.next() };
-        self.archive.drop_before(self.kept_from().min(needed).0)
+        self.anchored_until.fetch_max(anchor_next.0, Ordering::Relaxed);
+        self.archive.drop_before(self.kept_from().min(anchor_next).0)
     }
 
     /// Notes that this disk has turned out old or damaged. The history then counts as complete only

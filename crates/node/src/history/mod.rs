@@ -7,6 +7,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Mutex, RwLock};
 use tidemark_store::{Archive, Error, Folder, Volumes};
@@ -35,6 +36,8 @@ pub struct History {
     /// The epochs that a read has found damaged, and that have no patch yet.
     damaged: Mutex<BTreeSet<Epoch>>,
     more_is_wanted: Notify,
+    /// The furthest that the anchor log has been seen to get since this start.
+    anchored_until: AtomicU64,
     /// Held while old batches are put back or dropped.
     restoring: Mutex<()>,
     /// Where the archive ended when it was opened.
@@ -66,6 +69,7 @@ impl History {
             patches,
             damaged: Mutex::default(),
             more_is_wanted: Notify::new(),
+            anchored_until: AtomicU64::new(0),
             restoring: Mutex::default(),
             found_until: Epoch(0),
             unchecked: Mutex::default(),

@@ -97,6 +97,47 @@ fn batches_of_another_chain_are_not_let_into_a_gap() {
     assert_eq!(history.status().missing, 6);
 }
 
+/// A rescue may replace a batch that was never anchored. That one follows the batch before it just
+/// as its replacement does, and a liar may have kept it.
+fn replaced(batch: &FinalBatch) -> OldBatch {
+    let mut rival = batch.clone();
+    Arc::make_mut(&mut rival.signed).header.digests = ValidatorSet(0b111);
+    OldBatch::from(&rival)
+}
+
+#[test]
+fn a_batch_that_a_rescue_replaced_is_not_let_into_a_gap() {
+    let shelf = Shelf::with_chain_of(10);
+    let history = shelf.open(None);
+    history.append(&[&shelf.chain[..2], &shelf.chain[8..]].concat()).unwrap();
+    history.restore(&[shelf.copies(2..4), vec![replaced(&shelf.chain[4])]].concat()).unwrap();
+    history.restore(&shelf.copies(history.wanted()[0].start as usize..8)).unwrap();
+    assert_eq!(history.batch(Epoch(4)).as_ref(), Some(&shelf.chain[4]));
+    assert!(history.status().complete);
+}
+
+#[test]
+fn a_batch_that_a_rescue_replaced_is_no_patch_for_its_replacement() {
+    let shelf = Shelf::with_chain_of(40);
+    shelf.open(None).append(&shelf.chain).unwrap();
+    let file = fs::File::options().write(true).open(shelf.folder.path().join("batches.records"));
+    file.unwrap().write_all_at(&[0xff; 8], 60).unwrap();
+
+    let history = shelf.open(None);
+    assert_eq!(history.restore(&[replaced(&shelf.chain[0])]).unwrap(), 0);
+    assert_eq!(history.status().missing, 1);
+    assert_eq!(history.restore(&shelf.copies(0..1)).unwrap(), 1);
+}
+
+#[test]
+fn batches_that_the_anchor_log_lacks_are_kept_although_we_lack_the_next_that_it_needs() {
+    let shelf = Shelf::with_chain_of(100);
+    let history = shelf.open(Some(32));
+    history.append(&[&shelf.chain[..8], &shelf.chain[12..]].concat()).unwrap();
+    history.drop_unwanted(Epoch(10)).unwrap();
+    assert!(history.bytes(Epoch(12)).is_some());
+}
+
 #[test]
 fn old_batches_go_only_once_they_are_anchored_and_are_wanted_again_if_more_is_to_be_kept() {
     let shelf = Shelf::with_chain_of(100);
@@ -128,4 +169,25 @@ fn a_distrusted_disk_is_complete_only_once_it_has_been_read_back_and_mended() {
     assert_eq!(history.status(), HistoryStatus { missing: 1, ..HistoryStatus::default() });
     assert_eq!(history.restore(&shelf.copies(0..5)).unwrap(), 1);
     assert!(history.status().complete);
+}
+
+#[test]
+fn a_new_disk_that_keeps_less_is_not_complete_without_the_batches_that_are_not_anchored() {
+    let shelf = Shelf::with_chain_of(100);
+    let history = shelf.open(Some(32));
+    history.append(&shelf.chain[60..]).unwrap();
+    assert_eq!(history.status().missing, 60);
+    history.drop_unwanted(Epoch(40)).unwrap();
+    assert_eq!(history.status().missing, 20);
+    history.drop_unwanted(Epoch(100)).unwrap();
+    assert!(history.status().complete);
+}
+
+#[test]
+fn a_run_that_stops_short_of_the_archives_own_batches_is_kept_only_on_the_anchor_logs_word() {
+    let shelf = Shelf::with_chain_of(10);
+    let history = shelf.open(None);
+    history.append(&shelf.chain[8..]).unwrap();
+    assert_eq!(history.restore(&shelf.copies(0..5)).unwrap(), 0);
+    assert_eq!(history.restore_anchored(&shelf.copies(0..5)).unwrap(), 5);
 }

@@ -127,6 +127,7 @@ async fn a_batch_that_is_not_kept_or_not_fetched_yet_is_called_that_on_every_rou
         Arc::make_mut(&mut batch.signed).header.epoch = Epoch(epoch);
         api.archive(batch);
     }
+    api.handle.history.drop_unwanted(Epoch(102)).unwrap();
     let fate = |epoch| format!("/v1/submissions/{epoch}/0/0/{}", Hash::ZERO);
     for (epoch, code) in [(0, RequestCode::NotKept.into()), (99, RefusalCode::Recovering.into())] {
         let routes = ["", "/results/0", "/entries", "/binary"];
