@@ -39,10 +39,10 @@ pub async fn follow(
 ) -> Error {
     let validators = || Validators { founders: founders.clone(), servers: BTreeMap::new() };
     tokio::select! {
-        error = follow_handovers(&handle, Some(anchor_log), validators()) => error,
+        error = follow_handovers(&handle, Some(anchor_log.clone()), validators()) => error,
         error = follow_handovers(&handle, None, validators()) => error,
         never = follow_batches(&handle, validators()) => never,
-        error = fill_gaps(&handle, validators()) => error,
+        error = fill_gaps(&handle, &anchor_log, validators()) => error,
         never = follow_amendments(&handle, validators()) => never,
         never = find_shares(&handle, &config) => never,
     }
@@ -153,7 +153,7 @@ fn is_not_kept<T>(answer: &Result<T, ClientError>) -> bool {
 }
 
 /// Fetches old batches while no peer does: there is no seat yet, or every peer is a newcomer too.
-async fn fill_gaps(handle: &Handle, mut validators: Validators) -> Error {
+async fn fill_gaps(handle: &Handle, log: &Server, mut validators: Validators) -> Error {
     let epoch = Duration::from_millis(handle.genesis().charter().epoch_ms.into());
     let mut missing = 0;
     loop {
@@ -163,7 +163,7 @@ async fn fill_gaps(handle: &Handle, mut validators: Validators) -> Error {
             let servers = validators.shuffled(&handle.history.genesis());
             let sources = Sources::new(handle.history.clone(), servers);
             loop {
-                match sources.fill_gaps().await {
+                match sources.fill_gaps(log).await {
                     Ok(0) => break,
                     Ok(_) => {}
                     Err(error) => return error,

@@ -24,7 +24,7 @@ use crate::follower::MOST_MISSED;
 use crate::inbox::Inbox;
 use crate::report::Report;
 use crate::run::{listen, terminated};
-use crate::sources::Sources;
+use crate::sources::{self, Sources};
 use crate::{Handle, anchoring, api, disk, upkeep};
 
 /// How long to wait before asking for a batch again. It doubles up to an epoch.
@@ -117,7 +117,7 @@ impl Observer {
             let first = if skips { next.max(end.minus(late_window)) } else { next };
             self.learn_eras().await?;
             let run = self.sources.run(first.0..end.0, Arc::new).await;
-            if run.is_empty() {
+            if run.is_empty() || self.was_replaced(&run).await {
                 sleep(self.epoch().min(RETRY * 2u32.pow(failures.min(10)))).await;
                 failures += 1;
             } else {
@@ -125,6 +125,17 @@ impl Observer {
                 self.append(run).await?;
             }
         }
+    }
+
+    /// Whether the anchor log has another batch in place of a run's last. A liar may have kept one that a
+    /// rescue replaced, so other validators are then asked first.
+    async fn was_replaced(&self, run: &[Arc<FinalBatch>]) -> bool {
+        let last = run[run.len() - 1].header();
+        let was_replaced = sources::is_anchored(self.client.anchor(), last).await == Some(false);
+        if was_replaced {
+            self.sources.shuffle();
+        }
+        was_replaced
     }
 
     /// Waits until the anchor log, or failing that a validator, shows that this epoch is final.
@@ -169,7 +180,7 @@ impl Observer {
     /// Fetches the old batches that the archive wants. It returns only with an error.
     async fn fill_gaps(&self) -> Result<()> {
         loop {
-            if self.sources.fill_gaps().await? == 0 {
+            if self.sources.fill_gaps(self.client.anchor()).await? == 0 {
                 _ = timeout(5 * self.epoch(), self.handle.history.more_is_wanted()).await;
             }
         }

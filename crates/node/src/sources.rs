@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use tidemark_client::Server;
 use tidemark_protocol::OldBatch;
 use tidemark_store::Error;
-use tidemark_types::{Epoch, FinalBatch, Genesis};
+use tidemark_types::{BatchHeader, Epoch, FinalBatch, Genesis};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -62,12 +62,12 @@ impl Sources {
     }
 
     /// Fetches and stores some of each stretch that the archive wants, and says how many batches that was.
-    pub async fn fill_gaps(&self) -> Result<usize, Error> {
+    pub async fn fill_gaps(&self, log: &Server) -> Result<usize, Error> {
         let mut restored = 0;
         for stretch in self.history.wanted() {
             for first in stretch.clone().take(FILLED_IN_A_TURN).step_by(LONGEST_RUN) {
                 let run = self.run(first..stretch.end, |batch| OldBatch::from(&batch)).await;
-                let count = mender::restore(&self.history, run).await?;
+                let count = mender::restore(&self.history, log, run).await?;
                 restored += count;
                 if count < LONGEST_RUN {
                     break;
@@ -108,6 +108,11 @@ impl Sources {
         hollow.into_iter().nth(faults)
     }
 
+    /// Draws a new order in which to ask the validators.
+    pub fn shuffle(&self) {
+        self.validators.lock().shuffle(&mut rand::rng());
+    }
+
     fn ask_last(&self, slow: &Server) {
         self.validators.lock().sort_by_key(|server| server.url() == slow.url());
     }
@@ -122,6 +127,12 @@ impl Sources {
         ensure!(batch.epoch() == epoch, "it gave another epoch's batch");
         Ok(batch)
     }
+}
+
+/// Whether the anchor log has this header for its epoch, or none if the log cannot say.
+pub async fn is_anchored(log: &Server, header: &BatchHeader) -> Option<bool> {
+    let anchored = timeout(HEDGE, log.header(header.epoch)).await.ok()?.ok()??;
+    Some(anchored.batch.header == *header)
 }
 
 /// The anchor log's part of a batch, which is all but the entries.
