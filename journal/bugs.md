@@ -216,3 +216,6 @@ What was wrong, how it was found, and what changed.
   called, so connections that came and went could lengthen it. It now holds twice as many as can be open.
 - **A new disk sometimes asked for epoch 0 and not for the last batches** (its first test on real processes, never released). It had
   heard one heartbeat, which is too few to choose where to skip to. It now waits for f + 1.
+- **A few hundred forgeries a second could make an idle validator sign that it was jammed** (a hostile review), since any refusal
+  renewed a jam. With that proof, liars could make clients give up. It now signs only if a receipt has lately been slow.
+- **A rotten batch could be patched with one that a rescue had replaced** (the same review). A patch must now fit the batches beside it.

@@ -46,6 +46,8 @@ pub(super) struct Gate {
     capacity: f64,
     /// None if the latest receipt met the goal.
     slow: Option<SlowSpell>,
+    /// When a receipt last missed it.
+    slow_at: Option<u64>,
     /// The last time at which the mesh was seen to be jammed.
     jammed_at: Option<u64>,
     /// When that jam began.
@@ -73,8 +75,11 @@ impl Gate {
     }
 
     /// Whether the jam has lasted longer than a burst may queue. Until then, clients do well to retry.
+    ///
+    /// Refusals alone do not show that, since a few forgeries can bring them about at a quiet desk.
     pub fn has_long_been_jammed(&self, cx: &Context) -> bool {
-        self.is_jammed(cx) && self.jammed_at >= Some(self.jammed_since + BURST_MS)
+        let is_slow = self.slow_at.is_some_and(|at| cx.now < at + BURST_MS);
+        is_slow && self.is_jammed(cx) && self.jammed_at >= Some(self.jammed_since + BURST_MS)
     }
 
     /// How long receipts have lately taken.
@@ -100,6 +105,7 @@ impl Gate {
             (false, _) => self.capacity.max(rate),
         };
 
+        self.slow_at = is_slow.then_some(cx.now).or(self.slow_at);
         let earlier = self.slow.take();
         self.slow = is_slow.then(|| SlowSpell {
             since: earlier.map_or(cx.now, |spell| spell.since),
@@ -318,6 +324,30 @@ mod tests {
         assert!(model.gate.has_long_been_jammed(&model.cx));
         model.offer(1000, 2);
         assert!(!model.gate.has_long_been_jammed(&model.cx));
+    }
+
+    #[test]
+    fn a_jam_counts_as_long_all_through_a_lasting_overload() {
+        for (distance_ms, capacity) in [(2, 1000), (200, 1000), (200, 4000), (200, 20_000)] {
+            let mut model = Model::new(distance_ms, capacity);
+            model.offer(3 * capacity, 8);
+            for second in 0..60 {
+                model.offer(3 * capacity, 1);
+                assert!(model.gate.has_long_been_jammed(&model.cx), "{capacity}, at {second} s");
+            }
+        }
+    }
+
+    #[test]
+    fn bursts_of_forgeries_that_delay_no_receipt_are_no_long_jam() {
+        let Model { mut cx, mut gate, .. } = Model::new(0, 0);
+        assert!(!gate.admits(&cx, usize::MAX));
+        for _ in 0..50 {
+            cx.now += 400;
+            gate.on_receipt(&cx, Sample { waiting: 80, wait_ms: 200 }, 80, 200);
+            gate.admits(&cx, 2 * NARROWEST as usize);
+            assert!(!gate.has_long_been_jammed(&cx));
+        }
     }
 
     #[test]
