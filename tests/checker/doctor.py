@@ -1,5 +1,6 @@
 """Shows that each check can fail: after a check passes, it must object to doctored copies of the record."""
 
+from base64 import b64encode
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from copy import deepcopy
@@ -7,11 +8,12 @@ from dataclasses import replace
 from typing import TypeVar
 
 import liveness
+import observers
 import pace
 import safety
-from encoding import Json
+from encoding import Json, encode
 from facts import Facts
-from record import ANCHOR, Exchange, Record
+from record import ANCHOR, BRIEF_OBSERVER, FULL_OBSERVER, Exchange, Record
 
 T = TypeVar("T")
 Check = Callable[[Facts], safety.Evidence]
@@ -418,3 +420,61 @@ def lasting_overload(facts: Facts) -> Doctored:
     later = end + 2.1 * facts.genesis.length
     sent, busy = first(facts.receipts).exchange, {"code": "busy", "status": 503}
     yield "still busy", swap(facts, sent, asked=later, answered=later, status=503, body=busy)
+
+
+def unsigned_jam(facts: Facts) -> Record:
+    """The record with a jam in its first reply, under signatures that were made for a batch."""
+    reply = first(facts.replies("submit"))
+    proof = {"second": int(reply.asked), "signatures": line(facts).body["batch"]["signatures"]}
+    return swap(facts, reply, jam=b64encode(encode("JamProof", proof)).decode())
+
+
+@against(pace.jams_are_proved)
+def false_jams(facts: Facts) -> Doctored:
+    yield "a jam that nobody signed", unsigned_jam(facts)
+    for reply in pace.jam_reports(facts)[:1]:
+        yield "an old jam", swap(facts, reply, asked=reply.answered + pace.JAM_BELIEVED + 2)
+
+
+@against(pace.jams_come_only_with_an_overload)
+def idle_jams(facts: Facts) -> Doctored:
+    yield "a jam at the start", unsigned_jam(facts)
+
+
+def observing(facts: Facts, doctored: Record) -> Record:
+    """The record in which the observers answered as they do in a doctored copy of their part."""
+    return replace(facts.record, observed=[e for e in doctored.exchanges if e.server != ANCHOR])
+
+
+@against(observers.observers_tell_the_truth)
+def false_observers(facts: Facts) -> Doctored:
+    part = observers.part_of(facts)
+    read = first(e for e in part.replies("batch") if e.body["results"])
+    yield "another batch", observing(facts, edit(part, read, "batch.header.previous", other))
+    yield "a changed result", observing(facts, edit(part, read, "results.0.hash", other))
+    fate = first(e for e in part.replies("fate") if e.body["fate"] != "absent")
+    yield "a false absence", observing(facts, edit(part, fate, "fate", lambda _: "absent"))
+
+
+@against(observers.missing_history_is_called_that)
+def misnamed_holes(facts: Facts) -> Doctored:
+    part = observers.part_of(facts)
+    dropped = [e for e in part.record.exchanges if e.status == 410]
+    read = first(e for e in reversed(dropped) if e.route == "binary")
+    fate = first(e for e in reversed(dropped) if e.route == "fate")
+    kept = first(e for e in reversed(part.replies("binary")) if e.server == BRIEF_OBSERVER)
+    for what, doctored in {
+        "not final": swap(part, read, status=404, body={"code": "not_final"}),
+        "still pending": swap(part, fate, status=200, body={"fate": "pending", "proofs": []}),
+        "dropped too soon": swap(part, kept, status=410, body=read.body),
+    }.items():
+        yield what, observing(facts, doctored)
+
+
+@against(observers.observers_serve_all_they_keep)
+def observed_holes(facts: Facts) -> Doctored:
+    part = observers.part_of(facts)
+    for server in (BRIEF_OBSERVER, FULL_OBSERVER):
+        read = first(e for e in reversed(part.replies("binary")) if e.server == server)
+        yield "a hole", observing(facts, swap(part, read, status=503, body={"code": "recovering"}))
+    yield "never read", observing(facts, keep(part, lambda e: e.route != "binary"))

@@ -44,6 +44,7 @@ STRUCTS = {
         "Acks": "signers:Set signatures:[Signature] checkers:Set",
         "ParcelHeader": "epoch:u64 lane:u8 height:u32 previous:Hash count:u32 root:Hash"
         " shown:Hash? closes:bool",
+        "JamProof": "second:u64 signatures:Quorum",
         "Offer": "batch:SignedHeader results:[ProjectResult]",
     }.items()
 }

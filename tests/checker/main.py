@@ -15,6 +15,7 @@ from aiohttp import ClientSession, TCPConnector
 
 import doctor
 import liveness
+import observers
 import pace
 import safety
 import vectors
@@ -26,7 +27,7 @@ from record import ANCHOR, Record
 from scenes import Scenes
 from strains import Strains
 
-CHECKS = [*safety.CHECKS, *liveness.CHECKS, *pace.CHECKS]
+CHECKS = [*safety.CHECKS, *liveness.CHECKS, *pace.CHECKS, *observers.CHECKS]
 
 
 def options() -> argparse.Namespace:
@@ -69,11 +70,15 @@ async def observe(mesh: Mesh, rounds: int, thorough: bool) -> None:
         readers.meanwhile(clients.run())
         if mesh.load:
             mesh.start_load("load", mesh.load)
+        watchers = observers.Watchers(readers)
+        watchers.start_brief()
         await scenes.play(rounds)
         await Strains(readers).apply(thorough)
+        watchers.start_full()
         await scenes.lie()  # last, because a forked lane stays barred
         await clients.finish()
         await read_back(readers)
+        await watchers.read_back(readers.due[ANCHOR])
         for task in readers.pending:
             task.cancel()
 

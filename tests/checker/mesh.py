@@ -71,7 +71,7 @@ class Mesh:
         self.load, self.overload = load, overload
         self.validators = list(range(size))
         self.servers = [ANCHOR, *self.validators]
-        self.port = free_ports(2 * size + 1)
+        self.port = free_ports(2 * size + 5) + 4  # the observers listen below the anchor log
         self.running: dict[str, Process] = {}
         self.frozen: set[int] = set()
         self.cuts: list[list[int]] = []
@@ -161,6 +161,13 @@ class Mesh:
             *(label, self.program, "load", "--mesh", self.folder / "mesh.json"),
             *("--workload", "quarry", "--scale", scale, "--seed", self.seed),
             *("--epochs", 100_000, "--out", self.folder / label, *options),
+        )
+
+    def start_observer(self, server: int, *options: object) -> None:
+        self.spawn(
+            *(name(server), self.program, "observer", "--mesh", self.folder / "mesh.json"),
+            *("--data-dir", self.disk(server)),
+            *("--api-listen", self.url(server).removeprefix("http://"), *options),
         )
 
     def peak_mb(self) -> int:

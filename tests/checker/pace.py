@@ -9,13 +9,15 @@ from collections.abc import Callable, Iterator
 from math import inf
 from statistics import median
 
-from facts import Answer, Facts
+from encoding import require
+from facts import Answer, Facts, flaw_in
 from liveness import RESUME_BOUND
 from readers import PATIENCE
-from record import Phase
+from record import Exchange, Phase
 from safety import Evidence
 
 GROWTH_BOUND = 0.5  # epochs of lag
+JAM_BELIEVED = 3  # seconds
 MEMORY_MB = 2048  # what docs/performance.md tells operators to provide
 
 Spell = tuple[Phase, float]  # and when it ended
@@ -138,6 +140,33 @@ def overload_ends_with_the_load(facts: Facts) -> Evidence:
                 yield f"{request} was busy {request.asked - end:.2f} s after the overload ended"
 
 
+def jam_reports(facts: Facts) -> list[Exchange]:
+    return [e for e in facts.record.exchanges if e.jam and facts.honest(e)]
+
+
+def jams_are_proved(facts: Facts) -> Evidence:
+    """A client must be able to believe the header, so it is signed by a quorum, and is recent."""
+
+    def verify(reply: Exchange) -> None:
+        second = facts.genesis.jammed_second(reply.jam)
+        require(int(reply.asked) - JAM_BELIEVED <= second <= reply.answered, f"it is of {second}")
+
+    for reply in jam_reports(facts):
+        if flaw := flaw_in(verify, reply):
+            yield f"{reply} has a Tidemark-Jam header that fails: {flaw}"
+
+
+def jams_come_only_with_an_overload(facts: Facts) -> Evidence:
+    """Clients give up on seeing one, so no crash, slow link or liar may bring one about."""
+    bound = RESUME_BOUND * facts.genesis.length
+    for reply in jam_reports(facts):
+        if not any(
+            phase.begun < reply.answered and reply.asked < end + bound
+            for phase, end in overloads(facts)
+        ):
+            yield f"{reply} said that the mesh was jammed, after: {facts.phase_at(reply.asked).what}"
+
+
 def figures(facts: Facts) -> Iterator[str]:
     for what, found in {
         "stragglers": straggling,
@@ -150,8 +179,14 @@ def figures(facts: Facts) -> Iterator[str]:
             yield f"with {what}, the median receipt took {wait:.2f} s, and the lags were {each}"
     for phase, _ in overloads(facts):
         yield f"the overload drew {shed(facts, phase.done)} refusals as busy"
+        yield f"{len(jam_reports(facts))} replies to our clients proved a jam"
     yield f"most memory in one validator: {max(p.peak_mb for p in facts.record.phases)} MB"
 
 
-CHECKS = [stragglers_set_no_pace, no_backlog_grows]
+CHECKS = [
+    stragglers_set_no_pace,
+    no_backlog_grows,
+    jams_are_proved,
+    jams_come_only_with_an_overload,
+]
 OVERLOAD_CHECKS = [overload_is_shed, overload_ends_with_the_load]

@@ -38,6 +38,7 @@ class Readers:
     def __init__(self, mesh: Mesh, http: ClientSession, tasks: asyncio.TaskGroup) -> None:
         self.mesh, self.http, self.tasks = mesh, http, tasks
         self.draw = random.Random(mesh.seed)
+        self.exchanges = mesh.record.exchanges
         self.due = dict.fromkeys(mesh.servers, 0)  # the next epoch of each server's stream
         self.claims: list[Claim] = []  # worth asking about
         self.pending: set[asyncio.Task[Json]] = set()
@@ -51,7 +52,7 @@ class Readers:
     async def exchange(
         self, route: str, server: int, subject: Json, path: str, post: bytes | None = None
     ) -> Exchange:
-        asked, status, body = time.time(), 0, None
+        asked, status, body, jam = time.time(), 0, None, ""
         method, url = "GET" if post is None else "POST", self.mesh.url(server) + path
         try:
             with suppress(ClientError, TimeoutError):
@@ -59,9 +60,10 @@ class Readers:
                     raw = await reply.read()
                     is_json = reply.content_type.endswith("json")
                     status, body = reply.status, json.loads(raw) if is_json else raw.hex()
+                    jam = reply.headers.get("Tidemark-Jam", "")
         finally:  # what was sent may take effect, even if we are stopped before the answer
-            exchange = Exchange(route, server, subject, asked, time.time(), status, body)
-            self.mesh.record.exchanges.append(exchange)
+            exchange = Exchange(route, server, subject, asked, time.time(), status, body, jam)
+            self.exchanges.append(exchange)
         return exchange
 
     async def get(self, route: str, server: int, *subject: Json) -> Exchange:
@@ -76,17 +78,17 @@ class Readers:
                     while reply.ok and (line := await reply.content.readline()).endswith(b"\n"):
                         if line.strip():
                             due, batch = [self.due[server]], json.loads(line)
-                            self.mesh.record.exchanges.append(
+                            self.exchanges.append(
                                 Exchange("stream", server, due, asked, time.time(), 200, batch)
                             )
                             self.due[server] += 1
             await asyncio.sleep(0.1)
 
-    async def poll(self) -> None:
+    async def poll(self, polls_a_second: float = POLLS_A_SECOND) -> None:
         draw = self.draw
         while True:
-            await asyncio.sleep(1 / POLLS_A_SECOND)
-            server = draw.choice(self.mesh.servers)
+            await asyncio.sleep(1 / polls_a_second)
+            server = draw.choice([*self.due])
             newest = max(0, self.due[server] - 1)
             epoch = draw.choice([newest, draw.randint(0, newest + 2)])
             project = draw.randrange(self.mesh.genesis.projects)

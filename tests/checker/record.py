@@ -8,7 +8,11 @@ from typing import NamedTuple
 
 from encoding import Json
 
-ANCHOR = -1  # servers are the validators' indexes, and this
+# Servers are named by the validators' indexes, and by these.
+ANCHOR = -1
+BRIEF_OBSERVER = -2  # it follows the whole run, and keeps only the last few epochs
+FULL_OBSERVER = -3  # it starts late, and keeps everything
+NAMES = {ANCHOR: "anchor", BRIEF_OBSERVER: "brief-observer", FULL_OBSERVER: "full-observer"}
 
 
 class Exchange(NamedTuple):
@@ -21,6 +25,7 @@ class Exchange(NamedTuple):
     answered: float
     status: int  # 0 if the connection failed or the client gave up
     body: Json
+    jam: str = ""  # the reply's Tidemark-Jam header
 
     def __str__(self) -> str:
         return f"{name(self.server)} ({self.route}, status {self.status} at {self.answered:.3f})"
@@ -50,6 +55,7 @@ class Record:
     charter: Json
     submitters: list[int]  # those whose keys only the checker holds
     exchanges: list[Exchange] = field(default_factory=list)
+    observed: list[Exchange] = field(default_factory=list)  # those with the observers
     phases: list[Phase] = field(default_factory=list)
     exits: list[str] = field(default_factory=list)  # processes that ended unasked
 
@@ -60,9 +66,10 @@ class Record:
     def load(path: Path) -> "Record":
         record = Record(**json.loads(gzip.decompress(path.read_bytes())))
         record.exchanges = [Exchange(*fields) for fields in record.exchanges]
+        record.observed = [Exchange(*fields) for fields in record.observed]
         record.phases = [Phase(*fields) for fields in record.phases]
         return record
 
 
 def name(server: int) -> str:
-    return "anchor" if server == ANCHOR else f"validator-{server}"
+    return NAMES.get(server, f"validator-{server}")
