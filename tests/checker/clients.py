@@ -7,6 +7,8 @@ import secrets
 import time
 from itertools import count, cycle
 
+from nacl.signing import SigningKey
+
 from encoding import Json, encode
 from proofs import Claim
 from readers import Readers
@@ -66,11 +68,13 @@ class Clients:
     async def until(self, epochs: float) -> None:
         await asyncio.sleep(self.genesis.start + epochs * self.genesis.length - time.time())
 
-    def sign(self, claim: Claim, signed: Claim | None = None) -> Json:
+    def sign(
+        self, claim: Claim, signed: Claim | None = None, key: SigningKey | None = None
+    ) -> Json:
         """A submission of `claim`; a forgery, if the signature is on another."""
         signed = signed or claim
         message = self.genesis.message("submission", encode("Claim", signed._asdict()))
-        signature = self.mesh.keys[signed.submitter].sign(message).signature
+        signature = (key or self.mesh.keys[signed.submitter]).sign(message).signature
         return {"claim": claim._asdict(), "signature": signature.hex()}
 
     async def vote(self, claims: list[Claim], style: str, draw: random.Random) -> None:

@@ -5,8 +5,10 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from copy import deepcopy
 from dataclasses import replace
+from itertools import permutations
 from typing import TypeVar
 
+import amendments
 import liveness
 import observers
 import pace
@@ -478,3 +480,27 @@ def observed_holes(facts: Facts) -> Doctored:
         read = first(e for e in reversed(part.replies("binary")) if e.server == server)
         yield "a hole", observing(facts, swap(part, read, status=503, body={"code": "recovering"}))
     yield "never read", observing(facts, keep(part, lambda e: e.route != "binary"))
+
+
+@against(amendments.the_new_era_takes_over)
+def no_handover(facts: Facts) -> Doctored:
+    handover = first(e for e in facts.anchored.values() if e.body["batch"]["header"]["handover"])
+    yield "no handover", edit(facts, handover, "batch.header.handover", lambda _: None)
+    yield (
+        "no later receipt",
+        keep(facts, lambda e: e.route != "submit" or e.asked < handover.answered),
+    )
+
+
+@against(amendments.a_key_is_replaced_at_one_epoch)
+def overlapping_keys(facts: Facts) -> Doctored:
+    for key, other_key in permutations([safety.OLD_KEY, safety.NEW_KEY]):
+        sent = first(a.exchange for a in facts.receipts if a.exchange.subject["manner"] == key)
+        yield (
+            f"the {other_key} out of its time",
+            swap(facts, sent, subject=sent.subject | {"manner": other_key}),
+        )
+        unsent = [
+            e for e in facts.record.exchanges if e.route != "submit" or e.subject["manner"] != key
+        ]
+        yield f"the {key} never taken", replace(facts.record, exchanges=unsent)

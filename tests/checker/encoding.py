@@ -101,7 +101,10 @@ def decode(kind: str, source: BytesIO) -> Json:
         return [member for member in range(128) if bits >> member & 1]
     if kind.endswith("?"):
         return decode(kind[:-1], source) if decode("bool", source) else None
-    return [decode(kind[1:-1], source) for _ in range(decode("u32", source))]
+    if kind.startswith("["):
+        return [decode(kind[1:-1], source) for _ in range(decode("u32", source))]
+    raw = take(source, decode("u32", source))
+    return raw.decode() if kind == "string" else raw.hex()
 
 
 def decode_entries(raw: bytes) -> list[Json]:

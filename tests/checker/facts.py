@@ -78,6 +78,10 @@ class Facts:
         self.record, self.genesis = record, Genesis(record.charter)
         self.validators = set(range(self.genesis.size))
         self.end = max(exchange.answered for exchange in record.exchanges)
+        for line in self.anchored.values():
+            if line.body["batch"]["header"]["handover"]:
+                # A handover that fails leaves every later batch unsigned, which is then reported.
+                flaw_in(self.genesis.follow, line.body["batch"])
 
     def phase_at(self, moment: float) -> Phase:
         index = bisect_right(self.record.phases, moment, key=lambda phase: phase.begun)

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from aiohttp import ClientSession, TCPConnector
 
+import amendments
 import doctor
 import liveness
 import observers
@@ -27,7 +28,7 @@ from record import ANCHOR, Record
 from scenes import Scenes
 from strains import Strains
 
-CHECKS = [*safety.CHECKS, *liveness.CHECKS, *pace.CHECKS, *observers.CHECKS]
+CHECKS = [*safety.CHECKS, *liveness.CHECKS, *pace.CHECKS, *observers.CHECKS, *amendments.CHECKS]
 
 
 def options() -> argparse.Namespace:
@@ -74,6 +75,7 @@ async def observe(mesh: Mesh, rounds: int, thorough: bool) -> None:
         watchers.start_brief()
         await scenes.play(rounds)
         await Strains(readers).apply(thorough)
+        await amendments.Amendments(readers).amend()
         watchers.start_full()
         await scenes.lie()  # last, because a forked lane stays barred
         await clients.finish()

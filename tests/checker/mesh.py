@@ -99,14 +99,17 @@ class Mesh:
         charter = json.loads(path.read_text())
         first = round(load * QUARRY_SUBMITTERS) + 1
         self.keys = {first + i: SigningKey.generate() for i in range(OWN_SUBMITTERS)}
-        for submitter, key in self.keys.items():
+        self.rekeyed = first - 1  # it votes in no ballot, and has its key replaced
+        self.old_key, self.new_key = SigningKey.generate(), SigningKey.generate()
+        own = self.keys | {self.rekeyed: self.old_key}
+        for submitter, key in own.items():
             charter["submitters"][submitter] = bytes(key.verify_key).hex()
             charter["assignments"][submitter] = []  # our own projects are open
         self.projects = range(charter["projects"], charter["projects"] + max(8, epoch_ms // 300))
         charter["projects"] = self.projects.stop
         path.write_text(json.dumps(charter))
         self.genesis = Genesis(charter)
-        self.record = Record(charter, list(self.keys))
+        self.record = Record(charter, list(own))
         for server in self.servers:
             config = self.config(server)
             config.write_text(config.read_text().replace("0.0.0.0", "127.0.0.1"))
@@ -136,6 +139,10 @@ class Mesh:
 
     def run(self, *arguments: object) -> None:
         subprocess.run([self.program, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+
+    async def command(self, *arguments: object) -> None:
+        """Runs an operator's command to its end, while the clients go on."""
+        await asyncio.to_thread(self.run, *arguments, "--mesh", self.folder / "mesh.json")
 
     def spawn(self, label: str, *command: object) -> Process:
         with (self.folder / f"{label}.log").open("a") as log:

@@ -84,15 +84,42 @@ def result_in(header: Json, pages: list[Json], project: int) -> Json:
     return found or {"project": project, "hash": None, "backers": 0, "submitters": 0}
 
 
+class Era:
+    """The epochs of one committee, whose signatures mean nothing in any other."""
+
+    def __init__(self, first_epoch: int, its_hash: bytes, members: list[Json]) -> None:
+        self.first_epoch, self.hash = first_epoch, its_hash
+        self.keys = [bytes.fromhex(member["key"]) for member in members]
+        self.faults = (len(self.keys) - 1) // 3
+        self.quorum = len(self.keys) - self.faults
+
+    def message(self, name: str, value: bytes) -> bytes:
+        tag = f"tidemark/v1/{name}".encode()
+        return bytes([len(tag)]) + tag + self.hash + value
+
+    def ack(self, header: Json, name: str = "ack") -> bytes:
+        return self.message(name, hashed("parcel-header", encode("ParcelHeader", header)))
+
+    def signed(self, message: bytes, signer: int, signature: str) -> None:
+        require(signer < len(self.keys), "a signer is not in the committee")
+        sound = ed25519.verify(self.keys[signer], message, encode("Signature", signature))
+        require(sound, f"validator {signer}'s signature fails")
+
+    def signed_by_quorum(self, message_of: Callable[[int], bytes], quorum: Json) -> None:
+        signers, signatures = quorum["signers"], quorum["signatures"]
+        require(signers == sorted(set(signers)), "signers are not strictly ascending")
+        require(len(signatures) == len(signers) >= self.quorum, "too few signatures")
+        for signer, signature in zip(signers, signatures, strict=True):
+            self.signed(message_of(signer), signer, signature)
+
+
 class Genesis:
     """A network's terms. Methods that verify something raise `Invalid` if it fails."""
 
     def __init__(self, charter: Json) -> None:
         self.hash = hashed("genesis", encode("Charter", charter))
-        self.keys = [bytes.fromhex(member["key"]) for member in charter["validators"]]
-        self.size = len(self.keys)
-        self.faults = (self.size - 1) // 3
-        self.quorum = self.size - self.faults
+        self.eras = [founding := Era(0, self.hash, charter["validators"])]
+        self.size, self.faults, self.quorum = len(founding.keys), founding.faults, founding.quorum
         self.start: float = charter["start_ms"] / 1000
         self.length: float = charter["epoch_ms"] / 1000
         self.late_window: int = charter["limits"]["late_window"]
@@ -105,29 +132,27 @@ class Genesis:
     def cutoff(self, epoch: int) -> float:
         return self.start + (epoch + 1) * self.length
 
+    def era_of(self, epoch: int) -> Era:
+        return next(era for era in reversed(self.eras) if era.first_epoch <= epoch)
+
+    def follow(self, handover: Json) -> None:
+        """Learns the next era from the signed header that announces it."""
+        header = self.final(handover)
+        *_, last, opened = header["schedule"]["open"]
+        edition = opened["editions"]["committee"]
+        require(header["epoch"] >= self.eras[-1].first_epoch, "a handover is of an earlier era")
+        require(edition["number"] == len(self.eras), "a handover skips an era")
+        members = header["handover"]["validators"]
+        self.eras.append(Era(last["epoch"] + 1, bytes.fromhex(edition["hash"]), members))
+
     def message(self, name: str, value: bytes) -> bytes:
-        tag = f"tidemark/v1/{name}".encode()
-        return bytes([len(tag)]) + tag + self.hash + value
-
-    def ack(self, header: Json, name: str = "ack") -> bytes:
-        return self.message(name, hashed("parcel-header", encode("ParcelHeader", header)))
-
-    def signed(self, message: bytes, signer: int, signature: str) -> None:
-        require(signer < self.size, "a signer is not in the genesis")
-        sound = ed25519.verify(self.keys[signer], message, encode("Signature", signature))
-        require(sound, f"validator {signer}'s signature fails")
-
-    def signed_by_quorum(self, message_of: Callable[[int], bytes], quorum: Json) -> None:
-        signers, signatures = quorum["signers"], quorum["signatures"]
-        require(signers == sorted(set(signers)), "signers are not strictly ascending")
-        require(len(signatures) == len(signers) >= self.quorum, "too few signatures")
-        for signer, signature in zip(signers, signatures, strict=True):
-            self.signed(message_of(signer), signer, signature)
+        return self.eras[0].message(name, value)
 
     def final(self, batch: Json) -> Json:
         """The header of a final batch."""
-        message = self.message("batch", bytes.fromhex(batch_hash(batch["header"])))
-        self.signed_by_quorum(lambda _: message, batch["signatures"])
+        era = self.era_of(batch["header"]["epoch"])
+        message = era.message("batch", bytes.fromhex(batch_hash(batch["header"])))
+        era.signed_by_quorum(lambda _: message, batch["signatures"])
         return batch["header"]
 
     def deadline(self, receipt: Json) -> int:
@@ -139,12 +164,12 @@ class Genesis:
             header = receipt["parcel"]["header"]
             value = encode("Submission", receipt["submission"])
             prove(value, receipt["index"], header["count"], receipt["path"], header["root"])
-            acks = receipt["parcel"]["acks"]
+            acks, era = receipt["parcel"]["acks"], self.era_of(header["epoch"])
             checkers = set(acks["checkers"])
             require(checkers <= set(acks["signers"]), "a checker is not a signer")
-            require(len(checkers) > self.faults, "too few checkers")
-            valid, stored = self.ack(header), self.ack(header, "stored")
-            self.signed_by_quorum(lambda signer: valid if signer in checkers else stored, acks)
+            require(len(checkers) > era.faults, "too few checkers")
+            valid, stored = era.ack(header), era.ack(header, "stored")
+            era.signed_by_quorum(lambda signer: valid if signer in checkers else stored, acks)
         return int(header["epoch"])
 
     def fate(self, claim: Claim, proofs: list[Json]) -> str:
@@ -164,8 +189,9 @@ class Genesis:
     def jammed_second(self, header: str) -> int:
         """The second of Unix time in which a valid `Tidemark-Jam` header proves a jam."""
         proof = decode("JamProof", BytesIO(b64decode(header)))
-        message = self.message("jam", hashed("jam", encode("u64", proof["second"])))
-        self.signed_by_quorum(lambda _: message, proof["signatures"])
+        era = self.era_of(self.epoch_at(proof["second"]))
+        message = era.message("jam", hashed("jam", encode("u64", proof["second"])))
+        era.signed_by_quorum(lambda _: message, proof["signatures"])
         return int(proof["second"])
 
     def forker(self, evidence: Json) -> int:
@@ -173,6 +199,7 @@ class Genesis:
         first, second = evidence["first"]["header"], evidence["second"]["header"]
         same_place = all(first[field] == second[field] for field in ("epoch", "lane", "height"))
         require(same_place and first != second, "the headers are no fork")
+        era = self.era_of(first["epoch"])
         for side in (evidence["first"], evidence["second"]):
-            self.signed(self.ack(side["header"]), first["lane"], side["signature"])
+            era.signed(era.ack(side["header"]), first["lane"], side["signature"])
         return int(first["lane"])

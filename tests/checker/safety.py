@@ -12,6 +12,7 @@ from record import ANCHOR, Exchange
 
 Evidence = Iterator[str]
 
+OLD_KEY, NEW_KEY = "old key", "new key"  # manners of sending, while a key is being replaced
 CLOCK_SLACK = 0.01  # servers round their clocks
 REFUSALS = {
     "bad_signature": 403,
@@ -295,6 +296,8 @@ def refusals_are_truthful(facts: Facts) -> Evidence:
                     ("bad_signature", "unknown_submitter", "unknown_project"), answer.genuine
                 ),
             }
+            if exchange.subject["manner"] in (OLD_KEY, NEW_KEY):
+                del untrue["bad_signature"]  # amendments.py judges when each key is good
             if untrue.get(code) or REFUSALS.get(code) != answer.refusal["status"]:
                 yield f"{exchange} refused {answer.claim} with {answer.refusal}"
     for exchange in filter(facts.honest, facts.record.exchanges):

@@ -35,6 +35,13 @@ def check() -> None:
         committed = genesis.final(case["batch"])["results"]
         return bool(commitment("ProjectResult", case["results"]) == committed)
 
+    def in_its_era(case: Json) -> bool:
+        reader = Genesis(vectors["genesis"][0]["value"])
+        for handover in case["handovers"]:
+            reader.follow(handover)
+        return bool(reader.final(case["batch"]))
+
+    expect("eras", "valid", in_its_era)
     expect("genesis", "hash", lambda case: Genesis(case["value"]).hash.hex())
     expect("submissions", "message", message)
     expect("signatures", "valid", signature)
