@@ -3,6 +3,10 @@ use tokio::task::spawn_blocking;
 
 use crate::{Account, Line, RETRY_MS, Result};
 
+/// What a request holds while it waits here, beyond what every request is charged: the state of its
+/// handler and of the layers around that, and its places in the line.
+const WAITING_BYTES: usize = 2048;
+
 /// A few threads for work that reads the disk or takes a while, so that it never holds up receipts.
 pub struct Pool(Line);
 
@@ -18,6 +22,7 @@ impl Pool {
         account: &Account,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        let _charge = account.client.charge(WAITING_BYTES);
         let turn = self.0.wait(account, 1).await?;
         // The turn goes with the work, which carries on even if its client hangs up.
         let done = spawn_blocking(move || (work(), turn).0).await;
