@@ -66,11 +66,12 @@ On a Xeon with AVX-512, a few commits earlier, the same three threads had about 
 work to give a count of cores. In neither profile do the journal's encoding or the hash that seeds a
 batch's weights reach 1%, so we left them alone.
 
-## From 13.5 cores to 7.9, without AVX-512
+## From 13.5 cores to 8.5, without AVX-512
 
 One build, with a switch for each change, ran `quarry` with no delays on 32 virtual EPYC cores. Each row is one run of two
 epochs, and the same settings gave 8.93 and 8.82 in two runs. The threads' columns are cores, summed over the 25 validators
 during one epoch. The switches were never committed to `main`.
+The settings that we kept lie between the last two rows, and gave 8.5.
 
 | | `validator_cores` | workers | driver | network | packets a second, each | lag, ms | receipt p50, p99 |
 |---|---|---|---|---|---|---|---|
@@ -80,7 +81,7 @@ during one epoch. The switches were never committed to `main`.
 | the same without 2 | 9.2 | 3.4 | 2.2 | 2.7 | 1,447 | 177, 183 | 42, 115 |
 | the same without 3 | 9.4 | 3.5 | 2.4 | 2.7 | 1,200 | 198, 152 | 43, 124 |
 | with 4 as well | 8.3 | 3.4 | 2.1 | 1.9 | 1,212 | 188, 173 | 42, 122 |
-| with 5 as well, at 6 ms | **7.9** | 3.1 | 2.0 | 1.9 | 1,212 | 179, 174 | 45, 125 |
+| with 5 as well, at 6 ms | 7.9 | 3.1 | 2.0 | 1.9 | 1,212 | 179, 174 | 45, 125 |
 
 Other work on the host held up the first five rows' runs, so the gains of 2 and 3 may be smaller than they look.
 
@@ -113,24 +114,25 @@ Microseconds a signature, in a loop on one busy Xeon core. The second row is fro
 
 Page faults, and giving the pages back, took 8% of the validators' CPU. For a batch of under about 300 signatures the library builds 5 kB
 of tables for each point, which is a megabyte or more. The allocator [gives freed pages back after 200 ms](read-budget.md), and each
-of the four workers had its own arena and its turn only now and then. So such a batch is now checked in pieces of 64, and all threads share one arena.
+of the four workers had its own arena and its turn only now and then. So such a batch is now checked in pieces of 64.
 These figures are for a batch of 60 to 300 signatures every 40 ms, on four threads in turn:
 
 | | µs a signature | page faults a batch |
 |---|---|---|
 | before | 11.6 | 259 |
 | one arena | 9.6 | 121 |
-| pieces of 64 | 8.5 | 78 |
-| **both** | **8.1** | **34** |
+| **pieces of 64** | **8.5** | **78** |
+| both (`9ceb7b7`) | 8.1 | 34 |
 | both, with pieces of 32 | 8.8 | 17 |
 | neither, with thread caches for buffers of up to 4 MB | 12.2 | 251 |
 
-In the mesh, a validator's workers went from 5,400 faults a second to 1,800.
+In the mesh, the two together took a validator's workers from 5,400 faults a second to 1,800. But one arena was taken out again: with
+10,000 connections open, a validator held 495 MB with it and 403 to 410 MB without.
 
 ## What is left
 
 With AVX-512, `quarry` took 7.2 to 7.4 cores before all this and 6.3 after. That machine was saturated by other work in every run, which makes
-each core slower, so only the difference means much. We had no quiet machine with AVX-512. The profile at `d5a9664` is flat:
+each core slower, so only the difference means much. Those runs had the one arena. We had no quiet machine with AVX-512. The profile at `d5a9664` is flat:
 
 | share of the validators' CPU | |
 |---|---|

@@ -49,6 +49,18 @@ One run of `outcomes` on four validators, with no delays, in the test profile an
 had 4,800 connections open and held 167 MB. The outcome p99 was 557 ms, and the receipt p99 66 ms. That is half of the
 connections that the busiest of 25 validators must hold.
 
+At full scale, with 25 validators and 40,000 connections on 32 virtual EPYC cores without AVX-512, at `d2cb97d`. Each row is one run.
+
+| `outcomes` | epochs | outcome p50, p99, ms | receipt p99 | worst lag | RSS, MB | cores |
+|---|---|---|---|---|---|---|
+| no delays | 4 | 506, 1,012 | 239 | 378 | 439 | 9.8 |
+| world round trips | | the run broke down | | | | |
+
+With delays, the clients failed over until the load ran out of sockets, and we did not find out why. That host was short of
+processor time, and each connection also passes through a relay. But a mesh of seven with as busy a first validator broke down too,
+on another crowded machine, so the fault may be ours. We suspect the [memory budget](read-budget.md). By arithmetic, 10,500 waiting submitters
+fill nine tenths of it. A new connection is charged four times as much until its first receipt, and with delays there are hundreds of those at a cutoff.
+
 ## The door
 
 Under overload every refused submission used to queue for the thread that votes, and be refused there. Now, when the

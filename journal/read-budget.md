@@ -39,10 +39,10 @@ In the last of those runs the validator was back within 33 MB of its start after
 a receipt and 3.0 s for an old batch. The anchor log grew by 296 MB, and was back within 47 MB after 7 s. Those are
 narrow margins. The review's own 1,500 requests, against a validator under a light load, cost 5 MB and were all answered.
 
-Three changes then widened them. In one run after those, the greatest growth was 240 MB and the longest wait 0.5 s. Just
-before, the same machine had shown 296 MB and 1.7 s, and with only the first change 317 MB, which fails the test.
+Three changes then widened them. In one run after those, the greatest growth was 243 MB and the longest wait 0.7 s. Just
+before, the same machine had shown 296 MB and 1.7 s. One arena for all threads was tried first, and gave 317 MB, which fails the test.
 
-- All threads share one arena, [to save processor time](cost.md).
+- A request that waits for a reader's thread is charged 2 kB more. Without this the growth was 282 MB.
 - A connection that earns no receipts is charged 30 kB and not 20. We had measured the pages that a new connection touches, but
   when connections come and go, it is given pages that others have touched. So about 4,700 idle readers fit, and not 7,000.
 - A reader with one request waits for one turn of all the busy addresses together, and not one of each. In a flood a turn is
