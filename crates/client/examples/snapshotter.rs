@@ -14,7 +14,7 @@ use tidemark_types::{Fate, Hash, ProjectId};
 /// Submits the hash of some content for project 0, and returns its fate.
 pub async fn snapshot(mesh: &Path, key: &Path, content: &[u8]) -> Result<Fate, Box<dyn Error>> {
     let client = Client::open(&Directory::load(mesh)?)?;
-    let submitter = client.submitter(read_key(key)?)?;
+    let submitter = client.submitter(read_key(key)?).await?;
 
     let submission = submitter.sign(ProjectId(0), client.current_epoch(), Hash::of(content));
     let receipt = submitter.submit(&[submission]).await.remove(0)?;

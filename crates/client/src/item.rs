@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tidemark_types::{
-    Domain, Genesis, Receipt, Refusal, RefusalCode, Submission, ValidatorId, ValidatorSet,
+    Domain, Genesis, PublicKey, Receipt, Refusal, RefusalCode, Submission, SubmitterId,
+    ValidatorId, ValidatorSet,
 };
 
 use crate::{Failure, unix_ms};
@@ -11,6 +12,8 @@ use crate::{Failure, unix_ms};
 /// One submission, and what has been said of it so far.
 pub(crate) struct Item<'a> {
     pub submission: &'a Submission,
+    /// The key that should have signed it, if the caller has said.
+    key: Option<PublicKey>,
     /// The receipt with the earliest deadline.
     receipt: Option<Receipt>,
     refusals: Vec<Refusal>,
@@ -20,9 +23,10 @@ pub(crate) struct Item<'a> {
 }
 
 impl<'a> Item<'a> {
-    pub fn new(submission: &'a Submission) -> Self {
+    pub fn new(submission: &'a Submission, signer: Option<(SubmitterId, PublicKey)>) -> Self {
+        let key = signer.filter(|(id, _)| *id == submission.claim.submitter).map(|(_, key)| key);
         let naysayers = ValidatorSet::EMPTY;
-        Self { submission, receipt: None, refusals: Vec::new(), naysayers, settled: false }
+        Self { submission, key, receipt: None, refusals: Vec::new(), naysayers, settled: false }
     }
 
     pub fn add_receipt(&mut self, genesis: &Genesis, from: ValidatorId, receipt: Receipt) {
@@ -44,22 +48,39 @@ impl<'a> Item<'a> {
         }
     }
 
+    /// Whether it has no receipt, and some validator says that the committee has changed.
+    pub fn is_handed_over(&self) -> bool {
+        self.receipt.is_none() && self.refusals.iter().any(|it| it.code == RefusalCode::HandedOver)
+    }
+
+    pub fn is_unanswered(&self) -> bool {
+        self.receipt.is_none() && self.refusals.is_empty()
+    }
+
+    /// Forgets what one committee has said, unless it gave a receipt, so that the next can be asked.
+    pub fn start_again(&mut self) {
+        if self.receipt.is_some() {
+            self.settled = true;
+        } else {
+            (self.refusals, self.naysayers, self.settled) =
+                (Vec::new(), ValidatorSet::EMPTY, false);
+        }
+    }
+
     fn add_naysayer(&mut self, genesis: &Genesis, validator: ValidatorId) {
         self.naysayers.insert(validator);
         self.settled |= self.naysayers.len() > genesis.committee().faults();
     }
 
-    /// Whether the genesis and our own clock show a refusal to be right, so that nobody else need be
-    /// asked. A client that has fallen behind would otherwise ask f + 1 times, and fall further.
+    /// Whether our own key or clock shows a refusal to be right, so that nobody else need be asked. A
+    /// client that has fallen behind would otherwise ask f + 1 times, and fall further. The genesis's
+    /// registry shows nothing, since an amendment may have changed it.
     fn deserves(&self, genesis: &Genesis, code: RefusalCode) -> bool {
         let Submission { claim, signature } = self.submission;
-        let key = genesis.submitter_key(claim.submitter);
         match code {
-            RefusalCode::UnknownSubmitter => key.is_none(),
-            RefusalCode::UnknownProject => !genesis.has_project(claim.project),
-            RefusalCode::BadSignature => {
-                key.is_some_and(|key| !key.verify(genesis, Domain::Submission, claim, signature))
-            }
+            RefusalCode::BadSignature => self
+                .key
+                .is_some_and(|key| !key.verify(genesis, Domain::Submission, claim, signature)),
             RefusalCode::TooLate => genesis.epoch_at(unix_ms()) > *claim.window(genesis).end(),
             _ => false,
         }

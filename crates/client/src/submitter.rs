@@ -16,11 +16,14 @@ pub struct Submitter {
 
 impl Client {
     /// The submitter with this key. It tries a validator drawn at random first.
-    pub fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
-        let public = key.public();
-        let id = self.genesis().submitter_with(&public).ok_or(Error::Unregistered(public))?;
+    pub async fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
+        Ok(self.numbered_submitter(self.submitter_number(&key.public()).await?, key))
+    }
+
+    /// The same for a submitter that knows its number already.
+    pub fn numbered_submitter(&self, id: SubmitterId, key: SecretKey) -> Submitter {
         let first = ValidatorId(rand::random_range(0..self.genesis().committee().size() as u8));
-        Ok(Submitter { client: self.clone(), id, key, first, suspects: Suspects::default() })
+        Submitter { client: self.clone(), id, key, first, suspects: Suspects::default() }
     }
 }
 
@@ -43,7 +46,8 @@ impl Submitter {
 
     /// Gets a verified receipt for each submission, or the reason why not. Sending again is safe.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Result<Receipt, Failure>> {
-        self.client.submit(submissions, ValidatorSet::of(self.first), &self.suspects).await
+        let (signer, first) = (Some((self.id, self.key.public())), ValidatorSet::of(self.first));
+        self.client.submit_as(signer, submissions, first, &self.suspects).await
     }
 
     /// Waits for the proved fate of each submission. See [`Client::outcomes`].

@@ -84,7 +84,8 @@ async fn take_from_anchor_log(
 ) -> Result<(), Error> {
     let end = stretch.end.min(handle.history.entries_given_up_before().0);
     let epochs = (stretch.start..end).take(FROM_THE_ANCHOR_LOG).map(Epoch);
-    let batches = stream::iter(epochs).map(|epoch| sources::anchored(log, handle.genesis(), epoch));
+    let genesis = handle.history.genesis();
+    let batches = stream::iter(epochs).map(|epoch| sources::anchored(log, &genesis, epoch));
     let mut groups = batches.buffered(sources::AT_ONCE).chunks(128);
     while let Some(group) = groups.next().await {
         let run = group.iter().map_while(|batch| batch.as_ref().ok().map(OldBatch::from)).collect();

@@ -10,6 +10,7 @@ use futures_util::{StreamExt, stream};
 use tidemark_client::Server;
 use tidemark_protocol::Record;
 use tidemark_types::{Epoch, FinalBatch, Genesis};
+use tracing::warn;
 
 use crate::Config;
 use crate::anchoring::backlog;
@@ -41,19 +42,26 @@ pub fn rescue(config: &Config, sources: &[String], allow_hollow: bool) -> Result
     let Identity { genesis, key, .. } = Identity::read(config)?;
     let log = Server::at(&config.anchor)?;
     let sources = sources.iter().map(|url| Server::at(url)).collect::<Result<_, _>>()?;
-    let sources = Sources::new(genesis.clone(), sources, Vec::new());
     let (folder, history) = disk::open(config, &genesis, key.public())?;
-    let fetcher = Fetcher { genesis: &genesis, log: &log, sources, allow_hollow };
+    let sources = Sources::new(history.clone(), sources);
+    let fetcher = Fetcher { history: &history, log: &log, sources, allow_hollow };
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let rescue = runtime.block_on(async {
         let next = anchor_surplus(&log, &history).await.context("cannot use the anchor log")?;
-        fetcher.fill(&history, next).await
+        fetch_handovers(&log, &history).await.context("cannot use the anchor log")?;
+        let rescue = fetcher.fill(&history, next).await?;
+        fetch_amendments(&log, &genesis, &history).await?;
+        anyhow::Ok(rescue)
     })?;
     if allow_hollow {
         history.give_up_entries_before(rescue.next)?;
     }
-    Writer::open(&folder, history)?.0.write(Record::Rescued)?;
+    // A rescue in the midst of a handover concerns both committees.
+    let (genesis, (mut writer, _)) = (history.genesis(), Writer::open(&folder, history)?);
+    for era in genesis.at(rescue.next).number()..=genesis.newest().number() {
+        writer.write(Record::Rescued.in_era(era))?;
+    }
     Ok(rescue)
 }
 
@@ -68,8 +76,40 @@ async fn anchor_surplus(log: &Server, history: &History) -> Result<Epoch> {
     Ok(next)
 }
 
+/// Learns every change of committee from the log, since the batches that announced them may be skipped.
+async fn fetch_handovers(log: &Server, history: &History) -> Result<()> {
+    loop {
+        let mut genesis = Genesis::clone(&history.genesis());
+        let known = genesis.newest().number();
+        for header in log.handovers(known).await? {
+            genesis.follow(&header)?;
+            history.learn(&header)?;
+        }
+        if genesis.newest().number() == known {
+            return Ok(());
+        }
+    }
+}
+
+/// Copies from the log the amendments that the last batch names. If the log lacks one, a peer may
+/// still have it, and the validator will ask its peers when it starts.
+async fn fetch_amendments(log: &Server, genesis: &Genesis, history: &History) -> Result<()> {
+    let Some(last) = history.latest().pop() else { return Ok(()) };
+    let editions = last.header().schedule.newest().editions;
+    while let Err(missing) = history.library.log().path(genesis.editions(), editions) {
+        match log.amendments(missing).await {
+            Ok(amendments) => history.library.add(amendments)?,
+            Err(error) => {
+                warn!(hash = %missing.last, %error, "the anchor log did not give an amendment: if no validator has it either, post its file to /v1/amendments");
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
 struct Fetcher<'a> {
-    genesis: &'a Genesis,
+    history: &'a History,
     log: &'a Server,
     sources: Sources,
     allow_hollow: bool,
@@ -80,7 +120,7 @@ impl Fetcher<'_> {
     async fn fill(&self, history: &History, next: Epoch) -> Result<Rescue> {
         let mut last = history.latest().pop();
         if let Some(last) = &last {
-            let anchored = sources::anchored(self.log, self.genesis, last.epoch()).await?;
+            let anchored = sources::anchored(self.log, &history.genesis(), last.epoch()).await?;
             ensure!(
                 anchored.header() == last.header(),
                 "this validator's epoch {} is not the anchor log's: move its data folder aside, \
@@ -106,7 +146,7 @@ impl Fetcher<'_> {
 
     /// The anchor log's batch for an epoch, with its entries from whoever has them.
     async fn batch(&self, epoch: Epoch) -> Result<FinalBatch> {
-        let anchored = sources::anchored(self.log, self.genesis, epoch).await?;
+        let anchored = sources::anchored(self.log, &self.history.genesis(), epoch).await?;
         if !anchored.is_hollow() {
             return Ok(anchored);
         }

@@ -110,12 +110,16 @@ impl CatchUp {
         from: ValidatorId,
         batches: Result<Vec<FinalBatch>, Invalid>,
     ) -> Vec<FinalBatch> {
+        // A skip may pass over a handover. The shell will hear of that, and then we ask again.
+        if self.skip_to.is_some() && matches!(batches, Err(Invalid::Era)) {
+            return Vec::new();
+        }
         let Ok(batches) = batches else {
             cx.blame(from, Fault::BadHistory);
             return Vec::new();
         };
         let skips = |first: &&FinalBatch| {
-            Some(first.epoch()) == self.skip_to && first.epoch() > ledger.next_epoch()
+            Some(first.epoch()) == self.skip_to && ledger.may_skip_to(&cx.genesis, first)
         };
         let landing = batches.first().filter(skips);
         let mut previous = landing.map_or(ledger.previous(), |first| first.header().previous);

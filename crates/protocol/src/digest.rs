@@ -1,10 +1,13 @@
 //! Digests: what each validator puts forward for an epoch. About a kilobyte, at any load.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{
-    Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey, Signature, ValidatorId,
+    Amendment, Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey, Signature, ValidatorId,
 };
 
+use crate::Proposal;
 use crate::subset::Hint;
 
 /// All that one validator acked in an epoch, and perhaps more.
@@ -22,6 +25,10 @@ pub struct Digest {
     pub hint: Hint,
     /// Forks that no batch has punished yet.
     pub evidence: Vec<Evidence>,
+    /// An amendment that the owner and a quorum hold, for this epoch's batch to apply.
+    pub proposal: Option<Proposal>,
+    /// That amendment, if it is the committee's. The batch's header must carry its council.
+    pub handover: Option<Arc<Amendment>>,
 }
 
 /// The last parcel of a chain.

@@ -2,9 +2,14 @@
 
 use std::sync::Arc;
 
-use tidemark_types::{Batch, Checks, Epoch, FinalBatch, Genesis, Invalid, Submission, ValidatorId};
+use tidemark_types::{
+    Batch, Checks, Domain, Epoch, FinalBatch, Genesis, Invalid, Membership, PublicKey, Registry,
+    SignedAmendment, Submission, ValidatorId,
+};
 
+use crate::amendments::{Candidate, Judged};
 use crate::check::{self, Checked, Task, Track};
+use crate::desk::Overspending;
 use crate::machine::OldBatch;
 use crate::reduce::{Merge, Reduction, SortedClaims};
 use crate::subset::Outcome;
@@ -16,13 +21,17 @@ pub struct Job {
 }
 
 pub(crate) enum Work {
-    /// Clients' submissions, under a number by which the desk knows them.
-    CheckSubmissions(u64, Vec<Submission>),
+    /// Clients' submissions and their keys, under a number by which the desk knows them.
+    CheckSubmissions(u64, Vec<(Submission, PublicKey)>),
     CheckParcels(Track, Vec<Task>),
     CheckBatches(ValidatorId, Vec<Vec<u8>>),
     CheckOldBatches(ValidatorId, Vec<Vec<u8>>),
     Presort(Epoch, Merge),
     Reduce(Outcome, Box<Reduction>),
+    JudgeAmendment(Candidate),
+    /// Works out a membership, from an earlier one and the amendments between.
+    ApplyAmendments(Arc<Membership>, Vec<Arc<SignedAmendment>>),
+    FindOverspending(Arc<FinalBatch>, Arc<Registry>),
     /// Something large that is no longer needed. Freeing an epoch's parcels takes a while.
     Free(Box<dyn Send + Sync>),
 }
@@ -42,6 +51,9 @@ pub(crate) enum Finding {
         batch: Box<Batch>,
         forked: bool,
     },
+    Judged(Box<Judged>),
+    Applied(Arc<Membership>),
+    Overspending(Overspending),
     Freed,
 }
 
@@ -66,16 +78,21 @@ impl Job {
         Done(match self.work {
             Work::CheckSubmissions(number, submissions) => {
                 let mut checks = Checks::new(genesis);
-                for submission in &submissions {
-                    submission.check(genesis, &mut checks).expect("its submitter was looked up");
+                for (Submission { claim, signature }, key) in &submissions {
+                    checks.push(key, Domain::Submission, claim, signature);
                 }
                 Finding::Submissions(number, checks.verdicts())
             }
             Work::CheckParcels(track, tasks) => Finding::Parcels(track, check::run(genesis, tasks)),
-            Work::CheckBatches(peer, batches) => Finding::Batches(
-                peer,
-                batches.iter().map(|bytes| FinalBatch::from_untrusted(genesis, bytes)).collect(),
-            ),
+            Work::CheckBatches(peer, batches) => {
+                // A handover among the batches says who signs those that follow it.
+                let mut genesis = Genesis::clone(genesis);
+                let check = |bytes: &Vec<u8>| {
+                    let batch = FinalBatch::from_untrusted(&genesis, bytes)?;
+                    genesis.follow_trusted(&batch.signed).and(Ok(batch))
+                };
+                Finding::Batches(peer, batches.iter().map(check).collect())
+            }
             Work::CheckOldBatches(peer, batches) => {
                 let check = |bytes: Vec<u8>| {
                     let batch = FinalBatch::from_untrusted(genesis, &bytes)?;
@@ -87,6 +104,11 @@ impl Job {
             Work::Reduce(outcome, reduction) => {
                 let (batch, forked) = reduction.run(genesis);
                 Finding::Reduced { outcome, batch: Box::new(batch), forked }
+            }
+            Work::JudgeAmendment(candidate) => Finding::Judged(Box::new(candidate.judge())),
+            Work::ApplyAmendments(base, path) => Finding::Applied(Arc::new(base.after(&path))),
+            Work::FindOverspending(batch, registry) => {
+                Finding::Overspending(Overspending::in_batch(&batch, &registry, genesis.limits()))
             }
             Work::Free(garbage) => {
                 drop(garbage);
@@ -108,6 +130,11 @@ impl std::fmt::Debug for Job {
             }
             Work::Presort(epoch, _) => write!(f, "presort epoch {epoch}"),
             Work::Reduce(..) => write!(f, "reduce"),
+            Work::JudgeAmendment(_) => write!(f, "judge an amendment"),
+            Work::ApplyAmendments(_, path) => write!(f, "apply {} amendments", path.len()),
+            Work::FindOverspending(batch, _) => {
+                write!(f, "find who overspent in {}", batch.epoch())
+            }
             Work::Free(_) => write!(f, "free"),
         }
     }
@@ -121,6 +148,9 @@ impl std::fmt::Debug for Done {
             Finding::Batches(..) | Finding::OldBatches(..) => "batches checked",
             Finding::Presorted(..) => "presorted",
             Finding::Reduced { .. } => "reduced",
+            Finding::Judged(_) => "amendment judged",
+            Finding::Applied(_) => "amendments applied",
+            Finding::Overspending(_) => "overspending found",
             Finding::Freed => "freed",
         })
     }

@@ -4,12 +4,13 @@
 //! say to the world is locked inside [`Unsynced`], which opens only by syncing the step's writes.
 //! So nothing leaves before what it depends on is on disk, and syncs come in groups.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_types::{
-    Claim, Epoch, Evidence, FinalBatch, JamProof, Receipt, Refusal, SignedHeader, Submission,
-    Terms, ValidatorId, ValidatorSet,
+    Claim, Epoch, Evidence, FinalBatch, Genesis, JamProof, Receipt, Refusal, SignedAmendment,
+    SignedHeader, Submission, Terms, ValidatorId, ValidatorSet,
 };
 
 use crate::{Channel, Done, Event, Job, Message, Packet, Phase, Record};
@@ -32,6 +33,28 @@ pub trait Machine: Send {
 
     /// The newest evidence against each validator that has forked.
     fn evidence(&self) -> Vec<Evidence>;
+}
+
+impl Machine for Box<dyn Machine> {
+    fn handle(&mut self, now: Now, input: Input) {
+        (**self).handle(now, input);
+    }
+
+    fn step(&mut self, now: Now) -> Step {
+        (**self).step(now)
+    }
+
+    fn status(&self, now: Now) -> Status {
+        (**self).status(now)
+    }
+
+    fn holds(&self, claim: &Claim) -> bool {
+        (**self).holds(claim)
+    }
+
+    fn evidence(&self) -> Vec<Evidence> {
+        (**self).evidence()
+    }
 }
 
 /// The time, by two clocks.
@@ -57,8 +80,14 @@ pub enum Input {
     /// The archive lacks the old batches that begin at each of these few epochs, or cannot read them.
     /// An epoch is wanted until the next such input, or until its batch is in [`Output::old_batches`].
     WantOldBatches(Vec<Epoch>),
+    /// Somebody has handed in an amendment. If it is taken, a [`Record::Amendment`] is written.
+    Amendment(Arc<SignedAmendment>),
     /// A job has been run.
     Done(Done),
+    /// These batches are final, and someone else writes them. Any that are here already are ignored.
+    Final(Vec<Arc<FinalBatch>>),
+    /// More eras are known. The genesis still dereferences to this validator's.
+    Eras(Arc<Genesis>),
 }
 
 /// Matches a reply to its request. The shell never uses one twice.
@@ -113,6 +142,11 @@ impl Unsynced {
         Self { writes, output }
     }
 
+    /// The writes and the output, for [`Seats`](crate::Seats) to share out among one turn's steps.
+    pub(crate) fn parts(&mut self) -> (&mut Writes, &mut Output) {
+        (&mut self.writes, &mut self.output)
+    }
+
     /// Whether there is anything to sync.
     pub fn has_writes(&self) -> bool {
         !self.writes.batches.is_empty() || !self.writes.records.is_empty()
@@ -136,7 +170,7 @@ impl Unsynced {
         }
         let Output { packets, replies, serves, old_batches, muted } = later.output;
         self.output.old_batches.extend(old_batches);
-        self.output.muted = muted;
+        self.output.muted.extend(muted);
         self.writes.records.extend(later.writes.records);
         self.output.packets.extend(packets);
         self.output.replies.extend(replies);
@@ -184,7 +218,7 @@ pub struct Writes {
     /// For the journal. A crash may keep any prefix of them.
     pub records: Vec<Record>,
     /// Once these writes are synced, the journal may drop any record of an *earlier* step whose
-    /// [`Record::epoch`] is below this one, or none.
+    /// [`Record::epoch`] is below this one, or none, unless it [is permanent](Record::is_permanent).
     pub prune_below: Option<Epoch>,
 }
 
@@ -200,8 +234,8 @@ pub struct Output {
     pub serves: Vec<Serve>,
     /// For the archive: runs of consecutive batches, each of which begins at an epoch that was wanted.
     pub old_batches: Vec<Vec<OldBatch>>,
-    /// The peers whose packets will be ignored for now, and so need not be decoded.
-    pub muted: ValidatorSet,
+    /// By era, the peers whose packets will be ignored for now, and so need not be decoded.
+    pub muted: BTreeMap<u64, ValidatorSet>,
 }
 
 /// A batch that has been checked, in the form in which the archive keeps it. A [`FinalBatch`] takes
@@ -237,6 +271,8 @@ impl From<&FinalBatch> for OldBatch {
 /// An addressed packet.
 #[derive(Clone, Debug)]
 pub struct Envelope {
+    /// The era whose committee the peer is in.
+    pub era: u64,
     /// The peer.
     pub to: ValidatorId,
     /// Which of the connections to it.
@@ -248,6 +284,8 @@ pub struct Envelope {
 /// A peer's request for final batches.
 #[derive(Clone, Copy, Debug)]
 pub struct Serve {
+    /// The era whose committee the peer is in.
+    pub era: u64,
     /// The peer.
     pub to: ValidatorId,
     /// The first epoch that it lacks.
@@ -283,7 +321,7 @@ impl Serve {
             Message::Batches(batches)
         };
         let packet = Packet { position: None, messages: vec![message] };
-        Envelope { to: self.to, channel: Channel::Bulk, packet }
+        Envelope { era: self.era, to: self.to, channel: Channel::Bulk, packet }
     }
 }
 
@@ -327,6 +365,8 @@ pub struct PeerStatus {
     pub round_trip_ms: Option<u64>,
     /// The phase that it last reported.
     pub phase: Option<Phase>,
+    /// The newest version of the protocol that it last said it speaks.
+    pub version: Option<u32>,
     /// The first epoch that it last reported as not final.
     pub next_epoch: Epoch,
     /// How many submissions of our lane it is not known to hold yet.

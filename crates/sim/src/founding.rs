@@ -70,6 +70,9 @@ impl Founding {
                 coin: coin.public.clone(),
                 projects,
                 submitters: submitters.iter().map(SecretKey::public).collect(),
+                described: Vec::new(),
+                assignments: Vec::new(),
+                registrar: Some(crate::guests::registrar_key().public()),
             };
             let genesis = Arc::new(Genesis::new(charter).expect("the charter is sound"));
             let coins = genesis.committee().members().zip(&coin.shares).map(|(id, share)| {
@@ -83,7 +86,7 @@ impl Founding {
 }
 
 /// Limits that a handful of clients can reach.
-fn limits(variant: u64, submitters: usize) -> Limits {
+pub(crate) fn limits(variant: u64, submitters: usize) -> Limits {
     if variant == 0 {
         return Limits::for_submitters(submitters);
     }

@@ -6,9 +6,11 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidemark_ceremony::{Acceptance, Card, Closing, Dealing, Letter, Message, Operator, Roster};
+use tidemark_ceremony::{
+    Acceptance, Card, Closing, Dealing, Letter, Message, Operator, Outcome, Roster,
+};
 use tidemark_types::files::{read_genesis, read_key, write_genesis, write_key, write_secret};
-use tidemark_types::{Charter, Genesis, Limits, PublicKey, SecretKey};
+use tidemark_types::{Charter, Genesis, Limits, Member, PublicKey, SecretKey};
 
 use crate::output::{Output, read, write, write_json};
 
@@ -36,6 +38,7 @@ impl Keygen {
 ///
 /// Every operator takes these steps in order. Each of the first four writes a public file: send
 /// yours to the others, and wait for all of theirs before the next step. Any step can be repeated.
+/// A new committee takes the first four in a new folder, and then uses `tidemark amend`.
 #[derive(clap::Subcommand)]
 pub enum Ceremony {
     /// Step 1: write your card, which has your validator's name and public keys.
@@ -71,12 +74,15 @@ pub struct Desk {
 
 #[derive(clap::Args)]
 pub struct Finish {
-    /// The keys that may submit: one public key on each line.
-    #[arg(long, value_name = "FILE")]
-    submitters: PathBuf,
-    /// How many projects there are.
-    #[arg(long, value_name = "N")]
+    /// The first submitters: one public key on each line.
+    #[arg(long, value_name = "FILE", required_unless_present = "registrar")]
+    submitters: Option<PathBuf>,
+    /// How many projects there are at first. They are open to every submitter, and have no names.
+    #[arg(long, value_name = "N", default_value_t = 0, required_unless_present = "registrar")]
     projects: u32,
+    /// The public key that may change the registry later. Without one, the committee must name one first.
+    #[arg(long, value_name = "KEY")]
+    registrar: Option<PublicKey>,
     /// When epoch 0 begins, in UTC, such as 2027-03-01T12:00:00Z.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
     start: SystemTime,
@@ -102,10 +108,10 @@ impl Ceremony {
             Self::Card { name, desk } => desk.card(&name),
             Self::Deal(desk) => desk.step::<Dealing>("accept", |_, operator| Ok(operator.deal())),
             Self::Accept(desk) => desk.step::<Acceptance>("close", |roster, operator| {
-                Ok(operator.accept(&desk.letters(roster)?)?)
+                Ok(operator.accept(&desk.files().letters(roster)?)?)
             }),
             Self::Close(desk) => desk.step::<Closing>("finish", |roster, operator| {
-                Ok(operator.close(&desk.letters(roster)?)?)
+                Ok(operator.close(&desk.files().letters(roster)?)?)
             }),
             Self::Finish(finish) => finish.run(),
         }
@@ -113,11 +119,15 @@ impl Ceremony {
 }
 
 impl Desk {
+    fn files(&self) -> Files<'_> {
+        Files { dir: &self.dir }
+    }
+
     fn card(&self, name: &str) -> Result<()> {
         let card = Card::new(name, &read_key(&self.key)?)?;
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("cannot make {}", self.dir.display()))?;
-        let file = self.file(name, "card");
+        let file = self.files().file(name, "card");
         write_json(&file, &card)?;
         self.output.show(&json!({ "file": file }), what_next(&file, "deal"))
     }
@@ -127,9 +137,9 @@ impl Desk {
         next: &str,
         take: impl FnOnce(&Roster, &Operator) -> Result<Letter>,
     ) -> Result<()> {
-        let roster = self.roster()?;
+        let roster = self.files().roster()?;
         let operator = Operator::new(&roster, &read_key(&self.key)?)?;
-        let file = self.file(operator.name(), M::FILE);
+        let file = self.files().file(operator.name(), M::FILE);
         write(&file, take(&roster, &operator)?)?;
         let names: Vec<_> = roster.cards().iter().map(|card| card.name.as_str()).collect();
         let text = format!(
@@ -140,11 +150,19 @@ impl Desk {
         );
         self.output.show(&json!({ "file": file, "operators": names }), text)
     }
+}
 
-    fn roster(&self) -> Result<Roster> {
+/// A ceremony's public files.
+#[derive(Clone, Copy)]
+struct Files<'a> {
+    dir: &'a Path,
+}
+
+impl Files<'_> {
+    fn roster(self) -> Result<Roster> {
         let mut cards = Vec::new();
-        for entry in fs::read_dir(&self.dir)
-            .with_context(|| format!("cannot read {}", self.dir.display()))?
+        for entry in
+            fs::read_dir(self.dir).with_context(|| format!("cannot read {}", self.dir.display()))?
         {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == "card") {
@@ -156,15 +174,22 @@ impl Desk {
             .with_context(|| format!("cannot use the cards in {}", self.dir.display()))
     }
 
-    fn letters<M: Message>(&self, roster: &Roster) -> Result<Vec<M>> {
+    fn letters<M: Message>(self, roster: &Roster) -> Result<Vec<M>> {
         let files = roster.cards().iter().map(|card| self.file(&card.name, M::FILE));
         let letters = files.map(|file| file.exists().then(|| read(&file)).transpose());
         Ok(roster.open(&letters.collect::<Result<Vec<_>>>()?)?)
     }
 
-    fn file(&self, name: &str, kind: &str) -> PathBuf {
+    fn file(self, name: &str, kind: &str) -> PathBuf {
         self.dir.join(name).with_extension(kind)
     }
+}
+
+/// The validators of a ceremony whose files are all there, the coin, and the share of `key`'s holder.
+pub fn finish_ceremony(dir: &Path, key: &SecretKey) -> Result<(Vec<Member>, Outcome)> {
+    let (files, roster) = (Files { dir }, Files { dir }.roster()?);
+    let operator = Operator::new(&roster, key)?;
+    Ok((roster.members(), operator.finish(&files.letters(&roster)?, &files.letters(&roster)?)?))
 }
 
 fn what_next(file: &Path, step: &str) -> String {
@@ -176,18 +201,21 @@ fn what_next(file: &Path, step: &str) -> String {
 
 impl Finish {
     fn run(self) -> Result<()> {
-        let (desk, submitters) = (&self.desk, read_registry(&self.submitters)?);
-        let roster = desk.roster()?;
-        let operator = Operator::new(&roster, &read_key(&desk.key)?)?;
-        let outcome = operator.finish(&desk.letters(&roster)?, &desk.letters(&roster)?)?;
+        let submitters =
+            self.submitters.as_deref().map(read_registry).transpose()?.unwrap_or_default();
+        let desk = &self.desk;
+        let (validators, outcome) = finish_ceremony(&desk.dir, &read_key(&desk.key)?)?;
         let genesis = Genesis::new(Charter {
             start_ms: self.start.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?,
             epoch_ms: self.epoch_ms,
-            limits: Limits::for_network(roster.cards().len(), submitters.len()),
-            validators: roster.members(),
+            limits: Limits::for_network(validators.len(), submitters.len()),
+            validators,
             coin: outcome.coin,
             projects: self.projects,
             submitters,
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: self.registrar,
         })?;
         ensure!(
             !self.genesis.exists() || read_genesis(&self.genesis)?.hash() == genesis.hash(),
@@ -262,9 +290,12 @@ fn show(output: &Output, genesis: &Genesis, advice: &str) -> Result<()> {
     for (index, member) in validators.iter().enumerate() {
         text += &format!("{index:>4}  {}  {}\n", member.key, member.name);
     }
+    let registrar = genesis.charter().registrar;
+    text += &registrar
+        .map_or("There is no registrar.\n".into(), |key| format!("The registrar is {key}.\n"));
     let summary = json!({
         "hash": hash, "start_ms": start_ms, "epoch_ms": epoch_ms, "validators": validators,
-        "quorum": quorum, "submitters": submitters, "projects": projects,
+        "quorum": quorum, "submitters": submitters, "projects": projects, "registrar": registrar,
     });
     output.show(&summary, format!("{text}Genesis {hash}{advice}"))
 }

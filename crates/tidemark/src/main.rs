@@ -1,10 +1,12 @@
 //! The command line. It parses, calls the other crates and prints; it decides nothing.
 
+mod amend;
 mod batch;
 mod config;
 mod found;
 mod mesh;
 mod output;
+mod registry;
 mod serve;
 mod status;
 mod submit;
@@ -33,6 +35,9 @@ enum Command {
     Batch(batch::Batch),
     Status(status::Status),
 
+    #[command(subcommand)]
+    Registry(registry::Registry),
+
     Keygen(found::Keygen),
     #[command(subcommand)]
     Ceremony(found::Ceremony),
@@ -42,6 +47,8 @@ enum Command {
     Observer(serve::Observer),
     Anchor(serve::Anchor),
     Rescue(serve::Rescue),
+    #[command(subcommand)]
+    Amend(amend::Amend),
 
     #[cfg(feature = "lab")]
     Bench(tidemark_lab::bench::Args),
@@ -63,6 +70,7 @@ impl Command {
             Self::Verify(args) => mesh::block_on(args.run()),
             Self::Batch(args) => mesh::block_on(args.run()).map(success),
             Self::Status(args) => mesh::block_on(args.run()),
+            Self::Registry(command) => mesh::block_on(command.run()).map(success),
             Self::Keygen(args) => args.run().map(success),
             Self::Ceremony(step) => step.run().map(success),
             Self::Genesis(args) => args.run().map(success),
@@ -71,6 +79,7 @@ impl Command {
             Self::Observer(args) => args.run().map(success),
             Self::Anchor(args) => args.run().map(success),
             Self::Rescue(args) => args.run().map(success),
+            Self::Amend(step) => mesh::block_on(step.run()),
             #[cfg(feature = "lab")]
             Self::Bench(args) => args.run(),
             #[cfg(feature = "lab")]

@@ -5,7 +5,7 @@ use anyhow::{Error, Result, ensure};
 use futures_util::future::join_all;
 use tidemark_client::{Client, Failure};
 use tidemark_types::files::read_key;
-use tidemark_types::{Epoch, Hash, ProjectId};
+use tidemark_types::{Epoch, Hash};
 
 use crate::mesh::Mesh;
 use crate::output::{Output, create_json, read};
@@ -19,9 +19,9 @@ pub struct Submit {
     /// The submitter's secret key.
     #[arg(long, env = "TIDEMARK_SUBMITTER_KEY", value_name = "FILE")]
     key: PathBuf,
-    /// The number of the project that the hash is for.
-    #[arg(long, value_name = "N")]
-    project: ProjectId,
+    /// The name or the number of the project that the hash is for.
+    #[arg(long, value_name = "NAME|N")]
+    project: String,
     #[command(flatten)]
     content: Content,
     /// The epoch that the hash is for [default: the one in progress].
@@ -63,9 +63,10 @@ impl Submit {
             None => self.content.hash.expect("the group requires one of the two"),
         };
         let client = self.mesh.client().await?;
-        let submitter = client.submitter(read_key(&self.key)?)?;
+        let submitter = client.submitter(read_key(&self.key)?).await?;
+        let project = client.project(&self.project).await?;
         let epoch = self.epoch.unwrap_or(client.current_epoch());
-        let submission = submitter.sign(self.project, epoch, hash);
+        let submission = submitter.sign(project, epoch, hash);
         if self.sign_only {
             self.output.show(&submission, serde_json::to_string(&submission)?)?;
             return Ok(ExitCode::SUCCESS);
@@ -90,8 +91,8 @@ impl Submit {
 
 /// Calls each validator once more, to say what went wrong: an untrusted certificate, for example.
 async fn why_unanswered(client: &Client) -> Error {
-    let validators = client.genesis().committee().members();
-    let statuses = join_all(validators.map(|validator| client.validator(validator).status())).await;
+    let roster = client.roster();
+    let statuses = join_all(roster.validators().map(|(_, server)| server.status())).await;
     match statuses.into_iter().find_map(Result::err) {
         Some(cause) => Error::new(cause).context("no validator gave a usable answer"),
         None => Failure::Unanswered.into(),

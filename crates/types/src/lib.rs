@@ -4,9 +4,13 @@
 //! [Borsh](https://borsh.io); `docs/formats.md` spells out every byte.
 
 mod ack;
+mod amendment;
+mod amendment_log;
 pub mod api;
 mod batch;
+mod council;
 mod equation;
+mod era;
 mod fate;
 pub mod files;
 mod genesis;
@@ -14,30 +18,40 @@ mod hash;
 mod hex;
 mod ids;
 mod jam;
+mod membership;
 pub mod merkle;
 pub mod meter;
 mod parcel;
 mod quorum;
 mod receipt;
 mod refusal;
+mod registry;
 mod signature;
 mod submission;
 
 pub use ack::{Ack, Acks};
+pub use amendment::{
+    Amendment, AmendmentError, AmendmentKind, Approval, Change, Edition, Editions, SignedAmendment,
+};
+pub use amendment_log::{AmendmentLog, MissingAmendments};
 pub use batch::{
     Bar, Batch, BatchHeader, Commitment, Entries, EntriesBuilder, Entry, FinalBatch, Listing, PAGE,
     Page, Paged, ProjectResult, RangeProof, Schedule, SignedHeader, Terms, Totals,
 };
+pub use council::{Contact, Council};
+pub use era::Era;
 pub use fate::{Fate, FateProof};
 pub use genesis::{Charter, Genesis, GenesisError, Limits, Member};
 pub use hash::Hash;
 pub use hex::ParseHexError;
 pub use ids::{Committee, Epoch, Height, ProjectId, SubmitterId, ValidatorId, ValidatorSet};
 pub use jam::JamProof;
+pub use membership::Membership;
 pub use parcel::{Certificate, Evidence, Parcel, ParcelHeader, SignedParcelHeader};
 pub use quorum::Quorum;
 pub use receipt::{AckedParcel, Receipt};
 pub use refusal::{BusyReason, Refusal, RefusalCode};
+pub use registry::{Access, Project, Registration, Registry, RegistryChange, RegistryError};
 pub use signature::{Arithmetic, Checks, Domain, PublicKey, SecretKey, Signature};
 pub use submission::{Claim, Submission};
 
@@ -50,6 +64,9 @@ pub enum Invalid {
     /// A signature fails, or its signer is not in the genesis.
     #[error("a signature does not verify against this genesis")]
     Signature,
+    /// It claims to be signed by a committee of which the handovers so far say nothing.
+    #[error("it is signed by a later committee than any that is known: fetch /v1/handovers")]
+    Era,
     /// Fewer than n − f validators signed.
     #[error("it is not signed by a quorum of validators")]
     Quorum,

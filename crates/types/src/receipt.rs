@@ -45,7 +45,7 @@ data! {
 impl AckedParcel {
     /// Checks the acks.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
-        self.acks.verify(genesis, self.header.hash())
+        self.acks.verify(&genesis.at(self.header.epoch).membership, self.header.hash())
     }
 }
 

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::equation::{self, Signed};
 use crate::meter::{self, Operation};
-use crate::{Genesis, Hash};
+use crate::{Hash, Membership};
 
 crate::hex::hex_bytes! {
     /// An Ed25519 public key.
@@ -43,11 +43,18 @@ pub enum Domain {
     Position,
     /// The hash of an echo of the favourite's pick.
     Echo,
+    /// An amendment's hash.
+    Amendment,
     /// The hash of a second in which the signer was overloaded.
     Jam,
 }
 
 impl Domain {
+    /// Whether such a signature is good under every committee, and not only under one.
+    pub(crate) fn outlasts_eras(self) -> bool {
+        matches!(self, Self::Submission | Self::Amendment)
+    }
+
     /// The tag that opens every message signed in this domain.
     pub fn tag(self) -> &'static str {
         match self {
@@ -58,6 +65,7 @@ impl Domain {
             Self::Batch => "tidemark/v1/batch",
             Self::Position => "tidemark/v1/position",
             Self::Echo => "tidemark/v1/echo",
+            Self::Amendment => "tidemark/v1/amendment",
             Self::Jam => "tidemark/v1/jam",
         }
     }
@@ -93,13 +101,14 @@ impl SecretKey {
     /// Signs a payload for one purpose in one network.
     pub fn sign(
         &self,
-        genesis: &Genesis,
+        membership: &Membership,
         domain: Domain,
         payload: &impl BorshSerialize,
     ) -> Signature {
         Operation::Sign.count(1);
-        let signature =
-            self.0.sign(domain.tag().as_bytes(), &crate::encode(&(genesis.hash(), payload)));
+        let signature = self
+            .0
+            .sign(domain.tag().as_bytes(), &crate::encode(&(membership.scope(domain), payload)));
         Signature(commonware_codec::EncodeFixed::encode_fixed(&signature))
     }
 }
@@ -115,12 +124,12 @@ impl PublicKey {
     #[must_use]
     pub fn verify(
         &self,
-        genesis: &Genesis,
+        membership: &Membership,
         domain: Domain,
         payload: &impl BorshSerialize,
         signature: &Signature,
     ) -> bool {
-        let mut checks = Checks::new(genesis);
+        let mut checks = Checks::new(membership);
         checks.push(self, domain, payload, signature);
         checks.all_pass()
     }
@@ -153,6 +162,7 @@ impl Arithmetic {
 /// Signatures to be checked together, which costs about a quarter as much as one by one.
 pub struct Checks {
     genesis: Hash,
+    era: Hash,
     arithmetic: Arithmetic,
     checks: Vec<Check>,
     /// Every check's key, signature, domain and message, end to end.
@@ -175,9 +185,15 @@ impl Checks {
     const SPLIT: usize = 8;
 
     /// No checks yet.
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(membership: &Membership) -> Self {
         let arithmetic = Arithmetic::quickest();
-        Self { genesis: genesis.hash(), arithmetic, checks: Vec::new(), transcript: Vec::new() }
+        Self {
+            genesis: membership.genesis_hash(),
+            era: membership.editions().committee.hash,
+            arithmetic,
+            checks: Vec::new(),
+            transcript: Vec::new(),
+        }
     }
 
     /// Chooses the code that checks batches, so that a test can try both on one processor.
@@ -197,7 +213,8 @@ impl Checks {
         let begins = self.transcript.len();
         (key, signature, domain as u8).serialize(&mut self.transcript).expect(write);
         let start = self.transcript.len();
-        (self.genesis, payload).serialize(&mut self.transcript).expect(write);
+        let scope = if domain.outlasts_eras() { self.genesis } else { self.era };
+        (scope, payload).serialize(&mut self.transcript).expect(write);
         let end = self.transcript.len();
         (end as u64).serialize(&mut self.transcript).expect(write);
         self.checks.push(Check {

@@ -10,13 +10,13 @@ from collections.abc import AsyncGenerator, Callable, Coroutine, Mapping, Sequen
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self, TypeVar
+from urllib.parse import quote
 
 from . import reading
 from .codec import Invalid, dump, load
-from .experience import Experience
-from .failover import Failover
 from .hashes import parse_hash
 from .keys import SecretKey
+from .roster import Roster
 from .shapes import (
     Batch,
     Charter,
@@ -25,16 +25,20 @@ from .shapes import (
     FateProof,
     Outcomes,
     Page,
+    Project,
     ProjectResult,
     Receipt,
+    Registration,
     SignedHeader,
     Submission,
 )
 from .submitting import MAX_SUBMISSIONS, Answer, Submitting
-from .transport import Http, Unavailable
+from .transport import FAILURES, Http, Unavailable
 from .verify import Genesis, proven_result
 
 T = TypeVar("T")
+# A project, by its number or by its name.
+P = TypeVar("P", bound=int | str)
 
 # How many seconds to keep trying for a receipt, unless the caller says otherwise.
 PATIENCE_S = 15
@@ -42,6 +46,8 @@ PATIENCE_S = 15
 _POLL_S = 0.25
 # How long after the cutoff a validator may wait for the batch before the next is asked as well.
 _BATCH_HEDGE_S = 3
+# How long a client that nobody has answered waits for the anchor log to name a new committee.
+_QUICK_LOOK_S = 1
 # The most claims in one request for outcomes.
 _MAX_CLAIMS = 64
 
@@ -64,23 +70,52 @@ class _ResultReply:
 
 
 class AsyncClient:
-    """A way into one mesh. It prefers the first of `validators`. Use it in `async with`."""
+    """A way into one mesh. It prefers the first of `validators`. Use it in `async with`.
 
-    def __init__(self, genesis: Genesis, validators: list[str], anchor: str) -> None:
+    It follows changes of the committee by itself. `names` says which validator of the genesis each
+    URL leads to, so that it can stop asking those that have left.
+    """
+
+    def __init__(
+        self,
+        genesis: Genesis,
+        validators: list[str],
+        anchor: str,
+        names: Mapping[str, str] | None = None,
+    ) -> None:
         self.genesis = genesis
-        self.validators = list(dict.fromkeys(url.rstrip("/") for url in validators))
+        self._founders = list(dict.fromkeys(url.rstrip("/") for url in validators))
+        self._names = {url.rstrip("/"): name for url, name in (names or {}).items()}
+        self._rosters: dict[int, Roster] = {}
         self.anchor = anchor.rstrip("/")
-        self._http = Http()
-        self._failover = Failover(Experience(genesis.faults))
+        self._http = Http(genesis)
+        self._projects = {p.name: p.project for p in genesis.charter.described if p.name}
+
+    @property
+    def validators(self) -> list[str]:
+        """The URLs of the committee in office, as far as this client knows."""
+        return self._roster().urls
+
+    def _roster(self, at_least: int = 0) -> Roster:
+        number = max(at_least, self.genesis.era_at(self.genesis.current_epoch()).number)
+        if number not in self._rosters:
+            self._rosters[number] = Roster(self.genesis.eras[number], self._founders, self._names)
+        return self._rosters[number]
+
+    @classmethod
+    def _spread(cls, genesis: Genesis, urls: list[str] | dict[str, str], anchor: str) -> Self:
+        """A client for URLs that are given by name or in the order of the genesis."""
+        if isinstance(urls, list):
+            urls = dict(zip((it.name for it in genesis.charter.validators), urls, strict=False))
+        names = {url: name for name, url in urls.items()}
+        return cls(genesis, random.sample(list(names), len(names)), anchor, names)
 
     @classmethod
     def open(cls, path: str | Path) -> Self:
         """Reads a `mesh.json`, and prefers a random validator to spread the load."""
         mesh = json.loads(Path(path).read_bytes())
         genesis = Genesis.read(Path(path).parent / mesh["genesis"])
-        urls = mesh["validators"]
-        urls = list(urls.values()) if isinstance(urls, dict) else urls
-        return cls(genesis, random.sample(urls, len(urls)), mesh["anchor"])
+        return cls._spread(genesis, mesh["validators"], mesh["anchor"])
 
     @classmethod
     async def connect(cls, url: str, network: bytes | str) -> Self:
@@ -92,11 +127,12 @@ class AsyncClient:
             if genesis.hash != expected:
                 raise Invalid(f"{url} does not serve the network with that hash")
             mesh = load(_Addresses, await http.fetch(f"{url}/v1/directory"))
-        return cls(genesis, random.sample(mesh.validators, len(mesh.validators)), mesh.anchor)
+        return cls._spread(genesis, mesh.validators, mesh.anchor)
 
     async def close(self) -> None:
         """Closes its connections."""
-        await self._failover.close()
+        for roster in self._rosters.values():
+            await roster.failover.close()
         await self._http.aclose()
 
     async def __aenter__(self) -> Self:
@@ -108,6 +144,29 @@ class AsyncClient:
     def submitter(self, key: SecretKey | str | Path) -> "AsyncSubmitter":
         """The registered submitter with this key, or with the key in this file."""
         return AsyncSubmitter(self, key)
+
+    async def project(self, project: int | str, timeout: float = 30) -> int:
+        """The number of the project with this name. A number is taken as it is."""
+        if isinstance(project, int):
+            return project
+        if project not in self._projects:
+
+            async def ask(server: str) -> int:
+                url = f"{server}/v1/projects/{quote(project, safe='')}"
+                return load(Project, await self._http.fetch(url)).project
+
+            # A name stands for one project for ever.
+            self._projects[project] = await self._agreed(ask, timeout)
+        return self._projects[project]
+
+    async def submitter_number(self, key: bytes, timeout: float = 30) -> int:
+        """The number of the submitter that has this public key, or once had it."""
+
+        async def ask(server: str) -> int:
+            url = f"{server}/v1/submitters/{key.hex()}"
+            return load(Registration, await self._http.fetch(url)).submitter
+
+        return await self._agreed(ask, timeout)
 
     async def send(self, submission: Submission, timeout: float = PATIENCE_S) -> Receipt:
         """Gets a receipt from whichever validator will give one.
@@ -128,8 +187,29 @@ class AsyncClient:
             Submitting(self.genesis, self._http, submissions[at : at + MAX_SUBMISSIONS])
             for at in range(0, len(submissions), MAX_SUBMISSIONS)
         ]
-        await asyncio.gather(*(self._failover.run(e, self.validators, timeout) for e in errands))
+        await asyncio.gather(*(self._run(errand, timeout) for errand in errands))
         return [answer for errand in errands for answer in errand.answers()]
+
+    async def _run(self, errand: Submitting, timeout: float) -> None:
+        """Asks the committee in office, and then the next if that one has handed over or is gone."""
+        roster = self._roster()
+        while True:
+            await roster.failover.run(errand, roster.urls, timeout)
+            era = roster.era.number
+            if errand.is_handed_over() and self.genesis.eras[-1].number > era:
+                roster = self._roster(era + 1)
+            elif errand.time_wanted() and await self._has_moved_on_from(era):
+                roster = self._roster()
+            else:
+                return
+            errand.start_again()
+
+    async def _has_moved_on_from(self, era: int) -> bool:
+        """Whether another committee is in office, now that the anchor log has been asked."""
+        with contextlib.suppress(*FAILURES):
+            async with asyncio.timeout(_QUICK_LOOK_S):
+                await self._http.fetch(f"{self.anchor}/v1/handovers?after={era}")
+        return self._roster().era.number > era
 
     async def fate(self, claim: Claim, timeout: float = 30) -> Fate:
         """What has become of a submission so far. Every fate but `PENDING` is proved."""
@@ -154,16 +234,17 @@ class AsyncClient:
                     fates |= await self._settled(pending[at : at + _MAX_CLAIMS], wait_for, end)
         return [fates[claim] for claim in claims]
 
-    async def result(self, epoch: int, project: int, timeout: float = 30) -> ProjectResult:
+    async def result(self, epoch: int, project: int | str, timeout: float = 30) -> ProjectResult:
         """One project's result in one epoch, once that is final."""
+        number = await self.project(project, timeout)
 
         async def ask(server: str) -> ProjectResult:
-            url = f"{server}/v1/batches/{epoch}/results/{project}"
+            url = f"{server}/v1/batches/{epoch}/results/{number}"
             reply = load(_ResultReply, await self._http.fetch(url))
             if reply.batch.header.epoch != epoch:
                 raise Invalid("the proof is from another epoch")
             self.genesis.verify_header(reply.batch)
-            return proven_result(reply.batch.header, project, reply.proof)
+            return proven_result(reply.batch.header, number, reply.proof)
 
         result = await self._read(ask, timeout)
         assert result
@@ -171,7 +252,18 @@ class AsyncClient:
 
     def follow(self, epoch: int) -> AsyncGenerator[Batch, None]:
         """Every batch from `epoch` on, for ever: from the anchor log, or else a validator."""
-        return reading.follow(self.genesis, self._http, [self.anchor, *self.validators], epoch)
+        return reading.follow(
+            self.genesis, self._http, lambda: [self.anchor, *self.validators], epoch
+        )
+
+    async def _agreed(self, ask: Callable[[str], Coroutine[Any, Any, T]], timeout: float) -> T:
+        try:
+            async with asyncio.timeout(timeout):
+                # The validators that this client knows of may all have left.
+                await self._has_moved_on_from(self._roster().era.number)
+                return await reading.agreed_answer(self.validators, ask, self.genesis.faults)
+        except TimeoutError:
+            raise Unavailable("too few validators gave the same answer in time") from None
 
     async def _fate_at(self, server: str, claim: Claim) -> Fate | None:
         path = f"{claim.epoch}/{claim.project}/{claim.submitter}/{claim.hash.hex()}"
@@ -219,6 +311,7 @@ class AsyncClient:
                         reason, pause = "it is not final yet", _POLL_S
                     except Unavailable as failure:
                         reason, pause = str(failure), 2 * pause
+                        await self._has_moved_on_from(self._roster().era.number)
                     await asyncio.sleep(pause * random.uniform(0.5, 1.5))
         except TimeoutError:
             raise Unavailable(reason) from None
@@ -230,10 +323,15 @@ class Signer:
     def __init__(self, genesis: Genesis, key: SecretKey | str | Path) -> None:
         key = key if isinstance(key, SecretKey) else SecretKey.read(key)
         registry = genesis.charter.submitters
-        if key.public not in registry:
-            raise Invalid(f"the genesis does not register the key {key.public.hex()}")
-        self.index = registry.index(key.public)
+        self._index = registry.index(key.public) if key.public in registry else None
         self._genesis, self._key = genesis, key
+
+    @property
+    def index(self) -> int:
+        """Its number in the registry."""
+        if self._index is None:
+            raise Invalid("the genesis does not have this key: first await look_up()")
+        return self._index
 
     def sign(self, project: int, content_hash: bytes | str, epoch: int | None = None) -> Submission:
         """Signs a hash (32 bytes, hex or a CID) for an epoch, by default the one in progress."""
@@ -256,15 +354,25 @@ class AsyncSubmitter(Signer):
         super().__init__(client.genesis, key)
         self._client = client
 
+    async def look_up(self) -> None:
+        """Finds the number of a key that was registered after the genesis. Submitting does too."""
+        if self._index is None:
+            self._index = await self._client.submitter_number(self._key.public)
+
     async def submit(
-        self, project: int, content_hash: bytes | str, epoch: int | None = None
+        self, project: int | str, content_hash: bytes | str, epoch: int | None = None
     ) -> Receipt:
         """Signs and sends. Once this returns, the submission is saved."""
-        return await self._client.send(self.sign(project, content_hash, epoch))
+        await self.look_up()
+        number = await self._client.project(project)
+        return await self._client.send(self.sign(number, content_hash, epoch))
 
     async def submit_many(
-        self, hashes: Mapping[int, bytes | str], epoch: int | None = None
-    ) -> dict[int, Answer]:
+        self, hashes: Mapping[P, bytes | str], epoch: int | None = None
+    ) -> dict[P, Answer]:
         """Signs and sends a hash for each project, and gives each one's receipt or exception."""
-        answers = await self._client.send_many(self.sign_many(hashes, epoch))
-        return dict(zip(hashes, answers, strict=True))
+        await self.look_up()
+        numbers = {project: await self._client.project(project) for project in hashes}
+        epoch = self._genesis.current_epoch() if epoch is None else epoch
+        signed = [self.sign(numbers[project], hashes[project], epoch) for project in hashes]
+        return dict(zip(hashes, await self._client.send_many(signed), strict=True))

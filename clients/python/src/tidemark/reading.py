@@ -64,10 +64,43 @@ async def first_answer(
     return None
 
 
+async def agreed_answer(
+    servers: list[str], ask: Callable[[str], Coroutine[Any, Any, T]], faults: int
+) -> T:
+    """The answer that f + 1 servers give, and so an honest one, to a question that has no proof.
+
+    Some servers may be behind. So a refusal is raised only once all but f have refused, or f + 1
+    when nobody is left to answer.
+    """
+    asking = {asyncio.create_task(ask(server)) for server in servers}
+    votes: Counter[T] = Counter()
+    refusals: list[Refused] = []
+    try:
+        for task in asyncio.as_completed(asking):
+            try:
+                answer = await task
+            except FAILURES as failure:
+                if isinstance(failure, Refused) and failure.retry_after is None:
+                    refusals.append(failure)
+                if len(refusals) >= len(servers) - faults:
+                    break
+                continue
+            votes[answer] += 1
+            if votes[answer] > faults:
+                return answer
+    finally:
+        await _cancel(asking)
+    codes = Counter(refusal.code for refusal in refusals)
+    for refusal in refusals:
+        if codes[refusal.code] > faults:
+            raise refusal
+    raise Unavailable("too few validators gave the same answer")
+
+
 async def follow(
-    genesis: Genesis, http: Http, servers: list[str], epoch: int
+    genesis: Genesis, http: Http, sources: Callable[[], list[str]], epoch: int
 ) -> AsyncGenerator[Batch, None]:
-    """Every batch from `epoch` on.
+    """Every batch from `epoch` on, from the servers that `sources` names at the time.
 
     It reads one server's stream. When a batch is overdue it opens more streams beside that one,
     and stays with the first to deliver. So a server that withholds batches, or drips them out,
@@ -81,6 +114,8 @@ async def follow(
                 if batch.epoch != epoch:
                     raise Invalid("the stream skips or repeats a batch")
                 genesis.verify_batch(batch)
+                # A stream names the newest era only as it begins.
+                genesis.follow(batch.batch)
                 yield batch
                 epoch += 1
 
@@ -95,12 +130,13 @@ async def follow(
             del streams[server]
             raise
 
+    winner = None
     try:
         while True:
+            servers = sorted(sources(), key=lambda server: server != winner)
             grace = max(HEDGE_S, genesis.cutoff(epoch) + _OVERDUE_S - time.time())
             # The anchor log and f + 1 validators, of which one is honest.
             winner, batch = await _race(servers, read, grace, enough=genesis.faults + 2)
-            servers = sorted(servers, key=lambda server: server != winner)
             for loser in set(streams) - {winner}:
                 await streams.pop(loser).aclose()
             yield batch

@@ -35,6 +35,9 @@ impl Network {
             coin: Vec::new(),
             projects: 100,
             submitters: Vec::new(),
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
         };
         let folder = TempDir::new().unwrap();
         let config = Config {
@@ -58,6 +61,7 @@ impl Network {
             };
             let results: Vec<_> = (0..projects).map(result).collect();
             let header = BatchHeader {
+                handover: None,
                 epoch: Epoch(epoch),
                 previous,
                 results: Commitment::of(&results),

@@ -80,6 +80,9 @@ impl Network {
             coin: Vec::new(),
             projects: 1_000,
             submitters: vec![submitter_key().public()],
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
         };
         Self { genesis: Arc::new(Genesis::new(charter).unwrap()), keys }
     }
@@ -137,6 +140,7 @@ impl Network {
             let results =
                 Paged::new(claims.iter().filter(|c| c.epoch.0 == epoch).map(result).collect());
             let header = BatchHeader {
+                handover: None,
                 epoch: Epoch(epoch),
                 previous,
                 results: results.commitment(),
@@ -201,7 +205,7 @@ impl Mesh {
 
     /// A submitter that knows nothing yet, and tries validator 0 first.
     pub fn submitter(&self) -> Submitter {
-        self.client.submitter(submitter_key()).unwrap().preferring(ValidatorId(0))
+        self.client.numbered_submitter(SubmitterId(0), submitter_key()).preferring(ValidatorId(0))
     }
 
     /// Every request so far, in order.

@@ -1,7 +1,7 @@
 //! A new network's files: one genesis, and a folder for each process.
 //!
 //! ```text
-//! genesis.json  mesh.json
+//! genesis.json  mesh.json  registrar.key
 //! anchor/        anchor.toml  data/
 //! validator-0/   validator.toml  validator.key  coin.share  data/
 //! ```
@@ -16,9 +16,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tidemark_client::Directory;
 use tidemark_types::files::{write_genesis, write_key, write_secret};
-use tidemark_types::{Charter, Committee, Genesis, GenesisError, Limits, Member, SecretKey};
+use tidemark_types::{
+    Access, Charter, Committee, Genesis, GenesisError, Limits, Member, Project, ProjectId,
+    SecretKey,
+};
 
-use crate::workload::{self, Spec};
+use crate::workload::{self, Assignments, Spec, Trace};
 
 /// Registered after the workload's submitters, for people and liars to sign with. Their quotas
 /// add up to one submission for each parcel that a lane may have, so liars can try to fill lanes.
@@ -31,7 +34,7 @@ const GENESIS_FILE: &str = "genesis.json";
 pub enum Node {
     /// The anchor log.
     Anchor,
-    /// The validator with this index in the genesis.
+    /// The validator with this index in the genesis. Newcomers take the numbers after those.
     Validator(usize),
 }
 
@@ -79,10 +82,31 @@ pub struct Network {
 
 impl Network {
     /// Makes the keys, holds the coin's ceremony and writes the genesis. That takes seconds, so
-    /// `start_ms` is asked only at the end.
+    /// `start_ms` is asked only at the end. Every project is open.
     pub fn found(
         folder: &Path,
         spec: &Spec,
+        seed: u64,
+        start_ms: impl FnOnce() -> u64,
+    ) -> Result<Self> {
+        Self::found_with(folder, spec, None, seed, start_ms)
+    }
+
+    /// The same for a trace. If it is a built-in workload, each project is restricted to the submitters
+    /// that send for it and to the spare ones, and is named `project-0`, `project-1` and so on.
+    pub fn found_for(
+        folder: &Path,
+        trace: &Trace,
+        seed: u64,
+        start_ms: impl FnOnce() -> u64,
+    ) -> Result<Self> {
+        Self::found_with(folder, &trace.spec, trace.assignments()?, seed, start_ms)
+    }
+
+    fn found_with(
+        folder: &Path,
+        spec: &Spec,
+        assignments: Option<Assignments>,
         seed: u64,
         start_ms: impl FnOnce() -> u64,
     ) -> Result<Self> {
@@ -96,6 +120,9 @@ impl Network {
             name: Node::Validator(index).to_string(),
             key: key.public(),
         };
+        let (described, assignments) =
+            assignments.map(|it| restricted(spec, &it)).unwrap_or_default();
+        let registrar = SecretKey::generate(&mut rand::rng());
         let genesis = Genesis::new(Charter {
             epoch_ms: spec.epoch_ms.try_into().context("the epoch is too long")?,
             limits: Limits::for_submitters(submitters.len()),
@@ -103,6 +130,9 @@ impl Network {
             coin: coin.public,
             projects: spec.projects,
             submitters,
+            described,
+            assignments,
+            registrar: Some(registrar.public()),
             start_ms: start_ms(),
         })?;
 
@@ -112,6 +142,7 @@ impl Network {
             fs::create_dir_all(&home).with_context(|| format!("can't make {}", home.display()))?;
         }
         write_genesis(&folder.join(GENESIS_FILE), network.genesis.charter())?;
+        write_key(&network.registrar_key(), &registrar)?;
         let files = tidemark_node::Config::default();
         for (index, (key, share)) in keys.iter().zip(&coin.shares).enumerate() {
             let home = network.home(Node::Validator(index));
@@ -121,7 +152,14 @@ impl Network {
         Ok(network)
     }
 
-    /// How many validators there are.
+    /// Makes the folder and the key of a validator that is not in the genesis.
+    pub(super) fn make_newcomer(&self, node: Node) -> Result<()> {
+        fs::create_dir_all(self.home(node))?;
+        let file = self.home(node).join(tidemark_node::Config::default().key);
+        Ok(write_key(&file, &SecretKey::generate(&mut rand::rng()))?)
+    }
+
+    /// How many validators the genesis has.
     pub fn size(&self) -> usize {
         self.genesis.committee().size()
     }
@@ -141,6 +179,11 @@ impl Network {
         self.home(node).join("data")
     }
 
+    /// The file that holds the registrar's secret key.
+    pub fn registrar_key(&self) -> PathBuf {
+        self.folder.join("registrar.key")
+    }
+
     /// The file by which clients find the mesh.
     pub fn directory_file(&self) -> PathBuf {
         self.folder.join("mesh.json")
@@ -151,6 +194,7 @@ impl Network {
         let named = |(peer, address)| (Node::Validator(peer).to_string(), address);
         let config = tidemark_node::Config {
             genesis: Path::new("..").join(GENESIS_FILE),
+            newcomer: addresses.peers.iter().any(|(peer, _)| index.max(*peer) >= self.size()),
             peer_listen: addresses.peer_listen,
             api_listen: addresses.api_listen,
             anchor: url(&addresses.anchor),
@@ -182,6 +226,18 @@ impl Network {
     fn home(&self, node: Node) -> PathBuf {
         self.folder.join(node.to_string())
     }
+}
+
+/// The records that restrict every project, and the assignments of all submitters, the spare ones last.
+fn restricted(spec: &Spec, workload: &Assignments) -> (Vec<Project>, Vec<Arc<[ProjectId]>>) {
+    let all: Arc<[_]> = (0..spec.projects).map(ProjectId).collect();
+    let describe = |&project| Project {
+        project,
+        name: Some(format!("project-{project}")),
+        access: Access::Restricted,
+    };
+    let spare = std::iter::repeat_n(all.clone(), SPARE_SUBMITTERS as usize);
+    (all.iter().map(describe).collect(), workload.iter().cloned().chain(spare).collect())
 }
 
 pub(super) fn url(address: impl std::fmt::Display) -> String {

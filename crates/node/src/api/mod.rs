@@ -3,6 +3,7 @@
 //! Submitting runs on the runtime's threads and touches no disk. Reading runs on the reader's
 //! small pool, or in short turns between receipts, so no amount of it holds a receipt up.
 
+mod amend;
 mod door;
 mod operate;
 mod outcomes;
@@ -17,7 +18,7 @@ mod worth;
 use std::sync::Arc;
 
 use axum::Router;
-use tidemark_http::{Limits, Line, Ration, Reader};
+use tidemark_http::{Limits, Line, Pool, Ration, Reader};
 use tidemark_types::api::Addresses;
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
@@ -41,6 +42,8 @@ struct Api {
     door: Door,
     /// For the status and the metrics.
     reports: Line,
+    /// Apart from the readers' pool, so that no amount of reading keeps an amendment out.
+    amendments: Pool,
     ration: Ration,
     receipted: Receipted,
 }
@@ -68,7 +71,10 @@ fn router(
         ("Tidemark observer", OpenApiRouter::new())
     } else {
         let many = OpenApiRouter::new().routes(routes!(submit::submit_many));
-        ("Tidemark validator", many.routes(routes!(submit::submit_one)))
+        (
+            "Tidemark validator",
+            many.routes(routes!(submit::submit_one)).routes(routes!(amend::amend)),
+        )
     };
     let api = Api {
         shelf: Shelf::new(validator.clone(), reader.clone()),
@@ -77,6 +83,7 @@ fn router(
         reader: reader.clone(),
         door: Door::default(),
         reports: Line::new(1),
+        amendments: Pool::new(1),
         ration: Ration::new(WASTE_PER_THREAD.saturating_mul(threads as u32)),
         receipted: Receipted::new(),
     };
@@ -91,6 +98,7 @@ fn router(
         .routes(routes!(operate::readyz))
         .routes(routes!(operate::metrics))
         .with_state(Arc::new(api))
-        .merge(tidemark_http::batch_routes(reader));
-    tidemark_http::finish(title, routes.merge(page::routes().into()))
+        .merge(tidemark_http::batch_routes(reader.clone()));
+    let router = tidemark_http::finish(title, routes.merge(page::routes().into()));
+    tidemark_http::name_the_era(router, reader)
 }

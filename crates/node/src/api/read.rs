@@ -5,18 +5,16 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use serde::Deserialize;
-use tidemark_http::{Account, EpochOrLatest, Error, Json, Path, Query, Result, Source};
+use tidemark_http::{Account, EpochOrLatest, Error, Json, Library, Path, Query, Result, Source};
 use tidemark_types::api::{self, EntriesReply, FateReply, Offer, Problem, RequestCode};
-use tidemark_types::{
-    Claim, Epoch, Fate, FateProof, Genesis, Hash, ProjectId, RefusalCode, SubmitterId,
-};
+use tidemark_types::{Claim, Epoch, Fate, FateProof, Genesis, Hash, RefusalCode, SubmitterId};
 use tokio::sync::watch;
 use utoipa::IntoParams;
 
 use super::Api;
 use super::shelf::Batches;
 use crate::Handle;
-use crate::history::Lack;
+use crate::history::NotHeld;
 
 /// The most entries in one reply: about 1.5 MB.
 const MAX_ENTRIES: u32 = 10_000;
@@ -24,6 +22,14 @@ const MAX_ENTRIES: u32 = 10_000;
 impl Source for Handle {
     fn genesis(&self) -> &Genesis {
         self.genesis()
+    }
+
+    fn library(&self) -> &Library {
+        self.library()
+    }
+
+    fn eras(&self) -> Arc<Genesis> {
+        self.history.genesis()
     }
 
     fn next(&self) -> watch::Receiver<Epoch> {
@@ -35,13 +41,13 @@ impl Source for Handle {
     }
 
     fn require_kept(&self, epoch: Epoch) -> Result<()> {
-        let problem = match self.history.lack(epoch) {
+        let problem = match self.history.not_held(epoch) {
             None => return Ok(()),
-            Some(Lack::KeptOnlyFrom(first)) => {
+            Some(NotHeld::KeptOnlyFrom(first)) => {
                 let advice = format!("This server keeps only epochs from {first} on; ask another.");
                 Problem::new(RequestCode::NotKept, advice)
             }
-            Some(Lack::NotFetched) => {
+            Some(NotHeld::NotFetched) => {
                 let advice = format!("This server has yet to fetch epoch {epoch}; ask another.");
                 Problem::new(RefusalCode::Recovering, advice).retry_after(1000)
             }
@@ -76,21 +82,27 @@ fn unreadable() -> Error {
     path = "/v1/submissions/{epoch}/{project}/{submitter}/{hash}",
     params(
         ("epoch" = Epoch, Path, description = "The epoch that the submission names."),
-        ("project" = ProjectId, Path),
+        ("project" = String, Path, description = "Its name or its number."),
         ("submitter" = SubmitterId, Path),
         ("hash" = Hash, Path),
     ),
     responses(
         (status = 200, description = "The fate.", body = FateReply),
-        (status = "default", description = "`malformed`, `not_kept` or `busy`.", body = Problem),
+        (status = "default", description = "`malformed`, `unknown_project`, `not_kept` or `busy`.", body = Problem),
     ),
 )]
 pub(super) async fn fate(
     State(api): State<Arc<Api>>,
     Extension(account): Extension<Account>,
-    Path(claim): Path<Claim>,
+    Path((epoch, project, submitter, hash)): Path<(Epoch, String, SubmitterId, Hash)>,
 ) -> Result<Json> {
-    if let Some(Lack::KeptOnlyFrom(_)) = api.validator.history.lack(claim.epoch) {
+    // Any number can be proved absent, so only a name is looked up.
+    let project = match project.parse() {
+        Ok(number) => number,
+        Err(_) => api.reader.project_number(&account, project).await?,
+    };
+    let claim = Claim { project, epoch, submitter, hash };
+    if let Some(NotHeld::KeptOnlyFrom(_)) = api.validator.history.not_held(claim.epoch) {
         api.validator.require_kept(claim.epoch)?;
     }
     // In this order: a validator that was current had by then every batch that it knew of.

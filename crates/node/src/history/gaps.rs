@@ -28,7 +28,7 @@ pub(super) fn volume_epochs(keep_epochs: Option<u64>) -> NonZeroU64 {
 
 /// Why the archive has no batch for an epoch that is final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lack {
+pub enum NotHeld {
     /// The operator keeps only the batches from this epoch on.
     KeptOnlyFrom(Epoch),
     /// The batch was skipped, and has yet to be fetched.
@@ -37,10 +37,10 @@ pub enum Lack {
 
 impl History {
     /// Why this epoch's batch is not here, if it is final and is not.
-    pub fn lack(&self, epoch: Epoch) -> Option<Lack> {
+    pub fn not_held(&self, epoch: Epoch) -> Option<NotHeld> {
         (epoch < self.next() && !self.archive.holds(epoch.0)).then(|| match self.kept_from() {
-            first if epoch < first => Lack::KeptOnlyFrom(first),
-            _ => Lack::NotFetched,
+            first if epoch < first => NotHeld::KeptOnlyFrom(first),
+            _ => NotHeld::NotFetched,
         })
     }
 

@@ -9,13 +9,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
+use tidemark_http::Library;
 use tidemark_store::{Archive, Error, Folder, Volumes};
 use tidemark_types::api::Offer;
-use tidemark_types::{Epoch, FinalBatch, Genesis};
+use tidemark_types::{Epoch, FinalBatch, Genesis, SignedHeader};
 use tokio::sync::{Notify, watch};
 use tracing::error;
 
-pub use self::gaps::Lack;
+pub use self::gaps::NotHeld;
+use crate::eras::Eras;
 
 /// The archive, in which each epoch's record is its batch in the compact form.
 ///
@@ -24,6 +26,9 @@ pub struct History {
     archive: Volumes,
     /// How many of the latest epochs the operator wants kept, if not all.
     keep_epochs: Option<u64>,
+    /// The amendments, which are kept apart from the batches.
+    pub library: Library,
+    eras: Eras,
     /// The last few batches. The protocol holds the same ones, so they cost no memory.
     recent: RwLock<VecDeque<Arc<FinalBatch>>>,
     window: usize,
@@ -59,6 +64,8 @@ impl History {
         let mut history = Self {
             archive: Volumes::open(folder, "batches", gaps::volume_epochs(keep_epochs))?,
             keep_epochs,
+            library: Library::open(folder, genesis)?,
+            eras: Eras::open(folder, genesis)?,
             recent: RwLock::default(),
             window: genesis.limits().late_window as usize,
             next: watch::Sender::default(),
@@ -106,6 +113,7 @@ impl History {
     fn append_run(&self, run: &[Arc<FinalBatch>]) -> Result<(), Error> {
         let (first, next) = (run[0].epoch(), self.next());
         assert!(first >= next, "batches become final in order");
+        run.iter().try_for_each(|batch| self.learn(&batch.signed))?;
         self.archive.write(first.0, &Vec::from_iter(run.iter().map(|batch| batch.to_bytes())))?;
 
         let mut recent = self.recent.write();
@@ -121,6 +129,16 @@ impl History {
         // Freeing a large batch takes a while, and readers are waiting for the new one.
         drop(old);
         Ok(())
+    }
+
+    /// The genesis, with every era that is known here.
+    pub fn genesis(&self) -> Arc<Genesis> {
+        self.eras.genesis()
+    }
+
+    /// Syncs a header that has been verified, if it announces the next era.
+    pub fn learn(&self, signed: &SignedHeader) -> Result<(), Error> {
+        self.eras.learn(signed)
     }
 
     /// The epoch after the last batch.

@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use tidemark_types::{Claim, Epoch, ProjectId, ValidatorId};
+use tidemark_types::{Claim, Epoch, ProjectId, Registration, ValidatorId};
 
 use super::*;
 use crate::check::{self, Purpose, Task, Unchecked};
@@ -12,7 +12,7 @@ fn claims(submitters: Range<u32>) -> Vec<Claim> {
 
 /// A lane that holds one parcel for each range of submitters, and those parcels.
 fn lane_of<const N: usize>(net: &Network, parcels: [Range<u32>; N]) -> (Lane, [Authentic; N]) {
-    let (mut lane, mut last) = (Lane::new(LIMITS, false), None);
+    let (mut lane, mut last) = (Lane::new(LIMITS, false, Default::default()), None);
     let parcels = parcels.map(|submitters| {
         let parcel = net.parcel(last.as_ref(), &claims(submitters));
         lane.add(parcel.clone(), true).unwrap();
@@ -75,7 +75,7 @@ fn a_submitters_quota_is_counted_along_each_chain_apart() {
 #[test]
 fn a_barred_lane_can_only_close_and_nothing_follows_a_close() {
     let net = Network::new();
-    let mut lane = Lane::new(LIMITS, true);
+    let mut lane = Lane::new(LIMITS, true, Default::default());
     assert_eq!(lane.add(net.parcel(None, &claims(0..1)), true), Err(Breach::Room));
     let close =
         |after| net.edit(&net.parcel(after, &[]), |parcel| parcel.signed.header.closes = true);
@@ -86,7 +86,7 @@ fn a_barred_lane_can_only_close_and_nothing_follows_a_close() {
 
 #[test]
 fn a_certificate_makes_unchecked_parcels_valid_and_a_fork_is_only_as_valid_as_its_root() {
-    let (net, mut lane) = (Network::new(), Lane::new(LIMITS, false));
+    let (net, mut lane) = (Network::new(), Lane::new(LIMITS, false, Default::default()));
     let first = net.parcel(None, &claims(0..1));
     let second = net.parcel(Some(&first), &claims(1..2));
     let fork = net.parcel(Some(&first), &claims(2..3));
@@ -147,6 +147,7 @@ fn one_bad_parcel_spoils_no_other_in_its_batch() {
             epoch: Epoch(0),
             purpose: Purpose::Push { in_full: true },
             parcels: vec![Unchecked {
+                registry: net.genesis.registry().clone(),
                 parcel: parcel.shared(),
                 signatures: (0..parcel.submissions.len() as u32).collect(),
             }],
@@ -154,4 +155,21 @@ fn one_bad_parcel_spoils_no_other_in_its_batch() {
         let checked = check::run(&net.genesis, vec![deliver(&bad), deliver(&good)]);
         assert!(checked[0].passed.is_none() && checked[1].passed.is_some(), "{:?}", *bad);
     }
+}
+
+#[test]
+fn a_lane_carries_four_submissions_of_a_submitter_with_one_assignment_and_more_of_one_with_none() {
+    let net = Network::new();
+    let (submitter, mut registry) = (SubmitterId(0), Registry::clone(net.genesis.registry()));
+    let key = registry.key(submitter).copied();
+    registry
+        .put_submitter(Registration { submitter, key, projects: [ProjectId(0)].into() })
+        .unwrap();
+    let registry = Arc::new(registry);
+    let add = |submitter, count| {
+        let claims: Vec<_> = (0..count).map(|hash| claim(submitter, 0, hash)).collect();
+        Lane::new(Limits::for_submitters(0), false, registry.clone())
+            .add(net.parcel(None, &claims), true)
+    };
+    assert_eq!([add(0, 4), add(0, 5), add(1, 5)], [Ok(()), Err(Breach::Quota), Ok(())]);
 }

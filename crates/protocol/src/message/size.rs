@@ -2,7 +2,7 @@
 //! decoding can take many times the memory and time that reading did.
 
 use borsh::BorshSerialize;
-use tidemark_types::{Genesis, decode, encode};
+use tidemark_types::{Committee, Council, Genesis, SignedAmendment, decode};
 
 use super::{Cost, Message, Pull};
 use crate::event::Fault;
@@ -18,7 +18,8 @@ const LEAST_BATCH: usize = 288;
 impl Cost {
     /// What it costs the uplink to send this.
     pub(crate) fn of_sending(value: &impl BorshSerialize) -> Self {
-        Self::Submissions(encode(value).len().div_ceil(SUBMISSION) as u64)
+        let bytes = borsh::object_length(value).expect("counting bytes cannot fail");
+        Self::Submissions(bytes.div_ceil(SUBMISSION) as u64)
     }
 }
 
@@ -50,7 +51,7 @@ impl Message {
             // Quorum.
             [9, ..] => signatures,
             // Digest: for each lane a tip, and evidence of two signed headers.
-            [10, ..] => 2 * SMALL + size * 4 * SMALL,
+            [10, ..] => 4 * SMALL + size * 4 * SMALL + Council::MOST_BYTES,
             // Ballot.
             [12, ..] => SMALL + Ballot::most_bytes(genesis.committee()),
             // BatchSignatures.
@@ -60,8 +61,12 @@ impl Message {
                 let count = u32::from_le_bytes([*a, *b, *c, *d]) as usize;
                 if count <= 1 + start.len() / LEAST_BATCH { usize::MAX } else { 0 }
             }
-            // Recalled: two positions, and a signed batch header with an order, handicaps and bars.
-            [17, ..] => 5 * SMALL + window * 32 + size * 24 + signatures,
+            // Recalled: two positions, and a signed batch header, which may be any committee's handover.
+            [17, ..] => (6 + window + Committee::SIZES.end()) * SMALL + Council::MOST_BYTES,
+            // Proposals: one of each kind.
+            [18, ..] => 3 * SMALL,
+            // Amendments.
+            [20, ..] => SMALL + SignedAmendment::MOST_BYTES,
             _ => SMALL,
         }
     }
@@ -112,11 +117,21 @@ mod tests {
         };
         let heartbeat = Heartbeat {
             phase: Phase::Serving,
+            version: 1,
             next_epoch: epoch,
             ping: Ping { stamp: 0, unix_ms: 0, echo: Some(Echo { stamp: 0, held_ms: 0 }) },
             holdings: vec![holding; limits.window as usize],
         };
+        let proposal = Proposal { from: genesis.editions(), to: genesis.editions() };
+        let amendment = genesis.draft(Change::Registry(Default::default()), epoch);
+        let approval = Approval { key: PublicKey([0; 32]), signature };
+        let approvals = vec![approval; SignedAmendment::MOST_BYTES / 96 - 1];
+        let amendment = Arc::new(SignedAmendment { amendment, signatures: approvals });
+        let mut council = genesis.council().clone();
+        council.coin.resize(council.coin.len() + Council::MOST_BYTES - encode(&council).len(), 0);
         let digest = Digest {
+            handover: Some(Arc::new(genesis.draft(Change::Committee(council.clone()), epoch))),
+            proposal: Some(proposal),
             epoch,
             owner: ValidatorId(0),
             tips: vec![tip; size],
@@ -125,8 +140,9 @@ mod tests {
             evidence: vec![Evidence { first: signed, second: signed }; size],
         };
         let bars = everyone.iter().map(|lane| Bar { lane, until: epoch }).collect();
-        let batch =
+        let mut batch =
             crate::reduce::gap(epoch, hash, Schedule { bars, ..Schedule::at_genesis(genesis) });
+        batch.header.handover = Some(Arc::new(council));
         let recalled = Recalled {
             nonce: 0,
             positions: [Some(SignedPosition { position: Position::default(), signature }); 2],
@@ -148,6 +164,9 @@ mod tests {
             Message::AskDigest(epoch, hash),
             Message::BatchSignatures(vec![(hash, signature); Message::MOST_SIGNATURES].into()),
             Message::AskBatches(epoch),
+            Message::Proposals(vec![proposal; 2]),
+            Message::AskAmendments(MissingAmendments { last: hash, after: 0 }),
+            Message::Amendments(hash, vec![amendment]),
             Message::Jammed(0, signature),
             Message::NoBatches(epoch),
             Message::Recall(0),
@@ -196,7 +215,8 @@ mod tests {
         };
         let ping = Ping { stamp: 0, unix_ms: 0, echo: None };
         let holdings = vec![holding; 1000];
-        let heartbeat = Heartbeat { phase: Phase::Serving, next_epoch: Epoch(0), ping, holdings };
+        let heartbeat =
+            Heartbeat { phase: Phase::Serving, version: 1, next_epoch: Epoch(0), ping, holdings };
         for message in
             [Message::Heartbeat(Box::new(heartbeat)), Message::Batches(vec![Vec::new(); 1000])]
         {

@@ -52,7 +52,7 @@ impl Validator {
             Message::AskBatches(epoch) => {
                 let peers = &mut self.shared.peers;
                 if epoch < self.ledger.next_epoch() && peers.charge(cx, from, Cost::Batches) {
-                    cx.out.serves.push(Serve { to: from, from: epoch });
+                    cx.out.serves.push(Serve { era: cx.era(), to: from, from: epoch });
                 }
             }
             Message::Batches(batches) => self.on_batches(from, batches),
@@ -62,6 +62,15 @@ impl Validator {
             }
             Message::BatchSignatures(signatures) => {
                 self.finality.on_signatures(cx, from, signatures)
+            }
+            Message::Proposals(proposals) => {
+                self.shared.amendments.on_announced(cx, from, proposals)
+            }
+            Message::AskAmendments(ask) => {
+                self.shared.amendments.on_ask(cx, &mut self.shared.peers, from, ask)
+            }
+            Message::Amendments(hash, answer) => {
+                self.shared.amendments.on_answer(cx, from, hash, answer)
             }
             // If its epoch is not open here it is dropped. We will ask for it again, or take the batch.
             message => {
@@ -117,7 +126,7 @@ mod tests {
         let cx = network.context();
         let coin = CoinKey::new(&cx.genesis, cx.me, &network.coin_shares[cx.me.index()]).unwrap();
         let (genesis, key, tuning) = (cx.genesis, cx.key, cx.tuning);
-        let setup = Setup { genesis, key, coin, nonce: 0, workers: 1, tuning };
+        let setup = Setup { genesis, key, coin, version: 1, nonce: 0, workers: 1, tuning };
         let mut validator = Validator::new(setup, Vec::new(), []);
         let Validator { cx, shared, ledger, catch_up, .. } = &mut validator;
         for _ in 0..2 {

@@ -3,13 +3,15 @@
 mod messages;
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use tidemark_types::{
-    Claim, Epoch, Evidence, FinalBatch, Genesis, Refusal, RefusalCode, SecretKey, ValidatorId,
-    ValidatorSet,
+    AmendmentLog, Claim, Epoch, Evidence, FinalBatch, Genesis, Membership, Refusal, RefusalCode,
+    SecretKey, ValidatorId, ValidatorSet,
 };
 
+use crate::amendments::Amendments;
 use crate::backfill::Backfill;
 use crate::catch_up::{CatchUp, Haste};
 use crate::check_queue::CheckQueue;
@@ -34,12 +36,14 @@ const WRONG_CLOCK_MS: u64 = 1000;
 
 /// What a validator is given at each start.
 pub struct Setup {
-    /// The network.
+    /// The network, dereferencing to the era in which this validator has its seat.
     pub genesis: Arc<Genesis>,
     /// The key of one of its validators.
     pub key: SecretKey,
     /// That validator's share of the coin.
     pub coin: CoinKey,
+    /// The newest version of the protocol that its program speaks, which it tells its peers.
+    pub version: u32,
     /// A random number, new at every start.
     pub nonce: u64,
     /// How many jobs the shell can run at once.
@@ -52,6 +56,7 @@ pub struct Setup {
 pub struct Validator {
     cx: Context,
     coin: Arc<CoinKey>,
+    version: u32,
     phase: Phase,
     recovery: Recovery,
     witness: Witness,
@@ -63,6 +68,8 @@ pub struct Validator {
     shared: Shared,
     /// The `window` epochs in which anything is packed, acked or voted on. Nothing else can pile up.
     epochs: BTreeMap<Epoch, OpenEpoch>,
+    /// The journal's records of epochs that cannot be opened until their registry is known.
+    unrestored: Vec<Record>,
     /// From the last epoch that became final.
     lessons: Lessons,
     finality: Finality,
@@ -82,7 +89,7 @@ impl Validator {
         recent: Vec<Arc<FinalBatch>>,
         records: impl IntoIterator<Item = Record>,
     ) -> Self {
-        let Setup { genesis, key, coin, nonce, workers, tuning } = setup;
+        let Setup { genesis, key, coin, version, nonce, workers, tuning } = setup;
         let me = genesis.validator_with(&key.public()).expect("the shell has checked the key");
         let mut ledger = Ledger::new(&genesis);
         recent.into_iter().for_each(|batch| ledger.push(batch));
@@ -90,8 +97,10 @@ impl Validator {
 
         let (mut witness, mut evidence) = (Witness::default(), EvidencePool::default());
         let (mut standing, mut rescued, mut open) = (None, false, Vec::new());
+        let mut log = AmendmentLog::default();
         for record in records {
             match record {
+                Record::Amendment(signed) => _ = log.insert(signed),
                 Record::Witnessed(peer, position) => witness.see(peer, position),
                 Record::Evidence(fork) => _ = evidence.keep(*fork),
                 Record::Standing(latest) => (standing, rescued) = (Some(latest), false),
@@ -108,6 +117,7 @@ impl Validator {
         ledger.note_rescue(recovery.rescued_at(&cx));
         let mut validator = Self {
             coin: Arc::new(coin),
+            version,
             phase: Phase::Starting,
             recovery,
             witness,
@@ -120,8 +130,10 @@ impl Validator {
                 queue: CheckQueue::new(&cx, workers),
                 evidence,
                 tails: Tails::new(&cx),
+                amendments: Amendments::new(Membership::clone(&cx.genesis), log),
             },
             epochs: BTreeMap::new(),
+            unrestored: open,
             lessons: Lessons::default(),
             finality: Finality::default(),
             catch_up: CatchUp::default(),
@@ -130,20 +142,23 @@ impl Validator {
             cx,
         };
         validator.open_epochs();
-        for record in open {
-            if let Some(epoch) = record.epoch().and_then(|epoch| validator.epochs.get_mut(&epoch)) {
-                epoch.restore(&validator.cx, record);
-            }
-        }
         validator
     }
 
+    /// Opens the epochs of the schedule in order, as far as their registries are known.
     fn open_epochs(&mut self) {
-        for terms in &self.ledger.schedule().open {
-            self.epochs
-                .entry(terms.epoch)
-                .or_insert_with(|| OpenEpoch::new(&self.cx, *terms, self.coin.clone()));
+        self.unrestored.retain(|record| record.epoch() >= Some(self.ledger.next_epoch()));
+        let era = self.cx.era();
+        for terms in self.ledger.schedule().open.iter().filter(|terms| terms.era() == era) {
+            if let Entry::Vacant(place) = self.epochs.entry(terms.epoch) {
+                let cx = &mut self.cx;
+                let Some(registry) = self.shared.amendments.registry_for(cx, terms) else { return };
+                let open = place.insert(OpenEpoch::new(cx, *terms, registry, self.coin.clone()));
+                let records = self.unrestored.extract_if(.., |it| it.epoch() == Some(terms.epoch));
+                records.for_each(|record| open.restore(cx, record));
+            }
         }
+        self.unrestored.clear();
     }
 
     fn set_time(&mut self, now: Now) {
@@ -167,8 +182,16 @@ impl Validator {
     fn current_phase(&self) -> Phase {
         match self.recovery.phase(&self.ledger) {
             Phase::Serving if !self.clock.is_set() => Phase::Starting,
+            Phase::Serving if self.epochs.is_empty() && !self.has_handed_over() => {
+                Phase::CatchingUp
+            }
             phase => phase,
         }
+    }
+
+    /// Whether all the epochs of our era are final. Requests that were waiting must still be answered.
+    fn has_handed_over(&self) -> bool {
+        self.ledger.schedule().open[0].era() > self.cx.era()
     }
 
     fn is_serving(&self) -> bool {
@@ -230,6 +253,11 @@ impl Validator {
             Finding::Reduced { outcome, batch, forked } if serving => {
                 self.finality.on_reduced(cx, &self.ledger, &outcome, (*batch, forked));
             }
+            Finding::Judged(judged) => {
+                self.shared.amendments.on_judged(cx, *judged, self.ledger.first_open())
+            }
+            Finding::Applied(membership) => self.shared.amendments.on_applied(cx, membership),
+            Finding::Overspending(overspending) => self.desk.debts.add(overspending),
             Finding::Reduced { .. } | Finding::Freed => {}
             Finding::OldBatches(from, batches) => self.backfill.on_checked(cx, from, batches),
             Finding::Batches(from, batches) => {
@@ -261,15 +289,17 @@ impl Validator {
         for open in self.epochs.values_mut() {
             // Gaps pass the order on unchanged, so the first open epoch's is settled.
             if open.epoch == self.ledger.first_open() {
-                open.subset.rank(&self.ledger.schedule().order);
+                open.subset.rank(&self.ledger.order(cx.genesis.era()).validators);
             }
             open.seal_if_due(cx, shared, (&self.ledger, self.lessons), open.epoch < silent_before);
             open.carry(cx, shared);
             open.agree(cx, &mut shared.peers);
         }
         shared.queue.dispatch(cx, shared.peers.distance_ms());
-        let first = self.epochs.values().next().expect("some epoch is always open");
-        self.finality.advance(cx, &shared.peers, &self.ledger, first);
+        // Another era's committee signs that era's batches, and the gaps before them.
+        if let Some(first) = self.epochs.get(&self.ledger.first_open()) {
+            self.finality.advance(cx, &shared.peers, &self.ledger, first);
+        }
     }
 
     /// Takes batches as final: writes them, drops their epochs' state, and opens the next epochs.
@@ -277,8 +307,22 @@ impl Validator {
         if batches.is_empty() {
             return;
         }
+        let batches: Vec<_> = batches.into_iter().map(Arc::new).collect();
+        self.move_past(&batches);
         let cx = &mut self.cx;
-        for batch in batches.into_iter().map(Arc::new) {
+        cx.out.writes.batches.extend(batches);
+        self.witness.write_all(cx);
+        self.shared
+            .evidence
+            .all()
+            .for_each(|evidence| cx.write(Record::Evidence(Box::new(evidence))));
+        cx.out.writes.prune_below = Some(self.ledger.next_epoch());
+    }
+
+    /// All of finalizing but the writes. Those move our position, which must stay put until the start is over.
+    fn move_past(&mut self, batches: &[Arc<FinalBatch>]) {
+        let (cx, next_epoch) = (&mut self.cx, self.ledger.next_epoch());
+        for batch in batches.iter().filter(|batch| batch.epoch() >= next_epoch) {
             if batch.epoch() > self.ledger.next_epoch() {
                 cx.mark(Mark::Skipped);
                 let later = self.epochs.split_off(&batch.epoch());
@@ -288,23 +332,18 @@ impl Validator {
             }
             if let Some(done) = self.epochs.remove(&batch.epoch()) {
                 self.lessons = done.conclude(cx, &mut self.shared);
+                cx.start(Work::FindOverspending(batch.clone(), done.lanes.registry.clone()));
                 cx.start(Work::Free(Box::new(done)));
             }
             if batch.header().schedule.bars.len() > self.ledger.schedule().bars.len() {
                 cx.mark(Mark::Barred);
             }
             self.ledger.push(batch.clone());
-            cx.out.writes.batches.push(batch);
         }
-        self.finality.on_final(&self.ledger);
-
-        self.witness.write_all(cx);
-        self.shared
-            .evidence
-            .all()
-            .for_each(|evidence| cx.write(Record::Evidence(Box::new(evidence))));
-        cx.out.writes.prune_below = Some(self.ledger.next_epoch());
-        self.open_epochs();
+        if self.ledger.next_epoch() > next_epoch {
+            self.finality.on_final(&self.ledger);
+            self.open_epochs();
+        }
     }
 
     /// Asks for the batches that we have missed, and once we are up to date, for older ones.
@@ -335,6 +374,7 @@ impl Validator {
         let (cx, shared) = (&mut self.cx, &mut self.shared);
         shared.peers.tick(cx, shared.queue.backlog_ms(cx));
         shared.tails.measure(cx, self.epochs.values().map(|open| &open.lanes));
+        shared.amendments.tick(cx, &mut shared.peers, self.ledger.first_open());
         self.recovery.ask(cx, shared.peers.heard(cx));
         self.witness.write_moved(cx);
 
@@ -347,6 +387,7 @@ impl Validator {
         for peer in cx.peers().iter() {
             let heartbeat = Heartbeat {
                 phase: self.phase,
+                version: self.version,
                 next_epoch: self.ledger.next_epoch(),
                 ping: shared.peers.ping(cx, now, peer),
                 holdings: holdings.iter().map(|by_peer| by_peer[peer.index()].clone()).collect(),
@@ -368,8 +409,10 @@ impl Validator {
         let cx = &mut self.cx;
         let writes = &cx.out.writes;
         // Remembering a peer's position must not move ours, or two validators would never fall quiet.
-        let binding =
-            |record: &Record| !matches!(record, Record::Witnessed(..) | Record::Standing(_));
+        // Nor does keeping an amendment, which commits us to nothing.
+        let binding = |record: &Record| {
+            !matches!(record, Record::Witnessed(..) | Record::Standing(_) | Record::Amendment(_))
+        };
         if !writes.batches.is_empty() || writes.records.iter().any(binding) {
             self.witness.write_moved(cx);
             self.recovery.bind(cx, &self.ledger);
@@ -384,14 +427,16 @@ impl Validator {
                 packets.entry((message.channel(), peer)).or_default().push(message.clone())
             });
         }
-        let position = self.recovery.position();
+        let (era, position) = (cx.era(), self.recovery.position());
         let address = |((channel, to), messages)| Envelope {
+            era,
             to,
             channel,
             packet: Packet { position, messages },
         };
         let muted =
             cx.peers().iter().filter(|peer| self.shared.peers.is_muted(cx, *peer)).collect();
+        let muted = BTreeMap::from([(era, muted)]);
         let packets = packets.into_iter().map(address).collect();
         let output = Output { packets, replies, serves, old_batches, muted };
         let wake_at = wake_at.expect("a heartbeat is always to come");
@@ -414,9 +459,12 @@ impl Machine for Validator {
             }
             Input::Submit(request) => {
                 let refusal = self.refusal();
-                self.desk.admit(&mut self.cx, request, refusal);
+                self.desk.admit(&mut self.cx, &self.epochs, request, refusal);
             }
             Input::WantOldBatches(epochs) => self.backfill.want(&epochs),
+            Input::Amendment(signed) => self.shared.amendments.on_handed(&mut self.cx, signed),
+            Input::Final(batches) => self.move_past(&batches),
+            Input::Eras(genesis) => self.cx.genesis = genesis,
             Input::Done(done) => self.on_done(done.0),
         }
         self.mute_blamed();
@@ -427,6 +475,7 @@ impl Machine for Validator {
         if !self.clock.is_set() {
             self.compare_clocks(now);
         }
+        self.open_epochs();
         let phase = self.current_phase();
         let changed = std::mem::replace(&mut self.phase, phase) != phase;
         if changed {
@@ -448,6 +497,7 @@ impl Machine for Validator {
         if self.recovery.has_started() {
             self.fetch_batches();
         }
+        self.shared.amendments.fetch_missing(&mut self.cx, &mut self.shared.peers);
         self.mute_blamed();
         self.wrap_up()
     }

@@ -2,6 +2,7 @@
 
 mod agenda;
 mod clients;
+mod eras;
 mod history;
 mod host;
 mod inbox;
@@ -9,6 +10,7 @@ mod load;
 mod nemesis;
 mod network;
 mod processor;
+mod registrar;
 mod rescue;
 mod shell;
 mod verdict;
@@ -26,6 +28,7 @@ use self::clients::{Call, Clients};
 use self::host::{Host, Local};
 use self::nemesis::Amnesia;
 use self::network::{Network, Transit};
+use self::registrar::Registrar;
 use crate::dice::Dice;
 use crate::founding::Founding;
 use crate::log::{Failure, Log};
@@ -42,8 +45,12 @@ pub struct Outcome {
     pub marks: BTreeMap<Mark, u64>,
     /// How many receipts clients got.
     pub receipts: usize,
+    /// How many entries the batches list of submitters that amendments added.
+    pub guest_votes: usize,
     /// How many batches were anchored.
     pub batches: usize,
+    /// How many of them changed the committee.
+    pub handovers: usize,
     /// The longest that an honest validator took to answer a client.
     pub longest_wait_ms: u64,
     /// The longest that one step occupied an honest validator's voting thread.
@@ -61,12 +68,19 @@ pub struct Outcome {
 impl Scenario {
     /// Plays the scenario. The outcome depends on nothing else.
     pub fn run(&self) -> Outcome {
-        World::new(self, Log::new(None)).run()
+        self.play(Log::new(None))
     }
 
     /// Plays the scenario, and tells all that happens, a line at a time.
     pub fn trace(&self, mut line: impl FnMut(std::fmt::Arguments<'_>)) -> Outcome {
-        World::new(self, Log::new(Some(&mut line))).run()
+        self.play(Log::new(Some(&mut line)))
+    }
+
+    fn play<'a>(&'a self, log: Log<'a>) -> Outcome {
+        match self.terms.is_empty() {
+            true => World::new(self, log).run(),
+            false => eras::World::new(self, log).run(),
+        }
     }
 }
 
@@ -81,6 +95,7 @@ enum Due {
     /// An ambushed host starts again.
     Revive(usize),
     Errand,
+    Amend,
     Call(Call),
     /// Time to see whether the run is over.
     Inspection,
@@ -97,6 +112,7 @@ struct World<'a> {
     /// One for each validator, by index, and then the second of each pair of twins.
     hosts: Vec<Host>,
     clients: Clients,
+    registrar: Registrar,
     amnesia: Amnesia,
     watch: Watch,
     /// What the audit will see.
@@ -124,6 +140,7 @@ impl<'a> World<'a> {
             network: Network::new(scenario),
             hosts: hosts(scenario, &founding, &mut dice),
             clients: Clients::new(scenario, founding.clone()),
+            registrar: Registrar::new(&founding.genesis, scenario.seed),
             amnesia: Amnesia::default(),
             watch: Watch::new(founding.clone(), scenario.liars()),
             record: verdict::blank_record(scenario, &founding),
@@ -151,6 +168,9 @@ impl<'a> World<'a> {
             }
         }
         self.agenda.add(self.scenario.first_errand_at(), Due::Errand);
+        if self.scenario.amending {
+            self.agenda.add(0, Due::Amend);
+        }
         self.agenda.add(self.scenario.calm_at, Due::Inspection);
 
         while self.log.failures.is_empty()
@@ -164,11 +184,13 @@ impl<'a> World<'a> {
                 Due::End(blow) => self.end(&self.scenario.blows[blow].harm),
                 Due::Revive(host) => self.revive(host),
                 Due::Errand => self.run_errand(),
+                Due::Amend => self.amend(),
                 Due::Call(call) => self.call(call),
                 Due::Inspection if self.inspect() => break,
                 Due::Inspection => {}
             }
         }
+        let guest_votes = self.judge_amendments();
         self.judge();
         let first = Schedule::at_genesis(&self.founding.genesis);
         let later = self.anchor_log.iter().map(|batch| &batch.header().schedule);
@@ -182,8 +204,10 @@ impl<'a> World<'a> {
             pace: Pace::of(&self.record, &self.anchored_ms),
             failures: self.log.failures,
             marks: self.marks,
+            guest_votes,
             receipts: self.clients.receipts,
             batches: self.record.batches.len(),
+            handovers: 0,
         }
     }
 

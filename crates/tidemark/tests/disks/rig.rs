@@ -56,13 +56,13 @@ impl Rig {
         Self { client: mesh.client().unwrap(), mesh, folder }
     }
 
-    pub fn server(&self, index: u8) -> &Server {
+    pub fn server(&self, index: u8) -> Server {
         self.client.validator(ValidatorId(index))
     }
 
     /// Submits something new, and returns its receipt once the anchor log shows it kept.
     pub async fn save(&self) -> Receipt {
-        let submitter = self.client.submitter(submitter_key(SEED, 0)).unwrap();
+        let submitter = self.client.submitter(submitter_key(SEED, 0)).await.unwrap();
         let hash = Hash(rand::random());
         let receipt = until("a receipt", async || {
             let submission = submitter.sign(ProjectId(0), self.client.current_epoch(), hash);

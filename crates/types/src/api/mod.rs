@@ -8,6 +8,7 @@ mod compact;
 mod outcomes;
 mod problem;
 mod read;
+mod registry;
 mod status;
 mod submit;
 
@@ -18,6 +19,7 @@ pub use problem::{Code, Problem, RequestCode};
 pub use read::{
     AnchorReply, BatchReply, EntriesReply, FateReply, MAX_OFFER_BYTES, Offer, ResultReply, Rival,
 };
+pub use registry::{AmendmentReply, AnchorAmendmentsReply, RegistryReply};
 pub use status::{AnchorStatus, EpochSummary, HistoryStatus, PeerStatus, State, Status};
 pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
 
@@ -26,6 +28,11 @@ pub const JAM_HEADER: &str = "tidemark-jam";
 
 /// The content type with which a request is sent, and so answered, in the binary encoding.
 pub const BINARY: &str = "application/x-borsh";
+
+/// The header in which a server names the newest era that it knows, if that is not era 0.
+pub const ERA_HEADER: &str = "tidemark-era";
+/// The most handovers in one reply.
+pub const MAX_HANDOVERS: usize = 64;
 
 /// Gives a plain data type its JSON form and its schema.
 macro_rules! json {

@@ -68,6 +68,9 @@ fn genesis() -> Genesis {
         coin: Vec::new(),
         projects: 3,
         submitters: registry(1, 8),
+        described: Vec::new(),
+        assignments: Vec::new(),
+        registrar: None,
     };
     Genesis::new(charter).unwrap()
 }
@@ -95,6 +98,7 @@ fn honest() -> Record {
         });
         record.sends.extend(entries.map(|entry| receipted(entry.claim, at(epoch, 100))));
         let header = BatchHeader {
+            handover: None,
             epoch: Epoch(epoch),
             previous,
             results: Commitment::of(&RESULTS),
