@@ -60,3 +60,13 @@ A key could add 64 entries through each of 25 lanes. Three cures were considered
 
 So the bound is on the average, and not on each epoch. A key with three projects can still add 200 entries in one epoch, and as many
 in the next if it is quicker than the batch. It is then refused for about as many epochs as it took allowances.
+
+## How it is tested
+
+A third of the simulator's seeds have a registrar, which hands out rivals, replays and forgeries among all the other faults. Liars pack votes that
+the registry forbids, and propose amendments that nobody signed. The judge keeps its own model of who may vote. Four planted bugs were each caught
+within the first 120 seeds. A fifth, which dropped the check of the registry when a parcel arrives, was not caught in 4,000: the
+check of the signatures asks the registry again, so the parcel still never counted.
+
+`crates/tidemark/tests/scenarios/registry.rs` runs the registrar's command against real processes: under load, with a lost disk, through a rescue, and across a
+handover of every seat.
