@@ -1,4 +1,4 @@
-//! A registrar that amends the [guests](crate::guests) all through a run, and a judge of the result.
+//! A registrar that amends the [guests] all through a run, and a judge of the result.
 //!
 //! In the storm it hands anyone anything: rivals for one number, replays, forgeries, and amendments
 //! that expire at once. In the calm it hands in one more, which must be applied without delay.

@@ -1,4 +1,4 @@
-//! A world in which the committee changes. Each machine runs [`Seats`], as a real process does.
+//! A world in which the committee changes. Each machine runs `Seats`, as a real process does.
 //!
 //! It has the same scenarios, network, disks and liars as the world of one committee, and the same
 //! audit. Work costs no time in it. A *machine* keeps its number for the whole run, while its number
