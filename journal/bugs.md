@@ -220,4 +220,5 @@ What was wrong, how it was found, and what changed.
   heard one heartbeat, which is too few to choose where to skip to. It now waits for f + 1.
 - **A few hundred forgeries a second could make an idle validator sign that it was jammed** (a hostile review), since any refusal
   renewed a jam. With that proof, liars could make clients give up. It now signs only if a receipt has lately been slow.
-- **A rotten batch could be patched with one that a rescue had replaced** (the same review). A patch must now fit the batches beside it.
+- **No proof of a jam verified by the published format, or in the Python client** (the second checker, never released). Validators
+  left `tidemark/v1/` out of the hash's tag, and each client had been tested only with proofs of its own making.

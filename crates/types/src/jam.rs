@@ -19,7 +19,7 @@ data! {
 impl JamProof {
     /// What a validator signs if it is jammed in this second.
     pub fn hash(second: u64) -> Hash {
-        Hash::tagged("jam", &second)
+        Hash::tagged("tidemark/v1/jam", &second)
     }
 
     /// Checks that a quorum signed it.
@@ -40,5 +40,17 @@ impl JamProof {
     /// Reads that form, without verifying it.
     pub fn from_header(value: &[u8]) -> Result<Self, Invalid> {
         decode(&BASE64.decode(value).map_err(|_| Invalid::Encoding)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The expected value was worked out apart from this code, by `docs/formats.md`.
+    #[test]
+    fn what_is_signed_is_what_the_formats_say() {
+        let expected = "0343ae6e80ecd0681c78045e193a6528b48cafd3f40bf1ac966f762a508d80a0";
+        assert_eq!(JamProof::hash(1_800_000_000).to_string(), expected);
     }
 }

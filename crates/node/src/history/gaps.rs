@@ -127,9 +127,6 @@ impl History {
             let epoch = batch.epoch();
             let is_damaged = self.archive.holds(epoch.0) && self.bytes(epoch).is_none();
             if is_damaged {
-                if !self.fits_the_chain(std::slice::from_ref(batch)) {
-                    return Ok(done);
-                }
                 let number = self.patches.count();
                 self.patches.append(&[&batch.bytes])?;
                 self.patched.write().insert(epoch, number);

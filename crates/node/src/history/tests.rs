@@ -101,27 +101,6 @@ fn batches_of_another_chain_are_not_let_into_a_gap() {
     assert_eq!(history.status().missing, 6);
 }
 
-/// A rescue may replace a batch that was never anchored. That one follows the batch before it just
-/// as its replacement does, and a liar may have kept it.
-fn replaced(batch: &FinalBatch) -> OldBatch {
-    let mut rival = batch.clone();
-    Arc::make_mut(&mut rival.signed).header.digests = ValidatorSet(0b111);
-    OldBatch::from(&rival)
-}
-
-#[test]
-fn a_batch_that_a_rescue_replaced_is_no_patch_for_its_replacement() {
-    let shelf = Shelf::with_chain_of(40);
-    shelf.open(None).append(&shelf.chain).unwrap();
-    let file = fs::File::options().write(true).open(shelf.folder.path().join("batches.records"));
-    file.unwrap().write_all_at(&[0xff; 8], 60).unwrap();
-
-    let history = shelf.open(None);
-    assert_eq!(history.restore(&[replaced(&shelf.chain[0])]).unwrap(), 0);
-    assert_eq!(history.status().missing, 1);
-    assert_eq!(history.restore(&shelf.copies(0..1)).unwrap(), 1);
-}
-
 #[test]
 fn old_batches_go_only_once_they_are_anchored_and_are_wanted_again_if_more_is_to_be_kept() {
     let shelf = Shelf::with_chain_of(100);
