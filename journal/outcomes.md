@@ -49,7 +49,8 @@ One run of `outcomes` on four validators, with no delays, in the test profile an
 had 4,800 connections open and held 167 MB. The outcome p99 was 557 ms, and the receipt p99 66 ms. That is half of the
 connections that the busiest of 25 validators must hold.
 
-At full scale, with 25 validators and 40,000 connections on 32 virtual EPYC cores without AVX-512, at `d2cb97d`. Each row is one run.
+At full scale, with 25 validators and 40,000 connections on 32 virtual EPYC cores without AVX-512, with the code of `faa7b54` or nearly. Each row is one run.
+That commit gave the API four threads. It has two again, because with four a flood of readers took 283 MB of the 300 that are allowed.
 
 | `outcomes` | epochs | outcome p50, p99, ms | receipt p99 | worst lag | RSS, MB | cores |
 |---|---|---|---|---|---|---|

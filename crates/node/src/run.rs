@@ -68,13 +68,13 @@ pub fn run_machine<M: Machine + 'static>(
     mut make: impl FnMut(Setup, Vec<Arc<FinalBatch>>, Vec<Record>) -> M + Send + 'static,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
-    let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    let threads = config.threads.unwrap_or(cores.min(MAX_THREADS)).max(1);
-    let api_threads = config.threads.unwrap_or(cores.min(2 * MAX_THREADS)).max(1).div_ceil(2);
+    let cores = || thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
+    let threads = config.threads.unwrap_or_else(cores).max(1);
     // Clients have threads of their own, so that no flood of them can delay a vote.
     let network = Builder::new_current_thread().on_thread_park(nap).enable_all().build()?;
     let mut clients = Builder::new_multi_thread();
-    let clients = clients.worker_threads(api_threads).thread_name("api").enable_all().build()?;
+    let clients =
+        clients.worker_threads(threads.div_ceil(2)).thread_name("api").enable_all().build()?;
 
     // All that can be refused comes before the first write.
     let directory = config.directory.as_deref().map(Directory::load).transpose()?;
