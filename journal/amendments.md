@@ -49,6 +49,10 @@ The registry grew from 40,032 submitters to 400,032 by one command.
 The lag was 489 and 513 ms in the two epochs before the first amendment. The new submitters sent nothing in this run. It has not been
 measured on thin links, where a megabyte that a peer fetches shares a stream with parcels.
 
+One run with 25 validators on the same machine says nothing about growth. Other work left them 3.9 cores in all, and the lag was 12 s before
+any amendment was sent. No promise was broken. In that collapse 29 of 667,474 honest submissions ended as `over_quota`, probably because several
+epochs' late submissions met one lane's allowance.
+
 ## What one key can add
 
 A key could add 64 entries through each of 25 lanes. Three cures were considered.
