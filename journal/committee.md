@@ -37,8 +37,33 @@ seat has made final, and one refusal. The proof of recovery stays inside one com
   may be left.
 - **Validators are numbered afresh in each era**, in order of key, as the ceremony numbers its shares. Bars and the order of favourites therefore start afresh too.
 
+## How it was tested
+
+The simulator has a second world for this (`sim/src/world/eras/`), with the same storms, liars and audit. Nine machines form up to four committees in turn.
+`tidemark-sim --handovers` ran 5,000 seeds before validators could skip old batches, and 1,500 after. A seed has 1.6 handovers on average. One failed, and the judge
+was at fault: seed 1004 put back a disk that did remember the epochs which the judge still took for forgotten.
+
+| planted bug | caught by |
+|---|---|
+| the old committee opens the new era's epochs | seed 0 |
+| every seat with no records is taken for forgotten | seed 0 |
+| one seat prunes the other's records | seed 2 |
+| the new committee inherits the old order | seed 17 |
+| a new seat that forgot does not sit out | seed 19 |
+| bars outlast their era | seed 79 |
+| late submissions are not passed to the new seat | nothing at first, since no client named the next epoch. Now `a_handover_on_a_sound_mesh_refuses_nobody` |
+| every seat with no records is taken for new | only a unit test. In the seeds, the peers' positions still gave the lost disk away |
+
+On real processes, on one busy machine and with 4 s epochs, a mesh grew from 4 validators to 25, recovered a wiped disk, and replaced all 25 at once.
+All 67,298 genuine submissions had receipts, the longest wait was 323 ms, and the longest lag was 326 ms against a median of 79. That is one run, at 600 submissions
+a second and with no delays on the links. Under a load average of 150 the same test once failed with `too_late`, and the cause was not found.
+
 ## What is not done
 
+- A handover has not been timed under the whole of `quarry`.
+- The second checker reads handover headers, but has no scene in which the committee changes.
+- The simulator's handovers have no twins, stepped clocks or rescues, and work costs no time in them.
+- No test needs the rule that a new seat counts its sitting out from the old era's last batch. It rests on the proof alone.
 - Readiness is a word given when signing. A validator that dies between then and the handover counts among the f.
 - The ceremony needs every member of the next committee. One that is down must be left out, and added again later under a new name and key.
 - No amendment is applied between a handover and the new era's first batch, so a change to the registry may wait `window` epochs longer.
