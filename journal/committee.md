@@ -61,7 +61,6 @@ a second and with no delays on the links. Under a load average of 150 the same t
 ## What is not done
 
 - A handover has not been timed under the whole of `quarry`.
-- The second checker reads handover headers, but has no scene in which the committee changes.
 - The simulator's handovers have no twins, stepped clocks or rescues, and work costs no time in them.
 - No test needs the rule that a new seat counts its sitting out from the old era's last batch. It rests on the proof alone.
 - Readiness is a word given when signing. A validator that dies between then and the handover counts among the f.
