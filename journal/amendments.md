@@ -49,6 +49,10 @@ The registry grew from 40,032 submitters to 400,032 by one command.
 The lag was 489 and 513 ms in the two epochs before the first amendment. The new submitters sent nothing in this run. It has not been
 measured on thin links, where a megabyte that a peer fetches shares a stream with parcels.
 
+One run with 25 validators on the same machine says nothing about growth. Other work left them 3.9 cores in all, and the lag was 12 s before
+any amendment was sent. No promise was broken. In that collapse 29 of 667,474 honest submissions ended as `over_quota`, probably because several
+epochs' late submissions met one lane's allowance.
+
 ## What one key can add
 
 A key could add 64 entries through each of 25 lanes. Three cures were considered.
@@ -60,3 +64,13 @@ A key could add 64 entries through each of 25 lanes. Three cures were considered
 
 So the bound is on the average, and not on each epoch. A key with three projects can still add 200 entries in one epoch, and as many
 in the next if it is quicker than the batch. It is then refused for about as many epochs as it took allowances.
+
+## How it is tested
+
+A third of the simulator's seeds have a registrar, which hands out rivals, replays and forgeries among all the other faults. Liars pack votes that
+the registry forbids, and propose amendments that nobody signed. The judge keeps its own model of who may vote. Four planted bugs were each caught
+within the first 120 seeds. A fifth, which dropped the check of the registry when a parcel arrives, was not caught in 4,000: the
+check of the signatures asks the registry again, so the parcel still never counted.
+
+`crates/tidemark/tests/scenarios/registry.rs` runs the registrar's command against real processes: under load, with a lost disk, through a rescue, and across a
+handover of every seat.
