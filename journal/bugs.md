@@ -222,3 +222,7 @@ What was wrong, how it was found, and what changed.
   released). It was served for ever. Old batches are now kept only if a later batch in the archive, or the anchor log, vouches for them.
 - **A validator that keeps less could drop batches that were not anchored, or call its history complete without them** (the same
   reading). It now keeps, and fetches, everything from where the anchor log stands.
+- **A few hundred forgeries a second could make an idle validator sign that it was jammed** (a hostile review), since any refusal
+  renewed a jam. With that proof, liars could make clients give up. It now signs only if a receipt has lately been slow.
+- **No proof of a jam verified by the published format, or in the Python client** (the second checker, never released). Validators
+  left `tidemark/v1/` out of the hash's tag, and each client had been tested only with proofs of its own making.
