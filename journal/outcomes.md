@@ -50,7 +50,7 @@ had 4,800 connections open and held 167 MB. The outcome p99 was 557 ms, and the 
 connections that the busiest of 25 validators must hold.
 
 At full scale, with 25 validators and 40,000 connections on 32 virtual EPYC cores without AVX-512, with the code of `faa7b54` or nearly. Each row is one run.
-That commit gave the API four threads. It has two again, because with four a flood of readers took 283 MB of the 300 that are allowed.
+That commit gave the API four threads. It has two again, to leave room under the 300 MB that a flood of readers may take: one run had 283 MB with four, and one had 271 with two.
 
 | `outcomes` | epochs | outcome p50, p99, ms | receipt p99 | worst lag | RSS, MB | cores |
 |---|---|---|---|---|---|---|

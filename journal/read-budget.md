@@ -39,7 +39,7 @@ In the last of those runs the validator was back within 33 MB of its start after
 a receipt and 3.0 s for an old batch. The anchor log grew by 296 MB, and was back within 47 MB after 7 s. Those are
 narrow margins. The review's own 1,500 requests, against a validator under a light load, cost 5 MB and were all answered.
 
-Three changes then widened them. In one run after those, the greatest growth was 243 MB and the longest wait 0.7 s. Just
+Three changes then gave the wait much room, and the memory a little. In three runs after those, the greatest growth was 243, 283 and 271 MB, and the longest wait 0.8 s. Just
 before, the same machine had shown 296 MB and 1.7 s. One arena for all threads was tried first, and gave 317 MB, which fails the test.
 
 - A request that waits for a reader's thread is charged 2 kB more. Without this the growth was 282 MB.
