@@ -71,7 +71,7 @@ class Mesh:
         self.load, self.overload = load, overload
         self.validators = list(range(size))
         self.servers = [ANCHOR, *self.validators]
-        self.port = free_ports(2 * size + 1)
+        self.port = free_ports(2 * size + 5) + 4  # the observers listen below the anchor log
         self.running: dict[str, Process] = {}
         self.frozen: set[int] = set()
         self.cuts: list[list[int]] = []
@@ -99,14 +99,17 @@ class Mesh:
         charter = json.loads(path.read_text())
         first = round(load * QUARRY_SUBMITTERS) + 1
         self.keys = {first + i: SigningKey.generate() for i in range(OWN_SUBMITTERS)}
-        for submitter, key in self.keys.items():
+        self.rekeyed = first - 1  # it votes in no ballot, and has its key replaced
+        self.old_key, self.new_key = SigningKey.generate(), SigningKey.generate()
+        own = self.keys | {self.rekeyed: self.old_key}
+        for submitter, key in own.items():
             charter["submitters"][submitter] = bytes(key.verify_key).hex()
             charter["assignments"][submitter] = []  # our own projects are open
         self.projects = range(charter["projects"], charter["projects"] + max(8, epoch_ms // 300))
         charter["projects"] = self.projects.stop
         path.write_text(json.dumps(charter))
         self.genesis = Genesis(charter)
-        self.record = Record(charter, list(self.keys))
+        self.record = Record(charter, list(own))
         for server in self.servers:
             config = self.config(server)
             config.write_text(config.read_text().replace("0.0.0.0", "127.0.0.1"))
@@ -137,6 +140,10 @@ class Mesh:
     def run(self, *arguments: object) -> None:
         subprocess.run([self.program, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
 
+    async def command(self, *arguments: object) -> None:
+        """Runs an operator's command to its end, while the clients go on."""
+        await asyncio.to_thread(self.run, *arguments, "--mesh", self.folder / "mesh.json")
+
     def spawn(self, label: str, *command: object) -> Process:
         with (self.folder / f"{label}.log").open("a") as log:
             self.running[label] = subprocess.Popen(
@@ -162,6 +169,13 @@ class Mesh:
             *(label, self.program, "load", "--mesh", self.folder / "mesh.json"),
             *("--workload", "quarry", "--scale", scale, "--seed", self.seed),
             *("--epochs", 100_000, "--out", self.folder / label, *options),
+        )
+
+    def start_observer(self, server: int, *options: object) -> None:
+        self.spawn(
+            *(name(server), self.program, "observer", "--mesh", self.folder / "mesh.json"),
+            *("--data-dir", self.disk(server)),
+            *("--api-listen", self.url(server).removeprefix("http://"), *options),
         )
 
     def peak_mb(self) -> int:
