@@ -55,7 +55,7 @@ fn prepare_newcomer(network: &Network) -> Desk {
     fir
 }
 
-/// As [`Desk::refuses`], for a desk whose validator is running, and so keeps writing in its data folder.
+/// As [`Desk::refuses`], for a desk whose validator or anchor log is running, and so keeps writing in its data folder.
 #[track_caller]
 fn refuses(desk: &Desk, line: &str, words: &str) {
     let files = || {
@@ -103,10 +103,10 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
         desk.run("amend sign 1.json --ceremony next");
         outsider.write(&format!("{}.json", desk.name), desk.read("1.json"));
     }
-    outsider.refuses("amend submit ash.json birch.json", "2 of the 3 signatures");
+    refuses(outsider, "amend submit ash.json birch.json", "2 of the 3 signatures");
     let agreed = "ash.json birch.json cedar.json";
     assert!(lacks(outsider, agreed).contains("readiness of each of: fir."));
-    outsider.refuses(&format!("amend submit {agreed}"), "without a quorum");
+    refuses(outsider, &format!("amend submit {agreed}"), "without a quorum");
 
     assert!(
         error_of(&mut fir.command("amend sign 1.json --ceremony next")).contains("must be running")
@@ -116,7 +116,7 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
     outsider.write("fir.json", fir.read("1.json"));
     outsider.run(&format!("amend show {agreed} fir.json"));
     let first = outsider.json(&format!("amend submit {agreed} fir.json"))["in_force"].clone();
-    outsider.refuses(&format!("amend submit {agreed} fir.json"), "applied already");
+    refuses(outsider, &format!("amend submit {agreed} fir.json"), "applied already");
 
     // From here on nothing is final without the newcomer's votes.
     eventually("the new era has a batch", || {
@@ -127,7 +127,7 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
     assert!(outsider.run("status").contains("This is era 1"));
     assert!(outsider.run("verify old.json").contains("Kept"));
     outsider.run("verify old.json --offline genesis.json");
-    outsider.refuses("verify new.json --offline genesis.json", "is not valid");
+    refuses(outsider, "verify new.json --offline genesis.json", "is not valid");
     outsider.write("handovers.json", get(network.ports.anchor(), "/v1/handovers").unwrap());
     outsider.run("verify new.json --offline genesis.json --handovers handovers.json");
 
