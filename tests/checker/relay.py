@@ -27,6 +27,7 @@ class End:
 
     def __init__(self, neighbour: tuple[str, int] | None) -> None:
         self.neighbour = neighbour
+        self.is_fixed = neighbour is not None
         self.cut = False
         self.delay = 0.0
         # The oldest always lands first, whatever the delay does.
@@ -49,7 +50,11 @@ class End:
 
     def receive(self) -> None:
         with suppress(OSError):
-            data, sizes, _, self.neighbour = self.socket.recvmsg(1 << 16, socket.CMSG_SPACE(4))
+            data, sizes, _, sender = self.socket.recvmsg(1 << 16, socket.CMSG_SPACE(4))
+            # A new port may be one that another link has just left, and that its callee still uses.
+            if self.is_fixed and sender != self.neighbour:
+                return
+            self.neighbour = sender
             if not self.cut:
                 size = [int.from_bytes(size, sys.byteorder) for _, _, size in sizes]
                 split = [(socket.SOL_UDP, UDP_SEGMENT, n.to_bytes(2, sys.byteorder)) for n in size]
