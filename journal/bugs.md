@@ -226,3 +226,11 @@ What was wrong, how it was found, and what changed.
   renewed a jam. With that proof, liars could make clients give up. It now signs only if a receipt has lately been slow.
 - **No proof of a jam verified by the published format, or in the Python client** (the second checker, never released). Validators
   left `tidemark/v1/` out of the hash's tag, and each client had been tested only with proofs of its own making.
+- **After a partition, every epoch took twice as long for minutes** (25 separate machines). The far side pulled what an honest lane had
+  packed during the outage, which looks like a liar's glut, so the lane lost its long tail for 12 epochs. Nothing counts now in an
+  epoch in which the quorum was lost, and a first offence before the cutoff earns only a warning.
+- **Submissions that were held back for a long tail were left out at the cutoff, though there was room** (the simulator, under
+  `cutoff`: 0.2% of the last moment). The desk kept half of its peers' allowance free for clients who could no longer come.
+- **Replays at the cutoff gave any submitter a crowd that needed no trial** (the simulator, `borrow-all`: receipt p99 634 ms). Every
+  lane packed them, so the submitter's next requests waited in vain for another lane. Copies now teach nothing if they come after the cutoff,
+  in a later epoch, or after the first copy's certificate.

@@ -8,6 +8,7 @@ mod handovers;
 
 use std::ops::Range;
 
+use tidemark_lab::workload::Workload;
 use tidemark_protocol::{Channel, Tuning};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
@@ -17,6 +18,9 @@ use crate::liar::{Attack, Plan};
 
 /// How long after the storm the mesh must be as good as new.
 pub(crate) const RESUME_MS: u64 = 2 * EPOCH_MS;
+
+/// The bandwidth that an operator is told to provide.
+pub const MBIT_PER_S: u64 = 200;
 
 /// Everything about a run but the dice that are thrown during it.
 #[derive(Clone, Debug)]
@@ -45,6 +49,10 @@ pub struct Scenario {
     pub amending: bool,
     /// When it ends.
     pub calm_at: u64,
+    /// One of the benchmark's workloads, to be played at full scale in place of the light load.
+    pub workload: Option<Workload>,
+    /// How many megabits each machine can send in a second, and how many it can receive.
+    pub mbit_per_s: u64,
 }
 
 /// What a run is for.
@@ -225,6 +233,8 @@ impl Scenario {
             traffic: Traffic { errands: 6, ..Traffic::default() },
             amending: false,
             calm_at,
+            workload: None,
+            mbit_per_s: MBIT_PER_S,
         }
     }
 

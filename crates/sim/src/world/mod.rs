@@ -11,6 +11,7 @@ mod nemesis;
 mod network;
 mod processor;
 mod registrar;
+mod replay;
 mod rescue;
 mod shell;
 mod verdict;

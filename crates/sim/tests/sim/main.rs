@@ -3,5 +3,6 @@
 mod amendments;
 mod attacks;
 mod handovers;
+mod rushes;
 mod scenarios;
 mod seeds;
