@@ -218,3 +218,6 @@ What was wrong, how it was found, and what changed.
   called, so connections that came and went could lengthen it. It now holds twice as many as can be open.
 - **A new disk sometimes asked for epoch 0 and not for the last batches** (its first test on real processes, never released). It had
   heard one heartbeat, which is too few to choose where to skip to. It now waits for f + 1.
+- **One liar could halt a new committee for good** (by reading, never released). A newcomer took whichever batch a server gave it, and skipped there.
+  After a skip to the old era's last batch it lacked those before, and never served. A skip now lands `late_window` before a verified header, and
+  a silent server holds a newcomer up for a quarter of a second, and not for eight.

@@ -4,19 +4,24 @@
 //! This is how a newcomer catches up, and how a validator that has slept through its era finds the
 //! present one. Nothing is taken on trust, so any server will do.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use tidemark_client::{Error as ClientError, Server, unix_ms};
 use tidemark_protocol::News;
 use tidemark_store::Error;
 use tidemark_types::api::{RequestCode, State};
-use tidemark_types::{FinalBatch, Genesis};
+use tidemark_types::{Epoch, Genesis};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::debug;
 
 use crate::identity::read_shares;
@@ -109,42 +114,64 @@ async fn follow_handovers(
     }
 }
 
+/// While a batch is due, asks one more server at each poll, so that none can hold us up by silence.
 async fn follow_batches(handle: &Handle, mut validators: Validators) -> Error {
-    let mut source = None;
+    let (mut asking, mut source) = (FuturesUnordered::new(), None);
     loop {
         let (genesis, next) = (handle.history.genesis(), handle.history.next());
+        let server = source.take().or_else(|| validators.any(&genesis));
         let is_due = handle.report.wants_batches() && genesis.cutoff_ms(next) <= unix_ms();
-        source = source.or_else(|| validators.any(&genesis)).filter(|_| is_due);
-        if let Some(server) = &source {
-            match fetch_next(handle, server).await {
-                Ok(()) => continue,
+        if let Some(server) = server.filter(|_| is_due) {
+            asking.push(async move { (epoch_to_fetch(&genesis, next, &server).await, server) });
+        } else {
+            asking.clear();
+        }
+        let poll_at = Instant::now() + POLL;
+        while let Ok(Some((answer, server))) = timeout_at(poll_at, asking.next()).await {
+            let fetched = async {
+                let epoch = answer?;
+                asking.clear();
+                let others = validators.shuffled(&handle.history.genesis());
+                fetch(handle, epoch, [server.clone()].into_iter().chain(others).collect()).await
+            };
+            match fetched.await {
+                Ok(()) => source = Some(server),
                 Err(error) => debug!(url = server.url(), %error, "no batch came"),
             }
         }
-        source = None;
-        sleep(POLL).await;
+        if source.is_none() {
+            sleep_until(poll_at).await;
+        }
     }
 }
 
-/// Fetches and checks the next batch that is needed, and waits until it is on the disk.
-async fn fetch_next(handle: &Handle, server: &Server) -> Result<()> {
-    let (genesis, next) = (handle.history.genesis(), handle.history.next());
-    let mut header = server.header(next).await;
+/// The epoch whose batch to fetch now, if a server can prove that it is final.
+///
+/// A seat serves only with the last `late_window` batches, and a new committee may be unable to sign
+/// another until it does. So a skip must land that far before a batch which is proved to exist.
+async fn epoch_to_fetch(genesis: &Genesis, next: Epoch, server: &Server) -> Result<Epoch> {
+    let header = server.header(next).await;
     if genesis.epoch_at(unix_ms()) > next.plus(MOST_MISSED) || is_not_kept(&header) {
-        let latest = server.latest_header().await?.context("nothing is final there")?.batch;
-        let first_needed = latest.header.epoch.next().minus(genesis.limits().late_window);
+        let latest = server.latest_header().await?.context("nothing is final there")?;
+        latest.verify(genesis)?;
+        let first_needed = latest.epoch.next().minus(genesis.limits().late_window);
         if first_needed > next {
-            header = server.header(first_needed).await;
+            return Ok(first_needed);
         }
     }
-    let signed = header?.context("it is not final there")?.batch;
-    signed.verify(&genesis)?;
-    let bytes = server.bytes_of(&signed).await?;
-    let batch = spawn_blocking(move || FinalBatch::from_untrusted(&genesis, &bytes)).await??;
-    let news = if batch.epoch() > next { News::Skip } else { News::Batch };
-    handle.inbox.news(news(Arc::new(batch)));
+    let header = header?.context("it is not final there")?;
+    header.verify(genesis)?;
+    ensure!(header.epoch == next, "it gave another epoch's batch");
+    Ok(next)
+}
+
+/// Fetches a batch from the first of these servers that gives it, and waits until it is on the disk.
+async fn fetch(handle: &Handle, epoch: Epoch, servers: Vec<Server>) -> Result<()> {
+    let batch = Sources::new(handle.history.clone(), servers).batch(epoch, 0).await;
+    let news = if epoch > handle.history.next() { News::Skip } else { News::Batch };
+    handle.inbox.news(news(Arc::new(batch.context("nobody gave it whole")?)));
     let mut archived = handle.history.watch();
-    timeout(HANDOVER_POLL, archived.wait_for(|archived| *archived > next)).await??;
+    timeout(HANDOVER_POLL, archived.wait_for(|archived| *archived > epoch)).await??;
     Ok(())
 }
 
