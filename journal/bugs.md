@@ -221,3 +221,5 @@ What was wrong, how it was found, and what changed.
 - **One liar could halt a new committee for good** (by reading, never released). A newcomer took whichever batch a server gave it, and skipped there.
   After a skip to the old era's last batch it lacked those before, and never served. A skip now lands `late_window` before a verified header, and
   a silent server holds a newcomer up for a quarter of a second, and not for eight.
+- **A key with assignments was refused `lane_full` while the lane still had 60 places** (by reading, never released). Its share was counted from
+  `submitter_quota`, and not from its smaller allowance.

@@ -244,7 +244,7 @@ impl Desk {
             let (claim, lane) = (waiter.submission.claim, &open.lanes[cx.me]);
             let ours = open.lanes.find(&waiter.submission).filter(|place| place.lane == cx.me);
             let used = draft.usage.get(&claim.submitter).copied().unwrap_or(0);
-            let has_its_share = draft.has_its_share(cx, lane, claim.submitter);
+            let has_its_share = draft.has_its_share(lane, claim.submitter);
             if let Some(&index) = draft.places.get(&claim) {
                 draft.waiters.push((waiter, index));
             } else if let Some(place) = ours {
@@ -278,8 +278,8 @@ impl Desk {
 impl Draft {
     /// Whether a submitter has as many places in our lane as are left for all the others. It gets no
     /// more, so no submitter can fill the lane alone, however its quota compares with the lane's size.
-    fn has_its_share(&self, cx: &Context, lane: &Lane, submitter: SubmitterId) -> bool {
-        let packed = cx.limits().submitter_quota - lane.quota_left(submitter);
+    fn has_its_share(&self, lane: &Lane, submitter: SubmitterId) -> bool {
+        let packed = lane.quota(submitter) - lane.quota_left(submitter);
         let taken = packed + self.usage.get(&submitter).copied().unwrap_or(0);
         taken > 0 && taken >= lane.places_left(self.submissions.len() as u32)
     }
@@ -290,5 +290,24 @@ impl Draft {
         self.places.insert(submission.claim, index);
         *self.usage.entry(submission.claim.submitter).or_default() += 1;
         self.waiters.push((waiter, index));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidemark_types::{Limits, ProjectId, Registration, Registry};
+
+    use super::*;
+    use crate::fixtures::{LIMITS, Network};
+
+    #[test]
+    fn a_small_allowance_is_not_taken_for_a_large_quota_that_is_nearly_spent() {
+        let (submitter, projects) = (SubmitterId(0), [ProjectId(0)].into());
+        let mut registry = Registry::clone(Network::new().genesis.registry());
+        registry.put_submitter(Registration { submitter, key: None, projects }).unwrap();
+        let lane = Lane::new(Limits { submitter_quota: 64, ..LIMITS }, false, Arc::new(registry));
+        assert!(!Draft::default().has_its_share(&lane, submitter));
     }
 }
