@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::path::PathBuf;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
@@ -60,7 +61,11 @@ fn prepare_newcomer(network: &Network) -> Desk {
 fn refuses(desk: &Desk, line: &str, words: &str) {
     let files = || {
         let paths = fs::read_dir(&desk.folder).unwrap().map(|entry| entry.unwrap().path());
-        BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).ok())))
+        let held = |path: PathBuf| {
+            let inside = (path.is_dir() && !path.ends_with("data")).then(|| contents(&path));
+            (path.clone(), (fs::read(path).ok(), inside))
+        };
+        BTreeMap::from_iter(paths.map(held))
     };
     let (before, error) = (files(), error_of(&mut desk.command(line)));
     assert!(error.contains(words), "{line}: {error}");
