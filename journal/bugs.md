@@ -223,3 +223,5 @@ What was wrong, how it was found, and what changed.
   a silent server holds a newcomer up for a quarter of a second, and not for eight.
 - **A key with assignments was refused `lane_full` while the lane still had 60 places** (by reading, never released). Its share was counted from
   `submitter_quota`, and not from its smaller allowance.
+- **One liar of a retired committee could keep a Rust client from the present one** (by reading, never released). The client asked the anchor log only
+  if nobody at all had answered. It now asks when more than f have not.

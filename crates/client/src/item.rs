@@ -53,6 +53,10 @@ impl<'a> Item<'a> {
         self.receipt.is_none() && self.refusals.iter().any(|it| it.code == RefusalCode::HandedOver)
     }
 
+    pub fn has_receipt(&self) -> bool {
+        self.receipt.is_some()
+    }
+
     pub fn is_unanswered(&self) -> bool {
         self.receipt.is_none() && self.refusals.is_empty()
     }

@@ -62,12 +62,17 @@ impl Client {
             let first = first.iter().map(|founder| roster.successor(founder)).collect();
             let genesis = self.eras().in_era(&roster.era);
             suspects.0.lock().enter_era(era);
-            let mut errand = Submitting { client: self, roster, genesis, items, request: None };
+            let (request, unheard) = (None, ValidatorSet::EMPTY);
+            let mut errand = Submitting { client: self, roster, genesis, items, request, unheard };
             failover::run(&mut errand, committee, first, &suspects.0, patience).await;
 
             items = errand.items;
             let is_handed_over = items.iter().any(Item::is_handed_over);
-            if items.iter().any(Item::is_unanswered) && self.has_moved_on_from(era).await {
+            // A few liars may go on refusing long after the rest of their committee has gone.
+            let may_be_gone = items.iter().any(Item::is_unanswered)
+                || errand.unheard.len() > committee.faults()
+                    && !items.iter().all(Item::has_receipt);
+            if may_be_gone && self.has_moved_on_from(era).await {
                 roster = self.roster();
             } else if is_handed_over && self.eras().newest().number() > era {
                 roster = self.roster_of(self.roster().era.number().max(era + 1));
@@ -88,6 +93,8 @@ struct Submitting<'a> {
     items: Vec<Item<'a>>,
     /// The last request that was sent. It is encoded once, however many validators it goes to.
     request: Option<Request>,
+    /// Those that were asked, and have given no sound reply.
+    unheard: ValidatorSet,
 }
 
 struct Request {
@@ -113,6 +120,7 @@ impl Errand for Submitting<'_> {
         let request = last.unwrap_or_else(|| self.encode(sole));
         let (places, body) = (request.places.clone(), request.body.clone());
         self.request = Some(request);
+        self.unheard.insert(validator);
         let server = self.roster.server(validator).clone();
         Box::pin(
             async move { Reply { submitted: server.submit(body, places.len()).await, places } },
@@ -120,7 +128,8 @@ impl Errand for Submitting<'_> {
     }
 
     async fn take(&mut self, validator: ValidatorId, reply: Reply) -> Heard {
-        self.judge(validator, reply).await.unwrap_or_default()
+        let heard = self.judge(validator, reply).await;
+        heard.inspect(|_| self.unheard.remove(validator)).unwrap_or_default()
     }
 
     fn time_wanted(&mut self) -> Duration {

@@ -8,7 +8,7 @@ use tidemark_types::api::{CompactReply, Problem};
 use tidemark_types::*;
 use tokio::time::timeout;
 
-use crate::mesh::{Asked, Mesh, NOW, Network, Reply};
+use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply};
 
 /// Less than the client waits before it hedges.
 const AT_ONCE: Duration = Duration::from_millis(650);
@@ -298,4 +298,14 @@ async fn only_a_fresh_and_genuine_proof_of_a_jam_ends_a_request() {
         let (answer, _) = submit_one(&mesh.submitter()).await;
         assert_eq!((answer.is_err(), mesh.log().len() == 1), (is_believed, is_believed));
     }
+}
+
+#[tokio::test]
+async fn one_liar_that_outlives_its_committee_does_not_keep_us_from_asking_who_is_in_office() {
+    let mesh = Mesh::start(network(4), &[1, 2, 3], |_, asked| match asked.server {
+        ANCHOR => Reply::Body(200, "[]".into()),
+        _ => refuse(asked, RefusalCode::Recovering.retry_after(100)),
+    });
+    assert!(submit_one(&mesh.submitter()).await.0.is_err());
+    assert!(mesh.log().iter().any(|it| it.server == ANCHOR && it.route == "handovers?after=0"));
 }
