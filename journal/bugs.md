@@ -225,3 +225,5 @@ What was wrong, how it was found, and what changed.
   `submitter_quota`, and not from its smaller allowance.
 - **One liar of a retired committee could keep a Rust client from the present one** (by reading, never released). The client asked the anchor log only
   if nobody at all had answered. It now asks when more than f have not.
+- **A liar could make a client fetch and parse 64 MB with every receipt** (by reading, never released). It had only to name an era that does not
+  exist. Both clients now read 8 MB at most, one request at a time, and disbelieve such a server for 20 s.

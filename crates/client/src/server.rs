@@ -20,7 +20,7 @@ use tidemark_types::{
     Epoch, Evidence, Invalid, MissingAmendments, SignedAmendment, SignedHeader, encode,
 };
 use tokio::sync::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::Error;
 use crate::connection::{Connection, TIMEOUT};
@@ -28,6 +28,11 @@ use crate::roster::KnownEras;
 
 /// Bounds what a hostile server can make us hold. Only a whole batch can honestly be larger.
 const MAX_REPLY_BYTES: usize = 64 << 20;
+/// More than a full list of the largest handovers takes.
+const MAX_HANDOVERS_BYTES: usize = 8 << 20;
+/// How long a server that has named an era, and has not shown it, is left unasked. A liar could
+/// otherwise have us fetch and parse megabytes with every receipt.
+const ERA_DISBELIEF: Duration = Duration::from_secs(20);
 /// Bounds a reply to a submit, for each submission in it. A receipt with 100 signatures fits twice.
 const MAX_RECEIPT_BYTES: usize = 64 << 10;
 /// Bounds a failed request's reply, which is a code and a sentence.
@@ -46,8 +51,9 @@ struct Shared {
     turn: AtomicUsize,
     /// What its client knows of the eras, if it belongs to one.
     known: Option<Arc<KnownEras>>,
-    /// Held while its handovers are fetched, so that a thousand replies cause one request.
-    learning: Mutex<()>,
+    /// Held while its handovers are fetched, so that a thousand replies cause one request. It has the
+    /// time of the last such request, unless that one taught us something.
+    learning: Mutex<Option<Instant>>,
 }
 
 /// A validator's reply to submissions.
@@ -78,7 +84,7 @@ impl Server {
             .filter(|uri: &Uri| matches!(uri.scheme_str(), Some("http" | "https")))
             .ok_or_else(|| Error::Url(url.clone()))?;
         let connections = (0..connections.get()).map(|_| Connection::new()).collect();
-        let (turn, known, learning) = (AtomicUsize::new(0), known.cloned(), Mutex::new(()));
+        let (turn, known, learning) = (AtomicUsize::new(0), known.cloned(), Mutex::new(None));
         Ok(Self(Arc::new(Shared { url, submissions, connections, turn, known, learning })))
     }
 
@@ -268,17 +274,23 @@ impl Server {
 
     /// Fetches and verifies this server's handovers, for as long as they lead on toward an era.
     async fn learn_up_to(&self, era: u64, known: &KnownEras) -> Result<(), Error> {
-        let (_turn, mut asked) = (self.0.learning.lock().await, None);
+        let mut asked_in_vain = self.0.learning.lock().await;
         loop {
             let newest = known.genesis().newest().number();
-            if newest >= era || asked.replace(newest) == Some(newest) {
+            if newest >= era || asked_in_vain.is_some_and(|at| at.elapsed() < ERA_DISBELIEF) {
                 return Ok(());
             }
             let reply = self.send(self.get_request(&format!("handovers?after={newest}"))?).await?;
-            let reply = self.read_all(reply.into_body(), MAX_REPLY_BYTES).await?;
+            // An honest server may be too busy, and its next reply should have it asked again.
+            if !reply.status().is_success() {
+                return Err(self.unreachable(reply.status()));
+            }
+            *asked_in_vain = Some(Instant::now());
+            let reply = self.read_all(reply.into_body(), MAX_HANDOVERS_BYTES).await?;
             parse::<Vec<SignedHeader>>(&reply)?
                 .iter()
                 .try_for_each(|header| known.follow(header))?;
+            asked_in_vain.take_if(|_| known.genesis().newest().number() > newest);
         }
     }
 

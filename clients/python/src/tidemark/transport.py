@@ -4,7 +4,10 @@ Connections stay open between requests. Every reply has a greatest size, and the
 wait a deadline that no trickle of bytes can put off.
 """
 
+import asyncio
 import json
+import time
+from collections import defaultdict
 from collections.abc import AsyncGenerator, Mapping
 from typing import Any
 
@@ -16,6 +19,11 @@ from .verify import Genesis
 
 MAX_REPLY_BYTES = 32 << 20
 _MAX_PROBLEM_BYTES = 16 << 10
+# More than a full list of the largest handovers takes.
+_MAX_HANDOVERS_BYTES = 8 << 20
+# How long a server that has named an era, and has not shown it, is left unasked. A liar could
+# otherwise have us fetch and parse megabytes with every receipt.
+_ERA_DISBELIEF_S = 20
 # Servers close a connection that has been idle for 60 s.
 _KEEP_OPEN_S = 50
 # A stream sends a blank line every five seconds, so this much silence means that it is dead.
@@ -59,6 +67,9 @@ class Http:
 
     def __init__(self, genesis: Genesis | None = None) -> None:
         self._genesis = genesis
+        # Held while a server's handovers are fetched, so that many replies cause one request.
+        self._learning: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._disbelieved_until: dict[str, float] = {}
         self._session: aiohttp.ClientSession | None = None
 
     async def aclose(self) -> None:
@@ -109,13 +120,25 @@ class Http:
 
     async def _learn(self, server: str, era: str) -> None:
         """Fetches and verifies a server's handovers, for as long as they lead on toward an era."""
-        genesis, asked = self._genesis, None
-        while genesis and era.isdecimal() and asked != len(genesis.eras) <= int(era[:20]):
-            asked = len(genesis.eras)
-            url = f"{server}/v1/handovers?after={asked - 1}"
-            async with await self._request(url, None) as reply:
-                for header in load(list[SignedHeader], _parse(await _read(reply, MAX_REPLY_BYTES))):
+        genesis = self._genesis
+        while genesis and era.isdecimal() and len(genesis.eras) <= int(era[:20]):
+            known = len(genesis.eras)
+            async with self._learning[server]:
+                if len(genesis.eras) > known:
+                    continue
+                if time.monotonic() < self._disbelieved_until.get(server, 0):
+                    return
+                url = f"{server}/v1/handovers?after={known - 1}"
+                async with await self._request(url, None) as reply:
+                    # An honest server may be too busy, and its next reply has it asked again.
+                    if reply.status != 200:
+                        return
+                    self._disbelieved_until[server] = time.monotonic() + _ERA_DISBELIEF_S
+                    headers = _parse(await _read(reply, _MAX_HANDOVERS_BYTES))
+                for header in load(list[SignedHeader], headers):
                     genesis.follow(header)
+                if len(genesis.eras) > known:
+                    del self._disbelieved_until[server]
 
     async def _request(self, url: str, body: Any) -> aiohttp.ClientResponse:
         session = self._session = self._session or _new_session()

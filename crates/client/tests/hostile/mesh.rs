@@ -15,7 +15,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidemark_client::{Client, Directory, Options, Submitter, unix_ms};
-use tidemark_types::api::{CompactReply, JAM_HEADER, Problem, SubmitRequest};
+use tidemark_types::api::{CompactReply, ERA_HEADER, JAM_HEADER, Problem, SubmitRequest};
 use tidemark_types::merkle::Tree;
 use tidemark_types::*;
 use tokio::net::{TcpListener, TcpSocket};
@@ -42,6 +42,8 @@ pub enum Reply {
     Binary(Vec<u8>),
     /// `busy`, with this as proof that all are.
     Jammed(JamProof),
+    /// Good answers, from a server that says that it knows of this era.
+    InEra(u64, Vec<Result<Receipt, Refusal>>),
     Hang,
 }
 
@@ -246,6 +248,10 @@ async fn answer(
         Reply::Answers(answers) => {
             let reply = CompactReply::new(&asked.submit.submissions, answers);
             Ok(Response::new(encode(&reply).into()))
+        }
+        Reply::InEra(era, answers) => {
+            let reply = encode(&CompactReply::new(&asked.submit.submissions, answers));
+            Ok(Response::builder().header(ERA_HEADER, era).body(reply.into()).unwrap())
         }
         Reply::Binary(body) => Ok(Response::new(body.into())),
         Reply::Jammed(proof) => {

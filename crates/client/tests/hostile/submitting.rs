@@ -301,6 +301,20 @@ async fn only_a_fresh_and_genuine_proof_of_a_jam_ends_a_request() {
 }
 
 #[tokio::test]
+async fn a_liar_that_names_an_era_with_every_receipt_is_asked_to_show_it_once() {
+    let mesh = Mesh::start(network(4), &[], |network, asked| match &asked.submit.submissions[..] {
+        [] => Reply::Body(200, "[]".into()),
+        sent => Reply::InEra(1, network.receipts(sent, NOW).into_iter().map(Ok).collect()),
+    });
+    let submitter = mesh.submitter();
+    for _ in 0..10 {
+        assert!(submit_one(&submitter).await.0.is_ok());
+    }
+    let asked = mesh.log().into_iter().filter(|it| it.server == 0 && it.route != "submissions");
+    assert_eq!(asked.count(), 1);
+}
+
+#[tokio::test]
 async fn one_liar_that_outlives_its_committee_does_not_keep_us_from_asking_who_is_in_office() {
     let mesh = Mesh::start(network(4), &[1, 2, 3], |_, asked| match asked.server {
         ANCHOR => Reply::Body(200, "[]".into()),
