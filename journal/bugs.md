@@ -227,3 +227,5 @@ What was wrong, how it was found, and what changed.
   if nobody at all had answered. It now asks when more than f have not.
 - **A liar could make a client fetch and parse 64 MB with every receipt** (by reading, never released). It had only to name an era that does not
   exist. Both clients now read 8 MB at most, one request at a time, and disbelieve such a server for 20 s.
+- **After a committee grew, Rust submitters all went to as many validators as the genesis had** (by reading, never released). They now draw from the
+  committee in office.

@@ -29,6 +29,14 @@ impl Client {
     /// submission is settled an epoch after the rest, and an absent one after the late window. It
     /// fails once every validator has failed to give a batch, and may then be called again.
     pub async fn outcomes(&self, claims: &[Claim], first: ValidatorId) -> Result<Vec<Fate>, Error> {
+        self.outcomes_from(claims, &self.validator(first)).await
+    }
+
+    pub(crate) async fn outcomes_from(
+        &self,
+        claims: &[Claim],
+        first: &Server,
+    ) -> Result<Vec<Fate>, Error> {
         let mut sorted = claims.to_vec();
         sorted.sort_unstable_by_key(|claim| claim.epoch);
         let requests = sorted.chunk_by(|a, b| a.epoch == b.epoch);
@@ -42,9 +50,9 @@ impl Client {
     async fn settle(
         &self,
         claims: &[Claim],
-        preferred: ValidatorId,
+        preferred: &Server,
     ) -> Result<Vec<(Claim, Fate)>, Error> {
-        let mut first = self.validator(preferred);
+        let mut first = preferred.clone();
         let (mut pending, mut wait_for) = (claims.to_vec(), claims[0].epoch);
         let mut settled = Vec::new();
         while !pending.is_empty() {

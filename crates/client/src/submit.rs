@@ -40,6 +40,19 @@ impl Client {
         first: ValidatorSet,
         suspects: &Suspects,
     ) -> Vec<Result<Receipt, Failure>> {
+        let first = first & self.genesis().committee().everyone();
+        let first = |roster: &Roster| first.iter().map(|it| roster.successor(it)).collect();
+        self.submit_to(signer, submissions, &first, suspects).await
+    }
+
+    /// The same, for a caller that says whom to prefer in each committee.
+    pub(crate) async fn submit_to(
+        &self,
+        signer: Option<(SubmitterId, PublicKey)>,
+        submissions: &[Submission],
+        first: &(dyn Fn(&Roster) -> ValidatorSet + Sync),
+        suspects: &Suspects,
+    ) -> Vec<Result<Receipt, Failure>> {
         let requests = submissions.chunks(MAX_SUBMISSIONS);
         let requests =
             requests.map(|submissions| self.submit_some(signer, submissions, first, suspects));
@@ -51,15 +64,14 @@ impl Client {
         &self,
         signer: Option<(SubmitterId, PublicKey)>,
         submissions: &[Submission],
-        first: ValidatorSet,
+        first: &(dyn Fn(&Roster) -> ValidatorSet + Sync),
         suspects: &Suspects,
     ) -> Vec<Result<Receipt, Failure>> {
         let (mut roster, patience) = (self.roster(), self.options.patience);
         let mut items: Vec<_> = submissions.iter().map(|it| Item::new(it, signer)).collect();
-        let first = first & self.genesis().committee().everyone();
         loop {
             let (era, committee) = (roster.era.number(), roster.committee());
-            let first = first.iter().map(|founder| roster.successor(founder)).collect();
+            let first = first(&roster);
             let genesis = self.eras().in_era(&roster.era);
             suspects.0.lock().enter_era(era);
             let (request, unheard) = (None, ValidatorSet::EMPTY);

@@ -3,14 +3,17 @@ use tidemark_types::{
     ValidatorSet,
 };
 
-use crate::{Client, Error, Failure, Suspects};
+use crate::{Client, Error, Failure, Roster, Suspects};
 
 /// One snapshotter: its key, and what it has learned of the validators.
 pub struct Submitter {
     client: Client,
     id: SubmitterId,
     key: SecretKey,
-    first: ValidatorId,
+    /// The validator of the genesis that the caller prefers, if any.
+    preferred: Option<ValidatorId>,
+    /// A random number, which otherwise picks one from each committee, however large.
+    lot: u32,
     suspects: Suspects,
 }
 
@@ -22,8 +25,8 @@ impl Client {
 
     /// The same for a submitter that knows its number already.
     pub fn numbered_submitter(&self, id: SubmitterId, key: SecretKey) -> Submitter {
-        let first = ValidatorId(rand::random_range(0..self.genesis().committee().size() as u8));
-        Submitter { client: self.clone(), id, key, first, suspects: Suspects::default() }
+        let (preferred, lot) = (None, rand::random());
+        Submitter { client: self.clone(), id, key, preferred, lot, suspects: Suspects::default() }
     }
 }
 
@@ -36,7 +39,13 @@ impl Submitter {
     /// Tries this validator first, for one that is known to be near.
     #[must_use]
     pub fn preferring(self, first: ValidatorId) -> Self {
-        Self { first, ..self }
+        Self { preferred: Some(first), ..self }
+    }
+
+    /// The validator of a committee that it tries first.
+    pub fn home_in(&self, roster: &Roster) -> ValidatorId {
+        let drawn = ValidatorId((self.lot % roster.committee().size() as u32) as u8);
+        self.preferred.map_or(drawn, |founder| roster.successor(founder))
     }
 
     /// Signs a snapshot's hash.
@@ -46,12 +55,14 @@ impl Submitter {
 
     /// Gets a verified receipt for each submission, or the reason why not. Sending again is safe.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Result<Receipt, Failure>> {
-        let (signer, first) = (Some((self.id, self.key.public())), ValidatorSet::of(self.first));
-        self.client.submit_as(signer, submissions, first, &self.suspects).await
+        let first = |roster: &Roster| ValidatorSet::of(self.home_in(roster));
+        let signer = Some((self.id, self.key.public()));
+        self.client.submit_to(signer, submissions, &first, &self.suspects).await
     }
 
     /// Waits for the proved fate of each submission. See [`Client::outcomes`].
     pub async fn outcomes(&self, claims: &[Claim]) -> Result<Vec<Fate>, Error> {
-        self.client.outcomes(claims, self.first).await
+        let roster = self.client.roster();
+        self.client.outcomes_from(claims, roster.server(self.home_in(&roster))).await
     }
 }

@@ -8,7 +8,7 @@ use tidemark_types::api::{CompactReply, Problem};
 use tidemark_types::*;
 use tokio::time::timeout;
 
-use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply};
+use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply, submitter_key};
 
 /// Less than the client waits before it hedges.
 const AT_ONCE: Duration = Duration::from_millis(650);
@@ -322,4 +322,18 @@ async fn one_liar_that_outlives_its_committee_does_not_keep_us_from_asking_who_i
     });
     assert!(submit_one(&mesh.submitter()).await.0.is_err());
     assert!(mesh.log().iter().any(|it| it.server == ANCHOR && it.route == "handovers?after=0"));
+}
+
+#[tokio::test]
+async fn submitters_spread_over_a_committee_that_has_outgrown_its_genesis() {
+    let mut small = network(4);
+    let mut handover = SignedHeader::clone(&small.chain(&[&[]])[0].signed);
+    handover.header.handover = Some(Arc::new(network(25).genesis.council().clone()));
+    handover.header.schedule.open[2].editions.committee.number = 1;
+    Arc::make_mut(&mut small.genesis).follow_trusted(&handover).unwrap();
+
+    let client = Mesh::start(small, &[], sound).client;
+    let home =
+        |_| client.numbered_submitter(SubmitterId(0), submitter_key()).home_in(&client.roster());
+    assert_eq!((0..1000).map(home).collect::<ValidatorSet>().len(), 25);
 }
