@@ -234,3 +234,14 @@ What was wrong, how it was found, and what changed.
 - **Replays at the cutoff gave any submitter a crowd that needed no trial** (the simulator, `borrow-all`: receipt p99 634 ms). Every
   lane packed them, so the submitter's next requests waited in vain for another lane. Copies now teach nothing if they come after the cutoff,
   in a later epoch, or after the first copy's certificate.
+- **One liar could halt a new committee for good** (by reading, never released). A newcomer took whichever batch a server gave it, and skipped there.
+  After a skip to the old era's last batch it lacked those before, and never served. A skip now lands `late_window` before a verified header, and
+  a silent server holds a newcomer up for a quarter of a second, and not for eight.
+- **A key with assignments was refused `lane_full` while the lane still had 60 places** (by reading, never released). Its share was counted from
+  `submitter_quota`, and not from its smaller allowance.
+- **One liar of a retired committee could keep a Rust client from the present one** (by reading, never released). The client asked the anchor log only
+  if nobody at all had answered. It now asks when more than f have not.
+- **A liar could make a client fetch and parse 64 MB with every receipt** (by reading, never released). It had only to name an era that does not
+  exist. Both clients now read 8 MB at most, one request at a time, and disbelieve such a server for 20 s.
+- **After a committee grew, Rust submitters all went to as many validators as the genesis had** (by reading, never released). They now draw from the
+  committee in office.

@@ -40,6 +40,19 @@ impl Client {
         first: ValidatorSet,
         suspects: &Suspects,
     ) -> Vec<Result<Receipt, Failure>> {
+        let first = first & self.genesis().committee().everyone();
+        let first = |roster: &Roster| first.iter().map(|it| roster.successor(it)).collect();
+        self.submit_to(signer, submissions, &first, suspects).await
+    }
+
+    /// The same, for a caller that says whom to prefer in each committee.
+    pub(crate) async fn submit_to(
+        &self,
+        signer: Option<(SubmitterId, PublicKey)>,
+        submissions: &[Submission],
+        first: &(dyn Fn(&Roster) -> ValidatorSet + Sync),
+        suspects: &Suspects,
+    ) -> Vec<Result<Receipt, Failure>> {
         let requests = submissions.chunks(MAX_SUBMISSIONS);
         let requests =
             requests.map(|submissions| self.submit_some(signer, submissions, first, suspects));
@@ -51,23 +64,27 @@ impl Client {
         &self,
         signer: Option<(SubmitterId, PublicKey)>,
         submissions: &[Submission],
-        first: ValidatorSet,
+        first: &(dyn Fn(&Roster) -> ValidatorSet + Sync),
         suspects: &Suspects,
     ) -> Vec<Result<Receipt, Failure>> {
         let (mut roster, patience) = (self.roster(), self.options.patience);
         let mut items: Vec<_> = submissions.iter().map(|it| Item::new(it, signer)).collect();
-        let first = first & self.genesis().committee().everyone();
         loop {
             let (era, committee) = (roster.era.number(), roster.committee());
-            let first = first.iter().map(|founder| roster.successor(founder)).collect();
+            let first = first(&roster);
             let genesis = self.eras().in_era(&roster.era);
             suspects.0.lock().enter_era(era);
-            let mut errand = Submitting { client: self, roster, genesis, items, request: None };
+            let (request, unheard) = (None, ValidatorSet::EMPTY);
+            let mut errand = Submitting { client: self, roster, genesis, items, request, unheard };
             failover::run(&mut errand, committee, first, &suspects.0, patience).await;
 
             items = errand.items;
             let is_handed_over = items.iter().any(Item::is_handed_over);
-            if items.iter().any(Item::is_unanswered) && self.has_moved_on_from(era).await {
+            // A few liars may go on refusing long after the rest of their committee has gone.
+            let may_be_gone = items.iter().any(Item::is_unanswered)
+                || errand.unheard.len() > committee.faults()
+                    && !items.iter().all(Item::has_receipt);
+            if may_be_gone && self.has_moved_on_from(era).await {
                 roster = self.roster();
             } else if is_handed_over && self.eras().newest().number() > era {
                 roster = self.roster_of(self.roster().era.number().max(era + 1));
@@ -88,6 +105,8 @@ struct Submitting<'a> {
     items: Vec<Item<'a>>,
     /// The last request that was sent. It is encoded once, however many validators it goes to.
     request: Option<Request>,
+    /// Those that were asked, and have given no sound reply.
+    unheard: ValidatorSet,
 }
 
 struct Request {
@@ -113,6 +132,7 @@ impl Errand for Submitting<'_> {
         let request = last.unwrap_or_else(|| self.encode(sole));
         let (places, body) = (request.places.clone(), request.body.clone());
         self.request = Some(request);
+        self.unheard.insert(validator);
         let server = self.roster.server(validator).clone();
         Box::pin(
             async move { Reply { submitted: server.submit(body, places.len()).await, places } },
@@ -120,7 +140,8 @@ impl Errand for Submitting<'_> {
     }
 
     async fn take(&mut self, validator: ValidatorId, reply: Reply) -> Heard {
-        self.judge(validator, reply).await.unwrap_or_default()
+        let heard = self.judge(validator, reply).await;
+        heard.inspect(|_| self.unheard.remove(validator)).unwrap_or_default()
     }
 
     fn time_wanted(&mut self) -> Duration {
