@@ -141,6 +141,20 @@ def bad_receipts(facts: Facts) -> Doctored:
     yield "a wrong path", edit(facts, acked, "path", lambda path: [*path, OTHER_HASH])
     yield "shuffled acks", edit(facts, acked, "parcel.acks.signatures", lambda acks: acks[::-1])
     yield "no checkers", edit(facts, acked, "parcel.acks.checkers", lambda _: [])
+    yield "another's receipt", edit(facts, acked, "submission.claim.hash", other)
+    spare = first(
+        exchange
+        for exchange in facts.replies("submit")
+        if (acks := exchange.body.get("parcel", {}).get("acks"))
+        and len(acks["checkers"]) > facts.genesis.faults + 1
+    )
+    yield (
+        "checking passed off as storing",
+        edit(facts, spare, "parcel.acks.checkers", lambda checkers: checkers[1:]),
+    )
+    # An owner asks f + 2 peers to check. If those are all that it has, nobody need ever only store.
+    if facts.genesis.size - 1 <= facts.genesis.faults + 2:
+        return
     unchecked = first(
         exchange
         for exchange in facts.replies("submit")
@@ -151,7 +165,6 @@ def bad_receipts(facts: Facts) -> Doctored:
         "storing passed off as checking",
         edit(facts, unchecked, "parcel.acks", lambda acks: acks | {"checkers": acks["signers"]}),
     )
-    yield "another's receipt", edit(facts, acked, "submission.claim.hash", other)
 
 
 @against(safety.receipts_are_honoured)
