@@ -245,3 +245,5 @@ What was wrong, how it was found, and what changed.
   exist. Both clients now read 8 MB at most, one request at a time, and disbelieve such a server for 20 s.
 - **After a committee grew, Rust submitters all went to as many validators as the genesis had** (by reading, never released). They now draw from the
   committee in office.
+- **A trickle of forgeries could keep a quiet gate jammed for ever after one slow receipt** (a hostile review). Each refusal renewed the
+  jam. A refusal now counts only while receipts have lately been slow.

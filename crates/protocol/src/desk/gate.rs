@@ -46,7 +46,7 @@ pub(super) struct Gate {
     capacity: f64,
     /// None if the latest receipt met the goal.
     slow: Option<SlowSpell>,
-    /// When a receipt last missed it.
+    /// When a receipt last missed the goal, or nearly did.
     slow_at: Option<u64>,
     /// The last time at which the mesh was seen to be jammed.
     jammed_at: Option<u64>,
@@ -75,11 +75,8 @@ impl Gate {
     }
 
     /// Whether the jam has lasted longer than a burst may queue. Until then, clients do well to retry.
-    ///
-    /// Refusals alone do not show that, since a few forgeries can bring them about at a quiet desk.
     pub fn has_long_been_jammed(&self, cx: &Context) -> bool {
-        let is_slow = self.slow_at.is_some_and(|at| cx.now < at + BURST_MS);
-        is_slow && self.is_jammed(cx) && self.jammed_at >= Some(self.jammed_since + BURST_MS)
+        self.is_jammed(cx) && self.jammed_at >= Some(self.jammed_since + BURST_MS)
     }
 
     /// How long receipts have lately taken.
@@ -105,7 +102,6 @@ impl Gate {
             (false, _) => self.capacity.max(rate),
         };
 
-        self.slow_at = is_slow.then_some(cx.now).or(self.slow_at);
         let earlier = self.slow.take();
         self.slow = is_slow.then(|| SlowSpell {
             since: earlier.map_or(cx.now, |spell| spell.since),
@@ -116,7 +112,12 @@ impl Gate {
             let is_long = cx.now >= spell.since + 2 * goal_ms && sample.wait_ms > goal_ms * 3 / 2;
             is_long && waiting > spell.most_waiting * 15 / 16
         });
-        if std::mem::take(&mut self.refused) || is_standing || is_slow && was_jammed {
+
+        // Refusals alone show no jam, since a few forgeries can bring them about at a quiet desk.
+        self.slow_at = (sample.wait_ms > goal_ms * 7 / 8).then_some(cx.now).or(self.slow_at);
+        let was_slow = self.slow_at.is_some_and(|at| cx.now < at + BURST_MS);
+        let is_full = std::mem::take(&mut self.refused) && was_slow;
+        if is_full || is_standing || is_slow && was_jammed {
             self.jammed_since = if was_jammed { self.jammed_since } else { cx.now };
             self.jammed_at = Some(cx.now);
         }
@@ -347,6 +348,19 @@ mod tests {
             gate.on_receipt(&cx, Sample { waiting: 80, wait_ms: 200 }, 80, 200);
             gate.admits(&cx, 2 * NARROWEST as usize);
             assert!(!gate.has_long_been_jammed(&cx));
+        }
+    }
+
+    #[test]
+    fn forgeries_cannot_make_one_slow_receipt_a_lasting_jam() {
+        let Model { mut cx, mut gate, .. } = Model::new(0, 0);
+        gate.on_receipt(&cx, Sample { waiting: 80, wait_ms: 200 }, 80, 200);
+        for beat in 0..50 {
+            let wait_ms = if beat == 20 { 1500 } else { 200 };
+            cx.now += 200;
+            gate.on_receipt(&cx, Sample { waiting: 80, wait_ms }, 80, 200);
+            let admits = gate.admits(&cx, 2 * NARROWEST as usize);
+            assert!(!gate.has_long_been_jammed(&cx) && (admits || (20..36).contains(&beat)));
         }
     }
 
