@@ -151,3 +151,19 @@ in which each validator sends and receives 48 packets, signs 24 acks and syncs t
 - **Asking only a quorum and two more for acks** would save an eighth of the packets and a quarter of the signing, or about 5%.
   Each liar among those asked would then cost a round trip.
 - **One signature for all the acks of a step** would save under 3%, and change the receipt's format.
+
+## Against older commits
+
+`fef472e` and an older commit were run in turn, three times each, on a 32-core EPYC without AVX-512. Each run had two or three epochs of `quarry`.
+Everything was receipted, and no promise was broken.
+
+| | commit | validators' cores | worst lag, ms | receipt p99, ms |
+|---|---|---|---|---|
+| no delays | `4fea194` | 14.8, 14.7, 14.5 | 344, 271, 288 | 156, 138, 132 |
+| | `fef472e` | 8.9, 8.8, 8.8 | 206, 188, 195 | 120, 128, 121 |
+| world round trips | `4fea194` | 16.7, 16.3, 16.2 | 706, 643, 645 | 336, 324, 323 |
+| | `fef472e` | 11.1, 11.0, 11.1 | 534, 543, 530 | **382, 392, 379** |
+| those, with 8 crashed | `2faa0db` | 17.5, 17.6, 17.4 | 2,047, 1,981, 1,973 | 381, 383, 388 |
+| | `fef472e` | 9.0, 9.1, 12.2 | 760, 777, 1,007 | **434, 444, 694** |
+
+The last run's host was starved. **The receipt p99 with world round trips is about 60 ms worse than it was,** and we have not yet found out why.
