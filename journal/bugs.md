@@ -212,6 +212,8 @@ What was wrong, how it was found, and what changed.
 - **Liars that withheld a parcel became suspects only one or two an epoch** (the simulator), since nobody noticed their silence once another
   holder had delivered. It is now noticed when the epoch ends.
 - **A client waited 700 ms each time that it went back to a silent validator** (real processes). It now asks another at the same moment.
+- **A new client could not look up a name or a key once the founding validators had all left** (real processes). It asked only them.
+  Both clients now learn the committee first.
 - **The line of connections that wait to be read had no bound** (by reading). A closed connection kept its place until it was
   called, so connections that came and went could lengthen it. It now holds twice as many as can be open.
 - **A new disk sometimes asked for epoch 0 and not for the last batches** (its first test on real processes, never released). It had
@@ -220,6 +222,10 @@ What was wrong, how it was found, and what changed.
   released). It was served for ever. Old batches are now kept only if a later batch in the archive, or the anchor log, vouches for them.
 - **A validator that keeps less could drop batches that were not anchored, or call its history complete without them** (the same
   reading). It now keeps, and fetches, everything from where the anchor log stands.
+- **A few hundred forgeries a second could make an idle validator sign that it was jammed** (a hostile review), since any refusal
+  renewed a jam. With that proof, liars could make clients give up. It now signs only if a receipt has lately been slow.
+- **No proof of a jam verified by the published format, or in the Python client** (the second checker, never released). Validators
+  left `tidemark/v1/` out of the hash's tag, and each client had been tested only with proofs of its own making.
 - **After a partition, every epoch took twice as long for minutes** (25 separate machines). The far side pulled what an honest lane had
   packed during the outage, which looks like a liar's glut, so the lane lost its long tail for 12 epochs. Nothing counts now in an
   epoch in which the quorum was lost, and a first offence before the cutoff earns only a warning.
@@ -228,3 +234,16 @@ What was wrong, how it was found, and what changed.
 - **Replays at the cutoff gave any submitter a crowd that needed no trial** (the simulator, `borrow-all`: receipt p99 634 ms). Every
   lane packed them, so the submitter's next requests waited in vain for another lane. Copies now teach nothing if they come after the cutoff,
   in a later epoch, or after the first copy's certificate.
+- **One liar could halt a new committee for good** (by reading, never released). A newcomer took whichever batch a server gave it, and skipped there.
+  After a skip to the old era's last batch it lacked those before, and never served. A skip now lands `late_window` before a verified header, and
+  a silent server holds a newcomer up for a quarter of a second, and not for eight.
+- **A key with assignments was refused `lane_full` while the lane still had 60 places** (by reading, never released). Its share was counted from
+  `submitter_quota`, and not from its smaller allowance.
+- **One liar of a retired committee could keep a Rust client from the present one** (by reading, never released). The client asked the anchor log only
+  if nobody at all had answered. It now asks when more than f have not.
+- **A liar could make a client fetch and parse 64 MB with every receipt** (by reading, never released). It had only to name an era that does not
+  exist. Both clients now read 8 MB at most, one request at a time, and disbelieve such a server for 20 s.
+- **After a committee grew, Rust submitters all went to as many validators as the genesis had** (by reading, never released). They now draw from the
+  committee in office.
+- **A trickle of forgeries could keep a quiet gate jammed for ever after one slow receipt** (a hostile review). Each refusal renewed the
+  jam. A refusal now counts only while receipts have lately been slow.

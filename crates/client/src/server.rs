@@ -13,16 +13,26 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Response, Uri};
 use serde::de::DeserializeOwned;
 use tidemark_types::api::{
-    AnchorReply, AnchorStatus, BINARY, BatchReply, JAM_HEADER, Offer, Problem, RequestCode, Status,
+    AnchorAmendmentsReply, AnchorReply, AnchorStatus, BINARY, BatchReply, ERA_HEADER, JAM_HEADER,
+    Offer, Problem, RequestCode, Status,
 };
-use tidemark_types::{Epoch, Evidence, Invalid, SignedHeader, encode};
-use tokio::time::timeout;
+use tidemark_types::{
+    Epoch, Evidence, Invalid, MissingAmendments, SignedAmendment, SignedHeader, encode,
+};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
 
 use crate::Error;
 use crate::connection::{Connection, TIMEOUT};
+use crate::roster::KnownEras;
 
 /// Bounds what a hostile server can make us hold. Only a whole batch can honestly be larger.
 const MAX_REPLY_BYTES: usize = 64 << 20;
+/// More than a full list of the largest handovers takes.
+const MAX_HANDOVERS_BYTES: usize = 8 << 20;
+/// How long a server that has named an era, and has not shown it, is left unasked. A liar could
+/// otherwise have us fetch and parse megabytes with every receipt.
+const ERA_DISBELIEF: Duration = Duration::from_secs(20);
 /// Bounds a reply to a submit, for each submission in it. A receipt with 100 signatures fits twice.
 const MAX_RECEIPT_BYTES: usize = 64 << 10;
 /// Bounds a failed request's reply, which is a code and a sentence.
@@ -39,6 +49,11 @@ struct Shared {
     submissions: Uri,
     connections: Vec<Connection>,
     turn: AtomicUsize,
+    /// What its client knows of the eras, if it belongs to one.
+    known: Option<Arc<KnownEras>>,
+    /// Held while its handovers are fetched, so that a thousand replies cause one request. It has the
+    /// time of the last such request, unless that one taught us something.
+    learning: Mutex<Option<Instant>>,
 }
 
 /// A validator's reply to submissions.
@@ -51,16 +66,26 @@ pub(crate) struct Submitted {
 impl Server {
     /// The server at this base URL, over one connection.
     pub fn at(url: &str) -> Result<Self, Error> {
-        Self::new(url, NonZeroUsize::MIN)
+        Self::new(url, NonZeroUsize::MIN, None)
     }
 
-    pub(crate) fn new(url: &str, connections: NonZeroUsize) -> Result<Self, Error> {
+    /// Stands in for a validator whose URL is unusable. It never answers.
+    pub(crate) fn nowhere() -> Self {
+        Self::at("http://unknown.invalid").expect("this is a URL")
+    }
+
+    pub(crate) fn new(
+        url: &str,
+        connections: NonZeroUsize,
+        known: Option<&Arc<KnownEras>>,
+    ) -> Result<Self, Error> {
         let url = url.trim_end_matches('/').to_owned();
         let submissions = (format!("{url}/v1/submissions").parse().ok())
             .filter(|uri: &Uri| matches!(uri.scheme_str(), Some("http" | "https")))
             .ok_or_else(|| Error::Url(url.clone()))?;
         let connections = (0..connections.get()).map(|_| Connection::new()).collect();
-        Ok(Self(Arc::new(Shared { url, submissions, connections, turn: AtomicUsize::new(0) })))
+        let (turn, known, learning) = (AtomicUsize::new(0), known.cloned(), Mutex::new(None));
+        Ok(Self(Arc::new(Shared { url, submissions, connections, turn, known, learning })))
     }
 
     /// Its base URL.
@@ -83,12 +108,41 @@ impl Server {
         self.get_json("status").await
     }
 
+    /// The first few headers that announced the eras after this one.
+    pub async fn handovers(&self, after: u64) -> Result<Vec<SignedHeader>, Error> {
+        self.get_json(&format!("handovers?after={after}")).await
+    }
+
     /// Offers the anchor log consecutive batches, or none, and learns which it needs next.
     pub async fn offer(&self, offers: &[Offer]) -> Result<Epoch, Error> {
         let mut request = self.get_request("batches")?;
         *request.method_mut() = Method::POST;
         *request.body_mut() = encode(&offers).into();
         Ok(parse::<AnchorReply>(&self.fetch(request).await?)?.next)
+    }
+
+    /// Offers the anchor log amendments, last first, or none, and learns which it still lacks.
+    pub async fn offer_amendments(
+        &self,
+        offers: &[Arc<SignedAmendment>],
+    ) -> Result<Option<MissingAmendments>, Error> {
+        Ok(parse::<AnchorAmendmentsReply>(&self.post("amendments", encode(&offers)).await?)?
+            .missing)
+    }
+
+    /// Has a validator store an amendment, and pass it on.
+    pub async fn hand_in(&self, signed: &SignedAmendment) -> Result<(), Error> {
+        self.post("amendments", encode(signed)).await.map(drop)
+    }
+
+    /// Some of these amendments, last first. Their hashes are checked, though not their signatures.
+    pub async fn amendments(
+        &self,
+        missing: MissingAmendments,
+    ) -> Result<Vec<Arc<SignedAmendment>>, Error> {
+        let MissingAmendments { last, after } = missing;
+        let answer: Vec<_> = self.get_json(&format!("amendments/{last}?after={after}")).await?;
+        Ok(missing.are_met_by(&answer).then_some(answer).ok_or(Invalid::Contents)?)
     }
 
     /// A final epoch's batch with its results.
@@ -172,6 +226,13 @@ impl Server {
         self.fetch(self.get_request(route)?).await
     }
 
+    async fn post(&self, route: &str, body: Vec<u8>) -> Result<Bytes, Error> {
+        let mut request = self.get_request(route)?;
+        (*request.method_mut(), *request.body_mut()) = (Method::POST, body.into());
+        request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        self.fetch(request).await
+    }
+
     async fn fetch(&self, request: Request<Full<Bytes>>) -> Result<Bytes, Error> {
         let reply = async { self.read_all(self.exchange(request).await?, MAX_REPLY_BYTES).await };
         self.in_time(reply).await?
@@ -186,14 +247,16 @@ impl Server {
         self.body_of(self.send(request).await?).await
     }
 
-    async fn send(&self, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Error> {
-        let turn = self.0.turn.fetch_add(1, Ordering::Relaxed);
-        let connection = &self.0.connections[turn % self.0.connections.len()];
-        connection.request(request).await.map_err(|error| self.failed(&*error))
-    }
-
-    /// The body of a success, or the problem that any other reply states.
+    /// The same for a reply that has begun. If it names a new era, that is learned first.
     async fn body_of(&self, response: Response<Incoming>) -> Result<Incoming, Error> {
+        let named =
+            response.headers().get(ERA_HEADER).and_then(|era| era.to_str().ok()?.parse().ok());
+        if let Some((era, known)) = named.zip(self.0.known.as_ref())
+            && known.genesis().newest().number() < era
+        {
+            // If this fails, so will the verifying of whatever needs that era.
+            let _ = Box::pin(self.in_time(self.learn_up_to(era, known))).await;
+        }
         let status = response.status();
         if status.is_success() {
             return Ok(response.into_body());
@@ -201,6 +264,34 @@ impl Server {
         let problem =
             parse::<Problem>(&self.read_all(response.into_body(), MAX_PROBLEM_BYTES).await?);
         Err(problem.map_or_else(|_| self.unreachable(status), Error::Problem))
+    }
+
+    async fn send(&self, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Error> {
+        let turn = self.0.turn.fetch_add(1, Ordering::Relaxed);
+        let connection = &self.0.connections[turn % self.0.connections.len()];
+        connection.request(request).await.map_err(|error| self.failed(&*error))
+    }
+
+    /// Fetches and verifies this server's handovers, for as long as they lead on toward an era.
+    async fn learn_up_to(&self, era: u64, known: &KnownEras) -> Result<(), Error> {
+        let mut asked_in_vain = self.0.learning.lock().await;
+        loop {
+            let newest = known.genesis().newest().number();
+            if newest >= era || asked_in_vain.is_some_and(|at| at.elapsed() < ERA_DISBELIEF) {
+                return Ok(());
+            }
+            let reply = self.send(self.get_request(&format!("handovers?after={newest}"))?).await?;
+            // An honest server may be too busy, and its next reply should have it asked again.
+            if !reply.status().is_success() {
+                return Err(self.unreachable(reply.status()));
+            }
+            *asked_in_vain = Some(Instant::now());
+            let reply = self.read_all(reply.into_body(), MAX_HANDOVERS_BYTES).await?;
+            parse::<Vec<SignedHeader>>(&reply)?
+                .iter()
+                .try_for_each(|header| known.follow(header))?;
+            asked_in_vain.take_if(|_| known.genesis().newest().number() > newest);
+        }
     }
 
     async fn read_all(&self, body: Incoming, limit: usize) -> Result<Bytes, Error> {

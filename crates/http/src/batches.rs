@@ -5,9 +5,10 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::Extension;
 use axum::extract::State;
+use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, de};
 use tidemark_types::api::{BatchReply, Offer, Problem, RequestCode, ResultReply};
-use tidemark_types::{Charter, Epoch, Genesis, Paged, ProjectId, RefusalCode};
+use tidemark_types::{Charter, Epoch, Genesis, Paged, ProjectId, Schedule};
 use tokio::sync::watch;
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
@@ -15,7 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::cache::Cache;
-use crate::{Account, Json, Path, Pool, Query, Result, stream};
+use crate::{Account, Json, Library, Path, Pool, Query, Result, eras, stream};
 
 /// The least that a client is told to wait for a batch.
 const POLL_MS: u64 = 250;
@@ -24,6 +25,12 @@ const POLL_MS: u64 = 250;
 pub trait Source: Send + Sync + 'static {
     /// The network's genesis.
     fn genesis(&self) -> &Genesis;
+
+    /// The amendments that the service holds.
+    fn library(&self) -> &Library;
+
+    /// The genesis, with every era that the service knows by now.
+    fn eras(&self) -> Arc<Genesis>;
 
     /// The epoch after the last batch on the disk. It moves the moment that another is there.
     fn next(&self) -> watch::Receiver<Epoch>;
@@ -73,6 +80,8 @@ impl ToSchema for EpochOrLatest {}
 /// Reads batches for clients, within bounds.
 pub struct Reader {
     pub(crate) source: Box<dyn Source>,
+    /// The schedule that the batches before an epoch leave.
+    pub(crate) schedule: Mutex<(Epoch, Arc<Schedule>)>,
     /// For whatever reads the disk at a client's whim.
     pub pool: Pool,
     /// Everyone wants the newest batch at once, and their wait is the lag. So it is written once,
@@ -86,6 +95,7 @@ impl Reader {
     /// A reader of this source.
     pub fn new(source: impl Source) -> Arc<Self> {
         Arc::new(Self {
+            schedule: Mutex::new((Epoch(0), Arc::new(Schedule::at_genesis(source.genesis())))),
             source: Box::new(source),
             pool: Pool::new(2),
             newest: Cache::new(2),
@@ -97,6 +107,10 @@ impl Reader {
     /// Follows the first epoch that has no batch here.
     pub fn next(&self) -> watch::Receiver<Epoch> {
         self.source.next()
+    }
+
+    pub(crate) fn eras(&self) -> Arc<Genesis> {
+        self.source.eras()
     }
 
     /// Fails, saying when to ask again, unless this epoch's batch is here.
@@ -118,13 +132,6 @@ impl Reader {
             EpochOrLatest::Latest => self.source.vouch().map(|()| self.next().borrow().minus(1))?,
         };
         self.require(epoch).map(|()| epoch)
-    }
-
-    pub(crate) fn require_project(&self, project: ProjectId) -> Result<()> {
-        if self.source.genesis().has_project(project) {
-            return Ok(());
-        }
-        Err(Problem::from(RefusalCode::UnknownProject).into())
     }
 
     /// One project's result and its proof, as a line of JSON. It blocks.
@@ -158,13 +165,15 @@ impl Reader {
     }
 }
 
-/// The routes for the genesis, batches, results and the stream.
+/// The routes for the genesis, the registry, batches, results and the stream.
 pub fn batch_routes(reader: Arc<Reader>) -> OpenApiRouter {
     OpenApiRouter::new()
         .routes(routes!(genesis))
+        .routes(routes!(eras::handovers))
         .routes(routes!(batch))
         .routes(routes!(result))
         .routes(routes!(stream::stream))
+        .merge(crate::registry::routes())
         .with_state(reader)
 }
 
@@ -216,7 +225,10 @@ async fn batch(
 #[utoipa::path(
     get,
     path = "/v1/batches/{epoch}/results/{project}",
-    params(("epoch" = inline(EpochOrLatest), Path), ("project" = ProjectId, Path)),
+    params(
+        ("epoch" = inline(EpochOrLatest), Path),
+        ("project" = String, Path, description = "Its name or its number."),
+    ),
     responses(
         (status = 200, description = "The result.", body = ResultReply),
         (status = "default", description = "`unknown_project`, or as for the batch.", body = Problem),
@@ -225,9 +237,9 @@ async fn batch(
 async fn result(
     State(reader): State<Arc<Reader>>,
     Extension(account): Extension<Account>,
-    Path((epoch, project)): Path<(EpochOrLatest, ProjectId)>,
+    Path((epoch, project)): Path<(EpochOrLatest, String)>,
 ) -> Result<Json> {
-    reader.require_project(project)?;
+    let project = reader.project_number(&account, project).await?;
     let (epoch, this) = (reader.find(epoch)?, reader.clone());
     reader.pool.run(&account, move || this.write_result(epoch, project)).await
 }

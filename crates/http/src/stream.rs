@@ -31,8 +31,8 @@ pub(crate) struct Selection {
     from: Option<Epoch>,
     /// The last epoch to send, after which the stream ends. By default it never ends.
     to: Option<Epoch>,
-    /// Send only this project's result from each batch, with its proof.
-    project: Option<ProjectId>,
+    /// Send only this project's result from each batch, with its proof. Give its name or its number.
+    project: Option<String>,
 }
 
 /// One line of a stream.
@@ -58,7 +58,10 @@ pub(crate) async fn stream(
     Query(Selection { from, to, project }): Query<Selection>,
     Query(detail): Query<Detail>,
 ) -> Result<impl IntoResponse> {
-    project.map(|project| reader.require_project(project)).transpose()?;
+    let project = match project {
+        Some(project) => Some(reader.project_number(&account, project).await?),
+        None => None,
+    };
     let epoch = from.unwrap_or_else(|| *reader.next().borrow());
     reader.source.require_kept(epoch)?;
     let last = to.unwrap_or(Epoch(u64::MAX));

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidemark_protocol::Machine;
+use tidemark_http::Library;
+use tidemark_protocol::{Machine, Seats};
 use tidemark_types::api::{Offer, State, Status};
 use tidemark_types::{
     BusyReason, Claim, Epoch, Evidence, FinalBatch, Genesis, Receipt, Refusal, RefusalCode,
@@ -33,6 +34,11 @@ impl Handle {
     /// The network's genesis.
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.report.genesis
+    }
+
+    /// The amendments that this validator holds.
+    pub fn library(&self) -> &Library {
+        &self.history.library
     }
 
     /// A receipt or a refusal for each submission, in order.
@@ -129,7 +135,7 @@ impl Handle {
 
     async fn ask<T: Send + 'static>(
         &self,
-        question: impl FnOnce(&dyn Machine) -> T + Send + 'static,
+        question: impl FnOnce(&Seats<Box<dyn Machine>>) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
         let (answer, answered) = oneshot::channel();
         self.inbox.ask(Box::new(move |machine| {

@@ -5,39 +5,32 @@
 //! validator with a new disk, it gets to the present first, and fills in the past afterwards.
 
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
-use futures_util::{StreamExt, future, stream};
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
 use tidemark_client::{Client, Follower, Server, unix_ms};
-use tidemark_protocol::OldBatch;
 use tidemark_types::api::{Addresses, State};
-use tidemark_types::{Epoch, FinalBatch, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, Era, FinalBatch, ValidatorSet};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
 
+use crate::follower::MOST_MISSED;
 use crate::inbox::Inbox;
 use crate::report::Report;
 use crate::run::{listen, terminated};
 use crate::sources::{self, Sources};
-use crate::{Handle, anchoring, api, disk, mender, upkeep};
+use crate::{Handle, anchoring, api, disk, upkeep};
 
-/// An observer that has missed more epochs than this skips them, and fills them in afterwards.
-const MOST_MISSED: u32 = 100;
 /// How long to wait before asking for a batch again. It doubles up to an epoch.
 const RETRY: Duration = Duration::from_millis(100);
 /// How long a validator may take to say how far it has got.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
-/// How many old batches are written with one sync, and how many before more pressing ones get a turn.
-const WRITTEN_TOGETHER: usize = 16;
-const FILLED_IN_A_TURN: usize = 1024;
 
 /// An observer's settings.
 #[derive(Clone, Debug)]
@@ -58,10 +51,8 @@ pub struct ObserverConfig {
 pub async fn observe(client: Client, config: &ObserverConfig) -> Result<()> {
     let genesis = client.genesis().clone();
     let named = config.from.iter().map(|url| Server::at(url)).collect::<Result<_, _>>()?;
-    let validators: Vec<_> =
-        genesis.committee().members().map(|id| client.validator(id).clone()).collect();
     let addresses = Addresses {
-        validators: validators.iter().map(|server| server.url().into()).collect(),
+        validators: client.founders().validators().map(|(_, server)| server.url().into()).collect(),
         anchor: client.anchor().url().into(),
     };
     let port = listen(tidemark_http::listen, config.api_listen, "--api-listen")?;
@@ -71,21 +62,22 @@ pub async fn observe(client: Client, config: &ObserverConfig) -> Result<()> {
     // There is no protocol to answer questions, so none may wait for one.
     let inbox = Arc::new(Inbox::default());
     inbox.close();
-    let handle = Handle { inbox, history, report: Arc::new(Report::for_observer(genesis.clone())) };
+    let handle = Handle { inbox, history, report: Arc::new(Report::for_observer(genesis)) };
     handle.report.recall(&handle.history);
     if config.refill_anchor_log {
         let (history, report) = (handle.history.clone(), handle.report.clone());
+        tokio::spawn(anchoring::fill_amendments(client.anchor().clone(), history.clone()));
         tokio::spawn(anchoring::fill(client.anchor().clone(), history, report));
     }
     let serving = tokio::spawn(api::serve(port, handle.clone(), Some(addresses), 1, terminated()));
 
-    let sources = Sources::new(genesis, named, validators);
+    let sources = Sources::new(handle.history.clone(), named);
     let observer = Observer { client, sources, handle, mesh: watch::Sender::default() };
     tokio::select! {
         stopped = serving => Ok(stopped?),
         failure = observer.follow() => failure,
         failure = observer.fill_gaps() => failure,
-        () = observer.survey() => unreachable!("it surveys for ever"),
+        failure = observer.survey() => failure,
         error = upkeep::keep_up(observer.handle.clone(), config.data_dir.clone()) => Err(error.into()),
     }
 }
@@ -98,12 +90,12 @@ struct Observer {
 }
 
 /// What an observer knows of the mesh.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Mesh {
     /// The epoch after the highest for which it has seen a quorum's signatures.
     next: Epoch,
-    /// The validators that answered the last survey, once there has been one.
-    answered: Option<ValidatorSet>,
+    /// The committee of the last survey and those of it that answered, once there has been one.
+    answered: Option<(Arc<Era>, ValidatorSet)>,
 }
 
 impl Observer {
@@ -123,8 +115,8 @@ impl Observer {
             // If the next batch cannot be had, it may be that nobody keeps it any more.
             let skips = failures > 0 || end > next.plus(MOST_MISSED);
             let first = if skips { next.max(end.minus(late_window)) } else { next };
-            let run =
-                self.fetch(first.0..end.0.min(first.0 + WRITTEN_TOGETHER as u64), Arc::new).await;
+            self.learn_eras().await?;
+            let run = self.sources.run(first.0..end.0, Arc::new).await;
             if run.is_empty() || self.was_replaced(&run).await {
                 sleep(self.epoch().min(RETRY * 2u32.pow(failures.min(10)))).await;
                 failures += 1;
@@ -187,67 +179,95 @@ impl Observer {
 
     /// Fetches the old batches that the archive wants. It returns only with an error.
     async fn fill_gaps(&self) -> Result<()> {
-        let history = &self.handle.history;
         loop {
-            let mut restored = 0;
-            for stretch in history.wanted() {
-                for first in stretch.clone().take(FILLED_IN_A_TURN).step_by(WRITTEN_TOGETHER) {
-                    let epochs = first..stretch.end.min(first + WRITTEN_TOGETHER as u64);
-                    let run = self.fetch(epochs, |batch| OldBatch::from(&batch)).await;
-                    let count = mender::restore(history, self.client.anchor(), run).await?;
-                    restored += count;
-                    if count < WRITTEN_TOGETHER {
-                        break;
-                    }
-                }
-            }
-            if restored == 0 {
-                _ = timeout(5 * self.epoch(), history.more_is_wanted()).await;
+            if self.sources.fill_gaps(self.client.anchor()).await? == 0 {
+                _ = timeout(5 * self.epoch(), self.handle.history.more_is_wanted()).await;
             }
         }
     }
 
-    /// As many of these epochs' batches as can be had without a break, from several servers at once.
-    async fn fetch<T>(&self, epochs: Range<u64>, keep: impl Fn(FinalBatch) -> T) -> Vec<T> {
-        let fetch = |(turn, epoch)| self.sources.batch(Epoch(epoch), turn % sources::AT_ONCE);
-        let batches = stream::iter(epochs.enumerate()).map(fetch).buffered(sources::AT_ONCE);
-        batches.scan((), |(), batch| future::ready(batch.map(&keep))).collect().await
+    /// Keeps the changes of committee that the client has verified. Their batches may be skipped.
+    async fn learn_eras(&self) -> Result<()> {
+        let (history, eras) = (self.handle.history.clone(), self.client.eras());
+        let known = history.genesis().newest().number();
+        if eras.newest().number() > known {
+            spawn_blocking(move || {
+                eras.handovers_after(known).try_for_each(|it| history.learn(it))
+            })
+            .await??;
+        }
+        Ok(())
     }
 
-    /// Asks every validator, once an epoch, how far it has got, and one of them for its evidence.
-    async fn survey(&self) {
-        let members: Vec<_> = self.client.genesis().committee().members().collect();
+    /// Once an epoch, asks every validator how far it has got, and one of them for all that is not in
+    /// the batches. It returns only with an error.
+    async fn survey(&self) -> Result<()> {
+        let mut surveyed = None;
         loop {
-            let answers = join_all(members.iter().map(|&id| self.next_epoch_at(id))).await;
-            let answered = members.iter().zip(&answers).filter(|(_, next)| next.is_some());
-            let answered: Vec<_> = answered.map(|(id, _)| *id).collect();
+            // Any reply names its server's era, so the log leads us on even if no validator is left.
+            if let Ok(Ok(status)) =
+                timeout(SURVEY_TIMEOUT, self.client.anchor().anchor_status()).await
+            {
+                self.handle.report.anchored(status.next);
+            }
+            let roster = self.client.roster();
+            let servers: Vec<_> = roster.validators().map(|(_, server)| server.clone()).collect();
+            if surveyed.replace(roster.era.number()) != Some(roster.era.number()) {
+                self.sources.set_validators(servers.clone());
+            }
+            let answers = join_all(servers.iter().map(|server| self.next_epoch_at(server))).await;
+            let answered = roster.committee().members().filter(|id| answers[id.index()].is_some());
+            let answered: ValidatorSet = answered.collect();
             self.mesh.send_modify(|mesh| {
                 mesh.next = answers.iter().flatten().copied().fold(mesh.next, Epoch::max);
-                mesh.answered = Some(answered.iter().copied().collect());
+                mesh.answered = Some((roster.era.clone(), answered));
             });
             self.publish_state();
 
-            let witness = answered.choose(&mut rand::rng()).copied();
-            let evidence = async { self.client.validator(witness?).evidence().await.ok() };
-            let (evidence, anchor, ()) = tokio::join!(
-                timeout(SURVEY_TIMEOUT, evidence),
-                timeout(SURVEY_TIMEOUT, self.client.anchor().anchor_status()),
+            let witness = answered.iter().choose(&mut rand::rng());
+            let server = witness.map_or(self.client.anchor(), |id| roster.server(id));
+            let (_, amended, ()) = tokio::join!(
+                timeout(SURVEY_TIMEOUT, self.collect_evidence(server)),
+                self.collect_amendments(server),
                 sleep(self.epoch()),
             );
-            let evidence = evidence.ok().flatten().into_iter().flatten().take(members.len());
-            let proved = evidence.filter(|fork| fork.verify(self.client.genesis()).is_ok());
-            proved.for_each(|fork| self.handle.report.observed_fork(fork));
-            if let Ok(Ok(status)) = anchor {
-                self.handle.report.anchored(status.next);
+            amended?;
+        }
+    }
+
+    async fn collect_evidence(&self, server: &Server) {
+        let (evidence, eras) = (server.evidence().await.unwrap_or_default(), self.client.eras());
+        // Around a handover a validator has evidence from two committees.
+        let most = 2 * eras.newest().membership.committee().size();
+        for fork in evidence.into_iter().take(most) {
+            let era = eras.at(fork.first.header.epoch);
+            if fork.verify(&eras.in_era(era)).is_ok() {
+                self.handle.report.observed_fork(era, fork);
             }
         }
     }
 
+    /// Fetches the amendments that the last batch names, which readers need to look up names and keys.
+    async fn collect_amendments(&self, server: &Server) -> Result<()> {
+        let Some(latest) = self.handle.history.latest().pop() else { return Ok(()) };
+        let (founding, named) =
+            (self.client.genesis().editions(), latest.header().schedule.newest().editions);
+        let deadline = Instant::now() + SURVEY_TIMEOUT;
+        while let Err(missing) = self.handle.library().log().path(founding, named)
+            && Instant::now() < deadline
+            && let Ok(amendments) = server.amendments(missing).await
+        {
+            let history = self.handle.history.clone();
+            spawn_blocking(move || history.library.add(amendments)).await??;
+        }
+        Ok(())
+    }
+
     /// The epoch after a validator's last batch, if it is up to date and can show that batch.
-    async fn next_epoch_at(&self, validator: ValidatorId) -> Option<Epoch> {
-        let latest = timeout(SURVEY_TIMEOUT, self.client.validator(validator).latest_header());
+    async fn next_epoch_at(&self, server: &Server) -> Option<Epoch> {
+        let latest = timeout(SURVEY_TIMEOUT, server.latest_header());
         match latest.await.ok()?.ok()? {
-            Some(reply) => reply.verify(self.client.genesis()).ok().map(|()| reply.epoch.next()),
+            Some(reply) => reply.verify(&self.client.eras()).ok().map(|()| reply.epoch.next()),
             None => Some(Epoch(0)),
         }
     }
@@ -255,12 +275,12 @@ impl Observer {
     /// An observer may call a submission pending, or a batch the latest, only while it is up to date.
     /// It knows that only from f + 1 validators, of which one is honest.
     fn publish_state(&self) {
-        let Mesh { next, answered } = *self.mesh.borrow();
-        let answered = answered.unwrap_or(ValidatorSet::EMPTY);
-        let is_up_to_date = answered.len() > self.client.genesis().committee().faults()
+        let Mesh { next, answered } = self.mesh.borrow().clone();
+        let Some((era, answered)) = answered else { return };
+        let is_up_to_date = answered.len() > era.membership.committee().faults()
             && next <= self.handle.history.next().next();
         let state = if is_up_to_date { State::Observing } else { State::Behind };
-        self.handle.report.observes(state, self.client.current_epoch(), answered);
+        self.handle.report.observes(state, self.client.current_epoch(), &era, answered);
     }
 
     fn epoch(&self) -> Duration {

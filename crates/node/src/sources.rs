@@ -1,27 +1,38 @@
 //! Fetching batches through the public API, for a process that is not connected to peers. No server
 //! is trusted: whatever comes is checked against a quorum's signatures.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, future, stream};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tidemark_client::Server;
+use tidemark_protocol::OldBatch;
+use tidemark_store::Error;
 use tidemark_types::{BatchHeader, Epoch, FinalBatch, Genesis};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use crate::history::History;
+use crate::mender;
+
 /// How many batches of a run are fetched at a time.
 pub const AT_ONCE: usize = 8;
+/// How many batches are written with one sync.
+const LONGEST_RUN: usize = 16;
+/// How many batches of one gap are fetched before the next gap has its turn.
+const FILLED_IN_A_TURN: usize = 1024;
 /// How long a server may take before the next is asked as well.
 const HEDGE: Duration = Duration::from_secs(2);
 
 /// The servers that may have whole batches.
 pub struct Sources {
-    genesis: Arc<Genesis>,
+    /// It knows who may sign each epoch's batch.
+    history: Arc<History>,
     /// The servers that the operator has named, which are asked first.
     named: Vec<Server>,
     /// The validators. Those that have kept us waiting are at the back.
@@ -29,9 +40,41 @@ pub struct Sources {
 }
 
 impl Sources {
-    pub fn new(genesis: Arc<Genesis>, named: Vec<Server>, mut validators: Vec<Server>) -> Self {
+    pub fn new(history: Arc<History>, named: Vec<Server>) -> Self {
+        Self { history, named, validators: Mutex::default() }
+    }
+
+    /// Names the validators of the committee in office.
+    pub fn set_validators(&self, mut validators: Vec<Server>) {
         validators.shuffle(&mut rand::rng());
-        Self { genesis, named, validators: Mutex::new(validators) }
+        *self.validators.lock() = validators;
+    }
+
+    /// As many of these epochs' batches as can be had without a break, from several servers at once.
+    pub async fn run<T>(&self, epochs: Range<u64>, keep: impl Fn(FinalBatch) -> T) -> Vec<T> {
+        let epochs = epochs.take(LONGEST_RUN).enumerate();
+        let batches = stream::iter(epochs).map(|(turn, it)| self.batch(Epoch(it), turn % AT_ONCE));
+        batches
+            .buffered(AT_ONCE)
+            .scan((), |(), batch| future::ready(batch.map(&keep)))
+            .collect()
+            .await
+    }
+
+    /// Fetches and stores some of each stretch that the archive wants, and says how many batches that was.
+    pub async fn fill_gaps(&self, log: &Server) -> Result<usize, Error> {
+        let mut restored = 0;
+        for stretch in self.history.wanted() {
+            for first in stretch.clone().take(FILLED_IN_A_TURN).step_by(LONGEST_RUN) {
+                let run = self.run(first..stretch.end, |batch| OldBatch::from(&batch)).await;
+                let count = mender::restore(&self.history, log, run).await?;
+                restored += count;
+                if count < LONGEST_RUN {
+                    break;
+                }
+            }
+        }
+        Ok(restored)
     }
 
     /// An epoch's batch, from the first server that gives it whole. It is hollow only if none does and
@@ -61,7 +104,8 @@ impl Sources {
                 Err(_) => last_asked.take().iter().for_each(|slow| self.ask_last(slow)),
             }
         }
-        hollow.into_iter().nth(self.genesis.committee().faults())
+        let faults = self.validators.lock().len().saturating_sub(1) / 3;
+        hollow.into_iter().nth(faults)
     }
 
     /// Draws a new order in which to ask the validators.
@@ -76,8 +120,9 @@ impl Sources {
     /// The header comes first, since only a signed header can say how large the rest may be.
     async fn download(&self, server: &Server, epoch: Epoch) -> Result<FinalBatch> {
         let signed = server.header(epoch).await?.context("it is not final there")?.batch;
-        signed.verify(&self.genesis)?;
-        let (bytes, genesis) = (server.bytes_of(&signed).await?, self.genesis.clone());
+        let genesis = self.history.genesis();
+        signed.verify(&genesis)?;
+        let bytes = server.bytes_of(&signed).await?;
         let batch = spawn_blocking(move || FinalBatch::from_untrusted(&genesis, &bytes)).await??;
         ensure!(batch.epoch() == epoch, "it gave another epoch's batch");
         Ok(batch)

@@ -68,6 +68,9 @@ impl Network {
             coin: coin.public,
             projects: 2,
             submitters: (0..20).map(|submitter| submitter_key(submitter).public()).collect(),
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
         };
         Self { genesis: Genesis::new(charter).unwrap(), validators, coin_shares: coin.shares }
     }
@@ -153,7 +156,7 @@ pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u
             peers.on_heartbeat(
                 cx,
                 peer,
-                &Heartbeat { phase, next_epoch, ping, holdings: Vec::new() },
+                &Heartbeat { phase, version: 1, next_epoch, ping, holdings: Vec::new() },
             );
         }
         peers.tick(cx, 0);
@@ -165,7 +168,8 @@ pub fn hear_next_epochs(cx: &Context, peers: &mut Peers, next_epochs: &[u64]) {
     for (peer, next) in cx.peers().iter().zip(next_epochs) {
         let (phase, next_epoch) = (Phase::Serving, Epoch(*next));
         let ping = Ping { stamp: 0, unix_ms: cx.unix_ms, echo: None };
-        peers.on_heartbeat(cx, peer, &Heartbeat { phase, next_epoch, ping, holdings: Vec::new() });
+        let heartbeat = Heartbeat { phase, next_epoch, ping, holdings: Vec::new(), version: 1 };
+        peers.on_heartbeat(cx, peer, &heartbeat);
     }
 }
 

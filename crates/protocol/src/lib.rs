@@ -16,9 +16,12 @@
 //! | [`subset`] | a quorum of digests is agreed |
 //! | `reduce` | their union becomes a batch |
 //! | `finality`, `ledger` | the batch is signed, and opens another epoch |
+//! | `amendments` | a change of membership is spread, proposed and put in force |
 //! | `peers`, `fetch`, `clock` | peers are timed, charged and judged; what is missing is asked for; the time is agreed |
 //! | `evidence`, `catch_up`, `backfill`, `recovery` | forks, absence and lost disks are dealt with |
+//! | `seats` | one validator is run for each committee that has this process's key |
 
+mod amendments;
 mod backfill;
 mod catch_up;
 mod check;
@@ -44,9 +47,11 @@ mod position;
 mod record;
 mod recovery;
 mod reduce;
+mod seats;
 pub mod subset;
 mod validator;
 
+pub use amendments::Proposal;
 pub use context::Tuning;
 pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};
@@ -60,4 +65,5 @@ pub use message::{
 };
 pub use position::{Archived, Position, SignedPosition, Standing};
 pub use record::Record;
+pub use seats::{Lack, MakeSeat, News, ProcessSetup, ProcessStatus, Seats, VERSION};
 pub use validator::{Setup, Validator};

@@ -1,7 +1,13 @@
 //! What every member of one network agrees on before it starts.
 
+use std::sync::Arc;
+
 use crate::batch::MOST_ENTRY_BYTES;
-use crate::{Committee, Epoch, Hash, ProjectId, PublicKey, SubmitterId, ValidatorId, data};
+use crate::{
+    Access, Committee, Council, Epoch, Era, Hash, Invalid, Membership, Project, ProjectId,
+    PublicKey, Registration, Registry, RegistryChange, RegistryError, SignedHeader, SubmitterId,
+    data,
+};
 
 data! {
     /// The contents of a genesis file.
@@ -21,8 +27,14 @@ data! {
         pub coin: Vec<u8>,
         /// How many projects there are.
         pub projects: u32,
-        /// The registry: each submitter's key.
+        /// Each submitter's key.
         pub submitters: Vec<PublicKey>,
+        /// The projects that have a name or are not open, in ascending order of number.
+        pub described: Vec<Project>,
+        /// The projects that each submitter is assigned to. Those past the end of this list have none.
+        pub assignments: Vec<Arc<[ProjectId]>>,
+        /// The key that may amend the registry, if any may.
+        pub registrar: Option<PublicKey>,
     }
 
     /// One validator.
@@ -48,7 +60,7 @@ data! {
         pub lane_parcels: u32,
         /// The most submissions in a lane.
         pub lane_submissions: u32,
-        /// The most submissions of one submitter in a lane.
+        /// The most submissions of one submitter in a lane. One that has assignments may have fewer.
         pub submitter_quota: u32,
         /// How many parcels a lane may run past the last quorum of acks that it has shown.
         pub lead_parcels: u32,
@@ -91,6 +103,11 @@ impl Limits {
         }
     }
 
+    /// No submitter's [allowance](Registry::allowance) is smaller, so a count up to this needs no look-up.
+    pub fn least_allowance(&self) -> u32 {
+        self.submitter_quota.min(4)
+    }
+
     /// The most that a batch's compact form can take. Every lane is full, and each of f liars has
     /// also shown every validator a fork of its own, as long as the lead allows.
     fn most_batch_bytes(&self, committee: Committee, projects: u32) -> u64 {
@@ -104,7 +121,7 @@ impl Limits {
         HEADER_BYTES + results * RESULT_BYTES + entries * MOST_ENTRY_BYTES as u64
     }
 
-    fn check(&self, committee: Committee, projects: u32) -> Result<(), &'static str> {
+    pub(crate) fn check(&self, committee: Committee, projects: u32) -> Result<(), &'static str> {
         let rules = [
             ((2..=8).contains(&self.window), "window must be from 2 to 8"),
             // A validator that loses its disk sits out `window` + 1 agreements, and no longer knows
@@ -149,43 +166,30 @@ pub enum GenesisError {
     Order,
     #[error("anyone could sign for the key {0}, or nobody")]
     UnsoundKey(PublicKey),
-    #[error("the key {0} is in the registry twice, and would count twice")]
-    RepeatedSubmitter(PublicKey),
+    #[error(transparent)]
+    Registry(#[from] RegistryError),
     #[error("{0}")]
     Limit(&'static str),
 }
 
-/// A checked charter and its hash, which every signature covers.
+/// A checked charter, and the [eras](Era) that are known to follow from it. It is cheap to clone.
+///
+/// It dereferences to the membership of one era: era 0, unless another has been [chosen](Self::in_era).
 #[derive(Clone, Debug)]
 pub struct Genesis {
-    charter: Charter,
-    committee: Committee,
-    hash: Hash,
+    charter: Arc<Charter>,
+    eras: Arc<[Arc<Era>]>,
+    chosen: usize,
 }
 
 impl Genesis {
     /// Checks and hashes a charter.
     pub fn new(charter: Charter) -> Result<Self, GenesisError> {
-        let size = charter.validators.len();
-        let committee = Committee::new(size).ok_or(GenesisError::Size(size))?;
-        if !charter.validators.is_sorted_by(|a, b| a.key < b.key) {
-            return Err(GenesisError::Order);
-        }
         if charter.epoch_ms < 100 {
             return Err(GenesisError::Limit("epoch_ms must be at least 100"));
         }
-        charter.limits.check(committee, charter.projects).map_err(GenesisError::Limit)?;
-
-        let mut registry = charter.submitters.clone();
-        registry.sort_unstable();
-        if let Some(pair) = registry.windows(2).find(|pair| pair[0] == pair[1]) {
-            return Err(GenesisError::RepeatedSubmitter(pair[0]));
-        }
-        let mut keys = charter.validators.iter().map(|member| &member.key).chain(&registry);
-        if let Some(key) = keys.find(|key| !key.is_sound()) {
-            return Err(GenesisError::UnsoundKey(*key));
-        }
-        Ok(Self { hash: Hash::tagged("tidemark/v1/genesis", &charter), charter, committee })
+        let founding = Era::founding(Membership::founded_by(&charter)?);
+        Ok(Self { charter: Arc::new(charter), eras: [Arc::new(founding)].into(), chosen: 0 })
     }
 
     /// What the genesis file says.
@@ -193,67 +197,112 @@ impl Genesis {
         &self.charter
     }
 
-    /// The network's identity.
+    /// The network's identity, which every signature covers.
     pub fn hash(&self) -> Hash {
-        self.hash
+        self.genesis_hash()
     }
 
-    /// The mesh's size and thresholds.
-    pub fn committee(&self) -> Committee {
-        self.committee
+    /// The eras that are known, from era 0 on.
+    pub fn eras(&self) -> &[Arc<Era>] {
+        &self.eras
     }
 
-    /// The limits that validity reads.
-    pub fn limits(&self) -> &Limits {
-        &self.charter.limits
+    /// The era that this dereferences to.
+    pub fn era(&self) -> &Era {
+        &self.eras[self.chosen]
     }
 
-    /// A validator's key.
-    pub fn validator_key(&self, validator: ValidatorId) -> Option<&PublicKey> {
-        self.charter.validators.get(validator.index()).map(|member| &member.key)
+    /// The last era that is known.
+    pub fn newest(&self) -> &Era {
+        self.eras.last().expect("era 0 is always known")
     }
 
-    /// The validator with this key.
-    pub fn validator_with(&self, key: &PublicKey) -> Option<ValidatorId> {
-        self.committee.members().find(|&validator| self.validator_key(validator) == Some(key))
+    /// The era of an epoch, as far as is known.
+    pub fn at(&self, epoch: Epoch) -> &Era {
+        &self.eras[self.eras.partition_point(|era| era.first_epoch <= epoch) - 1]
     }
 
-    /// A submitter's key.
-    pub fn submitter_key(&self, submitter: SubmitterId) -> Option<&PublicKey> {
-        self.charter.submitters.get(submitter.0 as usize)
+    /// The same genesis, dereferencing to another era.
+    #[must_use]
+    pub fn in_era(&self, era: &Era) -> Self {
+        Self { chosen: era.number() as usize, ..self.clone() }
     }
 
-    /// The submitter with this key. It searches the whole registry, so keep the answer.
-    pub fn submitter_with(&self, key: &PublicKey) -> Option<SubmitterId> {
-        self.charter
-            .submitters
-            .iter()
-            .position(|other| other == key)
-            .map(|index| SubmitterId(index as u32))
+    /// The headers that announced the eras after this one.
+    pub fn handovers_after(&self, era: u64) -> impl Iterator<Item = &Arc<SignedHeader>> {
+        let known = usize::try_from(era).unwrap_or(usize::MAX);
+        self.eras.iter().filter_map(|era| era.handover.as_ref()).skip(known)
     }
 
-    /// Whether there is such a project.
-    pub fn has_project(&self, project: ProjectId) -> bool {
-        project.0 < self.charter.projects
+    /// Learns the era that a header from anywhere announces, and says whether that was news.
+    pub fn follow(&mut self, signed: &SignedHeader) -> Result<bool, Invalid> {
+        if self.is_news(signed) {
+            signed.verify(self)?;
+        }
+        self.follow_trusted(signed)
     }
 
-    /// The epoch in progress at a time. Before the start, epoch 0.
-    pub fn epoch_at(&self, unix_ms: u64) -> Epoch {
-        Epoch(unix_ms.saturating_sub(self.charter.start_ms) / u64::from(self.charter.epoch_ms))
+    /// The same for a header whose signatures have been checked.
+    pub fn follow_trusted(&mut self, signed: &SignedHeader) -> Result<bool, Invalid> {
+        let is_news = self.is_news(signed);
+        if is_news {
+            let next = Arc::new(self.newest().next(signed)?);
+            self.eras = self.eras.iter().cloned().chain([next]).collect();
+        }
+        Ok(is_news)
     }
 
-    /// When an epoch begins, in milliseconds since the Unix epoch.
-    pub fn start_ms(&self, epoch: Epoch) -> u64 {
-        epoch.0.saturating_mul(self.charter.epoch_ms.into()).saturating_add(self.charter.start_ms)
-    }
-
-    /// When an epoch ends, in milliseconds since the Unix epoch.
-    pub fn cutoff_ms(&self, epoch: Epoch) -> u64 {
-        self.start_ms(epoch.next())
+    /// Whether a header is a handover that comes after all that are known.
+    pub fn is_news(&self, signed: &SignedHeader) -> bool {
+        signed.header.handover.is_some() && signed.header.epoch >= self.newest().first_epoch
     }
 }
 
-mod hex_vec {
+impl std::ops::Deref for Genesis {
+    type Target = Membership;
+
+    fn deref(&self) -> &Membership {
+        &self.era().membership
+    }
+}
+
+impl Charter {
+    /// The council that the network starts with.
+    pub(crate) fn council(&self) -> Council {
+        let (validators, coin) = (self.validators.clone(), self.coin.clone());
+        let (limits, registrar) = (self.limits, self.registrar);
+        Council { validators, contacts: Vec::new(), coin, limits, registrar, version: 1 }
+    }
+
+    /// The registry that the network starts with.
+    pub(crate) fn registry(&self) -> Result<Registry, RegistryError> {
+        if self.projects > Registry::MOST_PROJECTS {
+            return Err(RegistryError::Full);
+        }
+        let mut registry = Registry::default();
+        for project in (0..self.projects).map(ProjectId) {
+            registry.put_project(Project { project, name: None, access: Access::Open })?;
+        }
+        if let Some(unknown) = self.described.iter().find(|it| it.project.0 >= self.projects) {
+            return Err(RegistryError::NoProject(unknown.project));
+        }
+        if self.assignments.len() > self.submitters.len() {
+            return Err(RegistryError::NoSubmitter(SubmitterId(self.submitters.len() as u32)));
+        }
+        let assignments = self.assignments.iter().cloned().chain(std::iter::repeat(Arc::default()));
+        let register = |((number, key), projects): ((_, &PublicKey), _)| Registration {
+            submitter: SubmitterId(number),
+            key: Some(*key),
+            projects,
+        };
+        let submitters = (0..).zip(&self.submitters).zip(assignments).map(register).collect();
+        let change = RegistryChange { projects: self.described.clone(), submitters };
+        change.check_keys()?;
+        registry.changed(&change)
+    }
+}
+
+pub(crate) mod hex_vec {
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
 
     pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {

@@ -28,6 +28,30 @@ class Member:
     key: Bytes32
 
 
+class Access(StrEnum):
+    OPEN = auto()
+    RESTRICTED = auto()
+    RETIRED = auto()
+
+
+@dataclass(frozen=True)
+class Project:
+    """What the registry says of one project."""
+
+    project: U32
+    name: str | None
+    access: Access
+
+
+@dataclass(frozen=True)
+class Registration:
+    """What the registry says of one submitter. A revoked one has no key."""
+
+    submitter: U32
+    key: Bytes32 | None
+    projects: list[U32]
+
+
 @dataclass(frozen=True)
 class Charter:
     start_ms: U64
@@ -37,6 +61,9 @@ class Charter:
     coin: bytes
     projects: U32
     submitters: list[Bytes32]
+    described: list[Project]
+    assignments: list[list[U32]]
+    registrar: Bytes32 | None
 
 
 @dataclass(frozen=True, order=True)
@@ -137,9 +164,24 @@ class Totals:
 
 
 @dataclass(frozen=True)
+class Edition:
+    """The end of one chain of amendments."""
+
+    number: U64
+    hash: Bytes32
+
+
+@dataclass(frozen=True)
+class Editions:
+    committee: Edition
+    registry: Edition
+
+
+@dataclass(frozen=True)
 class Terms:
     epoch: U64
     barred: ValidatorSet
+    editions: Editions
 
 
 @dataclass(frozen=True)
@@ -158,6 +200,27 @@ class Schedule:
 
 
 @dataclass(frozen=True)
+class Contact:
+    """Where to find a validator that has joined, or moved, since the genesis."""
+
+    name: str
+    peer: str
+    api: str
+
+
+@dataclass(frozen=True)
+class Council:
+    """All that only a quorum of the committee can change."""
+
+    validators: list[Member]
+    contacts: list[Contact]
+    coin: bytes
+    limits: Limits
+    registrar: Bytes32 | None
+    version: U32
+
+
+@dataclass(frozen=True)
 class BatchHeader:
     epoch: U64
     previous: Bytes32
@@ -166,6 +229,7 @@ class BatchHeader:
     totals: Totals
     digests: ValidatorSet
     schedule: Schedule
+    handover: Council | None
 
 
 @dataclass(frozen=True)

@@ -4,16 +4,26 @@ Connections stay open between requests. Every reply has a greatest size, and the
 wait a deadline that no trickle of bytes can put off.
 """
 
+import asyncio
 import json
+import time
+from collections import defaultdict
 from collections.abc import AsyncGenerator, Mapping
 from typing import Any
 
 import aiohttp
 
-from .codec import Invalid
+from .codec import Invalid, load
+from .shapes import SignedHeader
+from .verify import Genesis
 
 MAX_REPLY_BYTES = 32 << 20
 _MAX_PROBLEM_BYTES = 16 << 10
+# More than a full list of the largest handovers takes.
+_MAX_HANDOVERS_BYTES = 8 << 20
+# How long a server that has named an era, and has not shown it, is left unasked. A liar could
+# otherwise have us fetch and parse megabytes with every receipt.
+_ERA_DISBELIEF_S = 20
 # Servers close a connection that has been idle for 60 s.
 _KEEP_OPEN_S = 50
 # A stream sends a blank line every five seconds, so this much silence means that it is dead.
@@ -49,9 +59,17 @@ FAILURES = (Refused, Invalid, OSError, aiohttp.ClientError)
 
 
 class Http:
-    """A pool of connections, each opened when it is first needed."""
+    """A pool of connections, each opened when it is first needed.
 
-    def __init__(self) -> None:
+    Every reply names the newest era that its server knows. If that is news to `genesis`, the
+    handovers are fetched from that server before the reply is looked at.
+    """
+
+    def __init__(self, genesis: Genesis | None = None) -> None:
+        self._genesis = genesis
+        # Held while a server's handovers are fetched, so that many replies cause one request.
+        self._learning: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._disbelieved_until: dict[str, float] = {}
         self._session: aiohttp.ClientSession | None = None
 
     async def aclose(self) -> None:
@@ -88,19 +106,48 @@ class Http:
 
     async def _open(self, url: str, body: Any) -> aiohttp.ClientResponse:
         """The reply if it is a success. Otherwise this raises the problem that it states."""
+        reply = await self._request(url, body)
+        try:
+            await self._learn(url.rpartition("/v1/")[0], reply.headers.get("tidemark-era", ""))
+            if reply.status != 200:
+                refusal = Refused.from_problem(_parse(await _read(reply, _MAX_PROBLEM_BYTES)))
+                refusal.headers = reply.headers
+                raise refusal
+        except BaseException:
+            reply.release()
+            raise
+        return reply
+
+    async def _learn(self, server: str, era: str) -> None:
+        """Fetches and verifies a server's handovers, for as long as they lead on toward an era."""
+        genesis = self._genesis
+        while genesis and era.isdecimal() and len(genesis.eras) <= int(era[:20]):
+            known = len(genesis.eras)
+            async with self._learning[server]:
+                if len(genesis.eras) > known:
+                    continue
+                if time.monotonic() < self._disbelieved_until.get(server, 0):
+                    return
+                url = f"{server}/v1/handovers?after={known - 1}"
+                async with await self._request(url, None) as reply:
+                    # An honest server may be too busy, and its next reply has it asked again.
+                    if reply.status != 200:
+                        return
+                    self._disbelieved_until[server] = time.monotonic() + _ERA_DISBELIEF_S
+                    headers = _parse(await _read(reply, _MAX_HANDOVERS_BYTES))
+                for header in load(list[SignedHeader], headers):
+                    genesis.follow(header)
+                if len(genesis.eras) > known:
+                    del self._disbelieved_until[server]
+
+    async def _request(self, url: str, body: Any) -> aiohttp.ClientResponse:
         session = self._session = self._session or _new_session()
         method = "GET" if body is None else "POST"
         try:
-            reply = await session.request(method, url, json=body, allow_redirects=False)
+            return await session.request(method, url, json=body, allow_redirects=False)
         except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError):
             # An idle connection may have died unnoticed, and any request may be repeated.
-            reply = await session.request(method, url, json=body, allow_redirects=False)
-        if reply.status == 200:
-            return reply
-        async with reply:
-            refusal = Refused.from_problem(_parse(await _read(reply, _MAX_PROBLEM_BYTES)))
-            refusal.headers = reply.headers
-            raise refusal
+            return await session.request(method, url, json=body, allow_redirects=False)
 
 
 def _new_session() -> aiohttp.ClientSession:

@@ -8,7 +8,7 @@ use tidemark_types::api::{CompactReply, Problem};
 use tidemark_types::*;
 use tokio::time::timeout;
 
-use crate::mesh::{Asked, Mesh, NOW, Network, Reply};
+use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply, submitter_key};
 
 /// Less than the client waits before it hedges.
 const AT_ONCE: Duration = Duration::from_millis(650);
@@ -298,4 +298,42 @@ async fn only_a_fresh_and_genuine_proof_of_a_jam_ends_a_request() {
         let (answer, _) = submit_one(&mesh.submitter()).await;
         assert_eq!((answer.is_err(), mesh.log().len() == 1), (is_believed, is_believed));
     }
+}
+
+#[tokio::test]
+async fn a_liar_that_names_an_era_with_every_receipt_is_asked_to_show_it_once() {
+    let mesh = Mesh::start(network(4), &[], |network, asked| match &asked.submit.submissions[..] {
+        [] => Reply::Body(200, "[]".into()),
+        sent => Reply::InEra(1, network.receipts(sent, NOW).into_iter().map(Ok).collect()),
+    });
+    let submitter = mesh.submitter();
+    for _ in 0..10 {
+        assert!(submit_one(&submitter).await.0.is_ok());
+    }
+    let asked = mesh.log().into_iter().filter(|it| it.server == 0 && it.route != "submissions");
+    assert_eq!(asked.count(), 1);
+}
+
+#[tokio::test]
+async fn one_liar_that_outlives_its_committee_does_not_keep_us_from_asking_who_is_in_office() {
+    let mesh = Mesh::start(network(4), &[1, 2, 3], |_, asked| match asked.server {
+        ANCHOR => Reply::Body(200, "[]".into()),
+        _ => refuse(asked, RefusalCode::Recovering.retry_after(100)),
+    });
+    assert!(submit_one(&mesh.submitter()).await.0.is_err());
+    assert!(mesh.log().iter().any(|it| it.server == ANCHOR && it.route == "handovers?after=0"));
+}
+
+#[tokio::test]
+async fn submitters_spread_over_a_committee_that_has_outgrown_its_genesis() {
+    let mut small = network(4);
+    let mut handover = SignedHeader::clone(&small.chain(&[&[]])[0].signed);
+    handover.header.handover = Some(Arc::new(network(25).genesis.council().clone()));
+    handover.header.schedule.open[2].editions.committee.number = 1;
+    Arc::make_mut(&mut small.genesis).follow_trusted(&handover).unwrap();
+
+    let client = Mesh::start(small, &[], sound).client;
+    let home =
+        |_| client.numbered_submitter(SubmitterId(0), submitter_key()).home_in(&client.roster());
+    assert_eq!((0..1000).map(home).collect::<ValidatorSet>().len(), 25);
 }

@@ -120,7 +120,7 @@ async fn start(
     // The mesh starts up during epoch 0.
     let first = Epoch(1);
     let start_ms = || Mesh::genesis_ms(spec, first) + notice.as_millis() as u64;
-    let network = Network::found(folder, spec, args.seed, start_ms)?;
+    let network = Network::found_for(folder, trace, args.seed, start_ms)?;
     let liars = program.map(|program| Liars {
         program,
         validators: faulty.to_vec(),
@@ -129,7 +129,8 @@ async fn start(
         plan: args.liar_plan.clone(),
     });
     let own_clocks = faults::needs_clocks(&spec.faults);
-    let setup = Setup { program: std::env::current_exe()?, logs, conditions, liars, own_clocks };
+    let (program, newcomers) = (std::env::current_exe()?, faults::newcomers(&spec.faults));
+    let setup = Setup { program, logs, conditions, liars, own_clocks, newcomers };
     Mesh::start(network, setup).await
 }
 

@@ -29,6 +29,9 @@ impl Shelf {
             coin: Vec::new(),
             projects: 1,
             submitters: keys,
+            described: Vec::new(),
+            assignments: Vec::new(),
+            registrar: None,
         };
         let (genesis, scratch) = (Genesis::new(charter).unwrap(), TempDir::new().unwrap());
         let label = Label { format: "test", genesis: [0; 32], key: None };
@@ -57,6 +60,7 @@ fn chain(genesis: &Genesis, mut previous: Hash, length: u64) -> Vec<Arc<FinalBat
             totals: Totals::default(),
             digests: ValidatorSet::EMPTY,
             schedule: Schedule::at_genesis(genesis),
+            handover: None,
         };
         previous = header.hash();
         let signatures = Quorum { signers: ValidatorSet::EMPTY, signatures: Vec::new() };
@@ -73,7 +77,7 @@ fn a_skip_leaves_a_gap_that_is_wanted_in_pieces_and_is_filled_in_any_order() {
     for history in [&history, &shelf.open(None)] {
         assert_eq!(history.latest(), shelf.chain[600..]);
         assert_eq!(history.wanted(), [512..600, 256..512, 3..256]);
-        assert_eq!(history.lack(Epoch(3)), Some(Lack::NotFetched));
+        assert_eq!(history.not_held(Epoch(3)), Some(NotHeld::NotFetched));
     }
     // An answer may run on into what is here already.
     assert_eq!(history.restore(&shelf.copies(256..601)).unwrap(), 344);
@@ -147,8 +151,8 @@ fn old_batches_go_only_once_they_are_anchored_and_are_wanted_again_if_more_is_to
     assert_eq!([7, 10].map(|epoch| history.bytes(Epoch(epoch)).is_some()), [false, true]);
 
     history.drop_unwanted(Epoch(100)).unwrap();
-    let lacks = [67, 68].map(|epoch| history.lack(Epoch(epoch)));
-    assert_eq!(lacks, [Some(Lack::KeptOnlyFrom(Epoch(68))), None]);
+    let lacks = [67, 68].map(|epoch| history.not_held(Epoch(epoch)));
+    assert_eq!(lacks, [Some(NotHeld::KeptOnlyFrom(Epoch(68))), None]);
     let complete = HistoryStatus { complete: true, kept_from: Epoch(68), missing: 0, unchecked: 0 };
     assert_eq!(history.status(), complete);
     assert_eq!(shelf.open(None).status().missing, 68);

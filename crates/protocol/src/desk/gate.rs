@@ -46,6 +46,8 @@ pub(super) struct Gate {
     capacity: f64,
     /// None if the latest receipt met the goal.
     slow: Option<SlowSpell>,
+    /// When a receipt last missed the goal, or nearly did.
+    slow_at: Option<u64>,
     /// The last time at which the mesh was seen to be jammed.
     jammed_at: Option<u64>,
     /// When that jam began.
@@ -110,7 +112,12 @@ impl Gate {
             let is_long = cx.now >= spell.since + 2 * goal_ms && sample.wait_ms > goal_ms * 3 / 2;
             is_long && waiting > spell.most_waiting * 15 / 16
         });
-        if std::mem::take(&mut self.refused) || is_standing || is_slow && was_jammed {
+
+        // Refusals alone show no jam, since a few forgeries can bring them about at a quiet desk.
+        self.slow_at = (sample.wait_ms > goal_ms * 7 / 8).then_some(cx.now).or(self.slow_at);
+        let was_slow = self.slow_at.is_some_and(|at| cx.now < at + BURST_MS);
+        let is_full = std::mem::take(&mut self.refused) && was_slow;
+        if is_full || is_standing || is_slow && was_jammed {
             self.jammed_since = if was_jammed { self.jammed_since } else { cx.now };
             self.jammed_at = Some(cx.now);
         }
@@ -318,6 +325,43 @@ mod tests {
         assert!(model.gate.has_long_been_jammed(&model.cx));
         model.offer(1000, 2);
         assert!(!model.gate.has_long_been_jammed(&model.cx));
+    }
+
+    #[test]
+    fn a_jam_counts_as_long_all_through_a_lasting_overload() {
+        for (distance_ms, capacity) in [(2, 1000), (200, 1000), (200, 4000), (200, 20_000)] {
+            let mut model = Model::new(distance_ms, capacity);
+            model.offer(3 * capacity, 8);
+            for second in 0..60 {
+                model.offer(3 * capacity, 1);
+                assert!(model.gate.has_long_been_jammed(&model.cx), "{capacity}, at {second} s");
+            }
+        }
+    }
+
+    #[test]
+    fn bursts_of_forgeries_that_delay_no_receipt_are_no_long_jam() {
+        let Model { mut cx, mut gate, .. } = Model::new(0, 0);
+        assert!(!gate.admits(&cx, usize::MAX));
+        for _ in 0..50 {
+            cx.now += 400;
+            gate.on_receipt(&cx, Sample { waiting: 80, wait_ms: 200 }, 80, 200);
+            gate.admits(&cx, 2 * NARROWEST as usize);
+            assert!(!gate.has_long_been_jammed(&cx));
+        }
+    }
+
+    #[test]
+    fn forgeries_cannot_make_one_slow_receipt_a_lasting_jam() {
+        let Model { mut cx, mut gate, .. } = Model::new(0, 0);
+        gate.on_receipt(&cx, Sample { waiting: 80, wait_ms: 200 }, 80, 200);
+        for beat in 0..50 {
+            let wait_ms = if beat == 20 { 1500 } else { 200 };
+            cx.now += 200;
+            gate.on_receipt(&cx, Sample { waiting: 80, wait_ms }, 80, 200);
+            let admits = gate.admits(&cx, 2 * NARROWEST as usize);
+            assert!(!gate.has_long_been_jammed(&cx) && (admits || (20..36).contains(&beat)));
+        }
     }
 
     #[test]

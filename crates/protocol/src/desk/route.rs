@@ -139,10 +139,10 @@ impl Desk {
         if waiters.len() as u64 <= spare {
             return (waiters, Vec::new());
         }
-        let quota = cx.limits().submitter_quota;
         let (mut usage, mut going, mut greedy) = (HashMap::default(), Vec::new(), Vec::new());
         for waiter in waiters {
             let submitter = waiter.submission.claim.submitter;
+            let quota = open.lanes[cx.me].quota(submitter);
             let packed = || quota - open.lanes[cx.me].quota_left(submitter);
             let used = usage.entry(submitter).or_insert_with(packed);
             *used += 1;
@@ -190,6 +190,9 @@ impl Desk {
             }
         }
 
+        if target.is_none() && space.ledger.newest_era() > cx.era() {
+            return Route::Answer(Err(RefusalCode::HandedOver.into()));
+        }
         let now = cx.genesis.epoch_at(cx.unix_ms);
         let Some(target) = target.filter(|&target| target <= last && target <= now.next()) else {
             let expired = last < now.max(earliest)
@@ -201,6 +204,12 @@ impl Desk {
             };
             return Route::Answer(Err(refusal));
         };
+        // The registry may have changed since the submission was screened.
+        match space.epochs[&target].lanes.registry.signer(claim) {
+            Ok(key) if *key == waiter.key => {}
+            Ok(_) => return Route::Answer(Err(RefusalCode::BadSignature.into())),
+            Err(code) => return Route::Answer(Err(code.into())),
+        }
         let present = lenders | ValidatorSet::of(cx.me);
         match self.crowds.first(claim.submitter, claim.epoch, present) {
             Some(first) if first != cx.me && !waiter.sole => Route::Defer(target, first),
@@ -242,7 +251,7 @@ impl Desk {
             let (claim, lane) = (waiter.submission.claim, &open.lanes[cx.me]);
             let ours = open.lanes.find(&waiter.submission).filter(|place| place.lane == cx.me);
             let used = draft.usage.get(&claim.submitter).copied().unwrap_or(0);
-            let has_its_share = draft.has_its_share(cx, lane, claim.submitter);
+            let has_its_share = draft.has_its_share(lane, claim.submitter);
             if let Some(&index) = draft.places.get(&claim) {
                 draft.waiters.push((waiter, index));
             } else if let Some(place) = ours {
@@ -276,8 +285,8 @@ impl Desk {
 impl Draft {
     /// Whether a submitter has as many places in our lane as are left for all the others. It gets no
     /// more, so no submitter can fill the lane alone, however its quota compares with the lane's size.
-    fn has_its_share(&self, cx: &Context, lane: &Lane, submitter: SubmitterId) -> bool {
-        let packed = cx.limits().submitter_quota - lane.quota_left(submitter);
+    fn has_its_share(&self, lane: &Lane, submitter: SubmitterId) -> bool {
+        let packed = lane.quota(submitter) - lane.quota_left(submitter);
         let taken = packed + self.usage.get(&submitter).copied().unwrap_or(0);
         taken > 0 && taken >= lane.places_left(self.submissions.len() as u32)
     }
@@ -288,5 +297,24 @@ impl Draft {
         self.places.insert(submission.claim, index);
         *self.usage.entry(submission.claim.submitter).or_default() += 1;
         self.waiters.push((waiter, index));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidemark_types::{Limits, ProjectId, Registration, Registry};
+
+    use super::*;
+    use crate::fixtures::{LIMITS, Network};
+
+    #[test]
+    fn a_small_allowance_is_not_taken_for_a_large_quota_that_is_nearly_spent() {
+        let (submitter, projects) = (SubmitterId(0), [ProjectId(0)].into());
+        let mut registry = Registry::clone(Network::new().genesis.registry());
+        registry.put_submitter(Registration { submitter, key: None, projects }).unwrap();
+        let lane = Lane::new(Limits { submitter_quota: 64, ..LIMITS }, false, Arc::new(registry));
+        assert!(!Draft::default().has_its_share(&lane, submitter));
     }
 }

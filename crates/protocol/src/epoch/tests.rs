@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 
 use tidemark_types::{Ack, Acks, Evidence, Hash, Signature, encode};
 
+use tidemark_types::Membership;
+
 use super::*;
 use crate::desk::{Desk, Workspace};
 use crate::fixtures::{Network, claim, exchange_heartbeats};
@@ -32,8 +34,12 @@ impl Scene {
         let mut cx = network.context();
         cx.tuning.silence_ms = u32::MAX.into();
         let coin = CoinKey::new(&cx.genesis, cx.me, &network.coin_shares[cx.me.index()]).unwrap();
-        let terms = Terms { epoch: Epoch(0), barred: ValidatorSet::EMPTY };
-        let epochs = BTreeMap::from([(Epoch(0), OpenEpoch::new(&cx, terms, Arc::new(coin)))]);
+        let terms =
+            Terms { epoch: Epoch(0), barred: ValidatorSet::EMPTY, editions: cx.genesis.editions() };
+        let epochs = BTreeMap::from([(
+            Epoch(0),
+            OpenEpoch::new(&cx, terms, cx.genesis.registry().clone(), Arc::new(coin)),
+        )]);
         let mut peers = Peers::new(&cx, 0);
         exchange_heartbeats(&mut cx, &mut peers, &Vec::from_iter(10..10 + u64::from(size)), 20);
         let shared = Shared {
@@ -41,6 +47,7 @@ impl Scene {
             queue: CheckQueue::new(&cx, 2),
             evidence: Default::default(),
             tails: Tails::new(&cx),
+            amendments: Amendments::new(Membership::clone(&cx.genesis), Default::default()),
         };
         let ledger = Ledger::new(&cx.genesis);
         Self { network, cx, shared, epochs, desk: Desk::default(), ledger }
@@ -153,7 +160,7 @@ impl Scene {
 
     fn submit(&mut self, parcel: &Authentic, sole: bool) {
         let request = Request { ticket: Ticket(0), submissions: parcel.submissions.clone(), sole };
-        self.desk.admit(&mut self.cx, request, None);
+        self.desk.admit(&mut self.cx, &self.epochs, request, None);
     }
 
     /// A peer's digest, which lists a parcel of lane 0 as being at this height.
@@ -161,7 +168,16 @@ impl Scene {
         let mut tips = vec![None; self.cx.committee().size()];
         tips[LANE.index()] = Some(Tip { height: Height(height), hash: parcel.hash() });
         let (epoch, hint) = (Epoch(0), Default::default());
-        let digest = Digest { epoch, owner, tips, clock: epoch, hint, evidence: Vec::new() };
+        let digest = Digest {
+            epoch,
+            owner,
+            tips,
+            clock: epoch,
+            hint,
+            evidence: Vec::new(),
+            proposal: None,
+            handover: None,
+        };
         Arc::new(digest.sign(&self.cx.genesis, &self.network.validators[owner.index()]))
     }
 

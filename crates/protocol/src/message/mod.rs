@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{
-    Ack, Acks, Epoch, Hash, Height, Parcel, Signature, SignedHeader, ValidatorId,
+    Ack, Acks, Epoch, Hash, Height, MissingAmendments, Parcel, Signature, SignedAmendment,
+    SignedHeader, ValidatorId,
 };
 
 use crate::subset::Ballot;
-use crate::{Phase, SignedDigest, SignedPosition, Tip};
+use crate::{Phase, Proposal, SignedDigest, SignedPosition, Tip};
 
 /// The two connections to each peer, which keep votes from queueing behind parcels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -83,6 +84,13 @@ pub enum Message {
     /// Answers a recall.
     Recalled(Box<Recalled>),
 
+    /// The amendments that are pending with the sender, one of each kind at most.
+    Proposals(Vec<Proposal>),
+    /// Asks for an amendment by its hash, and for some of those before it.
+    AskAmendments(MissingAmendments),
+    /// The amendment with this hash, and then those before it.
+    Amendments(Hash, Vec<Arc<SignedAmendment>>),
+
     /// The sender is overloaded in this second of Unix time, and signs that it is.
     Jammed(u64, Signature),
 
@@ -112,6 +120,7 @@ impl Message {
             | Self::Pushed(_)
             | Self::Pulled(..)
             | Self::Batches(_)
+            | Self::Amendments(..)
             | Self::NoBatches(_) => Channel::Bulk,
             _ => Channel::Control,
         }
@@ -135,6 +144,9 @@ impl Message {
             | Self::BatchSignatures(_)
             | Self::AskBatches(_)
             | Self::Batches(_)
+            | Self::Proposals(_)
+            | Self::AskAmendments(_)
+            | Self::Amendments(..)
             | Self::NoBatches(_)
             | Self::Recall(_)
             | Self::Recalled(_) => None,
@@ -157,6 +169,9 @@ impl Message {
     pub(crate) fn cost(&self) -> Cost {
         Cost::Micros(match self {
             Self::Recall(_) | Self::Recalled(_) => 2000,
+            Self::Amendments(..) => 10_000,
+            Self::AskAmendments(_) => 2000,
+            Self::Proposals(_) => 50,
             Self::Jammed(..) => 1000,
             Self::Quorum(_, _, acks) => 20 * acks.signatures.len() as u64,
             // A coin share is checked once, however often an honest peer repeats it.
@@ -175,6 +190,8 @@ impl Message {
 pub struct Heartbeat {
     /// How far it is from taking part.
     pub phase: Phase,
+    /// The newest version of the protocol that its program speaks.
+    pub version: u32,
     /// The first epoch that is not final there.
     pub next_epoch: Epoch,
     /// Its clocks.

@@ -15,7 +15,7 @@ mod stages;
 mod tests;
 mod witness;
 
-use tidemark_types::{Domain, Epoch, ValidatorId, ValidatorSet};
+use tidemark_types::{Domain, Epoch, Invalid, ValidatorId, ValidatorSet};
 
 use self::stages::{Announcing, Recalling, Stage};
 pub(crate) use self::witness::Witness;
@@ -190,8 +190,11 @@ impl Recovery {
                 let mut next_epoch = Epoch(0);
                 if let Some(latest) = &answer.latest {
                     let agreements = latest.header.schedule.agreements;
-                    if agreements > self.goal.agreements && latest.verify(&cx.genesis).is_err() {
-                        return cx.blame(from, Fault::BadHistory);
+                    match (agreements > self.goal.agreements).then(|| latest.verify(&cx.genesis)) {
+                        // The answerer may be honest, and know of a handover that we have yet to hear of.
+                        Some(Err(Invalid::Era)) => return,
+                        Some(Err(_)) => return cx.blame(from, Fault::BadHistory),
+                        _ => {}
                     }
                     self.goal.agreements = self.goal.agreements.max(agreements);
                     next_epoch = latest.header.epoch.next();
@@ -239,8 +242,9 @@ impl Recovery {
     fn incarnate(&mut self, cx: &mut Context, ledger: &Ledger) {
         if self.memory == Memory::Forgotten {
             cx.mark(Mark::Forgot);
-            self.standing.sit_out =
-                beyond_reach(cx, self.goal.agreements.max(ledger.schedule().agreements));
+            // Our committee need not know of the batches that the one before it signed.
+            let reported = self.goal.agreements.max(cx.genesis.era().agreements_before);
+            self.standing.sit_out = beyond_reach(cx, reported.max(ledger.schedule().agreements));
         }
         self.highest_incarnation += 1;
         self.standing.position = Position { incarnation: self.highest_incarnation, step: 0 };

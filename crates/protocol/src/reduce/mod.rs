@@ -10,13 +10,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_types::{
-    Bar, Batch, BatchHeader, Epoch, Evidence, Genesis, Hash, Paged, Schedule, Terms, ValidatorSet,
+    Bar, Batch, BatchHeader, Change, Council, Epoch, Evidence, Genesis, Hash, Paged, Schedule,
+    Terms, ValidatorSet,
 };
 
 use self::count::{Contents, count};
 pub(crate) use self::presort::{Merge, Presorter};
 pub(crate) use self::sorted::SortedClaims;
 use crate::SignedDigest;
+use crate::amendments::adopted;
 use crate::check::Authentic;
 use crate::ledger::Ledger;
 use crate::subset::Order;
@@ -40,7 +42,24 @@ impl Reduction {
         let owners = self.digests.iter().map(|signed| signed.digest.owner).collect();
         let schedule = self.schedule(genesis, &forks);
         let (epoch, previous) = (self.ledger.next_epoch(), self.ledger.previous());
-        (assemble(epoch, previous, contents, owners, schedule), !forks.is_empty())
+        let handover = self.handover(&schedule);
+        let mut batch = assemble(epoch, previous, contents, owners, schedule);
+        batch.header.handover = handover;
+        (batch, !forks.is_empty())
+    }
+
+    /// The council of the era that this batch announces, if it announces one.
+    fn handover(&self, after: &Schedule) -> Option<Arc<Council>> {
+        let edition = after.newest().editions.committee;
+        if edition == self.ledger.schedule().newest().editions.committee {
+            return None;
+        }
+        // One of the digests that proposed the amendment is honest, and so carries it.
+        let mut carried = self.digests.iter().filter_map(|it| it.digest.handover.as_deref());
+        match &carried.find(|amendment| amendment.hash() == edition.hash)?.change {
+            Change::Committee(council) => Some(Arc::new(council.clone())),
+            Change::Registry(_) => None,
+        }
     }
 
     fn forks(&self) -> Vec<Evidence> {
@@ -60,7 +79,7 @@ impl Reduction {
         // The (f+1)-th highest clock lies between two honest ones. Epochs jumped over are gaps.
         let mut clocks: Vec<_> = digests().map(|digest| digest.clock).collect();
         clocks.sort_unstable_by(|a, b| b.cmp(a));
-        let after_last = before.open.last().expect("some epoch is always open").epoch.next();
+        let after_last = before.newest().epoch.next();
         let epoch = after_last.max(clocks[genesis.committee().faults()]);
 
         let mut bars: BTreeMap<_, _> =
@@ -76,12 +95,22 @@ impl Reduction {
             }
         }
         bars.retain(|_, until| *until > self.ledger.next_epoch());
+
+        let proposals = digests().filter_map(|digest| digest.proposal);
+        let editions = adopted(genesis.committee(), before.newest().editions, proposals);
+        // The next era numbers its lanes afresh.
+        if editions.committee != genesis.editions().committee {
+            bars.clear();
+        }
         let barred =
             bars.iter().filter(|(_, until)| **until > epoch).map(|(lane, _)| *lane).collect();
-
         Schedule {
             agreements: before.agreements + 1,
-            open: before.open[1..].iter().copied().chain([Terms { epoch, barred }]).collect(),
+            open: before.open[1..]
+                .iter()
+                .copied()
+                .chain([Terms { epoch, barred, editions }])
+                .collect(),
             order: self.order.validators.clone(),
             handicaps_ms: self.order.handicaps_ms.clone(),
             bars: bars.into_iter().map(|(lane, until)| Bar { lane, until }).collect(),
@@ -111,6 +140,7 @@ fn assemble(
         totals,
         digests,
         schedule,
+        handover: None,
     };
     Batch { header, results, entries }
 }

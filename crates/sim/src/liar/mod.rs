@@ -4,6 +4,7 @@
 //! keeps it plausible, so that its peers go on listening. Each [`Attack`] is a function or two on
 //! that mail. Liars collude without talking: they draw their victims from a seed that they share.
 
+mod amendments;
 mod attack;
 mod bait;
 mod ballots;
@@ -88,6 +89,9 @@ impl Liar {
 impl Machine for Liar {
     fn handle(&mut self, now: Now, input: Input) {
         self.kit.now = now;
+        if let Input::Final(batches) = &input {
+            batches.iter().for_each(|batch| self.kit.learn(batch));
+        }
         let Input::Packet(peer, Packet { position, messages }) = input else {
             return self.core.handle(now, input);
         };
@@ -123,8 +127,9 @@ impl Machine for Liar {
         for Letter { peer, message, .. } in self.unsent.pass(now, mail) {
             packets.entry((message.channel(), peer)).or_default().push(message);
         }
-        let position = self.kit.shown_position;
+        let (era, position) = (self.kit.genesis.era().number(), self.kit.shown_position);
         output.packets.extend(packets.into_iter().map(|((channel, to), messages)| Envelope {
+            era,
             to,
             channel,
             packet: Packet { position, messages },

@@ -25,10 +25,14 @@ impl Scenario {
 
     /// The scenario of a seed, for a mesh of this size.
     pub fn draw(size: usize, seed: u64) -> Self {
-        Self::draw_among(size, seed, Attack::ALL)
+        let scenario = Self::draw_among(size, seed, Attack::ALL);
+        let needs_registrar = |role: &Role| matches!(role, Role::Liar(attacks) if attacks.contains(&Attack::Trespass) || attacks.contains(&Attack::Invent));
+        let amending =
+            Dice::new("amending", seed).percent(30) || scenario.roles.iter().any(needs_registrar);
+        Self { amending, ..scenario }
     }
 
-    /// The same, if liars know only these attacks. A new attack changes what every seed draws, so a
+    /// The same, with no registrar, if liars know only these attacks. A new attack changes what every seed draws, so a
     /// test that keeps a seed which once failed must name the attacks that there were then.
     pub fn draw_among(size: usize, seed: u64, attacks: &[Attack]) -> Self {
         let dice = &mut Dice::new("scenario", (size as u64, seed));
@@ -85,7 +89,7 @@ impl Scenario {
     }
 
     /// Stops the mesh for longer than its open epochs last, and moves the rest of the storm back.
-    fn add_outage(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
+    pub(super) fn add_outage(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
         let start = moment(dice, storm_epochs - 1);
         let (harm, epochs) = match dice.roll(0..=9) {
             0 => (Harm::Crash(committee.everyone(), Aftermath::Intact), dice.magnitude(400)),
@@ -117,7 +121,7 @@ fn roles(dice: &mut Dice, committee: Committee, attacks: &[Attack]) -> Vec<Role>
     roles
 }
 
-fn role(dice: &mut Dice, attacks: &[Attack]) -> Role {
+pub(super) fn role(dice: &mut Dice, attacks: &[Attack]) -> Role {
     match dice.roll(0..=10) {
         0 => Role::WrongClock,
         1 | 2 => Role::Twins,
@@ -135,7 +139,7 @@ fn role(dice: &mut Dice, attacks: &[Attack]) -> Role {
 }
 
 /// No timer may matter to safety.
-fn tuning(dice: &mut Dice) -> Tuning {
+pub(super) fn tuning(dice: &mut Dice) -> Tuning {
     let usual = Tuning::default();
     Tuning {
         fill_ms: dice.pick(&[1, usual.fill_ms, 200]),
@@ -146,7 +150,7 @@ fn tuning(dice: &mut Dice) -> Tuning {
     }
 }
 
-fn weather(dice: &mut Dice) -> Weather {
+pub(super) fn weather(dice: &mut Dice) -> Weather {
     Weather {
         link_ms: dice.pick(&[2, 40, 40, 200, 600]),
         loss: dice.pick(&[0, 0, 0, 2, 10, 30]),
@@ -172,7 +176,7 @@ fn traffic(dice: &mut Dice) -> Traffic {
     }
 }
 
-fn blows(dice: &mut Dice, committee: Committee, storm_epochs: u64) -> Vec<Blow> {
+pub(super) fn blows(dice: &mut Dice, committee: Committee, storm_epochs: u64) -> Vec<Blow> {
     let kinds: [DrawHarm; 8] = [crash, power_cut, amnesia, ambush, pause, partition, choke, choke];
     let mut blows = Vec::new();
     for kind in kinds {

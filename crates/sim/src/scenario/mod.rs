@@ -4,6 +4,7 @@
 //! is up and the network is sound. Liars go on lying. Times count from the start of epoch 0.
 
 mod draw;
+mod handovers;
 
 use std::ops::Range;
 
@@ -11,6 +12,7 @@ use tidemark_lab::workload::Workload;
 use tidemark_protocol::{Channel, Tuning};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
+pub use self::handovers::Term;
 use crate::founding::EPOCH_MS;
 use crate::liar::{Attack, Plan};
 
@@ -29,6 +31,8 @@ pub struct Scenario {
     pub scale: Scale,
     /// Each validator's part. At most f are not [`Role::Honest`].
     pub roles: Vec<Role>,
+    /// The committees in turn, if the committee changes. The roles are then those of all their members.
+    pub terms: Vec<Term>,
     /// Which set of limits the genesis has. 0 is the default, and the others are tight.
     pub limits: u64,
     /// The validators' timers.
@@ -41,6 +45,8 @@ pub struct Scenario {
     pub blows: Vec<Blow>,
     /// What clients do in it.
     pub traffic: Traffic,
+    /// Whether a registrar amends the registry meanwhile. Only a toy mesh can have one.
+    pub amending: bool,
     /// When it ends.
     pub calm_at: u64,
     /// One of the benchmark's workloads, to be played at full scale in place of the light load.
@@ -218,12 +224,14 @@ impl Scenario {
             seed,
             scale: Scale::Toy,
             roles: vec![Role::Honest; size],
+            terms: Vec::new(),
             limits: 0,
             tuning: Tuning::default(),
             skew_ms: 0,
             weather: Weather::default(),
             blows: Vec::new(),
             traffic: Traffic { errands: 6, ..Traffic::default() },
+            amending: false,
             calm_at,
             workload: None,
             mbit_per_s: MBIT_PER_S,

@@ -15,6 +15,7 @@ impl World<'_> {
     /// Does to the disks of a stopped mesh what `tidemark rescue` does, and lets the judges forget
     /// exactly what a rescue is documented to give up.
     pub(super) fn rescue(&mut self, lost: ValidatorSet) {
+        let amendments = self.anchored_amendments();
         let next = Epoch(self.anchor_log.len() as u64);
         // The real one fetches more than this, but voting must not depend on that.
         let late_window = self.founding.genesis.limits().late_window;
@@ -24,6 +25,7 @@ impl World<'_> {
             }
             host.platter.archive.retain(|epoch, _| *epoch < next);
             host.platter.keep(&self.anchor_log[next.minus(late_window).0 as usize..]);
+            host.platter.journal.extend_from_slice(&amendments);
             host.platter.journal.push(Record::Rescued);
             host.backups = vec![host.platter.clone()];
         }
@@ -33,7 +35,7 @@ impl World<'_> {
                 sent.outcome = Outcome::Unanswered;
             }
         }
-        self.watch.conclude(&self.record.batches, &mut self.log);
+        self.watch.conclude(&self.record.batches, &self.registries(), &mut self.log);
         self.watch = Watch::new(self.founding.clone(), self.liars);
         self.watch.inherit(self.hosts.iter().map(|host| &host.platter));
     }

@@ -25,6 +25,7 @@ pub fn batch(rig: &Rig, epoch: Epoch, previous: Hash, contents: Contents) -> Fin
     let mut schedule = Schedule { agreements: epoch.0 + 1, ..Schedule::at_genesis(genesis) };
     schedule.open.iter_mut().for_each(|terms| terms.epoch.0 += epoch.0 + 1);
     let header = BatchHeader {
+        handover: None,
         epoch,
         previous,
         results: results.commitment(),

@@ -50,7 +50,7 @@ async fn no_mix_of_readers_and_stalled_connections_costs_300_mb_or_keeps_honest_
     let rig = Rig::start().await;
     history::invent(&rig).await;
     rig.save().await;
-    let targets = [(Node::Validator(0), rig.server(0)), (Node::Anchor, rig.client.anchor())];
+    let targets = [(Node::Validator(0), &rig.server(0)), (Node::Anchor, rig.client.anchor())];
     for (node, server) in targets {
         let process = Process(rig.mesh.process_id(node).unwrap());
         let before = process.megabytes("VmRSS");
@@ -97,7 +97,7 @@ async fn attack(server: &Server, process: &Process, before: u64, waits: &Waits) 
 
 /// Submits to validator 0 and reads old batches from `server` for ever, with no failover.
 async fn use_honestly(client: Client, server: Server, waits: Arc<Waits>) {
-    let submitter = client.submitter(submitter_key(SEED, 0)).unwrap();
+    let submitter = client.submitter(submitter_key(SEED, 0)).await.unwrap();
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let submit = format!("{}/v1/submission?sole=true", client.validator(ValidatorId(0)).url());
     loop {

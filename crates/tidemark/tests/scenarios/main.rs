@@ -5,6 +5,7 @@
 //! that fails leaves its report, record, logs and plots under `target/tmp`.
 
 mod clocks;
+mod committee;
 mod crashes;
 mod devnet;
 mod disks;
@@ -12,4 +13,5 @@ mod faulty;
 mod harness;
 mod hostile;
 mod network;
+mod registry;
 mod stall;

@@ -1,10 +1,12 @@
 //! A batch's header: all that a reader needs to trust its contents, and a validator to carry on from it.
 
+use std::sync::Arc;
+
 use super::compact::MOST_ENTRY_BYTES;
 use super::{Commitment, Entry, ProjectResult, RangeProof};
 use crate::{
-    Claim, Domain, Epoch, Genesis, Hash, Invalid, ProjectId, Quorum, Signature, ValidatorId,
-    ValidatorSet, data, encode,
+    Claim, Committee, Council, Domain, Editions, Epoch, Genesis, Hash, Invalid, Membership,
+    ProjectId, Quorum, Signature, ValidatorId, ValidatorSet, data, encode,
 };
 
 data! {
@@ -24,6 +26,8 @@ data! {
         pub digests: ValidatorSet,
         /// What comes after this batch.
         pub schedule: Schedule,
+        /// The council of the next [era](crate::Era), if this batch applies a committee amendment.
+        pub handover: Option<Arc<Council>>,
     }
 
     /// How much of a batch is out of the ordinary.
@@ -58,6 +62,8 @@ data! {
         pub epoch: Epoch,
         /// The lanes that may carry no submissions in it.
         pub barred: ValidatorSet,
+        /// The amendments that are in force in it, which name its membership.
+        pub editions: Editions,
     }
 
     /// A lane's penalty for a fork.
@@ -80,15 +86,31 @@ data! {
 
 impl Schedule {
     /// The schedule before any batch.
-    pub fn at_genesis(genesis: &Genesis) -> Self {
-        let terms = |epoch: u32| Terms { epoch: Epoch(epoch.into()), barred: ValidatorSet::EMPTY };
+    pub fn at_genesis(membership: &Membership) -> Self {
+        let terms = |epoch: u32| Terms {
+            epoch: Epoch(epoch.into()),
+            barred: ValidatorSet::EMPTY,
+            editions: membership.editions(),
+        };
         Self {
             agreements: 0,
-            open: (0..genesis.limits().window).map(terms).collect(),
-            order: genesis.committee().members().collect(),
-            handicaps_ms: vec![0; genesis.committee().size()],
+            open: (0..membership.limits().window).map(terms).collect(),
+            order: membership.committee().members().collect(),
+            handicaps_ms: vec![0; membership.committee().size()],
             bars: Vec::new(),
         }
+    }
+
+    /// The terms of the last open epoch. They have every amendment that has been applied so far.
+    pub fn newest(&self) -> &Terms {
+        self.open.last().expect("some epoch is always open")
+    }
+}
+
+impl Terms {
+    /// The number of the epoch's [era](crate::Era).
+    pub fn era(&self) -> u64 {
+        self.editions.committee.number
     }
 }
 
@@ -129,16 +151,19 @@ impl BatchHeader {
 }
 
 impl SignedHeader {
-    /// Checks that a quorum signed the header.
+    /// Checks that a quorum of its epoch's committee signed the header.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
-        self.signatures.verify(genesis, Domain::Batch, self.header.hash())
+        let membership = &genesis.at(self.header.epoch).membership;
+        let named = self.header.schedule.open.first().map_or(0, Terms::era);
+        let verdict = self.signatures.verify(membership, Domain::Batch, self.header.hash());
+        verdict.map_err(|why| if named > genesis.newest().number() { Invalid::Era } else { why })
     }
 
     /// The most that this batch's compact form can take, whichever quorum's signatures it has.
     pub fn most_bytes(&self) -> usize {
         let result =
             ProjectResult { hash: Some(Hash::ZERO), ..ProjectResult::unsubmitted(ProjectId(0)) };
-        let signatures = self.header.schedule.order.len() * size_of::<Signature>();
+        let signatures = Committee::SIZES.end() * size_of::<Signature>();
         let outline = encode(&(self, Vec::<ProjectResult>::new())).len() + signatures;
         outline
             + self.header.results.count as usize * encode(&result).len()

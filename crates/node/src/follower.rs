@@ -1,0 +1,227 @@
+//! Finds out over HTTP what no seat's peers can tell: who the committee is now, and the batches of
+//! an era in which this process has no seat.
+//!
+//! This is how a newcomer catches up, and how a validator that has slept through its era finds the
+//! present one. Nothing is taken on trust, so any server will do.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
+use tidemark_client::{Error as ClientError, Server, unix_ms};
+use tidemark_protocol::News;
+use tidemark_store::Error;
+use tidemark_types::api::{RequestCode, State};
+use tidemark_types::{Epoch, Genesis};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tracing::debug;
+
+use crate::identity::read_shares;
+use crate::sources::Sources;
+use crate::{Config, Handle};
+
+/// The time between two looks at whether there is anything to find out.
+const POLL: Duration = Duration::from_millis(250);
+/// The time between two questions about handovers. Others' batches bring them sooner.
+const HANDOVER_POLL: Duration = Duration::from_secs(1);
+/// With more epochs than this to fetch, it skips to the last few, and fills in the rest afterwards.
+pub const MOST_MISSED: u32 = 100;
+
+/// Follows for as long as the disk works.
+pub async fn follow(
+    handle: Handle,
+    config: Config,
+    anchor_log: Server,
+    founders: Vec<String>,
+) -> Error {
+    let validators = || Validators { founders: founders.clone(), servers: BTreeMap::new() };
+    tokio::select! {
+        error = follow_handovers(&handle, Some(anchor_log.clone()), validators()) => error,
+        error = follow_handovers(&handle, None, validators()) => error,
+        never = follow_batches(&handle, validators()) => never,
+        error = fill_gaps(&handle, &anchor_log, validators()) => error,
+        never = follow_amendments(&handle, validators()) => never,
+        never = find_shares(&handle, &config) => never,
+    }
+}
+
+/// The validators' APIs.
+struct Validators {
+    /// The URLs of the validators of the genesis, in its order. There may be none.
+    founders: Vec<String>,
+    /// By URL, so that their connections last.
+    servers: BTreeMap<String, Server>,
+}
+
+impl Validators {
+    /// Any validator of the last two committees.
+    fn any(&mut self, genesis: &Genesis) -> Option<Server> {
+        self.shuffled(genesis).pop()
+    }
+
+    /// All the validators of the last two committees.
+    fn shuffled(&mut self, genesis: &Genesis) -> Vec<Server> {
+        let founders = &genesis.charter().validators;
+        let urls = genesis.eras().iter().rev().take(2).flat_map(|era| {
+            let council = era.membership.council();
+            let founders = founders.iter().zip(&self.founders);
+            let founders = founders.filter(|(it, _)| council.validators.contains(it));
+            founders.map(|(_, url)| url).chain(council.contacts.iter().map(|it| &it.api))
+        });
+        let server = |url: &String| {
+            Some((url.clone(), self.servers.get(url).cloned().or_else(|| Server::at(url).ok())?))
+        };
+        self.servers = urls.filter_map(server).collect();
+        let mut servers: Vec<_> = self.servers.values().cloned().collect();
+        servers.shuffle(&mut rand::rng());
+        servers
+    }
+}
+
+/// Asks the anchor log if it is given, and validators if not. Neither can then hold up the other.
+async fn follow_handovers(
+    handle: &Handle,
+    log: Option<Server>,
+    mut validators: Validators,
+) -> Error {
+    loop {
+        sleep(HANDOVER_POLL).await;
+        let mut genesis = Genesis::clone(&handle.history.genesis());
+        let server = || log.clone().or_else(|| validators.any(&genesis));
+        let Some(server) = (handle.state() != State::Ready).then(server).flatten() else {
+            continue;
+        };
+        for header in server.handovers(genesis.newest().number()).await.unwrap_or_default() {
+            if genesis.follow(&header) != Ok(true) {
+                break;
+            }
+            // The protocol writes records for an era only once the disk knows of it.
+            let (history, header) = (handle.history.clone(), Arc::new(header));
+            let kept = header.clone();
+            if let Ok(Err(error)) = spawn_blocking(move || history.learn(&kept)).await {
+                return error;
+            }
+            handle.inbox.news(News::Handover(header));
+        }
+    }
+}
+
+/// While a batch is due, asks one more server at each poll, so that none can hold us up by silence.
+async fn follow_batches(handle: &Handle, mut validators: Validators) -> Error {
+    let (mut asking, mut source) = (FuturesUnordered::new(), None);
+    loop {
+        let (genesis, next) = (handle.history.genesis(), handle.history.next());
+        let server = source.take().or_else(|| validators.any(&genesis));
+        let is_due = handle.report.wants_batches() && genesis.cutoff_ms(next) <= unix_ms();
+        if let Some(server) = server.filter(|_| is_due) {
+            asking.push(async move { (epoch_to_fetch(&genesis, next, &server).await, server) });
+        } else {
+            asking.clear();
+        }
+        let poll_at = Instant::now() + POLL;
+        while let Ok(Some((answer, server))) = timeout_at(poll_at, asking.next()).await {
+            let fetched = async {
+                let epoch = answer?;
+                asking.clear();
+                let others = validators.shuffled(&handle.history.genesis());
+                fetch(handle, epoch, [server.clone()].into_iter().chain(others).collect()).await
+            };
+            match fetched.await {
+                Ok(()) => source = Some(server),
+                Err(error) => debug!(url = server.url(), %error, "no batch came"),
+            }
+        }
+        if source.is_none() {
+            sleep_until(poll_at).await;
+        }
+    }
+}
+
+/// The epoch whose batch to fetch now, if a server can prove that it is final.
+///
+/// A seat serves only with the last `late_window` batches, and a new committee may be unable to sign
+/// another until it does. So a skip must land that far before a batch which is proved to exist.
+async fn epoch_to_fetch(genesis: &Genesis, next: Epoch, server: &Server) -> Result<Epoch> {
+    let header = server.header(next).await;
+    if genesis.epoch_at(unix_ms()) > next.plus(MOST_MISSED) || is_not_kept(&header) {
+        let latest = server.latest_header().await?.context("nothing is final there")?;
+        latest.verify(genesis)?;
+        let first_needed = latest.epoch.next().minus(genesis.limits().late_window);
+        if first_needed > next {
+            return Ok(first_needed);
+        }
+    }
+    let header = header?.context("it is not final there")?;
+    header.verify(genesis)?;
+    ensure!(header.epoch == next, "it gave another epoch's batch");
+    Ok(next)
+}
+
+/// Fetches a batch from the first of these servers that gives it, and waits until it is on the disk.
+async fn fetch(handle: &Handle, epoch: Epoch, servers: Vec<Server>) -> Result<()> {
+    let batch = Sources::new(handle.history.clone(), servers).batch(epoch, 0).await;
+    let news = if epoch > handle.history.next() { News::Skip } else { News::Batch };
+    handle.inbox.news(news(Arc::new(batch.context("nobody gave it whole")?)));
+    let mut archived = handle.history.watch();
+    timeout(HANDOVER_POLL, archived.wait_for(|archived| *archived > epoch)).await??;
+    Ok(())
+}
+
+fn is_not_kept<T>(answer: &Result<T, ClientError>) -> bool {
+    matches!(answer, Err(ClientError::Problem(problem)) if problem.is(RequestCode::NotKept))
+}
+
+/// Fetches old batches while no peer does: there is no seat yet, or every peer is a newcomer too.
+async fn fill_gaps(handle: &Handle, log: &Server, mut validators: Validators) -> Error {
+    let epoch = Duration::from_millis(handle.genesis().charter().epoch_ms.into());
+    let mut missing = 0;
+    loop {
+        sleep(epoch.max(HANDOVER_POLL)).await;
+        let before = std::mem::replace(&mut missing, handle.history.status().missing);
+        if missing > 0 && missing == before {
+            let servers = validators.shuffled(&handle.history.genesis());
+            let sources = Sources::new(handle.history.clone(), servers);
+            loop {
+                match sources.fill_gaps(log).await {
+                    Ok(0) => break,
+                    Ok(_) => {}
+                    Err(error) => return error,
+                }
+            }
+        }
+    }
+}
+
+/// Fetches the amendments that the batches name. In a committee of newcomers, no peer would have them.
+async fn follow_amendments(handle: &Handle, mut validators: Validators) -> Error {
+    loop {
+        sleep(POLL).await;
+        let (genesis, latest) = (handle.history.genesis(), handle.history.latest().pop());
+        let Some(latest) = latest.filter(|_| handle.report.wants_batches()) else { continue };
+        let editions = latest.header().schedule.newest().editions;
+        if let Err(missing) = handle.library().log().path(genesis.editions(), editions)
+            && let Some(server) = validators.any(&genesis)
+        {
+            let found = server.amendments(missing).await.into_iter().flatten();
+            found.for_each(|signed| handle.inbox.news(News::Amendment(signed)));
+        }
+    }
+}
+
+/// A share is made after the process has started, so it is looked for when a seat lacks it.
+async fn find_shares(handle: &Handle, config: &Config) -> Error {
+    loop {
+        sleep(POLL).await;
+        if handle.report.lacks_share() {
+            handle.inbox.news(News::Shares(read_shares(config)));
+        }
+    }
+}
