@@ -242,6 +242,8 @@ What was wrong, how it was found, and what changed.
 - **One liar of a retired committee could keep a Rust client from the present one** (by reading, never released). The client asked the anchor log only
   if nobody at all had answered. It now asks when more than f have not.
 - **A liar could make a client fetch and parse 64 MB with every receipt** (by reading, never released). It had only to name an era that does not
-  exist. Both clients now read 8 MB at most, one request at a time, and disbelieve such a server for 20 s.
+  exist. Both clients now read 1 MB at most, one request at a time, and disbelieve such a server for 20 s.
 - **After a committee grew, Rust submitters all went to as many validators as the genesis had** (by reading, never released). They now draw from the
   committee in office.
+- **A liar could make any validator that was behind or had no quorum parse 64 MB on the thread that serves its peers** (by reading, never released).
+  Such a validator asks a peer's API for handovers each second. Replies with headers or handovers are now read up to 1 MB.

@@ -14,7 +14,7 @@ use hyper::{Method, Request, Response, Uri};
 use serde::de::DeserializeOwned;
 use tidemark_types::api::{
     AnchorAmendmentsReply, AnchorReply, AnchorStatus, BINARY, BatchReply, ERA_HEADER, JAM_HEADER,
-    Offer, Problem, RequestCode, Status,
+    MAX_HANDOVERS_BYTES, Offer, Problem, RequestCode, Status,
 };
 use tidemark_types::{
     Epoch, Evidence, Invalid, MissingAmendments, SignedAmendment, SignedHeader, encode,
@@ -28,8 +28,11 @@ use crate::roster::KnownEras;
 
 /// Bounds what a hostile server can make us hold. Only a whole batch can honestly be larger.
 const MAX_REPLY_BYTES: usize = 64 << 20;
-/// More than a full list of the largest handovers takes.
-const MAX_HANDOVERS_BYTES: usize = 8 << 20;
+/// More than the largest header takes as JSON, or a reply that lists handovers. A validator reads
+/// these on the thread that serves its peers.
+const MAX_HEADERS_BYTES: usize = 8 * MAX_HANDOVERS_BYTES;
+/// The same for a reply that lists amendments.
+const MAX_AMENDMENTS_BYTES: usize = 16 * SignedAmendment::MOST_BYTES;
 /// How long a server that has named an era, and has not shown it, is left unasked. A liar could
 /// otherwise have us fetch and parse megabytes with every receipt.
 const ERA_DISBELIEF: Duration = Duration::from_secs(20);
@@ -110,7 +113,7 @@ impl Server {
 
     /// The first few headers that announced the eras after this one.
     pub async fn handovers(&self, after: u64) -> Result<Vec<SignedHeader>, Error> {
-        self.get_json(&format!("handovers?after={after}")).await
+        self.get_within(&format!("handovers?after={after}"), MAX_HEADERS_BYTES).await
     }
 
     /// Offers the anchor log consecutive batches, or none, and learns which it needs next.
@@ -141,7 +144,8 @@ impl Server {
         missing: MissingAmendments,
     ) -> Result<Vec<Arc<SignedAmendment>>, Error> {
         let MissingAmendments { last, after } = missing;
-        let answer: Vec<_> = self.get_json(&format!("amendments/{last}?after={after}")).await?;
+        let route = format!("amendments/{last}?after={after}");
+        let answer: Vec<_> = self.get_within(&route, MAX_AMENDMENTS_BYTES).await?;
         Ok(missing.are_met_by(&answer).then_some(answer).ok_or(Invalid::Contents)?)
     }
 
@@ -152,12 +156,14 @@ impl Server {
 
     /// An epoch's batch without its results, or none if it is not final here.
     pub async fn header(&self, epoch: Epoch) -> Result<Option<BatchReply>, Error> {
-        self.get_final(&format!("batches/{epoch}?results=false")).await
+        if_final(
+            self.get_within(&format!("batches/{epoch}?results=false"), MAX_HEADERS_BYTES).await,
+        )
     }
 
     /// The latest batch without its results, if there is one.
     pub async fn latest_header(&self) -> Result<Option<BatchReply>, Error> {
-        self.get_final("batches/latest?results=false").await
+        if_final(self.get_within("batches/latest?results=false", MAX_HEADERS_BYTES).await)
     }
 
     /// A validator's copy of a whole batch, for [`tidemark_types::FinalBatch::from_untrusted`].
@@ -212,10 +218,13 @@ impl Server {
         &self,
         route: &str,
     ) -> Result<Option<T>, Error> {
-        match self.get_json(route).await {
-            Err(Error::Problem(problem)) if problem.is(RequestCode::NotFinal) => Ok(None),
-            answer => answer.map(Some),
-        }
+        if_final(self.get_json(route).await)
+    }
+
+    async fn get_within<T: DeserializeOwned>(&self, route: &str, limit: usize) -> Result<T, Error> {
+        let request = self.get_request(route)?;
+        let reply = async { self.read_all(self.exchange(request).await?, limit).await };
+        parse(&self.in_time(reply).await??)
     }
 
     pub(crate) async fn get_json<T: DeserializeOwned>(&self, route: &str) -> Result<T, Error> {
@@ -286,7 +295,7 @@ impl Server {
                 return Err(self.unreachable(reply.status()));
             }
             *asked_in_vain = Some(Instant::now());
-            let reply = self.read_all(reply.into_body(), MAX_HANDOVERS_BYTES).await?;
+            let reply = self.read_all(reply.into_body(), MAX_HEADERS_BYTES).await?;
             parse::<Vec<SignedHeader>>(&reply)?
                 .iter()
                 .try_for_each(|header| known.follow(header))?;
@@ -349,6 +358,13 @@ impl BatchStream {
             Some(Err(error)) => Err(self.server.failed(&error)),
             None => Err(self.server.unreachable("its stream ended")),
         }
+    }
+}
+
+fn if_final<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
+    match answer {
+        Err(Error::Problem(problem)) if problem.is(RequestCode::NotFinal) => Ok(None),
+        answer => answer.map(Some),
     }
 }
 

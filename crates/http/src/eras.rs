@@ -7,8 +7,8 @@ use axum::middleware::map_response_with_state;
 use axum::response::Response;
 use axum::{Extension, Router};
 use serde::Deserialize;
-use tidemark_types::SignedHeader;
-use tidemark_types::api::{ERA_HEADER, MAX_HANDOVERS, Problem};
+use tidemark_types::api::{ERA_HEADER, MAX_HANDOVERS_BYTES, Problem};
+use tidemark_types::{SignedHeader, encode};
 use utoipa::IntoParams;
 
 use crate::{Account, Json, Query, Reader, Result};
@@ -20,7 +20,7 @@ pub(crate) struct Known {
     after: Option<u64>,
 }
 
-/// The headers that changed the committee, oldest first, and 64 at most.
+/// The headers that changed the committee, oldest first, and about twenty at most.
 ///
 /// Each is signed by the committee that the one before it names, and the first by that of the genesis.
 #[utoipa::path(get, path = "/v1/handovers", params(Known), responses(
@@ -34,7 +34,11 @@ pub(crate) async fn handovers(
 ) -> Result<Json> {
     let genesis = reader.eras();
     let write = move || {
-        let headers = genesis.handovers_after(known.after.unwrap_or(0)).take(MAX_HANDOVERS);
+        let mut bytes = 0;
+        let headers = genesis.handovers_after(known.after.unwrap_or(0)).take_while(|header| {
+            bytes += encode(header).len();
+            bytes <= MAX_HANDOVERS_BYTES
+        });
         Ok(Json::of(&headers.collect::<Vec<_>>()))
     };
     reader.pool.run(&account, write).await

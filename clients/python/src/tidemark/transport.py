@@ -19,8 +19,8 @@ from .verify import Genesis
 
 MAX_REPLY_BYTES = 32 << 20
 _MAX_PROBLEM_BYTES = 16 << 10
-# More than a full list of the largest handovers takes.
-_MAX_HANDOVERS_BYTES = 8 << 20
+# More than a reply that lists handovers takes.
+_MAX_HANDOVERS_BYTES = 1 << 20
 # How long a server that has named an era, and has not shown it, is left unasked. A liar could
 # otherwise have us fetch and parse megabytes with every receipt.
 _ERA_DISBELIEF_S = 20

@@ -199,3 +199,18 @@ async fn a_verdict_waits_for_the_anchor_log_and_never_contradicts_it() {
     assert_eq!(verdict(2, LATE, &LATE[..2]).await.unwrap(), Verdict::Pending);
     assert!(matches!(verdict(2, ON_TIME, LATE).await, Err(Error::Rival(Epoch(1)))));
 }
+
+#[tokio::test]
+async fn a_reply_that_is_far_longer_than_any_header_is_not_read() {
+    for (padding, is_read) in [(0, true), (2 << 20, false)] {
+        let mesh = Mesh::start(network(), &[], move |network, asked| {
+            let header = serde_json::to_string(&whole(&network.chain(ON_TIME)[0])).unwrap();
+            let body = if asked.route.starts_with("handovers") { "[]" } else { &header };
+            Reply::Body(200, " ".repeat(padding) + body)
+        });
+        let server = mesh.client.validator(ValidatorId(0));
+        assert_eq!(server.handovers(0).await.is_ok(), is_read);
+        assert_eq!(server.header(Epoch(0)).await.is_ok(), is_read);
+        assert_eq!(server.latest_header().await.is_ok(), is_read);
+    }
+}

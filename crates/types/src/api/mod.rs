@@ -31,8 +31,9 @@ pub const BINARY: &str = "application/x-borsh";
 
 /// The header in which a server names the newest era that it knows, if that is not era 0.
 pub const ERA_HEADER: &str = "tidemark-era";
-/// The most handovers in one reply.
-pub const MAX_HANDOVERS: usize = 64;
+/// The most that the handovers in one reply take in the binary encoding. That is room for three of
+/// the largest, or about twenty of a committee of 25.
+pub const MAX_HANDOVERS_BYTES: usize = 128 << 10;
 
 /// Gives a plain data type its JSON form and its schema.
 macro_rules! json {
