@@ -247,3 +247,5 @@ What was wrong, how it was found, and what changed.
   committee in office.
 - **A liar could make any validator that was behind or had no quorum parse 64 MB on the thread that serves its peers** (by reading, never released).
   Such a validator asks a peer's API for handovers each second. Replies with headers or handovers are now read up to 1 MB.
+- **A committee of newcomers could be left for good without the registry** (by reading, never released). Of the amendments that a process fetched over HTTP,
+  its seat took only the one that it was waiting for, and the fetching stopped once the old era was final. Peers that are all new cannot fill the gap.

@@ -205,7 +205,9 @@ async fn follow_amendments(handle: &Handle, mut validators: Validators) -> Error
     loop {
         sleep(POLL).await;
         let (genesis, latest) = (handle.history.genesis(), handle.history.latest().pop());
-        let Some(latest) = latest.filter(|_| handle.report.wants_batches()) else { continue };
+        // A seat that has every batch is still behind for as long as it lacks an amendment.
+        let is_in_need = handle.report.wants_batches() || handle.state() == State::Behind;
+        let Some(latest) = latest.filter(|_| is_in_need) else { continue };
         let editions = latest.header().schedule.newest().editions;
         if let Err(missing) = handle.library().log().path(genesis.editions(), editions)
             && let Some(server) = validators.any(&genesis)

@@ -171,6 +171,14 @@ impl Amendments {
         }
     }
 
+    /// Takes an amendment that a final header names. They may come in any order, and before the header.
+    pub fn on_named(&mut self, signed: Arc<SignedAmendment>) {
+        if self.log.get(&signed.amendment.hash()).is_none() {
+            self.log.insert(signed);
+            self.missing = None;
+        }
+    }
+
     pub fn on_announced(&mut self, cx: &Context, from: ValidatorId, proposals: Vec<Proposal>) {
         self.announced.insert(from, (cx.now, proposals));
     }

@@ -82,6 +82,8 @@ pub enum Input {
     WantOldBatches(Vec<Epoch>),
     /// Somebody has handed in an amendment. If it is taken, a [`Record::Amendment`] is written.
     Amendment(Arc<SignedAmendment>),
+    /// A final header names this amendment, and someone else writes it.
+    Applied(Arc<SignedAmendment>),
     /// A job has been run.
     Done(Done),
     /// These batches are final, and someone else writes them. Any that are here already are ignored.

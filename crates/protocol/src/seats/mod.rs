@@ -7,6 +7,8 @@
 
 mod memory;
 mod relay;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -200,7 +202,9 @@ impl<M: Machine> Seats<M> {
             }
             News::Amendment(signed) => {
                 self.write(0, Record::Amendment(signed.clone()));
-                self.hand_in(now, signed);
+                for seat in self.seats.values_mut() {
+                    seat.handle(now, Input::Applied(signed.clone()));
+                }
             }
             News::Shares(shares) => self.setup.shares = shares,
         }

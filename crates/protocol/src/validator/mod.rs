@@ -465,6 +465,7 @@ impl Machine for Validator {
             }
             Input::WantOldBatches(epochs) => self.backfill.want(&epochs),
             Input::Amendment(signed) => self.shared.amendments.on_handed(&mut self.cx, signed),
+            Input::Applied(signed) => self.shared.amendments.on_named(signed),
             Input::Final(batches) => self.move_past(&batches),
             Input::Eras(genesis) => self.cx.genesis = genesis,
             Input::Done(done) => self.on_done(done.0),
