@@ -20,7 +20,9 @@ pub static HEAP: Cap<System> = Cap::new(System, 64 << 20);
 
 /// Writes a target's seeds into its corpus. They are made at each start, so they never go stale.
 pub fn sow(target: &str, seeds: impl IntoIterator<Item = Vec<u8>>) {
-    let corpus = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
+    let corpus = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("corpus")
+        .join(target);
     fs::create_dir_all(&corpus).unwrap();
     for seed in seeds {
         fs::write(corpus.join(Hash::of(&seed).to_string()), seed).unwrap();
@@ -29,20 +31,27 @@ pub fn sow(target: &str, seeds: impl IntoIterator<Item = Vec<u8>>) {
 
 /// Decodes a value, and insists that these bytes are its only encoding.
 pub fn binary<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Option<T> {
-    decode(bytes).ok().inspect(|value| assert_eq!(encode(value), bytes))
+    decode(bytes)
+        .ok()
+        .inspect(|value| assert_eq!(encode(value), bytes))
 }
 
 /// Decodes a value whose maps may come in any order, and insists that it survives a round trip.
 pub fn survives<T: BorshSerialize + BorshDeserialize + PartialEq + Debug>(
     bytes: &[u8],
 ) -> Option<T> {
-    decode(bytes).ok().inspect(|value| assert_eq!(decode(&encode(value)).as_ref(), Ok(value)))
+    decode(bytes)
+        .ok()
+        .inspect(|value| assert_eq!(decode(&encode(value)).as_ref(), Ok(value)))
 }
 
 /// Parses JSON, and insists that the value can be written and read again.
 pub fn json<T: Serialize + DeserializeOwned + PartialEq + Debug>(bytes: &[u8]) -> Option<T> {
     let value = serde_json::from_slice(bytes).ok()?;
-    assert_eq!(serde_json::from_slice::<T>(&to_json(&value)).unwrap(), value);
+    assert_eq!(
+        serde_json::from_slice::<T>(&to_json(&value)).unwrap(),
+        value
+    );
     Some(value)
 }
 

@@ -20,10 +20,16 @@ const HOP_MS: u64 = 10;
 pub static SAMPLE: LazyLock<Mesh> = LazyLock::new(|| {
     let mut mesh = Mesh::serving();
     for (to, numbers) in [(0, 0..12), (1, 12..24), (2, 30..34)] {
-        mesh.submit(ValidatorId(to), numbers.map(|number| submission(Epoch(0), number)).collect());
+        mesh.submit(
+            ValidatorId(to),
+            numbers.map(|number| submission(Epoch(0), number)).collect(),
+        );
     }
     mesh.finish(Epoch(0));
-    mesh.submit(ValidatorId(0), [0, 99].map(|number| submission(Epoch(0), number)).into());
+    mesh.submit(
+        ValidatorId(0),
+        [0, 99].map(|number| submission(Epoch(0), number)).into(),
+    );
     mesh.finish(Epoch(1));
     mesh
 });
@@ -87,7 +93,10 @@ impl Mesh {
     pub fn serving() -> Self {
         let mut mesh = Self::default();
         for me in GENESIS.committee().members() {
-            let store = Store { archive: Vec::new(), journal: vec![vec![Record::first_start()]] };
+            let store = Store {
+                archive: Vec::new(),
+                journal: vec![vec![Record::first_start()]],
+            };
             mesh.validators.push(store.start(me, 0));
             mesh.stores.push(store);
         }
@@ -115,7 +124,11 @@ impl Mesh {
     /// Asks a validator for receipts.
     pub fn submit(&mut self, to: ValidatorId, submissions: Vec<Submission>) {
         self.serial += 1;
-        let request = Request { ticket: Ticket(self.serial), submissions, sole: false };
+        let request = Request {
+            ticket: Ticket(self.serial),
+            submissions,
+            sole: false,
+        };
         self.give(to, Input::Submit(request));
     }
 
@@ -131,7 +144,10 @@ impl Mesh {
     pub fn finish(&mut self, epoch: Epoch) {
         let deadline = self.clock_ms.max(GENESIS.cutoff_ms(epoch)) + 10 * u64::from(EPOCH_MS);
         let quorum = GENESIS.committee().quorum();
-        while self.stores[..quorum].iter().any(|store| store.archive.len() as u64 <= epoch.0) {
+        while self.stores[..quorum]
+            .iter()
+            .any(|store| store.archive.len() as u64 <= epoch.0)
+        {
             assert!(self.clock_ms < deadline, "epoch {epoch} has stalled");
             self.tick();
         }
@@ -156,7 +172,11 @@ impl Mesh {
         let step = self.validators[me.index()].step(now);
         assert!(step.wake_at > now.steady_ms, "it would spin");
         self.wake_at[me.index()] = step.wake_at;
-        self.pending.extend(step.jobs.into_iter().map(|job| (me, Input::Done(job.run()))));
+        self.pending.extend(
+            step.jobs
+                .into_iter()
+                .map(|job| (me, Input::Done(job.run()))),
+        );
         for event in step.events {
             if let Event::Fault(peer, _) | Event::Forked(peer, _) = event {
                 self.blamed[me.index()].insert(peer);
@@ -170,14 +190,24 @@ impl Mesh {
         for envelope in output.packets.into_iter().chain(served) {
             self.packets.push(envelope.packet.clone());
             if !self.gagged.contains(me) {
-                self.pending.push((envelope.to, Input::Packet(me, envelope.packet)));
+                self.pending
+                    .push((envelope.to, Input::Packet(me, envelope.packet)));
             }
         }
-        self.receipts.extend(output.replies.into_iter().flat_map(|reply| reply.answers).flatten());
+        self.receipts.extend(
+            output
+                .replies
+                .into_iter()
+                .flat_map(|reply| reply.answers)
+                .flatten(),
+        );
     }
 
     fn now(&self) -> Now {
-        Now { unix_ms: self.clock_ms, steady_ms: self.clock_ms }
+        Now {
+            unix_ms: self.clock_ms,
+            steady_ms: self.clock_ms,
+        }
     }
 }
 

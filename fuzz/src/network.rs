@@ -13,7 +13,9 @@ const SUBMITTERS: u8 = 8;
 
 /// The validators' keys, in the order of the genesis.
 pub static KEYS: LazyLock<Vec<SecretKey>> = LazyLock::new(|| {
-    let mut keys: Vec<_> = (0..4).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+    let mut keys: Vec<_> = (0..4)
+        .map(|seed| SecretKey::from_seed([seed; 32]))
+        .collect();
     keys.sort_by_key(SecretKey::public);
     keys
 });
@@ -24,8 +26,10 @@ pub static COIN: LazyLock<tidemark_ceremony::Coin> =
 
 /// The network.
 pub static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| {
-    let member =
-        |(index, key): (usize, &SecretKey)| Member { name: index.to_string(), key: key.public() };
+    let member = |(index, key): (usize, &SecretKey)| Member {
+        name: index.to_string(),
+        key: key.public(),
+    };
     let charter = Charter {
         start_ms: 0,
         epoch_ms: EPOCH_MS,
@@ -42,7 +46,9 @@ pub static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| {
         validators: KEYS.iter().enumerate().map(member).collect(),
         coin: COIN.public.clone(),
         projects: 4,
-        submitters: (0..SUBMITTERS).map(|index| submitter(index).public()).collect(),
+        submitters: (0..SUBMITTERS)
+            .map(|index| submitter(index).public())
+            .collect(),
         described: Vec::new(),
         assignments: Vec::new(),
         registrar: None,

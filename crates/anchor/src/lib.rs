@@ -33,7 +33,10 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
     tracing::info!(%address, next = log.next().0, "the anchor log is listening");
 
     let (failure, mut failed) = mpsc::channel(1);
-    let limits = Limits { body_bytes: MAX_OFFER_BYTES, ..Limits::default() };
+    let limits = Limits {
+        body_bytes: MAX_OFFER_BYTES,
+        ..Limits::default()
+    };
     let busy = Arc::<routes::BusyCounts>::default();
     let router = routes::router(log, busy.clone(), failure);
     let count_busy = move |reason: BusyReason| *busy.lock().entry(reason.name()).or_default() += 1;

@@ -61,12 +61,17 @@ struct Writer {
 impl Log {
     /// Opens the log in a folder, or starts an empty one.
     pub fn open(genesis: Genesis, path: &Path) -> tidemark_store::Result<Self> {
-        let label = Label { format: "anchor log 2", genesis: genesis.hash().0, key: None };
+        let label = Label {
+            format: "anchor log 2",
+            genesis: genesis.hash().0,
+            key: None,
+        };
         let folder = Folder::open(path, label)?;
         let batches = Archive::open(&folder, "batches")?;
         let (handovers, mut eras) = (Archive::open(&folder, "handovers")?, genesis.clone());
         for record in (0..).map_while(|number| handovers.read(number).transpose()) {
-            eras.follow_trusted(&decode(&record?).expect(OURS)).expect("it was followed before");
+            eras.follow_trusted(&decode(&record?).expect(OURS))
+                .expect("it was followed before");
         }
         let mut log = Self {
             library: Library::open(&folder, &genesis)?,
@@ -83,7 +88,11 @@ impl Log {
             Some(last) => log.read(Epoch(last))?.batch.header.hash(),
             None => log.genesis.hash(),
         };
-        let rivals = log.rivals()?.iter().map(|rival| rival.rejected.header.hash()).collect();
+        let rivals = log
+            .rivals()?
+            .iter()
+            .map(|rival| rival.rejected.header.hash())
+            .collect();
         *log.writer.get_mut() = Some(Writer { tip, rivals });
         Ok(log)
     }
@@ -114,7 +123,10 @@ impl Log {
 
     /// An anchored batch.
     pub fn read(&self, epoch: Epoch) -> tidemark_store::Result<Offer> {
-        let record = self.batches.read(epoch.0)?.expect("only anchored epochs are read");
+        let record = self
+            .batches
+            .read(epoch.0)?
+            .expect("only anchored epochs are read");
         Ok(decode(&record).expect(OURS))
     }
 
@@ -125,7 +137,9 @@ impl Log {
     /// Every rival on record, oldest first.
     pub fn rivals(&self) -> tidemark_store::Result<Vec<Rival>> {
         let records = (0..).map_while(|number| self.rivals.read(number).transpose());
-        records.map(|record| Ok(decode(&record?).expect(OURS))).collect()
+        records
+            .map(|record| Ok(decode(&record?).expect(OURS)))
+            .collect()
     }
 
     /// Takes consecutive batches, of which the log may already hold any. On success all are on disk.
@@ -165,13 +179,17 @@ impl Log {
             }
         }
 
-        let Some(Offer { batch: first, .. }) = fresh.first() else { return Ok(()) };
+        let Some(Offer { batch: first, .. }) = fresh.first() else {
+            return Ok(());
+        };
         if first.header.epoch > next {
             return Err(Rejection::OutOfOrder(next));
         }
         if first.header.previous != writer.tip {
-            let before =
-                next.0.checked_sub(1).ok_or(Rejection::Invalid(next, Invalid::Coverage))?;
+            let before = next
+                .0
+                .checked_sub(1)
+                .ok_or(Rejection::Invalid(next, Invalid::Coverage))?;
             return self.reject_rival(writer, self.read(Epoch(before))?.batch, first);
         }
 
@@ -180,7 +198,8 @@ impl Log {
         let sound = &fresh[..fault.map_or(fresh.len(), |(epoch, _)| (epoch.0 - next.0) as usize)];
         if let Some(last) = sound.last() {
             self.learn(&last.batch)?;
-            self.batches.append(&sound.iter().map(encode).collect::<Vec<_>>())?;
+            self.batches
+                .append(&sound.iter().map(encode).collect::<Vec<_>>())?;
             writer.tip = last.batch.header.hash();
             self.next.send_replace(Epoch(self.batches.count()));
             tracing::info!(from = next.0, to = last.batch.header.epoch.0, hash = %writer.tip, "anchored");
@@ -205,7 +224,9 @@ impl Log {
         let check = |share: &[Offer]| {
             share.iter().find_map(|Offer { batch, results }| {
                 let signed = batch.verify(&eras);
-                let why = signed.and_then(|()| batch.header.verify_results(results)).err()?;
+                let why = signed
+                    .and_then(|()| batch.header.verify_results(results))
+                    .err()?;
                 Some((batch.header.epoch, why))
             })
         };
@@ -216,7 +237,9 @@ impl Log {
         let shares = offers.chunks(offers.len().div_ceil(cores).max(BATCHES_A_THREAD));
         thread::scope(|scope| {
             let threads: Vec<_> = shares.map(|share| scope.spawn(|| check(share))).collect();
-            threads.into_iter().find_map(|thread| thread.join().expect("checks do not panic"))
+            threads
+                .into_iter()
+                .find_map(|thread| thread.join().expect("checks do not panic"))
         })
     }
 
@@ -228,10 +251,15 @@ impl Log {
         rejected: &SignedHeader,
     ) -> Result<(), Rejection> {
         let epoch = rejected.header.epoch;
-        rejected.verify(&self.eras()).map_err(|why| Rejection::Invalid(epoch, why))?;
+        rejected
+            .verify(&self.eras())
+            .map_err(|why| Rejection::Invalid(epoch, why))?;
         let hash = rejected.header.hash();
         if writer.rivals.len() < MAX_RIVALS && writer.rivals.insert(hash) {
-            self.rivals.append(&[encode(&Rival { anchored, rejected: rejected.clone() })])?;
+            self.rivals.append(&[encode(&Rival {
+                anchored,
+                rejected: rejected.clone(),
+            })])?;
             tracing::error!(epoch = epoch.0, %hash, "rejected a rival batch that a quorum signed");
         }
         Err(Rejection::Rival(epoch))

@@ -39,7 +39,13 @@ pub fn router(
 ) -> Router {
     let log = Arc::new(log);
     let reader = Reader::new(Batches(log.clone()));
-    let service = Service { log, reader: reader.clone(), offers: Pool::new(2), busy, failure };
+    let service = Service {
+        log,
+        reader: reader.clone(),
+        offers: Pool::new(2),
+        busy,
+        failure,
+    };
     let routes = OpenApiRouter::new()
         .routes(routes!(offer))
         .routes(routes!(offer_amendments))
@@ -83,7 +89,10 @@ impl Source for Batches {
 
 fn unreadable(error: tidemark_store::Error) -> Problem {
     tracing::error!(%error, "start the anchor log on an empty folder, and validators will refill it");
-    Problem::new(RequestCode::Unreadable, "The anchor log cannot read its disk; ask a validator.")
+    Problem::new(
+        RequestCode::Unreadable,
+        "The anchor log cannot read its disk; ask a validator.",
+    )
 }
 
 impl Service {
@@ -114,7 +123,10 @@ impl Service {
             }
             Rejection::Stopped => {
                 let message = "The anchor log is stopping; offer again later.".into();
-                Problem { message, ..BusyReason::QueueFull.retry_after(1000).into() }
+                Problem {
+                    message,
+                    ..BusyReason::QueueFull.retry_after(1000).into()
+                }
             }
         }
     }
@@ -141,8 +153,12 @@ async fn offer(
     let this = service.clone();
     let take = move || {
         let offers: Vec<Offer> = tidemark_types::decode(&body).map_err(malformed)?;
-        this.log.offer(&offers).map_err(|rejection| this.explain(rejection))?;
-        Ok(Json::of(&AnchorReply { next: this.log.next() }))
+        this.log
+            .offer(&offers)
+            .map_err(|rejection| this.explain(rejection))?;
+        Ok(Json::of(&AnchorReply {
+            next: this.log.next(),
+        }))
     };
     service.offers.run(&account, take).await
 }
@@ -174,10 +190,17 @@ async fn offer_amendments(
         let offered: Vec<Arc<SignedAmendment>> =
             tidemark_types::decode(&body).map_err(malformed)?;
         let (library, editions) = (&this.log.library, this.reader.schedule()?.newest().editions);
-        if library.membership(editions).is_err_and(|missing| missing.are_met_by(&offered)) {
-            library.add(offered).map_err(|error| this.explain(Rejection::Disk(error)))?;
+        if library
+            .membership(editions)
+            .is_err_and(|missing| missing.are_met_by(&offered))
+        {
+            library
+                .add(offered)
+                .map_err(|error| this.explain(Rejection::Disk(error)))?;
         }
-        Ok(Json::of(&AnchorAmendmentsReply { missing: library.membership(editions).err() }))
+        Ok(Json::of(&AnchorAmendmentsReply {
+            missing: library.membership(editions).err(),
+        }))
     };
     service.reader.pool.run(&account, take).await
 }
@@ -195,7 +218,9 @@ async fn rivals(
     service
         .reader
         .pool
-        .run(&account, move || Ok(Json::of(&log.rivals().map_err(unreadable)?)))
+        .run(&account, move || {
+            Ok(Json::of(&log.rivals().map_err(unreadable)?))
+        })
         .await
 }
 
@@ -223,16 +248,34 @@ async fn readyz() -> &'static str {
 async fn metrics(State(service): State<Arc<Service>>) -> String {
     let log = &service.log;
     let gauges = [
-        ("tidemark_anchor_log_next_epoch", "The first epoch that is not anchored.", log.next().0),
-        ("tidemark_anchor_log_rivals", "Rival batches on record.", log.rival_count()),
-        ("tidemark_anchor_log_bytes", "The size of the anchored batches on disk.", log.bytes()),
+        (
+            "tidemark_anchor_log_next_epoch",
+            "The first epoch that is not anchored.",
+            log.next().0,
+        ),
+        (
+            "tidemark_anchor_log_rivals",
+            "Rival batches on record.",
+            log.rival_count(),
+        ),
+        (
+            "tidemark_anchor_log_bytes",
+            "The size of the anchored batches on disk.",
+            log.bytes(),
+        ),
     ];
     let mut text = String::new();
     for (name, help, value) in gauges {
-        let _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} gauge\n{name} {value}");
+        let _ = writeln!(
+            text,
+            "# HELP {name} {help}\n# TYPE {name} gauge\n{name} {value}"
+        );
     }
     let name = "tidemark_anchor_log_busy_total";
-    let _ = writeln!(text, "# HELP {name} Requests refused as busy.\n# TYPE {name} counter");
+    let _ = writeln!(
+        text,
+        "# HELP {name} Requests refused as busy.\n# TYPE {name} counter"
+    );
     for (reason, count) in service.busy.lock().iter() {
         let _ = writeln!(text, "{name}{{reason=\"{reason}\"}} {count}");
     }

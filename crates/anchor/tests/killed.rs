@@ -36,8 +36,13 @@ impl Drop for Victim {
 #[tokio::test]
 async fn killed_at_any_instant_the_log_keeps_all_that_it_confirmed() {
     if let Ok(config) = env::var(VICTIM) {
-        let (config, at_most) = (serde_json::from_str(&config).unwrap(), Duration::from_secs(120));
-        return tidemark_anchor::run(&config, tokio::time::sleep(at_most)).await.unwrap();
+        let (config, at_most) = (
+            serde_json::from_str(&config).unwrap(),
+            Duration::from_secs(120),
+        );
+        return tidemark_anchor::run(&config, tokio::time::sleep(at_most))
+            .await
+            .unwrap();
     }
     let network = Network::new(4);
     let chain = network.chain(3000, 50);
@@ -46,10 +51,15 @@ async fn killed_at_any_instant_the_log_keeps_all_that_it_confirmed() {
         let victim = Victim::start(&network.config);
         let log = network.client().await;
         let next = log.next().await;
-        assert!(next >= confirmed, "{confirmed} were confirmed, and {next} are left");
+        assert!(
+            next >= confirmed,
+            "{confirmed} were confirmed, and {next} are left"
+        );
         let offer = async {
             for offers in chain[next as usize..].chunks(3).take(33) {
-                let Ok(reply) = log.post(encode(&offers)).await else { return };
+                let Ok(reply) = log.post(encode(&offers)).await else {
+                    return;
+                };
                 confirmed = reply.unwrap();
             }
         };

@@ -29,7 +29,12 @@ impl Card {
         let secrets = Secrets::of(key);
         let sealing_key = secrets.sealing_key();
         let signature = secrets.sign(TAG, &(name, sealing_key));
-        Ok(Self { name: name.to_owned(), key: key.public(), sealing_key, signature })
+        Ok(Self {
+            name: name.to_owned(),
+            key: key.public(),
+            sealing_key,
+            signature,
+        })
     }
 
     /// The key that signed this card, if it did.
@@ -42,7 +47,9 @@ impl Card {
 
 /// Names become file names, TOML keys and metric labels.
 pub(crate) fn check_name(name: &str) -> Result<(), Error> {
-    let plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'));
+    let plain = name
+        .bytes()
+        .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'));
     (plain && (1..=32).contains(&name.len()))
         .then_some(())
         .ok_or_else(|| Error::Name(name.to_owned()))

@@ -28,7 +28,11 @@ struct Envelope {
 
 pub(crate) fn write<M: Message>(secrets: &Secrets, roster: &Roster, parts: Vec<Vec<u8>>) -> Letter {
     let signature = secrets.sign(TAG, &(M::FILE, roster.hash(), &parts));
-    encode(&Envelope { roster: roster.hash(), parts, signature })
+    encode(&Envelope {
+        roster: roster.hash(),
+        parts,
+        signature,
+    })
 }
 
 pub(crate) fn read<M: Message>(
@@ -71,8 +75,9 @@ impl Message for Dealing {
     const FILE: &'static str = "dealing";
 
     fn parse(roster: &Roster, _: &ed25519::PublicKey, parts: &[Vec<u8>]) -> Option<Self> {
-        let (commitment, sealed) =
-            parts.split_first().filter(|(_, sealed)| sealed.len() == roster.cards().len())?;
+        let (commitment, sealed) = parts
+            .split_first()
+            .filter(|(_, sealed)| sealed.len() == roster.cards().len())?;
         Some(Self {
             commitment: Decode::decode_cfg(Copying(commitment), &size(roster)).ok()?,
             commitment_hash: Hash::of(commitment),
@@ -88,9 +93,12 @@ impl Message for Acceptance {
     const FILE: &'static str = "acceptance";
 
     fn parse(roster: &Roster, _: &ed25519::PublicKey, parts: &[Vec<u8>]) -> Option<Self> {
-        let acks: Option<Vec<_>> =
-            parts.iter().map(|ack| DecodeExt::decode(Copying(ack)).ok()).collect();
-        acks.filter(|acks| acks.len() == roster.cards().len()).map(Self)
+        let acks: Option<Vec<_>> = parts
+            .iter()
+            .map(|ack| DecodeExt::decode(Copying(ack)).ok())
+            .collect();
+        acks.filter(|acks| acks.len() == roster.cards().len())
+            .map(Self)
     }
 }
 

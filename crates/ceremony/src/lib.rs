@@ -95,13 +95,20 @@ fn rehearse(keys: &[SecretKey]) -> Result<Coin, Error> {
         operators: &[Operator],
         step: impl Fn(&Operator) -> Result<Letter, Error> + Sync + Send,
     ) -> Result<Vec<M>, Error> {
-        roster
-            .open(&operators.par_iter().map(|o| step(o).map(Some)).collect::<Result<Vec<_>, _>>()?)
+        roster.open(
+            &operators
+                .par_iter()
+                .map(|o| step(o).map(Some))
+                .collect::<Result<Vec<_>, _>>()?,
+        )
     }
 
     let mut keys = keys.to_vec();
     keys.sort_by_key(SecretKey::public);
-    let cards = keys.iter().enumerate().map(|(index, key)| Card::new(&index.to_string(), key));
+    let cards = keys
+        .iter()
+        .enumerate()
+        .map(|(index, key)| Card::new(&index.to_string(), key));
     let roster = Roster::new(cards.collect::<Result<_, _>>()?)?;
     let operators = keys.iter().map(|key| Operator::new(&roster, key));
     let operators = operators.collect::<Result<Vec<_>, _>>()?;
@@ -109,7 +116,9 @@ fn rehearse(keys: &[SecretKey]) -> Result<Coin, Error> {
     let dealings = post(&roster, &operators, |operator| Ok(operator.deal()))?;
     let acceptances = post(&roster, &operators, |operator| operator.accept(&dealings))?;
     let closings = post(&roster, &operators, |operator| operator.close(&acceptances))?;
-    let outcomes = operators.par_iter().map(|operator| operator.finish(&dealings, &closings));
+    let outcomes = operators
+        .par_iter()
+        .map(|operator| operator.finish(&dealings, &closings));
     let outcomes = outcomes.collect::<Result<Vec<_>, _>>()?;
     Ok(Coin {
         public: outcomes[0].coin.clone(),

@@ -40,7 +40,11 @@ impl<'a> Operator<'a> {
             .iter()
             .position(|card| card.key == key.public())
             .ok_or(Error::Stranger)?;
-        Ok(Self { roster, index, secrets: Secrets::of(key) })
+        Ok(Self {
+            roster,
+            index,
+            secrets: Secrets::of(key),
+        })
     }
 
     /// The name on its card.
@@ -57,21 +61,33 @@ impl<'a> Operator<'a> {
     /// Step 2: checks its share of every dealing.
     pub fn accept(&self, dealings: &[Dealing]) -> Result<Letter, Error> {
         let acks = self.receive(&mut self.player(), dealings)?;
-        Ok(letter::write::<Acceptance>(&self.secrets, self.roster, acks))
+        Ok(letter::write::<Acceptance>(
+            &self.secrets,
+            self.roster,
+            acks,
+        ))
     }
 
     /// Step 3: gathers everyone's ack of its own dealing.
     pub fn close(&self, acceptances: &[Acceptance]) -> Result<Letter, Error> {
         let (mut dealer, ..) = self.dealer();
         let acks =
-            self.roster.identities.iter().zip(acceptances).map(|(player, Acceptance(acks))| {
-                dealer
-                    .receive_player_ack(player.clone(), acks[self.index].clone())
-                    .map_err(|_| Fault::Wrong)
-            });
+            self.roster
+                .identities
+                .iter()
+                .zip(acceptances)
+                .map(|(player, Acceptance(acks))| {
+                    dealer
+                        .receive_player_ack(player.clone(), acks[self.index].clone())
+                        .map_err(|_| Fault::Wrong)
+                });
         blame(self.roster.cards(), Acceptance::FILE, acks)?;
         let log = dealer.finalize::<N3f1>().encode().to_vec();
-        Ok(letter::write::<Closing>(&self.secrets, self.roster, vec![log]))
+        Ok(letter::write::<Closing>(
+            &self.secrets,
+            self.roster,
+            vec![log],
+        ))
     }
 
     /// Step 4: adds up the dealings.
@@ -91,7 +107,13 @@ impl<'a> Operator<'a> {
         }
     }
 
-    fn dealer(&self) -> (Dealer<MinSig, ed25519::PrivateKey>, DealerPubMsg<MinSig>, Shares) {
+    fn dealer(
+        &self,
+    ) -> (
+        Dealer<MinSig, ed25519::PrivateKey>,
+        DealerPubMsg<MinSig>,
+        Shares,
+    ) {
         let randomness = self.secrets.randomness(self.roster.hash());
         Dealer::start::<N3f1>(
             randomness,
@@ -110,10 +132,20 @@ impl<'a> Operator<'a> {
     fn seal(&self, commitment: &DealerPubMsg<MinSig>, shares: &Shares) -> Letter {
         let mut parts = vec![commitment.encode().to_vec()];
         let commitment = Hash::of(&parts[0]);
-        parts.extend(self.roster.cards().iter().zip(shares).map(|(player, (_, share))| {
-            let cipher = self.secrets.cipher(&player.sealing_key, commitment, &player.key);
-            cipher.encrypt(&Nonce::default(), &*share.encode()).expect("a share is short")
-        }));
+        parts.extend(
+            self.roster
+                .cards()
+                .iter()
+                .zip(shares)
+                .map(|(player, (_, share))| {
+                    let cipher = self
+                        .secrets
+                        .cipher(&player.sealing_key, commitment, &player.key);
+                    cipher
+                        .encrypt(&Nonce::default(), &*share.encode())
+                        .expect("a share is short")
+                }),
+        );
         letter::write::<Dealing>(&self.secrets, self.roster, parts)
     }
 
@@ -130,11 +162,14 @@ impl<'a> Operator<'a> {
                 dealing.commitment_hash,
                 &cards[self.index].key,
             );
-            let share = cipher.decrypt(&Nonce::default(), &*dealing.sealed[self.index]).ok()?;
+            let share = cipher
+                .decrypt(&Nonce::default(), &*dealing.sealed[self.index])
+                .ok()?;
             let share = DealerPrivMsg::decode(Copying(&share)).ok()?;
             let dealer = self.roster.identities[dealer].clone();
-            let ack =
-                player.dealer_message::<N3f1>(dealer, dealing.commitment.clone(), share).ok()??;
+            let ack = player
+                .dealer_message::<N3f1>(dealer, dealing.commitment.clone(), share)
+                .ok()??;
             Some(ack.encode().to_vec())
         };
         let acks = dealings
@@ -155,11 +190,13 @@ impl<'a> Operator<'a> {
             }
             _ => false,
         };
-        let verdicts = self
-            .roster
-            .identities
-            .iter()
-            .map(|key| if guilty(key) { Err(Fault::Wrong) } else { Ok(()) });
+        let verdicts = self.roster.identities.iter().map(|key| {
+            if guilty(key) {
+                Err(Fault::Wrong)
+            } else {
+                Ok(())
+            }
+        });
         blame(self.roster.cards(), Closing::FILE, verdicts)
             .expect_err("with every letter at hand, only a dealer's fault can stop the last step")
     }
@@ -172,17 +209,24 @@ mod tests {
 
     #[test]
     fn a_dealer_whose_share_is_off_its_polynomial_is_named_by_whoever_got_it() {
-        let mut keys: Vec<_> = (0..4).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+        let mut keys: Vec<_> = (0..4)
+            .map(|seed| SecretKey::from_seed([seed; 32]))
+            .collect();
         keys.sort_by_key(SecretKey::public);
         let cards = ["ash", "birch", "cedar", "elm"]
             .iter()
             .zip(&keys)
             .map(|(name, key)| Card::new(name, key).unwrap());
         let roster = Roster::new(cards.collect()).unwrap();
-        let operators: Vec<_> =
-            keys.iter().map(|key| Operator::new(&roster, key).unwrap()).collect();
+        let operators: Vec<_> = keys
+            .iter()
+            .map(|key| Operator::new(&roster, key).unwrap())
+            .collect();
 
-        let mut letters: Vec<_> = operators.iter().map(|operator| Some(operator.deal())).collect();
+        let mut letters: Vec<_> = operators
+            .iter()
+            .map(|operator| Some(operator.deal()))
+            .collect();
         let (_, commitment, mut shares) = operators[1].dealer();
         shares[3] = shares[2].clone();
         letters[1] = Some(operators[1].seal(&commitment, &shares));

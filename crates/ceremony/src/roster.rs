@@ -20,14 +20,17 @@ impl Roster {
     /// Checks the cards, given in any order.
     pub fn new(mut cards: Vec<Card>) -> Result<Self, Error> {
         Committee::new(cards.len()).ok_or(GenesisError::Size(cards.len()))?;
-        cards.iter().try_for_each(|card| card::check_name(&card.name))?;
+        cards
+            .iter()
+            .try_for_each(|card| card::check_name(&card.name))?;
         cards.sort_by_key(|card| card.key);
         let identities = blame(
             &cards,
             "card",
             cards.iter().map(|card| {
-                let alike =
-                    cards.iter().filter(|other| other.name == card.name || other.key == card.key);
+                let alike = cards
+                    .iter()
+                    .filter(|other| other.name == card.name || other.key == card.key);
                 if alike.count() > 1 {
                     Err(Fault::Repeated)
                 } else {
@@ -38,7 +41,10 @@ impl Roster {
 
         let hash = Hash::tagged("tidemark/v1/roster", &cards);
         let everyone = Set::from_iter_dedup(identities.iter().cloned());
-        assert!(everyone.iter().eq(&identities), "a share's index must be its validator's");
+        assert!(
+            everyone.iter().eq(&identities),
+            "a share's index must be its validator's"
+        );
         let info = Info::new::<N3f1>(
             &hash.0,
             0,
@@ -49,7 +55,12 @@ impl Roster {
             everyone,
         )
         .expect("a first ceremony needs only somebody to take part");
-        Ok(Self { cards, hash, identities, info })
+        Ok(Self {
+            cards,
+            hash,
+            identities,
+            info,
+        })
     }
 
     /// The cards, in ascending order of key.
@@ -64,18 +75,31 @@ impl Roster {
 
     /// The validators, as the charter lists them.
     pub fn members(&self) -> Vec<Member> {
-        self.cards.iter().map(|card| Member { name: card.name.clone(), key: card.key }).collect()
+        self.cards
+            .iter()
+            .map(|card| Member {
+                name: card.name.clone(),
+                key: card.key,
+            })
+            .collect()
     }
 
     /// Checks and reads everyone's letter for one step, given in the order of [`Self::cards`].
     pub fn open<M: Message>(&self, letters: &[Option<Letter>]) -> Result<Vec<M>, Error> {
-        let messages = self.identities.par_iter().enumerate().map(|(index, sender)| {
-            letter::read(
-                self,
-                sender,
-                letters.get(index).and_then(Option::as_ref).ok_or(Fault::Missing)?,
-            )
-        });
+        let messages = self
+            .identities
+            .par_iter()
+            .enumerate()
+            .map(|(index, sender)| {
+                letter::read(
+                    self,
+                    sender,
+                    letters
+                        .get(index)
+                        .and_then(Option::as_ref)
+                        .ok_or(Fault::Missing)?,
+                )
+            });
         blame(&self.cards, M::FILE, messages.collect::<Vec<_>>())
     }
 }
@@ -90,8 +114,16 @@ pub(crate) fn blame<T>(
     for (card, result) in cards.iter().zip(results) {
         match result {
             Ok(value) => values.push(value),
-            Err(fault) => blamed.push(Blame { name: card.name.clone(), file, fault }),
+            Err(fault) => blamed.push(Blame {
+                name: card.name.clone(),
+                file,
+                fault,
+            }),
         }
     }
-    if blamed.is_empty() { Ok(values) } else { Err(Error::Blame(blamed)) }
+    if blamed.is_empty() {
+        Ok(values)
+    } else {
+        Err(Error::Blame(blamed))
+    }
 }

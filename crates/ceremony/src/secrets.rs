@@ -26,7 +26,11 @@ impl Secrets {
     }
 
     pub(crate) fn sign(&self, tag: &str, payload: &impl BorshSerialize) -> Signature {
-        Signature(self.signer.sign(tag.as_bytes(), &encode(payload)).encode_fixed())
+        Signature(
+            self.signer
+                .sign(tag.as_bytes(), &encode(payload))
+                .encode_fixed(),
+        )
     }
 
     pub(crate) fn sealing_key(&self) -> PublicKey {
@@ -54,7 +58,9 @@ impl Secrets {
 
 /// The key as the ceremony's library knows it, if only its holder can sign for it.
 pub(crate) fn identity(key: &PublicKey) -> Option<ed25519::PublicKey> {
-    DecodeExt::decode(Copying(&key.0)).ok().filter(|_| key.is_sound())
+    DecodeExt::decode(Copying(&key.0))
+        .ok()
+        .filter(|_| key.is_sound())
 }
 
 pub(crate) fn verify(

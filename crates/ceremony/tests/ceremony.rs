@@ -10,14 +10,20 @@ use tidemark_ceremony::{Acceptance, Card, Dealing, Error, Operator, Roster, in_m
 use tidemark_types::{Committee, SecretKey};
 
 fn keys(count: u8) -> Vec<SecretKey> {
-    let mut keys: Vec<_> = (0..count).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+    let mut keys: Vec<_> = (0..count)
+        .map(|seed| SecretKey::from_seed([seed; 32]))
+        .collect();
     keys.sort_by_key(SecretKey::public);
     keys
 }
 
 fn cards(keys: &[SecretKey]) -> Vec<Card> {
     let names = ["ash", "birch", "cedar", "elm", "fir"];
-    names.iter().zip(keys).map(|(name, key)| Card::new(name, key).unwrap()).collect()
+    names
+        .iter()
+        .zip(keys)
+        .map(|(name, key)| Card::new(name, key).unwrap())
+        .collect()
 }
 
 fn deal(roster: &Roster, key: &SecretKey) -> Option<Vec<u8>> {
@@ -30,12 +36,18 @@ fn each_validator_gets_the_share_at_its_own_index_and_a_quorum_is_the_threshold(
         let coin = in_memory(&keys(size));
         let bounds = (NonZeroU32::new(size.into()).unwrap(), ModeVersion::v0());
         let public = Sharing::<MinSig>::decode_cfg(Copying(&coin.public), &bounds).unwrap();
-        assert_eq!(public.required() as usize, Committee::new(size.into()).unwrap().quorum());
+        assert_eq!(
+            public.required() as usize,
+            Committee::new(size.into()).unwrap().quorum()
+        );
         assert_eq!(coin.shares.len(), usize::from(size));
         for (index, share) in (0..).zip(&coin.shares) {
             let share = Share::decode(Copying(share)).unwrap();
             assert_eq!(share.index.get(), index);
-            assert_eq!(public.partial_public(share.index).unwrap(), share.public::<MinSig>());
+            assert_eq!(
+                public.partial_public(share.index).unwrap(),
+                share.public::<MinSig>()
+            );
         }
     }
 }
@@ -46,7 +58,13 @@ fn a_step_names_everyone_whose_file_is_missing_forged_or_from_another_ceremony()
     let roster = Roster::new(cards(&keys)).unwrap();
     let smaller = Roster::new(cards(&keys[..4])).unwrap();
     let ash = deal(&roster, &keys[0]);
-    let letters = [ash.clone(), None, ash, deal(&smaller, &keys[3]), deal(&roster, &keys[4])];
+    let letters = [
+        ash.clone(),
+        None,
+        ash,
+        deal(&smaller, &keys[3]),
+        deal(&roster, &keys[4]),
+    ];
     assert_eq!(
         roster.open::<Dealing>(&letters).err().unwrap().to_string(),
         "birch's dealing is missing; cedar's dealing is damaged, or was not signed by them; \
@@ -85,5 +103,8 @@ fn one_key_cannot_take_two_seats() {
 
 #[test]
 fn a_name_cannot_reach_outside_a_folder() {
-    assert_eq!(Card::new("../ash", &keys(1)[0]), Err(Error::Name("../ash".into())));
+    assert_eq!(
+        Card::new("../ash", &keys(1)[0]),
+        Err(Error::Name("../ash".into()))
+    );
 }

@@ -18,7 +18,10 @@ pub async fn snapshot(mesh: &Path, key: &Path, content: &[u8]) -> Result<Fate, B
 
     let submission = submitter.sign(ProjectId(0), client.current_epoch(), Hash::of(content));
     let receipt = submitter.submit(&[submission]).await.remove(0)?;
-    println!("Saved, and promised a place by the batch of epoch {}.", receipt.deadline());
+    println!(
+        "Saved, and promised a place by the batch of epoch {}.",
+        receipt.deadline()
+    );
 
     // This waits for the epoch to end, and checks the validator's proof.
     Ok(submitter.outcomes(&[submission.claim]).await?.remove(0))
@@ -29,6 +32,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let [_, mesh, key] = &std::env::args().collect::<Vec<_>>()[..] else {
         return Err("give the paths of a mesh.json and of a submitter's key".into());
     };
-    println!("Its fate: {:?}", snapshot(mesh.as_ref(), key.as_ref(), b"my snapshot").await?);
+    println!(
+        "Its fate: {:?}",
+        snapshot(mesh.as_ref(), key.as_ref(), b"my snapshot").await?
+    );
     Ok(())
 }

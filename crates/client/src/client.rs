@@ -26,7 +26,10 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { patience: Duration::from_secs(15), connections: NonZeroUsize::MIN }
+        Self {
+            patience: Duration::from_secs(15),
+            connections: NonZeroUsize::MIN,
+        }
     }
 }
 
@@ -46,7 +49,11 @@ pub struct Client {
 impl Client {
     /// A client with default options, for the genesis that the directory names.
     pub fn open(directory: &Directory) -> Result<Self, Error> {
-        Self::new(Arc::new(directory.read_genesis()?), directory, Options::default())
+        Self::new(
+            Arc::new(directory.read_genesis()?),
+            directory,
+            Options::default(),
+        )
     }
 
     /// A client with default options, given one validator's URL and the hash of the network's
@@ -57,7 +64,11 @@ impl Client {
         let genesis = genesis.filter(|genesis| genesis.hash() == network);
         let genesis = genesis.ok_or_else(|| Error::OtherNetwork(url.to_owned()))?;
         let Addresses { validators, anchor } = server.get_json("directory").await?;
-        let directory = Directory { genesis: Default::default(), validators, anchor };
+        let directory = Directory {
+            genesis: Default::default(),
+            validators,
+            anchor,
+        };
         Self::new(Arc::new(genesis), &directory, Options::default())
     }
 
@@ -87,9 +98,15 @@ impl Client {
             return Err(Error::ValidatorCount { listed, expected });
         }
         let server = |url: &String| Server::new(url, options.connections, Some(&known));
-        let founders = directory.validators.iter().map(server).collect::<Result<_, _>>()?;
+        let founders = directory
+            .validators
+            .iter()
+            .map(server)
+            .collect::<Result<_, _>>()?;
         Ok(Self {
-            rosters: Arc::new(Mutex::new(vec![Arc::new(Roster::founding(&genesis, founders))])),
+            rosters: Arc::new(Mutex::new(vec![Arc::new(Roster::founding(
+                &genesis, founders,
+            ))])),
             anchor: server(&directory.anchor)?,
             genesis,
             options,
@@ -100,7 +117,12 @@ impl Client {
 
     /// A client with connections of its own, which need not verify again what this one has.
     pub fn sibling(&self, directory: &Directory) -> Result<Self, Error> {
-        Self::remembering(self.known.clone(), directory, self.options, self.verified.clone())
+        Self::remembering(
+            self.known.clone(),
+            directory,
+            self.options,
+            self.verified.clone(),
+        )
     }
 
     /// The genesis that it was given. [`eras`](Self::eras) has what it has learned since.
@@ -131,25 +153,36 @@ impl Client {
             Receipt::Acked { parcel, .. } => Hash::tagged("acked", parcel),
             Receipt::Listed { batch, .. } => Hash::tagged("listed", batch),
         };
-        self.verified.get_or_insert_async(&key, async { receipt.verify(&self.eras()) }).await
+        self.verified
+            .get_or_insert_async(&key, async { receipt.verify(&self.eras()) })
+            .await
     }
 
     /// The validators that are overloaded, if a reply's header proves that a quorum of them are now.
     pub(crate) async fn jammed(&self, genesis: &Genesis, header: &[u8]) -> Option<ValidatorSet> {
-        let proof = JamProof::from_header(header).ok().filter(|it| it.is_fresh(unix_ms()))?;
+        let proof = JamProof::from_header(header)
+            .ok()
+            .filter(|it| it.is_fresh(unix_ms()))?;
         let key = Hash::tagged("jam-proof", &proof);
-        self.verified.get_or_insert_async(&key, async { proof.verify(genesis) }).await.ok()?;
+        self.verified
+            .get_or_insert_async(&key, async { proof.verify(genesis) })
+            .await
+            .ok()?;
         Some(proof.signatures.signers)
     }
 
     /// Verifies the signatures on a batch's header, unless these very ones have been verified.
     pub(crate) async fn verify_header(&self, batch: &SignedHeader) -> Result<(), Invalid> {
         let key = Hash::tagged("listed", batch);
-        self.verified.get_or_insert_async(&key, async { batch.verify(&self.eras()) }).await
+        self.verified
+            .get_or_insert_async(&key, async { batch.verify(&self.eras()) })
+            .await
     }
 }
 
 /// This machine's clock, in the milliseconds that a genesis counts.
 pub fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

@@ -29,8 +29,10 @@ static CONNECTOR: LazyLock<HttpsConnector<HttpConnector>> = LazyLock::new(|| {
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
     // The built-in roots need no files. An operator with a private authority names it the usual way.
-    let (builder, provider) =
-        (HttpsConnectorBuilder::new, rustls::crypto::aws_lc_rs::default_provider);
+    let (builder, provider) = (
+        HttpsConnectorBuilder::new,
+        rustls::crypto::aws_lc_rs::default_provider,
+    );
     let tls = std::env::var_os("SSL_CERT_FILE")
         .and_then(|_| builder().with_provider_and_native_roots(provider()).ok())
         .map_or_else(|| builder().with_provider_and_webpki_roots(provider()), Ok)
@@ -45,7 +47,10 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub fn new() -> Self {
-        Self { open: Mutex::new(None), room: Semaphore::new(MAX_UNANSWERED) }
+        Self {
+            open: Mutex::new(None),
+            room: Semaphore::new(MAX_UNANSWERED),
+        }
     }
 
     /// Sends a request, and waits for the head of its reply.
@@ -53,7 +58,10 @@ impl Connection {
         &self,
         request: Request<Full<Bytes>>,
     ) -> Result<Response<Incoming>, Fault> {
-        let _room = self.room.try_acquire().map_err(|_| "too many requests await its answer")?;
+        let _room = self
+            .room
+            .try_acquire()
+            .map_err(|_| "too many requests await its answer")?;
         let (sender, was_open) = self.sender(request.uri(), None).await?;
         match send(&sender, request.clone()).await {
             // A machine that lost power closed nothing, and resets each old connection at its next
@@ -91,7 +99,10 @@ async fn send(sender: &Sender, request: Request<Full<Bytes>>) -> Result<Response
 async fn connect(uri: &Uri) -> Result<Sender, Fault> {
     let stream = CONNECTOR.clone().call(uri.clone()).await?;
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.timer(TokioTimer::new()).keep_alive_interval(TIMEOUT / 2).keep_alive_timeout(TIMEOUT);
+    builder
+        .timer(TokioTimer::new())
+        .keep_alive_interval(TIMEOUT / 2)
+        .keep_alive_timeout(TIMEOUT);
     let (sender, connection) = builder.handshake(stream).await?;
     tokio::spawn(connection);
     Ok(sender)
@@ -139,7 +150,10 @@ mod tests {
         tokio::spawn(forgetful(listener));
         let connection = Connection::new();
         for _ in 0..10 {
-            connection.request(Request::get(&url).body(Full::default()).unwrap()).await.unwrap();
+            connection
+                .request(Request::get(&url).body(Full::default()).unwrap())
+                .await
+                .unwrap();
         }
     }
 }

@@ -29,7 +29,10 @@ struct MeshFile {
 }
 
 #[derive(Deserialize)]
-#[serde(untagged, expecting = "`validators` must give a URL for each validator's name")]
+#[serde(
+    untagged,
+    expecting = "`validators` must give a URL for each validator's name"
+)]
 enum Urls {
     ByName(BTreeMap<String, String>),
     InOrder(Vec<String>),
@@ -39,8 +42,11 @@ impl Directory {
     /// Reads a `mesh.json`, which gives the validators' URLs by name or in the order of the genesis.
     pub fn load(path: &Path) -> Result<Self, Error> {
         let json = fs::read(path).map_err(|error| unusable(path, error))?;
-        let MeshFile { genesis, validators, anchor } =
-            serde_json::from_slice(&json).map_err(|error| unusable(path, error))?;
+        let MeshFile {
+            genesis,
+            validators,
+            anchor,
+        } = serde_json::from_slice(&json).map_err(|error| unusable(path, error))?;
         let genesis = path.with_file_name("").join(genesis);
         let validators = match validators {
             Urls::InOrder(urls) => urls,
@@ -58,7 +64,11 @@ impl Directory {
                     .collect::<Result<_, _>>()?
             }
         };
-        Ok(Self { genesis, validators, anchor })
+        Ok(Self {
+            genesis,
+            validators,
+            anchor,
+        })
     }
 
     /// Writes a `mesh.json`.
@@ -74,11 +84,18 @@ impl Directory {
 }
 
 impl From<Directory> for Addresses {
-    fn from(Directory { validators, anchor, .. }: Directory) -> Self {
+    fn from(
+        Directory {
+            validators, anchor, ..
+        }: Directory,
+    ) -> Self {
         Self { validators, anchor }
     }
 }
 
 fn unusable(path: &Path, reason: impl ToString) -> Error {
-    Error::File { path: path.to_owned(), reason: reason.to_string() }
+    Error::File {
+        path: path.to_owned(),
+        reason: reason.to_string(),
+    }
 }

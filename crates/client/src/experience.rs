@@ -92,7 +92,11 @@ impl Experience {
     /// Forgets all but the budget if this era is a later one, since it numbers its validators afresh.
     pub fn enter_era(&mut self, era: u64) {
         if era > self.era {
-            *self = Self { era, budget: self.budget, ..Self::with_seed(self.rng.random()) };
+            *self = Self {
+                era,
+                budget: self.budget,
+                ..Self::with_seed(self.rng.random())
+            };
         }
     }
 
@@ -117,14 +121,20 @@ impl Experience {
     /// The draw spreads a failed validator's clients over all the others.
     pub fn choose(&mut self, candidates: ValidatorSet) -> Option<ValidatorId> {
         let untroubled = candidates - self.strained;
-        let substitute = self.substitute.filter(|&substitute| untroubled.contains(substitute));
-        substitute.or_else(|| self.draw(untroubled)).or_else(|| self.draw(candidates))
+        let substitute = self
+            .substitute
+            .filter(|&substitute| untroubled.contains(substitute));
+        substitute
+            .or_else(|| self.draw(untroubled))
+            .or_else(|| self.draw(candidates))
     }
 
     /// How long to wait for a validator before asking another as well.
     pub fn hedge(&self, committee: Committee) -> Duration {
         // In an overload the validators queue what they admit, and a copy would only add to that.
-        let usual = self.pace(committee).or((self.convalescence > 0).then_some(PROMPT));
+        let usual = self
+            .pace(committee)
+            .or((self.convalescence > 0).then_some(PROMPT));
         usual.map_or(PROMPT, |usual| 2 * usual)
     }
 
@@ -161,7 +171,8 @@ impl Experience {
 
     /// Notes that a validator was busy or overdue.
     pub fn note_strain(&mut self, committee: Committee, validator: ValidatorId) {
-        self.substitute.take_if(|substitute| *substitute == validator);
+        self.substitute
+            .take_if(|substitute| *substitute == validator);
         if !self.mesh_is_strained(committee) {
             self.strained.insert(validator);
         }

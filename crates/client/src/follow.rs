@@ -53,7 +53,15 @@ impl Client {
     pub fn follow(&self, from: Epoch) -> Follower {
         let (client, servers) = (self.clone(), self.all_servers());
         let era = self.roster().era.number();
-        Follower { client, servers, era, current: None, race: None, next: from, previous: None }
+        Follower {
+            client,
+            servers,
+            era,
+            current: None,
+            race: None,
+            next: from,
+            previous: None,
+        }
     }
 }
 
@@ -68,7 +76,10 @@ impl Follower {
         let outcome = self.first_delivery().await;
         self.race = None;
         let (server, Delivery { reply, stream }) = outcome?;
-        if self.previous.is_some_and(|previous| previous != reply.batch.header.previous) {
+        if self
+            .previous
+            .is_some_and(|previous| previous != reply.batch.header.previous)
+        {
             return Err(Error::Rival(self.next.minus(1)));
         }
         self.current = Some((server, stream));
@@ -77,7 +88,14 @@ impl Follower {
     }
 
     async fn first_delivery(&mut self) -> Result<(usize, Delivery), Error> {
-        let Self { client, servers, current, race, next, .. } = self;
+        let Self {
+            client,
+            servers,
+            current,
+            race,
+            next,
+            ..
+        } = self;
         let read = |server: usize, stream| -> BoxFuture<'static, _> {
             let delivery = deliver(client.clone(), servers[server].clone(), stream, *next);
             Box::pin(async move { (server, delivery.await) })
@@ -90,7 +108,9 @@ impl Follower {
             let until_overdue = Duration::from_millis(overdue_ms.saturating_sub(unix_ms()));
             Race {
                 reading: [read(first, stream)].into_iter().collect(),
-                idle: (0..servers.len()).filter(|&server| server != first).collect(),
+                idle: (0..servers.len())
+                    .filter(|&server| server != first)
+                    .collect(),
                 failures: 0,
                 widen_at: Instant::now() + until_overdue.max(HEDGE),
             }
@@ -118,7 +138,8 @@ impl Follower {
                 }
             };
             let joining = race.idle.drain(..more.min(race.idle.len()));
-            race.reading.extend(joining.map(|server| read(server, None)));
+            race.reading
+                .extend(joining.map(|server| read(server, None)));
         }
     }
 }

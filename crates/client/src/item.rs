@@ -24,13 +24,26 @@ pub(crate) struct Item<'a> {
 
 impl<'a> Item<'a> {
     pub fn new(submission: &'a Submission, signer: Option<(SubmitterId, PublicKey)>) -> Self {
-        let key = signer.filter(|(id, _)| *id == submission.claim.submitter).map(|(_, key)| key);
+        let key = signer
+            .filter(|(id, _)| *id == submission.claim.submitter)
+            .map(|(_, key)| key);
         let naysayers = ValidatorSet::EMPTY;
-        Self { submission, key, receipt: None, refusals: Vec::new(), naysayers, settled: false }
+        Self {
+            submission,
+            key,
+            receipt: None,
+            refusals: Vec::new(),
+            naysayers,
+            settled: false,
+        }
     }
 
     pub fn add_receipt(&mut self, genesis: &Genesis, from: ValidatorId, receipt: Receipt) {
-        if self.receipt.as_ref().is_none_or(|held| receipt.deadline() < held.deadline()) {
+        if self
+            .receipt
+            .as_ref()
+            .is_none_or(|held| receipt.deadline() < held.deadline())
+        {
             self.receipt = Some(receipt);
         }
         self.add_naysayer(genesis, from);
@@ -50,7 +63,11 @@ impl<'a> Item<'a> {
 
     /// Whether it has no receipt, and some validator says that the committee has changed.
     pub fn is_handed_over(&self) -> bool {
-        self.receipt.is_none() && self.refusals.iter().any(|it| it.code == RefusalCode::HandedOver)
+        self.receipt.is_none()
+            && self
+                .refusals
+                .iter()
+                .any(|it| it.code == RefusalCode::HandedOver)
     }
 
     pub fn has_receipt(&self) -> bool {
@@ -93,7 +110,9 @@ impl<'a> Item<'a> {
     /// If the receipt in hand is a late one, how long there still is to get one that is not.
     pub fn time_to_do_better(&self, genesis: &Genesis) -> Option<Duration> {
         let epoch = self.submission.claim.epoch;
-        self.receipt.as_ref().filter(|receipt| !self.settled && receipt.deadline() > epoch)?;
+        self.receipt
+            .as_ref()
+            .filter(|receipt| !self.settled && receipt.deadline() > epoch)?;
         let left_ms = genesis.cutoff_ms(epoch).saturating_sub(unix_ms());
         (left_ms > 0).then(|| Duration::from_millis(left_ms))
     }
@@ -113,8 +132,15 @@ impl<'a> Item<'a> {
 /// for that long, so it is cut to one epoch, in case only liars gave it.
 fn commonest(genesis: &Genesis, refusals: &[Refusal]) -> Option<Refusal> {
     let given = |code| refusals.iter().filter(move |refusal| refusal.code == code);
-    let reason = *refusals.iter().max_by_key(|refusal| given(refusal.code).count())?;
-    let soonest = given(reason.code).filter_map(|refusal| refusal.retry_after_ms).min();
+    let reason = *refusals
+        .iter()
+        .max_by_key(|refusal| given(refusal.code).count())?;
+    let soonest = given(reason.code)
+        .filter_map(|refusal| refusal.retry_after_ms)
+        .min();
     let retry_after_ms = soonest.map(|ms| ms.min(genesis.charter().epoch_ms.into()));
-    Some(Refusal { retry_after_ms, ..reason })
+    Some(Refusal {
+        retry_after_ms,
+        ..reason
+    })
 }

@@ -88,7 +88,9 @@ impl Client {
         others.retain(|other| other.url() != first.url());
 
         let ask = |validator| async move {
-            self.proved_by(&validator, claims, wait_for).await.map(|proved| (validator, proved))
+            self.proved_by(&validator, claims, wait_for)
+                .await
+                .map(|proved| (validator, proved))
         };
         let mut asking = FuturesUnordered::from_iter([ask(first)]);
         let mut hedge = HEDGE.mul_f64(rand::random_range(1.0..2.0));
@@ -114,11 +116,17 @@ impl Client {
         claims: &[Claim],
         wait_for: Epoch,
     ) -> Result<Vec<Proved>, Error> {
-        let request = OutcomesRequest { claims: claims.to_vec(), wait_for: Some(wait_for) };
+        let request = OutcomesRequest {
+            claims: claims.to_vec(),
+            wait_for: Some(wait_for),
+        };
         let reply = validator.outcomes(encode(&request).into(), LONGEST_WAIT);
         let reply: OutcomesReply = decode(&reply.await?)?;
         let proved = reply.read(self.genesis(), claims)?;
-        if proved.iter().any(|it| matches!(it, &Proved::NotBefore(epoch) if epoch <= wait_for)) {
+        if proved
+            .iter()
+            .any(|it| matches!(it, &Proved::NotBefore(epoch) if epoch <= wait_for))
+        {
             return Err(Invalid::Coverage.into());
         }
         for batch in &reply.batches {

@@ -38,16 +38,23 @@ impl Client {
             self.verify(receipt).await?;
         }
         let conclusive = self.ask_validators(|server| async move {
-            self.conclude(receipt, self.fate_at(&server, receipt.claim()).await?.proofs)
+            self.conclude(
+                receipt,
+                self.fate_at(&server, receipt.claim()).await?.proofs,
+            )
         });
-        let Some((mut verdict, proofs)) = conclusive.await? else { return Ok(Verdict::Pending) };
+        let Some((mut verdict, proofs)) = conclusive.await? else {
+            return Ok(Verdict::Pending);
+        };
         for FateProof { batch, .. } in proofs {
             let epoch = batch.header.epoch;
             let anchored = match self.anchor().header(epoch).await {
                 Err(Error::Unreachable { .. }) => return Ok(verdict),
                 reply => reply?,
             };
-            let Some(anchored) = anchored else { return Ok(Verdict::Pending) };
+            let Some(anchored) = anchored else {
+                return Ok(Verdict::Pending);
+            };
             anchored.verify(&self.eras())?;
             if anchored.batch.header != batch.header {
                 return Err(Error::Rival(epoch));
@@ -69,8 +76,14 @@ impl Client {
             let (epoch, proofs) = (proof.batch.header.epoch, &proofs[..=last]);
             let verdict = match Fate::verify(&self.eras(), receipt.claim(), proofs)? {
                 Fate::Pending if epoch < receipt.deadline() => continue,
-                Fate::Pending | Fate::Absent => Verdict::Broken { proofs: proofs.to_vec() },
-                fate => Verdict::Kept { epoch, fate, anchored: false },
+                Fate::Pending | Fate::Absent => Verdict::Broken {
+                    proofs: proofs.to_vec(),
+                },
+                fate => Verdict::Kept {
+                    epoch,
+                    fate,
+                    anchored: false,
+                },
             };
             return Ok(Some((verdict, proofs.to_vec())));
         }

@@ -20,7 +20,9 @@ impl Client {
         let route = &format!("batches/{epoch}");
         self.first_answer(self.all_servers(), |server| async move {
             let reply: Option<BatchReply> = server.get_final(route).await?;
-            reply.map(|reply| self.checked_batch(reply, Some(epoch))).transpose()
+            reply
+                .map(|reply| self.checked_batch(reply, Some(epoch)))
+                .transpose()
         })
         .await
     }
@@ -30,7 +32,9 @@ impl Client {
     pub async fn latest(&self) -> Result<Option<BatchReply>, Error> {
         self.first_answer(self.all_servers(), |server| async move {
             let reply: Option<BatchReply> = server.get_final("batches/latest").await?;
-            reply.map(|reply| self.checked_batch(reply, None)).transpose()
+            reply
+                .map(|reply| self.checked_batch(reply, None))
+                .transpose()
         })
         .await
     }
@@ -72,7 +76,12 @@ impl Client {
 
     /// One validator's answer, if its proofs bear it out. "Unknown" is no answer.
     pub(crate) async fn fate_at(&self, server: &Server, claim: &Claim) -> Result<FateReply, Error> {
-        let Claim { project, epoch, submitter, hash } = claim;
+        let Claim {
+            project,
+            epoch,
+            submitter,
+            hash,
+        } = claim;
         let route = format!("submissions/{epoch}/{project}/{submitter}/{hash}");
         let reply: FateReply = server.get_json(&route).await?;
         if reply.claim != *claim || Fate::verify(&self.eras(), claim, &reply.proofs)? != reply.fate
@@ -138,7 +147,10 @@ impl Client {
 
     /// The anchor log, and then the validators.
     pub(crate) fn all_servers(&self) -> Vec<Server> {
-        [self.anchor().clone()].into_iter().chain(self.shuffled_validators()).collect()
+        [self.anchor().clone()]
+            .into_iter()
+            .chain(self.shuffled_validators())
+            .collect()
     }
 
     pub(crate) fn shuffled_validators(&self) -> Vec<Server> {

@@ -39,21 +39,46 @@ pub struct OrderError {
 /// The changes that carry out a file of orders, each small enough for one amendment. They must be
 /// applied in this order. If any line is bad, there are none.
 pub fn plan_changes(before: &Registry, orders: &str) -> Result<Vec<RegistryChange>, OrderError> {
-    let mut plan = Plan { registry: before.clone(), ..Plan::default() };
+    let mut plan = Plan {
+        registry: before.clone(),
+        ..Plan::default()
+    };
     for (line, text) in (1..).zip(orders.lines()) {
-        let words: Vec<_> = text.split('#').next().unwrap_or_default().split_whitespace().collect();
-        plan.obey(&words).map_err(|Reason(reason)| OrderError { line, reason })?;
+        let words: Vec<_> = text
+            .split('#')
+            .next()
+            .unwrap_or_default()
+            .split_whitespace()
+            .collect();
+        plan.obey(&words)
+            .map_err(|Reason(reason)| OrderError { line, reason })?;
     }
-    let Plan { registry: after, projects, submitters } = plan;
+    let Plan {
+        registry: after,
+        projects,
+        submitters,
+    } = plan;
     let mut changes = Changes::default();
-    for project in projects.into_iter().filter_map(|number| after.project(number)) {
+    for project in projects
+        .into_iter()
+        .filter_map(|number| after.project(number))
+    {
         if before.project(project.project) != Some(project) {
-            changes.with_room(encode(project).len()).projects.push(project.clone());
+            changes
+                .with_room(encode(project).len())
+                .projects
+                .push(project.clone());
         }
     }
-    for submitter in submitters.into_iter().filter_map(|number| after.submitter(number)) {
+    for submitter in submitters
+        .into_iter()
+        .filter_map(|number| after.submitter(number))
+    {
         if before.submitter(submitter.submitter) != Some(submitter) {
-            changes.with_room(encode(submitter).len()).submitters.push(submitter.clone());
+            changes
+                .with_room(encode(submitter).len())
+                .submitters
+                .push(submitter.clone());
         }
     }
     Ok(changes.all)
@@ -98,22 +123,39 @@ impl Plan {
         match *words {
             [] => Ok(()),
             ["project", name, access @ ("open" | "restricted")] => {
-                let access = if access == "open" { Access::Open } else { Access::Restricted };
+                let access = if access == "open" {
+                    Access::Open
+                } else {
+                    Access::Restricted
+                };
                 let project = ProjectId(self.registry.project_count());
-                let new = Project { project, name: Some(name.into()), access };
-                self.put_project(Project { access, ..self.project(name).unwrap_or(new) })
+                let new = Project {
+                    project,
+                    name: Some(name.into()),
+                    access,
+                };
+                self.put_project(Project {
+                    access,
+                    ..self.project(name).unwrap_or(new)
+                })
             }
-            ["name", project, name] => {
-                self.put_project(Project { name: Some(name.into()), ..self.project(project)? })
-            }
-            ["retire", project] => {
-                self.put_project(Project { access: Access::Retired, ..self.project(project)? })
-            }
+            ["name", project, name] => self.put_project(Project {
+                name: Some(name.into()),
+                ..self.project(project)?
+            }),
+            ["retire", project] => self.put_project(Project {
+                access: Access::Retired,
+                ..self.project(project)?
+            }),
             ["add", key, ref projects @ ..] => {
                 let key = sound_key(key)?;
-                let known = self.registry.submitter_with(&key).filter(|it| it.key == Some(key));
-                let submitter =
-                    known.map_or(SubmitterId(self.registry.submitter_count()), |it| it.submitter);
+                let known = self
+                    .registry
+                    .submitter_with(&key)
+                    .filter(|it| it.key == Some(key));
+                let submitter = known.map_or(SubmitterId(self.registry.submitter_count()), |it| {
+                    it.submitter
+                });
                 self.put_submitter(Registration {
                     submitter,
                     key: Some(key),
@@ -128,9 +170,10 @@ impl Plan {
                 key: Some(sound_key(key)?),
                 ..self.submitter(submitter)?
             }),
-            ["revoke", submitter] => {
-                self.put_submitter(Registration { key: None, ..self.submitter(submitter)? })
-            }
+            ["revoke", submitter] => self.put_submitter(Registration {
+                key: None,
+                ..self.submitter(submitter)?
+            }),
             _ => Err(Reason(
                 "this is no order: write `project NAME open|restricted`, `name NUMBER NAME`, \
                  `retire PROJECT`, `add KEY PROJECT...`, `assign SUBMITTER PROJECT...`, \
@@ -152,7 +195,10 @@ impl Plan {
 
     fn assignments(&self, words: &[&str]) -> Result<Arc<[ProjectId]>, Reason> {
         let numbers = words.iter().map(|word| Ok(self.project(word)?.project));
-        Ok(numbers.collect::<Result<BTreeSet<_>, Reason>>()?.into_iter().collect())
+        Ok(numbers
+            .collect::<Result<BTreeSet<_>, Reason>>()?
+            .into_iter()
+            .collect())
     }
 
     fn put_project(&mut self, project: Project) -> Result<(), Reason> {
@@ -170,7 +216,11 @@ fn sound_key(word: &str) -> Result<PublicKey, Reason> {
     let key: PublicKey = word
         .parse()
         .map_err(|_| Reason("a key is 64 hex digits, as `tidemark keygen` prints it".into()))?;
-    if key.is_sound() { Ok(key) } else { Err(RegistryError::UnsoundKey(key).into()) }
+    if key.is_sound() {
+        Ok(key)
+    } else {
+        Err(RegistryError::UnsoundKey(key).into())
+    }
 }
 
 #[cfg(test)]
@@ -187,13 +237,18 @@ mod tests {
 
     fn obeyed(before: &Registry, orders: &str) -> Registry {
         let changes = plan_changes(before, orders).unwrap();
-        changes.iter().fold(before.clone(), |registry, change| registry.changed(change).unwrap())
+        changes.iter().fold(before.clone(), |registry, change| {
+            registry.changed(change).unwrap()
+        })
     }
 
     #[test]
     fn every_order_does_what_it_says_and_nothing_the_second_time() {
-        let first =
-            format!("project a open\n\nproject b open # two\nadd {} b a\nadd {}", key(0), key(1));
+        let first = format!(
+            "project a open\n\nproject b open # two\nadd {} b a\nadd {}",
+            key(0),
+            key(1)
+        );
         let before = obeyed(&Registry::default(), &first);
         let orders = format!(
             "project b restricted\nretire 0\nreplace {} {}\nrevoke 1\nassign 1 b",
@@ -203,10 +258,19 @@ mod tests {
         let after = obeyed(&before, &orders);
 
         let access = |name| after.find_project(name).unwrap().access;
-        assert_eq!((access("a"), access("b")), (Access::Retired, Access::Restricted));
-        let submitter =
-            |number| after.submitter(SubmitterId(number)).map(|it| (it.key, it.projects.to_vec()));
-        assert_eq!(submitter(0), Some((Some(key(2)), vec![ProjectId(0), ProjectId(1)])));
+        assert_eq!(
+            (access("a"), access("b")),
+            (Access::Retired, Access::Restricted)
+        );
+        let submitter = |number| {
+            after
+                .submitter(SubmitterId(number))
+                .map(|it| (it.key, it.projects.to_vec()))
+        };
+        assert_eq!(
+            submitter(0),
+            Some((Some(key(2)), vec![ProjectId(0), ProjectId(1)]))
+        );
         assert_eq!(submitter(1), Some((None, vec![ProjectId(1)])));
         assert_eq!(plan_changes(&before, &first), Ok(Vec::new()));
         assert_eq!(plan_changes(&after, &orders), Ok(Vec::new()));
@@ -214,7 +278,10 @@ mod tests {
 
     #[test]
     fn a_bad_line_is_named_and_a_revoked_key_cannot_be_added_again() {
-        let before = obeyed(&obeyed(&Registry::default(), &format!("add {}", key(0))), "revoke 0");
+        let before = obeyed(
+            &obeyed(&Registry::default(), &format!("add {}", key(0))),
+            "revoke 0",
+        );
         for bad in [
             "retire nothing".into(),
             "project 5 open".into(),
@@ -222,7 +289,9 @@ mod tests {
             format!("add {}", key(0)),
         ] {
             assert_eq!(
-                plan_changes(&before, &format!("# fine\n{bad}")).unwrap_err().line,
+                plan_changes(&before, &format!("# fine\n{bad}"))
+                    .unwrap_err()
+                    .line,
                 2,
                 "{bad}"
             );
@@ -235,7 +304,14 @@ mod tests {
         (0..30_000).for_each(|number| writeln!(orders, "add {} a", key(number)).unwrap());
         let changes = plan_changes(&Registry::default(), &orders).unwrap();
         assert_eq!(changes.len(), 2);
-        assert!(changes.iter().all(|change| encode(change).len() <= RECORD_BYTES + 8));
-        assert_eq!(obeyed(&Registry::default(), &orders).submitter_count(), 30_000);
+        assert!(
+            changes
+                .iter()
+                .all(|change| encode(change).len() <= RECORD_BYTES + 8)
+        );
+        assert_eq!(
+            obeyed(&Registry::default(), &orders).submitter_count(),
+            30_000
+        );
     }
 }

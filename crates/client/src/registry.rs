@@ -24,7 +24,11 @@ impl Client {
     /// The number of the project with this name. A number is taken as it is. The answer never
     /// changes, so keep it.
     pub async fn project(&self, name_or_number: &str) -> Result<ProjectId, Error> {
-        let founding = self.genesis().registry().find_project(name_or_number).map(|it| it.project);
+        let founding = self
+            .genesis()
+            .registry()
+            .find_project(name_or_number)
+            .map(|it| it.project);
         if let Some(number) = name_or_number.parse().ok().or(founding) {
             return Ok(number);
         }
@@ -33,7 +37,9 @@ impl Client {
             return Err(unknown());
         }
         let route = format!("projects/{name_or_number}");
-        let agreed = self.agreed(&route, RefusalCode::UnknownProject, |it: Project| it.project);
+        let agreed = self.agreed(&route, RefusalCode::UnknownProject, |it: Project| {
+            it.project
+        });
         agreed.await?.ok_or_else(unknown)
     }
 
@@ -43,8 +49,9 @@ impl Client {
             return Ok(founding.submitter);
         }
         let route = format!("submitters/{key}");
-        let agreed =
-            self.agreed(&route, RefusalCode::UnknownSubmitter, |it: Registration| it.submitter);
+        let agreed = self.agreed(&route, RefusalCode::UnknownSubmitter, |it: Registration| {
+            it.submitter
+        });
         agreed.await?.ok_or(Error::Unregistered(*key))
     }
 
@@ -67,7 +74,10 @@ impl Client {
         {
             match answer.map(number) {
                 Ok(number) => {
-                    if *votes.entry(number).and_modify(|votes| *votes += 1).or_insert(1)
+                    if *votes
+                        .entry(number)
+                        .and_modify(|votes| *votes += 1)
+                        .or_insert(1)
                         > committee.faults()
                     {
                         return Ok(Some(number));
@@ -87,12 +97,18 @@ impl Client {
     /// The whole membership after the latest batch. It is built from the genesis and every amendment
     /// that the batch's header commits to, so no server is trusted.
     pub async fn membership(&self) -> Result<Membership, Error> {
-        let (genesis, editions) = (self.genesis(), self.latest_schedule().await?.newest().editions);
+        let (genesis, editions) = (
+            self.genesis(),
+            self.latest_schedule().await?.newest().editions,
+        );
         self.advance(genesis, editions).await
     }
 
     async fn latest_schedule(&self) -> Result<Schedule, Error> {
-        let latest = self.latest().await?.map(|latest| latest.batch.header.schedule);
+        let latest = self
+            .latest()
+            .await?
+            .map(|latest| latest.batch.header.schedule);
         Ok(latest.unwrap_or_else(|| Schedule::at_genesis(self.genesis())))
     }
 
@@ -102,9 +118,11 @@ impl Client {
         loop {
             match log.path(from.editions(), to) {
                 Ok(path) => return Ok(from.after(&path)),
-                Err(missing) => {
-                    self.amendments(missing).await?.into_iter().for_each(|it| _ = log.insert(it))
-                }
+                Err(missing) => self
+                    .amendments(missing)
+                    .await?
+                    .into_iter()
+                    .for_each(|it| _ = log.insert(it)),
             }
         }
     }
@@ -115,7 +133,9 @@ impl Client {
         missing: MissingAmendments,
     ) -> Result<Vec<Arc<SignedAmendment>>, Error> {
         let ask = |server: Server| async move { server.amendments(missing).await.map(Some) };
-        self.first_answer(self.all_servers(), ask).await?.ok_or(Invalid::Coverage.into())
+        self.first_answer(self.all_servers(), ask)
+            .await?
+            .ok_or(Invalid::Coverage.into())
     }
 
     /// Hands an amendment to the mesh, and waits for the batch that applies it. Gives an epoch from
@@ -130,10 +150,16 @@ impl Client {
             if let Some(terms) = schedule.open.iter().find(|terms| applies(terms.editions)) {
                 let is_ours = terms.editions.of(kind).hash == amendment.hash();
                 let stale = AmendmentError::Stale(schedule.newest().editions.of(kind).number);
-                return if is_ours { Ok(terms.epoch) } else { Err(Error::Problem(stale.into())) };
+                return if is_ours {
+                    Ok(terms.epoch)
+                } else {
+                    Err(Error::Problem(stale.into()))
+                };
             }
             if schedule.open[0].epoch > amendment.expires {
-                return Err(Error::Problem(AmendmentError::Expired(amendment.expires).into()));
+                return Err(Error::Problem(
+                    AmendmentError::Expired(amendment.expires).into(),
+                ));
             }
             if !std::mem::replace(&mut handed, true) {
                 self.hand_in(signed).await?;

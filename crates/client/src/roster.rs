@@ -52,7 +52,11 @@ pub struct Roster {
 impl Roster {
     pub(crate) fn founding(genesis: &Genesis, servers: Vec<Server>) -> Self {
         let era = genesis.eras()[0].clone();
-        Self { places: era.membership.committee().members().collect(), era, servers }
+        Self {
+            places: era.membership.committee().members().collect(),
+            era,
+            servers,
+        }
     }
 
     /// Its size and thresholds.
@@ -62,7 +66,12 @@ impl Roster {
 
     /// Each validator with its server, in order.
     pub fn validators(&self) -> impl Iterator<Item = (&Member, &Server)> {
-        self.era.membership.council().validators.iter().zip(&self.servers)
+        self.era
+            .membership
+            .council()
+            .validators
+            .iter()
+            .zip(&self.servers)
     }
 
     /// The server of one of this era's validators.
@@ -80,21 +89,32 @@ impl Roster {
     /// The roster of the next era. A validator keeps its server, unless the council gives a new URL.
     fn next(&self, era: &Arc<Era>, connect: impl Fn(&str) -> Result<Server, Error>) -> Self {
         let (old, new) = (self.era.membership.council(), era.membership.council());
-        let known: BTreeMap<_, _> =
-            self.validators().map(|(it, server)| (it.key, server)).collect();
+        let known: BTreeMap<_, _> = self
+            .validators()
+            .map(|(it, server)| (it.key, server))
+            .collect();
         let server = |member: &Member| {
-            let moved = new.contact(&member.name).filter(|it| old.contact(&it.name) != Some(it));
-            let server =
-                moved.map_or(known.get(&member.key).copied().cloned(), |it| connect(&it.api).ok());
+            let moved = new
+                .contact(&member.name)
+                .filter(|it| old.contact(&it.name) != Some(it));
+            let server = moved.map_or(known.get(&member.key).copied().cloned(), |it| {
+                connect(&it.api).ok()
+            });
             server.unwrap_or_else(Server::nowhere)
         };
-        let newcomers = new.contacts.iter().filter(|it| old.member(&it.name).is_none());
+        let newcomers = new
+            .contacts
+            .iter()
+            .filter(|it| old.member(&it.name).is_none());
         let mut newcomers = newcomers.filter_map(|it| new.member(&it.name));
         let place = |holder: &ValidatorId| {
             let member = &old.validators[holder.index()];
             let heir = || era.membership.validator_with(&newcomers.next()?.key);
             let any = ValidatorId(holder.0 % new.validators.len() as u8);
-            era.membership.validator_with(&member.key).or_else(heir).unwrap_or(any)
+            era.membership
+                .validator_with(&member.key)
+                .or_else(heir)
+                .unwrap_or(any)
         };
         Self {
             era: era.clone(),

@@ -88,7 +88,14 @@ impl Server {
             .ok_or_else(|| Error::Url(url.clone()))?;
         let connections = (0..connections.get()).map(|_| Connection::new()).collect();
         let (turn, known, learning) = (AtomicUsize::new(0), known.cloned(), Mutex::new(None));
-        Ok(Self(Arc::new(Shared { url, submissions, connections, turn, known, learning })))
+        Ok(Self(Arc::new(Shared {
+            url,
+            submissions,
+            connections,
+            turn,
+            known,
+            learning,
+        })))
     }
 
     /// Its base URL.
@@ -113,7 +120,8 @@ impl Server {
 
     /// The first few headers that announced the eras after this one.
     pub async fn handovers(&self, after: u64) -> Result<Vec<SignedHeader>, Error> {
-        self.get_within(&format!("handovers?after={after}"), MAX_HEADERS_BYTES).await
+        self.get_within(&format!("handovers?after={after}"), MAX_HEADERS_BYTES)
+            .await
     }
 
     /// Offers the anchor log consecutive batches, or none, and learns which it needs next.
@@ -129,8 +137,10 @@ impl Server {
         &self,
         offers: &[Arc<SignedAmendment>],
     ) -> Result<Option<MissingAmendments>, Error> {
-        Ok(parse::<AnchorAmendmentsReply>(&self.post("amendments", encode(&offers)).await?)?
-            .missing)
+        Ok(
+            parse::<AnchorAmendmentsReply>(&self.post("amendments", encode(&offers)).await?)?
+                .missing,
+        )
     }
 
     /// Has a validator store an amendment, and pass it on.
@@ -146,7 +156,10 @@ impl Server {
         let MissingAmendments { last, after } = missing;
         let route = format!("amendments/{last}?after={after}");
         let answer: Vec<_> = self.get_within(&route, MAX_AMENDMENTS_BYTES).await?;
-        Ok(missing.are_met_by(&answer).then_some(answer).ok_or(Invalid::Contents)?)
+        Ok(missing
+            .are_met_by(&answer)
+            .then_some(answer)
+            .ok_or(Invalid::Contents)?)
     }
 
     /// A final epoch's batch with its results.
@@ -157,13 +170,17 @@ impl Server {
     /// An epoch's batch without its results, or none if it is not final here.
     pub async fn header(&self, epoch: Epoch) -> Result<Option<BatchReply>, Error> {
         if_final(
-            self.get_within(&format!("batches/{epoch}?results=false"), MAX_HEADERS_BYTES).await,
+            self.get_within(&format!("batches/{epoch}?results=false"), MAX_HEADERS_BYTES)
+                .await,
         )
     }
 
     /// The latest batch without its results, if there is one.
     pub async fn latest_header(&self) -> Result<Option<BatchReply>, Error> {
-        if_final(self.get_within("batches/latest?results=false", MAX_HEADERS_BYTES).await)
+        if_final(
+            self.get_within("batches/latest?results=false", MAX_HEADERS_BYTES)
+                .await,
+        )
     }
 
     /// A validator's copy of a whole batch, for [`tidemark_types::FinalBatch::from_untrusted`].
@@ -174,7 +191,10 @@ impl Server {
     /// The same for a batch whose header has been verified, and so may vouch for any size.
     pub async fn bytes_of(&self, batch: &SignedHeader) -> Result<Bytes, Error> {
         let request = self.get_request(&format!("batches/{}/binary", batch.header.epoch))?;
-        let (body, limit) = (self.in_time(self.exchange(request)).await??, batch.most_bytes());
+        let (body, limit) = (
+            self.in_time(self.exchange(request)).await??,
+            batch.most_bytes(),
+        );
         let patience = TIMEOUT + Duration::from_secs((limit / LEAST_BYTES_A_SECOND) as u64);
         let body = timeout(patience, Limited::new(body, limit).collect()).await;
         let body = body.map_err(|_| self.unreachable("it timed out"))?;
@@ -185,7 +205,12 @@ impl Server {
     pub async fn stream(&self, from: Epoch) -> Result<BatchStream, Error> {
         let request = self.get_request(&format!("stream?from={from}"))?;
         let body = self.in_time(self.exchange(request)).await??;
-        Ok(BatchStream { server: self.clone(), body, unread: Bytes::new(), line: Vec::new() })
+        Ok(BatchStream {
+            server: self.clone(),
+            body,
+            unread: Bytes::new(),
+            line: Vec::new(),
+        })
     }
 
     /// Posts a `SubmitRequest` of so many submissions. The caller decides how long to wait.
@@ -193,13 +218,22 @@ impl Server {
         let mut request = Request::new(Full::new(body));
         *request.method_mut() = Method::POST;
         *request.uri_mut() = self.0.submissions.clone();
-        request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        request
+            .headers_mut()
+            .insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
         let response = self.send(request).await;
-        let jam = response.as_ref().ok().and_then(|it| it.headers().get(JAM_HEADER).cloned());
+        let jam = response
+            .as_ref()
+            .ok()
+            .and_then(|it| it.headers().get(JAM_HEADER).cloned());
         let body = async {
-            self.read_all(self.body_of(response?).await?, count * MAX_RECEIPT_BYTES).await
+            self.read_all(self.body_of(response?).await?, count * MAX_RECEIPT_BYTES)
+                .await
         };
-        Submitted { body: body.await, jam }
+        Submitted {
+            body: body.await,
+            jam,
+        }
     }
 
     /// Posts an `OutcomesRequest` in the binary encoding, and waits this long for the reply.
@@ -208,9 +242,16 @@ impl Server {
         const MAX_PROOF_BYTES: usize = 4 << 20;
         let mut request = self.get_request("outcomes")?;
         (*request.method_mut(), *request.body_mut()) = (Method::POST, Full::new(body));
-        request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
-        let reply = async { self.read_all(self.exchange(request).await?, MAX_PROOF_BYTES).await };
-        timeout(patience, reply).await.map_err(|_| self.unreachable("it timed out"))?
+        request
+            .headers_mut()
+            .insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        let reply = async {
+            self.read_all(self.exchange(request).await?, MAX_PROOF_BYTES)
+                .await
+        };
+        timeout(patience, reply)
+            .await
+            .map_err(|_| self.unreachable("it timed out"))?
     }
 
     /// Reads something that exists only once its epoch is final.
@@ -238,18 +279,25 @@ impl Server {
     async fn post(&self, route: &str, body: Vec<u8>) -> Result<Bytes, Error> {
         let mut request = self.get_request(route)?;
         (*request.method_mut(), *request.body_mut()) = (Method::POST, body.into());
-        request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
+        request
+            .headers_mut()
+            .insert(CONTENT_TYPE, HeaderValue::from_static(BINARY));
         self.fetch(request).await
     }
 
     async fn fetch(&self, request: Request<Full<Bytes>>) -> Result<Bytes, Error> {
-        let reply = async { self.read_all(self.exchange(request).await?, MAX_REPLY_BYTES).await };
+        let reply = async {
+            self.read_all(self.exchange(request).await?, MAX_REPLY_BYTES)
+                .await
+        };
         self.in_time(reply).await?
     }
 
     fn get_request(&self, route: &str) -> Result<Request<Full<Bytes>>, Error> {
         let url = format!("{}/v1/{route}", self.0.url);
-        Request::get(&url).body(Full::default()).map_err(|_| Error::Url(url))
+        Request::get(&url)
+            .body(Full::default())
+            .map_err(|_| Error::Url(url))
     }
 
     async fn exchange(&self, request: Request<Full<Bytes>>) -> Result<Incoming, Error> {
@@ -258,8 +306,10 @@ impl Server {
 
     /// The same for a reply that has begun. If it names a new era, that is learned first.
     async fn body_of(&self, response: Response<Incoming>) -> Result<Incoming, Error> {
-        let named =
-            response.headers().get(ERA_HEADER).and_then(|era| era.to_str().ok()?.parse().ok());
+        let named = response
+            .headers()
+            .get(ERA_HEADER)
+            .and_then(|era| era.to_str().ok()?.parse().ok());
         if let Some((era, known)) = named.zip(self.0.known.as_ref())
             && known.genesis().newest().number() < era
         {
@@ -270,15 +320,21 @@ impl Server {
         if status.is_success() {
             return Ok(response.into_body());
         }
-        let problem =
-            parse::<Problem>(&self.read_all(response.into_body(), MAX_PROBLEM_BYTES).await?);
+        let problem = parse::<Problem>(
+            &self
+                .read_all(response.into_body(), MAX_PROBLEM_BYTES)
+                .await?,
+        );
         Err(problem.map_or_else(|_| self.unreachable(status), Error::Problem))
     }
 
     async fn send(&self, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Error> {
         let turn = self.0.turn.fetch_add(1, Ordering::Relaxed);
         let connection = &self.0.connections[turn % self.0.connections.len()];
-        connection.request(request).await.map_err(|error| self.failed(&*error))
+        connection
+            .request(request)
+            .await
+            .map_err(|error| self.failed(&*error))
     }
 
     /// Fetches and verifies this server's handovers, for as long as they lead on toward an era.
@@ -289,7 +345,9 @@ impl Server {
             if newest >= era || asked_in_vain.is_some_and(|at| at.elapsed() < ERA_DISBELIEF) {
                 return Ok(());
             }
-            let reply = self.send(self.get_request(&format!("handovers?after={newest}"))?).await?;
+            let reply = self
+                .send(self.get_request(&format!("handovers?after={newest}"))?)
+                .await?;
             // An honest server may be too busy, and its next reply should have it asked again.
             if !reply.status().is_success() {
                 return Err(self.unreachable(reply.status()));
@@ -309,16 +367,23 @@ impl Server {
     }
 
     async fn in_time<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
-        timeout(TIMEOUT, work).await.map_err(|_| self.unreachable("it timed out"))
+        timeout(TIMEOUT, work)
+            .await
+            .map_err(|_| self.unreachable("it timed out"))
     }
 
     /// The innermost cause is the one that says "connection refused".
     fn failed(&self, error: &dyn std::error::Error) -> Error {
-        error.source().map_or_else(|| self.unreachable(error), |cause| self.failed(cause))
+        error
+            .source()
+            .map_or_else(|| self.unreachable(error), |cause| self.failed(cause))
     }
 
     fn unreachable(&self, reason: impl Display) -> Error {
-        Error::Unreachable { url: self.0.url.clone(), reason: reason.to_string() }
+        Error::Unreachable {
+            url: self.0.url.clone(),
+            reason: reason.to_string(),
+        }
     }
 }
 
@@ -335,7 +400,9 @@ impl BatchStream {
     pub async fn next(&mut self) -> Result<BatchReply, Error> {
         loop {
             let end = self.unread.iter().position(|&byte| byte == b'\n');
-            let piece = self.unread.split_to(end.map_or(self.unread.len(), |end| end + 1));
+            let piece = self
+                .unread
+                .split_to(end.map_or(self.unread.len(), |end| end + 1));
             self.line.extend_from_slice(&piece);
             if self.line.len() > MAX_REPLY_BYTES {
                 return Err(Invalid::Encoding.into());

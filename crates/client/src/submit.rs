@@ -75,7 +75,14 @@ impl Client {
             let genesis = self.eras().in_era(&roster.era);
             suspects.0.lock().enter_era(era);
             let (request, unheard) = (None, ValidatorSet::EMPTY);
-            let mut errand = Submitting { client: self, roster, genesis, items, request, unheard };
+            let mut errand = Submitting {
+                client: self,
+                roster,
+                genesis,
+                items,
+                request,
+                unheard,
+            };
             failover::run(&mut errand, committee, first, &suspects.0, patience).await;
 
             items = errand.items;
@@ -89,7 +96,10 @@ impl Client {
             } else if is_handed_over && self.eras().newest().number() > era {
                 roster = self.roster_of(self.roster().era.number().max(era + 1));
             } else {
-                return items.into_iter().map(|item| item.into_answer(self.genesis())).collect();
+                return items
+                    .into_iter()
+                    .map(|item| item.into_answer(self.genesis()))
+                    .collect();
             }
             items.iter_mut().for_each(Item::start_again);
         }
@@ -134,21 +144,30 @@ impl Errand for Submitting<'_> {
         self.request = Some(request);
         self.unheard.insert(validator);
         let server = self.roster.server(validator).clone();
-        Box::pin(
-            async move { Reply { submitted: server.submit(body, places.len()).await, places } },
-        )
+        Box::pin(async move {
+            Reply {
+                submitted: server.submit(body, places.len()).await,
+                places,
+            }
+        })
     }
 
     async fn take(&mut self, validator: ValidatorId, reply: Reply) -> Heard {
         let heard = self.judge(validator, reply).await;
-        heard.inspect(|_| self.unheard.remove(validator)).unwrap_or_default()
+        heard
+            .inspect(|_| self.unheard.remove(validator))
+            .unwrap_or_default()
     }
 
     fn time_wanted(&mut self) -> Duration {
         let genesis = &self.genesis;
-        self.items.iter_mut().for_each(|item| item.settle_for_receipt(genesis));
+        self.items
+            .iter_mut()
+            .for_each(|item| item.settle_for_receipt(genesis));
         let wanted = |place: usize| self.items[place].time_to_do_better(genesis);
-        let wanted = self.unsettled().map(|place| wanted(place).unwrap_or(Duration::MAX));
+        let wanted = self
+            .unsettled()
+            .map(|place| wanted(place).unwrap_or(Duration::MAX));
         wanted.min().unwrap_or(Duration::ZERO)
     }
 }
@@ -160,16 +179,31 @@ impl Submitting<'_> {
 
     fn encode(&self, sole: bool) -> Request {
         let places: Arc<[_]> = self.unsettled().collect();
-        let submissions = places.iter().map(|&place| *self.items[place].submission).collect();
-        Request { places, sole, body: encode(&SubmitRequest { submissions, sole }).into() }
+        let submissions = places
+            .iter()
+            .map(|&place| *self.items[place].submission)
+            .collect();
+        Request {
+            places,
+            sole,
+            body: encode(&SubmitRequest { submissions, sole }).into(),
+        }
     }
 
     /// Applies a validator's reply to the items that it is about. Gives an error if the validator
     /// is down or dishonest.
     async fn judge(&mut self, validator: ValidatorId, reply: Reply) -> Result<Heard, Error> {
-        let (Reply { places, submitted: Submitted { body, jam } }, genesis) =
-            (reply, &self.genesis);
-        let sent: Vec<_> = places.iter().map(|&place| *self.items[place].submission).collect();
+        let (
+            Reply {
+                places,
+                submitted: Submitted { body, jam },
+            },
+            genesis,
+        ) = (reply, &self.genesis);
+        let sent: Vec<_> = places
+            .iter()
+            .map(|&place| *self.items[place].submission)
+            .collect();
         let answers = match body {
             Err(Error::Problem(problem)) => {
                 vec![Err(problem.refusal().ok_or(problem)?); sent.len()]
@@ -191,7 +225,10 @@ impl Submitting<'_> {
             }
         }
         let refused_as = |code| refusals.iter().any(|refusal| refusal.code == code);
-        let retry_ms = refusals.iter().filter_map(|refusal| refusal.retry_after_ms).min();
+        let retry_ms = refusals
+            .iter()
+            .filter_map(|refusal| refusal.retry_after_ms)
+            .min();
         let busy = refused_as(RefusalCode::Busy);
         let jammed = match jam.filter(|_| busy) {
             Some(header) => self.client.jammed(genesis, header.as_bytes()).await,

@@ -26,7 +26,14 @@ impl Client {
     /// The same for a submitter that knows its number already.
     pub fn numbered_submitter(&self, id: SubmitterId, key: SecretKey) -> Submitter {
         let (preferred, lot) = (None, rand::random());
-        Submitter { client: self.clone(), id, key, preferred, lot, suspects: Suspects::default() }
+        Submitter {
+            client: self.clone(),
+            id,
+            key,
+            preferred,
+            lot,
+            suspects: Suspects::default(),
+        }
     }
 }
 
@@ -39,30 +46,44 @@ impl Submitter {
     /// Tries this validator first, for one that is known to be near.
     #[must_use]
     pub fn preferring(self, first: ValidatorId) -> Self {
-        Self { preferred: Some(first), ..self }
+        Self {
+            preferred: Some(first),
+            ..self
+        }
     }
 
     /// The validator of a committee that it tries first.
     pub fn home_in(&self, roster: &Roster) -> ValidatorId {
         let drawn = ValidatorId((self.lot % roster.committee().size() as u32) as u8);
-        self.preferred.map_or(drawn, |founder| roster.successor(founder))
+        self.preferred
+            .map_or(drawn, |founder| roster.successor(founder))
     }
 
     /// Signs a snapshot's hash.
     pub fn sign(&self, project: ProjectId, epoch: Epoch, hash: Hash) -> Submission {
-        Claim { project, epoch, submitter: self.id, hash }.sign(self.client.genesis(), &self.key)
+        Claim {
+            project,
+            epoch,
+            submitter: self.id,
+            hash,
+        }
+        .sign(self.client.genesis(), &self.key)
     }
 
     /// Gets a verified receipt for each submission, or the reason why not. Sending again is safe.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Result<Receipt, Failure>> {
         let first = |roster: &Roster| ValidatorSet::of(self.home_in(roster));
         let signer = Some((self.id, self.key.public()));
-        self.client.submit_to(signer, submissions, &first, &self.suspects).await
+        self.client
+            .submit_to(signer, submissions, &first, &self.suspects)
+            .await
     }
 
     /// Waits for the proved fate of each submission. See [`Client::outcomes`].
     pub async fn outcomes(&self, claims: &[Claim]) -> Result<Vec<Fate>, Error> {
         let roster = self.client.roster();
-        self.client.outcomes_from(claims, roster.server(self.home_in(&roster))).await
+        self.client
+            .outcomes_from(claims, roster.server(self.home_in(&roster)))
+            .await
     }
 }

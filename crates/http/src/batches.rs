@@ -70,7 +70,9 @@ impl<'de> Deserialize<'de> for EpochOrLatest {
 
 impl PartialSchema for EpochOrLatest {
     fn schema() -> RefOr<Schema> {
-        let latest = ObjectBuilder::new().schema_type(Type::String).enum_values(Some(["latest"]));
+        let latest = ObjectBuilder::new()
+            .schema_type(Type::String)
+            .enum_values(Some(["latest"]));
         Schema::from(OneOfBuilder::new().item(Epoch::schema()).item(latest)).into()
     }
 }
@@ -119,17 +121,28 @@ impl Reader {
             return self.source.require_kept(epoch);
         }
         self.source.vouch()?;
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let wait = self.source.genesis().cutoff_ms(epoch).saturating_sub(now.as_millis() as u64);
+        let now = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default();
+        let wait = self
+            .source
+            .genesis()
+            .cutoff_ms(epoch)
+            .saturating_sub(now.as_millis() as u64);
         let advice = format!("Epoch {epoch} has no batch here yet; wait, or follow /v1/stream.");
-        Err(Problem::new(RequestCode::NotFinal, advice).retry_after(wait.max(POLL_MS)).into())
+        Err(Problem::new(RequestCode::NotFinal, advice)
+            .retry_after(wait.max(POLL_MS))
+            .into())
     }
 
     /// The epoch that a path names. It fails like [`require`](Self::require) if its batch is not here.
     pub fn find(&self, named: EpochOrLatest) -> Result<Epoch> {
         let epoch = match named {
             EpochOrLatest::Epoch(epoch) => epoch,
-            EpochOrLatest::Latest => self.source.vouch().map(|()| self.next().borrow().minus(1))?,
+            EpochOrLatest::Latest => self
+                .source
+                .vouch()
+                .map(|()| self.next().borrow().minus(1))?,
         };
         self.require(epoch).map(|()| epoch)
     }
@@ -138,14 +151,24 @@ impl Reader {
     pub(crate) fn write_result(&self, epoch: Epoch, project: ProjectId) -> Result<Json> {
         let Offer { batch, results } = self.source.outline(epoch)?;
         let proof = Paged::new(results).prove(|result| result.project.cmp(&project));
-        let result = batch.header.result(project, &proof).expect("stored results were checked");
-        Ok(Json::of(&ResultReply { result, batch, proof }))
+        let result = batch
+            .header
+            .result(project, &proof)
+            .expect("stored results were checked");
+        Ok(Json::of(&ResultReply {
+            result,
+            batch,
+            proof,
+        }))
     }
 
     /// A batch as a line of JSON. It blocks.
     pub(crate) fn write(&self, epoch: Epoch, with_results: bool) -> Result<Json> {
         let Offer { batch, results } = self.source.outline(epoch)?;
-        Ok(Json::of(&BatchReply::new(batch, with_results.then_some(results))))
+        Ok(Json::of(&BatchReply::new(
+            batch,
+            with_results.then_some(results),
+        )))
     }
 
     pub(crate) async fn batch(
@@ -158,7 +181,9 @@ impl Reader {
         let this = self.clone();
         let write = move || this.write(epoch, results);
         if epoch.next() == *self.next().borrow() {
-            self.newest.get((epoch, results), self.newest_pool.run(account, write)).await
+            self.newest
+                .get((epoch, results), self.newest_pool.run(account, write))
+                .await
         } else {
             self.pool.run(account, write).await
         }
@@ -200,8 +225,12 @@ async fn genesis(
     Extension(account): Extension<Account>,
 ) -> Result<Json> {
     let this = reader.clone();
-    let write =
-        move || Ok(this.genesis.get_or_init(|| Json::of(this.source.genesis().charter())).clone());
+    let write = move || {
+        Ok(this
+            .genesis
+            .get_or_init(|| Json::of(this.source.genesis().charter()))
+            .clone())
+    };
     reader.pool.run(&account, write).await
 }
 
@@ -216,7 +245,9 @@ async fn batch(
     Path(epoch): Path<EpochOrLatest>,
     Query(detail): Query<Detail>,
 ) -> Result<Json> {
-    reader.batch(&account, reader.find(epoch)?, detail.results()).await
+    reader
+        .batch(&account, reader.find(epoch)?, detail.results())
+        .await
 }
 
 /// One project's result, with its proof.
@@ -241,5 +272,8 @@ async fn result(
 ) -> Result<Json> {
     let project = reader.project_number(&account, project).await?;
     let (epoch, this) = (reader.find(epoch)?, reader.clone());
-    reader.pool.run(&account, move || this.write_result(epoch, project)).await
+    reader
+        .pool
+        .run(&account, move || this.write_result(epoch, project))
+        .await
 }

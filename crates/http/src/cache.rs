@@ -15,7 +15,10 @@ pub(crate) struct Cache<K, V> {
 impl<K: PartialEq, V: Clone> Cache<K, V> {
     /// A cache of this many values.
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, slots: Mutex::default() }
+        Self {
+            capacity,
+            slots: Mutex::default(),
+        }
     }
 
     /// The value for a key, made by `make` unless it is kept. A failure is not kept.
@@ -26,7 +29,10 @@ impl<K: PartialEq, V: Clone> Cache<K, V> {
     fn slot(&self, key: K) -> Arc<OnceCell<V>> {
         let mut slots = self.slots.lock();
         let place = slots.iter().position(|(kept, _)| *kept == key);
-        let slot = place.and_then(|at| slots.remove(at)).map(|(_, slot)| slot).unwrap_or_default();
+        let slot = place
+            .and_then(|at| slots.remove(at))
+            .map(|(_, slot)| slot)
+            .unwrap_or_default();
         slots.push_front((key, Arc::clone(&slot)));
         slots.truncate(self.capacity);
         slot

@@ -77,7 +77,11 @@ impl Clients {
     }
 
     fn keep_to_budget(&self) {
-        let excess = || self.held_bytes.load(Relaxed).saturating_sub(self.max_held_bytes);
+        let excess = || {
+            self.held_bytes
+                .load(Relaxed)
+                .saturating_sub(self.max_held_bytes)
+        };
         if excess() > 0 {
             let mut open = self.open.lock();
             // Another thread may have made room while this one waited for the lock.
@@ -117,7 +121,9 @@ fn evict(
     let mut crowding: HashSet<_> = large.map(|(&address, _)| address).collect();
     for (address, _, freed, id) in ranked {
         crowding.insert(address);
-        open.remove(&id).expect("it was ranked under this lock").close();
+        open.remove(&id)
+            .expect("it was ranked under this lock")
+            .close();
         wanted = wanted.saturating_sub(freed);
         if wanted == 0 {
             break;
@@ -141,7 +147,8 @@ impl Drop for Seat {
     fn drop(&mut self) {
         self.0.clients.open.lock().remove(&self.0.id);
         self.0.close();
-        self.0.update_footprint(|footprint| *footprint = Footprint::new(self.0.connected));
+        self.0
+            .update_footprint(|footprint| *footprint = Footprint::new(self.0.connected));
     }
 }
 
@@ -181,7 +188,11 @@ impl Client {
     /// Accounts for `bytes` held on this connection's behalf until the charge is dropped.
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
         let since = self.clients.micros(Instant::now());
-        let mut charge = Charge { client: self.clone(), bytes: 0, since };
+        let mut charge = Charge {
+            client: self.clone(),
+            bytes: 0,
+            since,
+        };
         // A batch can be larger than the whole budget, and must still be readable by one at a time.
         charge.add(bytes.min(self.clients.max_held_bytes / 4 * 3));
         charge
@@ -201,7 +212,13 @@ impl Client {
     /// over its budget, a flood is not read, or it could come faster than it is forgotten. Others
     /// get a margin, since the flood would take any room before they could.
     pub fn may_be_read(&self) -> bool {
-        let Clients { held_bytes, lingering_bytes, max_held_bytes, crowding, .. } = &*self.clients;
+        let Clients {
+            held_bytes,
+            lingering_bytes,
+            max_held_bytes,
+            crowding,
+            ..
+        } = &*self.clients;
         let total = held_bytes.load(Relaxed) + lingering_bytes.load(Relaxed);
         let excess = total.saturating_sub(*max_held_bytes);
         excess == 0
@@ -221,7 +238,11 @@ impl Client {
         let outcome = change(&mut state);
         let (after, clients) = (state.bytes(), &self.clients);
         if after != before {
-            let total = if state.closed { &clients.lingering_bytes } else { &clients.held_bytes };
+            let total = if state.closed {
+                &clients.lingering_bytes
+            } else {
+                &clients.held_bytes
+            };
             total.fetch_add(after.wrapping_sub(before), Relaxed);
         }
         drop(state);
@@ -234,7 +255,9 @@ impl Client {
     fn close(&self) {
         let mut state = self.state.lock();
         if !std::mem::replace(&mut state.closed, true) {
-            self.clients.lingering_bytes.fetch_add(state.bytes(), Relaxed);
+            self.clients
+                .lingering_bytes
+                .fetch_add(state.bytes(), Relaxed);
             self.clients.held_bytes.fetch_sub(state.bytes(), Relaxed);
             self.eviction.notify_one();
         }

@@ -45,17 +45,27 @@ impl Conventions {
         let description = serde_json::to_value(&openapi.paths).expect("it has a JSON form");
         let mut parameters = HashMap::new();
         for (path, operations) in description.as_object().into_iter().flatten() {
-            let operations = operations.as_object().into_iter().flat_map(|it| it.values());
+            let operations = operations
+                .as_object()
+                .into_iter()
+                .flat_map(|it| it.values());
             let declared = operations.filter_map(|operation| operation["parameters"].as_array());
-            let in_query = declared.flatten().filter(|parameter| parameter["in"] == "query");
+            let in_query = declared
+                .flatten()
+                .filter(|parameter| parameter["in"] == "query");
             let names = in_query.filter_map(|parameter| parameter["name"].as_str());
             parameters.insert(path.clone(), names.map(String::from).collect());
         }
-        Arc::new(Self { parameters, compressor: Arc::new(Semaphore::new(1)) })
+        Arc::new(Self {
+            parameters,
+            compressor: Arc::new(Semaphore::new(1)),
+        })
     }
 
     fn check_query(&self, request: &Request) -> Result<()> {
-        let Some(query) = request.uri().query() else { return Ok(()) };
+        let Some(query) = request.uri().query() else {
+            return Ok(());
+        };
         let route = request.extensions().get::<MatchedPath>();
         let Some(known) = route.and_then(|route| self.parameters.get(route.as_str())) else {
             return Ok(());
@@ -64,7 +74,11 @@ impl Conventions {
         let Some(unknown) = names.find(|name| !known.iter().any(|known| known == name)) else {
             return Ok(());
         };
-        let known = if known.is_empty() { "none".into() } else { known.join(", ") };
+        let known = if known.is_empty() {
+            "none".into()
+        } else {
+            known.join(", ")
+        };
         let advice = format!("This route has no parameter `{unknown:.40}`; it takes {known}.");
         Err(Problem::new(RefusalCode::Malformed, advice).into())
     }
@@ -73,25 +87,37 @@ impl Conventions {
     /// replies that waited for it would hold memory that no client is charged for. For the same
     /// reason a stream is never compressed: each would keep a compressor's memory for ever.
     async fn compress(&self, response: Response) -> Result<Response> {
-        let is_json =
-            response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/json");
+        let is_json = response
+            .headers()
+            .get(CONTENT_TYPE)
+            .is_some_and(|it| it == "application/json");
         if !is_json || response.body().size_hint().exact() < Some(WORTH_COMPRESSING) {
             return Ok(response);
         }
-        let Ok(turn) = self.compressor.clone().try_acquire_owned() else { return Ok(response) };
+        let Ok(turn) = self.compressor.clone().try_acquire_owned() else {
+            return Ok(response);
+        };
         let (mut head, body) = response.into_parts();
-        let plain = body.collect().await.expect("a body of known length is in memory").to_bytes();
+        let plain = body
+            .collect()
+            .await
+            .expect("a body of known length is in memory")
+            .to_bytes();
         let gzip = move || {
             let _turn = turn;
             let mut encoder = GzEncoder::new(Vec::new(), Compression::new(2));
-            encoder.write_all(&plain).and_then(|()| encoder.finish()).expect("it is in memory")
+            encoder
+                .write_all(&plain)
+                .and_then(|()| encoder.finish())
+                .expect("it is in memory")
         };
         // Work is cancelled only when the process is stopping.
         let stopping = |_| Error::from(BusyReason::QueueFull.retry_after(RETRY_MS));
         let mut compressed = spawn_blocking(gzip).await.map_err(stopping)?;
         // A reply is charged by its length, so it must not hold more.
         compressed.shrink_to_fit();
-        head.headers.insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+        head.headers
+            .insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
         Ok(Response::from_parts(head, Body::from(compressed)))
     }
 }
@@ -105,7 +131,10 @@ pub(crate) async fn apply(
     if !request.uri().path().starts_with("/v1/") {
         return next.run(request).await;
     }
-    let (is_read, gzip) = (request.method() == Method::GET, accepts_gzip(request.headers()));
+    let (is_read, gzip) = (
+        request.method() == Method::GET,
+        accepts_gzip(request.headers()),
+    );
     let mut response = match conventions.check_query(&request) {
         Ok(()) => next.run(request).await,
         Err(error) => error.into_response(),
@@ -123,10 +152,16 @@ pub(crate) async fn apply(
 
 /// Whether the request lists `gzip`, other than with the weight 0 that forbids it.
 fn accepts_gzip(headers: &HeaderMap) -> bool {
-    let lists = headers.get_all(ACCEPT_ENCODING).iter().filter_map(|list| list.to_str().ok());
+    let lists = headers
+        .get_all(ACCEPT_ENCODING)
+        .iter()
+        .filter_map(|list| list.to_str().ok());
     lists.flat_map(|list| list.split(',')).any(|item| {
         let (coding, weight) = item.split_once(';').unwrap_or((item, ""));
-        let weight = weight.trim().strip_prefix("q=").and_then(|weight| weight.parse().ok());
+        let weight = weight
+            .trim()
+            .strip_prefix("q=")
+            .and_then(|weight| weight.parse().ok());
         coding.trim().eq_ignore_ascii_case("gzip") && weight != Some(0.0)
     })
 }

@@ -35,10 +35,12 @@ pub(crate) async fn handovers(
     let genesis = reader.eras();
     let write = move || {
         let mut bytes = 0;
-        let headers = genesis.handovers_after(known.after.unwrap_or(0)).take_while(|header| {
-            bytes += encode(header).len();
-            bytes <= MAX_HANDOVERS_BYTES
-        });
+        let headers = genesis
+            .handovers_after(known.after.unwrap_or(0))
+            .take_while(|header| {
+                bytes += encode(header).len();
+                bytes <= MAX_HANDOVERS_BYTES
+            });
         Ok(Json::of(&headers.collect::<Vec<_>>()))
     };
     reader.pool.run(&account, write).await

@@ -44,11 +44,18 @@ impl Exchange {
     pub fn open(client: Arc<Client>, request: &Request<Incoming>) -> Self {
         client.update_footprint(Footprint::request_began);
         let (headers, uri) = (request.headers(), request.uri());
-        let fields = headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+        let fields = headers
+            .iter()
+            .map(|(name, value)| name.as_str().len() + value.len());
         let head = headers.capacity().max(headers.len()) * HEADER_BYTES
             + fields.sum::<usize>()
-            + uri.path_and_query().map_or(0, |target| target.as_str().len());
-        Self { charge: client.charge(OVERHEAD_BYTES + head), client }
+            + uri
+                .path_and_query()
+                .map_or(0, |target| target.as_str().len());
+        Self {
+            charge: client.charge(OVERHEAD_BYTES + head),
+            client,
+        }
     }
 
     /// Reads the whole body before any handler runs, so that no handler waits on a client.
@@ -110,7 +117,9 @@ impl Exchange {
                     format!("A request may be {limit} bytes at most; split it into several.");
                 return Err(Problem::new(RefusalCode::TooLarge, advice));
             }
-            let Some(frame) = body.frame().await else { return Ok(bytes) };
+            let Some(frame) = body.frame().await else {
+                return Ok(bytes);
+            };
             let frame = frame.map_err(|_| {
                 Problem::new(
                     RefusalCode::Malformed,
@@ -156,7 +165,12 @@ impl Answer {
     fn new(body: Body, mut exchange: Exchange) -> Self {
         exchange.charge = exchange.client.charge(OVERHEAD_BYTES);
         let unread = Some(exchange.client.charge(body.size_hint().lower() as usize));
-        Self { body, unread, unsent: Bytes::new(), exchange }
+        Self {
+            body,
+            unread,
+            unsent: Bytes::new(),
+            exchange,
+        }
     }
 }
 
@@ -181,7 +195,10 @@ impl HttpBody for Answer {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
         let this = self.get_mut();
-        let Exchange { client, charge: overhead } = &mut this.exchange;
+        let Exchange {
+            client,
+            charge: overhead,
+        } = &mut this.exchange;
         if this.unsent.is_empty() {
             let Some(frame) = ready!(Pin::new(&mut this.body).poll_frame(context)?) else {
                 return Poll::Ready(None);
@@ -190,7 +207,10 @@ impl HttpBody for Answer {
             this.unread = None;
             // The stream's state lasts until these bytes are sent, which may be after this answer ends.
             let charge = client.charge(bytes.len() + OVERHEAD_BYTES);
-            this.unsent = Bytes::from_owner(Charged { bytes, _charge: charge });
+            this.unsent = Bytes::from_owner(Charged {
+                bytes,
+                _charge: charge,
+            });
             if !this.body.is_end_stream() {
                 // A follower that keeps up must not look like the oldest holder of memory.
                 *overhead = client.charge(OVERHEAD_BYTES);
@@ -207,6 +227,8 @@ impl HttpBody for Answer {
 
     fn size_hint(&self) -> SizeHint {
         let exact = self.body.size_hint().exact();
-        exact.map(|rest| SizeHint::with_exact(rest + self.unsent.len() as u64)).unwrap_or_default()
+        exact
+            .map(|rest| SizeHint::with_exact(rest + self.unsent.len() as u64))
+            .unwrap_or_default()
     }
 }

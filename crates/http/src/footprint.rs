@@ -92,8 +92,16 @@ impl Footprint {
     }
 
     pub fn bytes(&self) -> usize {
-        let base = if self.is_submitter() { SUBMITTER_BYTES } else { BASE_BYTES };
-        if self.has_spoken { base + self.growth() } else { 0 }
+        let base = if self.is_submitter() {
+            SUBMITTER_BYTES
+        } else {
+            BASE_BYTES
+        };
+        if self.has_spoken {
+            base + self.growth()
+        } else {
+            0
+        }
     }
 
     /// Its bytes, times the microseconds for which nothing has justified them. Any progress

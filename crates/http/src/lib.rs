@@ -52,12 +52,18 @@ pub fn finish(title: &str, routes: OpenApiRouter) -> Router {
     let refuse = |code, message| move || async move { Error(Problem::new(code, message)) };
     router
         .route("/openapi.json", get(|| async { description }))
-        .fallback(refuse(RequestCode::NotFound, "There is no such route; see /openapi.json."))
+        .fallback(refuse(
+            RequestCode::NotFound,
+            "There is no such route; see /openapi.json.",
+        ))
         .method_not_allowed_fallback(refuse(
             RequestCode::WrongMethod,
             "This route takes another method; see /openapi.json.",
         ))
-        .layer(from_fn_with_state(Conventions::new(&openapi), conventions::apply))
+        .layer(from_fn_with_state(
+            Conventions::new(&openapi),
+            conventions::apply,
+        ))
         // By the time a handler runs, `serve` has read the body and applied its own limit.
         .layer(DefaultBodyLimit::disable())
 }

@@ -22,7 +22,10 @@ pub struct Library {
 impl Library {
     /// Reads every amendment. One that is damaged is left out, and so is fetched again like any that is missing.
     pub fn open(folder: &Folder, founding: &Membership) -> Result<Self, Error> {
-        let (archive, mut log) = (Archive::open(folder, "amendments")?, AmendmentLog::default());
+        let (archive, mut log) = (
+            Archive::open(folder, "amendments")?,
+            AmendmentLog::default(),
+        );
         for number in 0..archive.count() {
             match archive.read(number) {
                 Ok(bytes) => bytes
@@ -36,7 +39,11 @@ impl Library {
             }
         }
         let (archive, newest) = (Mutex::new(archive), Mutex::new(Arc::new(founding.clone())));
-        Ok(Self { archive, log: watch::Sender::new(log), newest })
+        Ok(Self {
+            archive,
+            log: watch::Sender::new(log),
+            newest,
+        })
     }
 
     /// Syncs the amendments that are new here, and only then shows them. It blocks.
@@ -45,7 +52,9 @@ impl Library {
         amendments: impl IntoIterator<Item = Arc<SignedAmendment>>,
     ) -> Result<(), Error> {
         let (archive, mut log) = (self.archive.lock(), self.log());
-        let new = amendments.into_iter().filter(|signed| log.insert(signed.clone()));
+        let new = amendments
+            .into_iter()
+            .filter(|signed| log.insert(signed.clone()));
         let records: Vec<_> = new.map(|signed| encode(&signed)).collect();
         if !records.is_empty() {
             archive.append(&records)?;

@@ -46,7 +46,13 @@ impl Line {
     pub fn new(width: u32) -> Self {
         let [busy_addresses, everyone] = [(); 2].map(|()| Arc::new(Semaphore::new(width as usize)));
         let (connections, addresses) = Default::default();
-        Self { width, connections, addresses, busy_addresses, everyone }
+        Self {
+            width,
+            connections,
+            addresses,
+            busy_addresses,
+            everyone,
+        }
     }
 
     /// Waits for a turn to do this much work, or refuses as busy if that is long in coming.
@@ -61,14 +67,25 @@ impl Line {
                 Some(acquire(&self.busy_addresses, work).await)
             };
             let _everyone = acquire(&self.everyone, work).await;
-            Turn { _everyone, _busy_addresses, _address, _connection }
+            Turn {
+                _everyone,
+                _busy_addresses,
+                _address,
+                _connection,
+            }
         };
-        Ok(timeout(PATIENCE, turn).await.map_err(|_| BusyReason::Readers.retry_after(RETRY_MS))?)
+        Ok(timeout(PATIENCE, turn)
+            .await
+            .map_err(|_| BusyReason::Readers.retry_after(RETRY_MS))?)
     }
 }
 
 async fn acquire(queue: &Arc<Semaphore>, work: u32) -> OwnedSemaphorePermit {
-    queue.clone().acquire_many_owned(work).await.expect("a line is never closed")
+    queue
+        .clone()
+        .acquire_many_owned(work)
+        .await
+        .expect("a line is never closed")
 }
 
 /// A queue for each key that has requests, and how many it has.
@@ -89,7 +106,12 @@ impl<K: Copy + Eq + Hash> Queues<K> {
             *requests += 1;
             (queue.clone(), *requests == 1)
         };
-        let mut place = Place { queues: self.clone(), key, came_alone, _permit: None };
+        let mut place = Place {
+            queues: self.clone(),
+            key,
+            came_alone,
+            _permit: None,
+        };
         place._permit = Some(acquire(&queue, work).await);
         place
     }
@@ -139,7 +161,11 @@ mod tests {
         }
         sleep(turns * WORK).await;
         let start = Instant::now();
-        drop(line.wait(&Account::stranger([10, 0, 0, 1].into()), 1).await.unwrap());
+        drop(
+            line.wait(&Account::stranger([10, 0, 0, 1].into()), 1)
+                .await
+                .unwrap(),
+        );
         let waited = start.elapsed();
         flood.shutdown().await;
         assert!(line.connections.0.lock().is_empty() && line.addresses.0.lock().is_empty());

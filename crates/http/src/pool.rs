@@ -45,8 +45,16 @@ mod tests {
         let (pool, account) = (Pool::new(1), Account::stranger([10, 0, 0, 1].into()));
         let (finish, finished) = mpsc::channel::<()>();
         let moment = Duration::from_millis(50);
-        assert!(timeout(moment, pool.run(&account, move || Ok(finished.recv()))).await.is_err());
-        assert!(timeout(moment, pool.run(&account, || Ok(()))).await.is_err());
+        assert!(
+            timeout(moment, pool.run(&account, move || Ok(finished.recv())))
+                .await
+                .is_err()
+        );
+        assert!(
+            timeout(moment, pool.run(&account, || Ok(())))
+                .await
+                .is_err()
+        );
         drop(finish);
         assert!(pool.run(&account, || Ok(())).await.is_ok());
     }

@@ -46,11 +46,18 @@ pub struct Account {
 
 impl Account {
     pub(crate) fn new(client: Arc<Client>) -> Self {
-        Self { client, standing: Arc::default(), stale: false }
+        Self {
+            client,
+            standing: Arc::default(),
+            stale: false,
+        }
     }
 
     pub(crate) fn for_request(&self, stale: bool) -> Self {
-        Self { stale, ..self.clone() }
+        Self {
+            stale,
+            ..self.clone()
+        }
     }
 
     /// Whether this request may have waited so long in its socket that its sender has turned elsewhere.
@@ -111,9 +118,17 @@ impl Ration {
     /// Lets all clients together waste this much each second.
     pub fn new(per_second: u32) -> Self {
         let (balance, refilled) = (FUND as f64, Instant::now());
-        let fund =
-            Fund { balance, refilled, arrivals: 0, line: BTreeMap::new(), crowds: HashMap::new() };
-        Self { per_second, fund: Mutex::new(fund) }
+        let fund = Fund {
+            balance,
+            refilled,
+            arrivals: 0,
+            line: BTreeMap::new(),
+            crowds: HashMap::new(),
+        };
+        Self {
+            per_second,
+            fund: Mutex::new(fund),
+        }
     }
 
     /// Takes a deposit for work of this size, in its turn, or refuses as busy if that is long in coming.
@@ -128,13 +143,22 @@ impl Ration {
             standing.pledged += size;
             (standing.pledged - standing.credit).min(MAX_DEBT)
         };
-        let mut deposit =
-            Deposit { ration: self, account, size, borrowed: false, useful: 0, wasted: 0 };
+        let mut deposit = Deposit {
+            ration: self,
+            account,
+            size,
+            borrowed: false,
+            useful: 0,
+            wasted: 0,
+        };
         if overdraft > 0 {
             let busy = BusyReason::WastedWork.retry_after(RETRY_MS);
-            timeout(PATIENCE, self.borrow(account.client.address, overdraft, size))
-                .await
-                .map_err(|_| busy)?;
+            timeout(
+                PATIENCE,
+                self.borrow(account.client.address, overdraft, size),
+            )
+            .await
+            .map_err(|_| busy)?;
             deposit.borrowed = true;
         }
         deposit.wasted = size;
@@ -179,10 +203,27 @@ impl<'a> Place<'a> {
     fn join(ration: &'a Ration, address: IpAddr, overdraft: i64, size: i64) -> (Self, Arc<Notify>) {
         let mut fund = ration.fund.lock();
         fund.arrivals += 1;
-        let crowd = fund.crowds.entry(address).and_modify(|crowd| *crowd += 1).or_insert(1).ilog2();
+        let crowd = fund
+            .crowds
+            .entry(address)
+            .and_modify(|crowd| *crowd += 1)
+            .or_insert(1)
+            .ilog2();
         let (overdraft, size) = (overdraft.max(SMALL), size.max(SMALL));
-        let rank = Rank { overdraft, size, crowd, arrival: fund.arrivals };
-        (Self { ration, address, rank }, fund.line.entry(rank).or_default().clone())
+        let rank = Rank {
+            overdraft,
+            size,
+            crowd,
+            arrival: fund.arrivals,
+        };
+        (
+            Self {
+                ration,
+                address,
+                rank,
+            },
+            fund.line.entry(rank).or_default().clone(),
+        )
     }
 }
 
@@ -207,7 +248,9 @@ impl Deposit<'_> {
         self.wasted = wasted as i64 * self.size.max(items) / items;
         self.useful = useful as i64;
         if useful > 0 {
-            self.account.client.update_footprint(|footprint| footprint.earned(useful));
+            self.account
+                .client
+                .update_footprint(|footprint| footprint.earned(useful));
         }
     }
 }
@@ -247,7 +290,11 @@ mod tests {
             let (ration, shared, wasted) = (ration.clone(), shared.cloned(), wasted.clone());
             tasks.spawn(async move {
                 loop {
-                    if ration.admit(&shared.clone().unwrap_or(newcomer(1)), size).await.is_ok() {
+                    if ration
+                        .admit(&shared.clone().unwrap_or(newcomer(1)), size)
+                        .await
+                        .is_ok()
+                    {
                         *wasted.lock() += size;
                     }
                 }
@@ -284,7 +331,11 @@ mod tests {
         sleep(Duration::from_secs(1)).await;
         for (host, within_ms) in [(2, 10), (1, 200)] {
             let start = Instant::now();
-            ration.admit(&newcomer(host), 3).await.unwrap().settle(3, 3, 0);
+            ration
+                .admit(&newcomer(host), 3)
+                .await
+                .unwrap()
+                .settle(3, 3, 0);
             assert!(start.elapsed() < Duration::from_millis(within_ms));
         }
     }
@@ -292,10 +343,19 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_useful_connection_needs_no_fund_although_some_of_its_items_are_bad() {
         let (ration, honest) = (Ration::new(0), newcomer(1));
-        ration.admit(&honest, 256).await.unwrap().settle(256, 256, 0);
+        ration
+            .admit(&honest, 256)
+            .await
+            .unwrap()
+            .settle(256, 256, 0);
         drop(ration.admit(&newcomer(1), FUND as usize).await.unwrap());
         for _ in 0..1000 {
-            ration.admit(&honest, 256).now_or_never().unwrap().unwrap().settle(256, 200, 56);
+            ration
+                .admit(&honest, 256)
+                .now_or_never()
+                .unwrap()
+                .unwrap()
+                .settle(256, 200, 56);
         }
         let refusal = ration.admit(&newcomer(1), 1).await.err().unwrap();
         assert_eq!(refusal.busy, Some(BusyReason::WastedWork));
@@ -305,7 +365,12 @@ mod tests {
     async fn what_fails_by_no_fault_of_the_client_costs_nothing() {
         let (ration, account) = (Ration::new(0), newcomer(1));
         for _ in 0..1000 {
-            ration.admit(&account, 256).now_or_never().unwrap().unwrap().settle(250, 0, 0);
+            ration
+                .admit(&account, 256)
+                .now_or_never()
+                .unwrap()
+                .unwrap()
+                .settle(250, 0, 0);
         }
     }
 }

@@ -29,7 +29,10 @@ impl Reader {
     pub fn schedule(&self) -> Result<Arc<Schedule>> {
         let (next, mut cached) = (*self.next().borrow(), self.schedule.lock());
         if cached.0 < next {
-            *cached = (next, Arc::new(self.source.outline(next.minus(1))?.batch.header.schedule));
+            *cached = (
+                next,
+                Arc::new(self.source.outline(next.minus(1))?.batch.header.schedule),
+            );
         }
         Ok(cached.1.clone())
     }
@@ -37,7 +40,10 @@ impl Reader {
     /// The membership after every amendment that this server's batches have applied. It may block.
     pub fn membership(&self) -> Result<Arc<Membership>> {
         self.source.vouch()?;
-        let membership = self.source.library().membership(self.schedule()?.newest().editions);
+        let membership = self
+            .source
+            .library()
+            .membership(self.schedule()?.newest().editions);
         Ok(membership.map_err(|_| RefusalCode::Recovering.retry_after(RETRY_MS))?)
     }
 
@@ -52,7 +58,9 @@ impl Reader {
             return Ok(founding.project);
         }
         let this = self.clone();
-        self.pool.run(account, move || Ok(this.project(&project)?.project)).await
+        self.pool
+            .run(account, move || Ok(this.project(&project)?.project))
+            .await
     }
 
     fn project(&self, name_or_number: &str) -> Result<Project> {
@@ -78,7 +86,10 @@ async fn registry(
     let write = move || {
         let (membership, schedule) = (this.membership()?, this.schedule()?);
         let editions = membership.editions();
-        let first = schedule.open.iter().find(|terms| terms.editions >= editions);
+        let first = schedule
+            .open
+            .iter()
+            .find(|terms| terms.editions >= editions);
         Ok(Json::of(&RegistryReply {
             editions,
             in_force: first.unwrap_or(schedule.newest()).epoch,
@@ -106,7 +117,10 @@ async fn project(
     Path(project): Path<String>,
 ) -> Result<Json> {
     let this = reader.clone();
-    reader.pool.run(&account, move || Ok(Json::of(&this.project(&project)?))).await
+    reader
+        .pool
+        .run(&account, move || Ok(Json::of(&this.project(&project)?)))
+        .await
 }
 
 /// One submitter's record, after every amendment that has been applied. It carries no proof.
@@ -153,11 +167,18 @@ async fn amendments(
 ) -> Result<Json> {
     let log = reader.source.library().log();
     let advice = "This server has no amendment with that hash; ask another.";
-    let before =
-        log.get(&last).ok_or(Problem::new(RequestCode::NotFound, advice))?.amendment.follows();
-    let after = reach.after.map_or(before.number, |after| after.min(before.number));
+    let before = log
+        .get(&last)
+        .ok_or(Problem::new(RequestCode::NotFound, advice))?
+        .amendment
+        .follows();
+    let after = reach
+        .after
+        .map_or(before.number, |after| after.min(before.number));
     reader
         .pool
-        .run(&account, move || Ok(Json::of(&log.answer(MissingAmendments { last, after }))))
+        .run(&account, move || {
+            Ok(Json::of(&log.answer(MissingAmendments { last, after })))
+        })
         .await
 }

@@ -33,7 +33,9 @@ impl IntoResponse for Error {
         let status = StatusCode::from_u16(self.0.status).expect("every code has a real status");
         let mut response = (status, Json::of(&self.0)).into_response();
         if let Some(ms) = self.0.retry_after_ms {
-            response.headers_mut().insert(RETRY_AFTER, ms.div_ceil(1000).into());
+            response
+                .headers_mut()
+                .insert(RETRY_AFTER, ms.div_ceil(1000).into());
         }
         if let Some(reason) = self.0.busy {
             response.extensions_mut().insert(reason);
@@ -67,7 +69,11 @@ impl Json {
 
 impl IntoResponse for Json {
     fn into_response(self) -> Response {
-        ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], self.0).into_response()
+        (
+            [(CONTENT_TYPE, HeaderValue::from_static("application/json"))],
+            self.0,
+        )
+            .into_response()
     }
 }
 
@@ -108,7 +114,10 @@ impl<S: Send + Sync> FromRequestParts<S> for Format {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> std::result::Result<Self, Infallible> {
-        let binary = parts.headers.get(CONTENT_TYPE).is_some_and(|kind| kind == BINARY);
+        let binary = parts
+            .headers
+            .get(CONTENT_TYPE)
+            .is_some_and(|kind| kind == BINARY);
         Ok(if binary { Self::Binary } else { Self::Json })
     }
 }

@@ -67,7 +67,11 @@ impl Default for Limits {
 
 /// Listens with a backlog deep enough for every client to call at once, as they do after a restart.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(16_384)
@@ -82,10 +86,17 @@ pub async fn serve(
     count_busy: impl Fn(BusyReason) + Send + Sync + 'static,
     stop: impl Future<Output = ()>,
 ) {
-    let clients = Clients::new(limits.connections.min(room_for_sockets()), limits.held_bytes);
+    let clients = Clients::new(
+        limits.connections.min(room_for_sockets()),
+        limits.held_bytes,
+    );
     let mut http = Builder::new(TokioExecutor::new());
-    http.http1().max_buf_size(MAX_HEAD_BYTES as usize).header_read_timeout(None);
-    http.http2().max_header_list_size(MAX_HTTP2_HEAD_BYTES).max_concurrent_streams(MAX_STREAMS);
+    http.http1()
+        .max_buf_size(MAX_HEAD_BYTES as usize)
+        .header_read_timeout(None);
+    http.http2()
+        .max_header_list_size(MAX_HTTP2_HEAD_BYTES)
+        .max_concurrent_streams(MAX_STREAMS);
     let (turns, stopping) = (Turns::start(&limits), watch::Sender::new(false));
     let server = Arc::new(Server {
         http,
@@ -158,21 +169,28 @@ impl Server {
     async fn speak_http(self: &Arc<Self>, socket: TcpStream, client: &Arc<Client>) {
         let (account, backlog) = (Account::new(client.clone()), Arc::<Backlog>::default());
         let service = service_fn(|mut request: Request<_>| {
-            request.extensions_mut().insert(account.for_request(backlog.is_stale_request()));
+            request
+                .extensions_mut()
+                .insert(account.for_request(backlog.is_stale_request()));
             let exchange = Exchange::open(client.clone(), &request);
             let (server, request, backlog) = (self.clone(), Box::new(request), backlog.clone());
             let unstarted = self.turns.unstarted_request();
             async move {
                 drop(unstarted);
-                let response =
-                    exchange.answer(request, &server.router, &server.limits, &backlog).await;
+                let response = exchange
+                    .answer(request, &server.router, &server.limits, &backlog)
+                    .await;
                 if let Some(&reason) = response.extensions().get() {
                     (server.count_busy)(reason);
                 }
                 Ok::<_, Infallible>(response)
             }
         });
-        let socket = TokioIo::new(self.turns.pace(socket, client.clone(), backlog.clone()).await);
+        let socket = TokioIo::new(
+            self.turns
+                .pace(socket, client.clone(), backlog.clone())
+                .await,
+        );
         let mut connection = pin!(self.http.serve_connection(socket, service));
         tokio::select! {
             biased;
@@ -189,7 +207,11 @@ impl Server {
     }
 
     async fn stopped(&self) {
-        let _ = self.stopping.subscribe().wait_for(|&stopping| stopping).await;
+        let _ = self
+            .stopping
+            .subscribe()
+            .wait_for(|&stopping| stopping)
+            .await;
     }
 
     /// Resolves once the client has gone too long without progress. This one rule covers dripped

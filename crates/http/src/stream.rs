@@ -38,7 +38,10 @@ pub(crate) struct Selection {
 /// One line of a stream.
 #[derive(ToSchema)]
 #[serde(untagged)]
-#[expect(dead_code, reason = "it only describes the lines, which are written elsewhere")]
+#[expect(
+    dead_code,
+    reason = "it only describes the lines, which are written elsewhere"
+)]
 enum StreamLine {
     Batch(BatchReply),
     Result(ResultReply),
@@ -65,7 +68,14 @@ pub(crate) async fn stream(
     let epoch = from.unwrap_or_else(|| *reader.next().borrow());
     reader.source.require_kept(epoch)?;
     let last = to.unwrap_or(Epoch(u64::MAX));
-    let follower = Follower { reader, account, epoch, last, project, results: detail.results() };
+    let follower = Follower {
+        reader,
+        account,
+        epoch,
+        last,
+        project,
+        results: detail.results(),
+    };
     let chunks = futures_util::stream::unfold(follower, |mut follower| async {
         if follower.epoch > follower.last {
             return None;
@@ -77,7 +87,10 @@ pub(crate) async fn stream(
         };
         Some((Ok::<_, Infallible>(chunk), follower))
     });
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)))
+    Ok((
+        [(CONTENT_TYPE, "application/x-ndjson")],
+        Body::from_stream(chunks),
+    ))
 }
 
 struct Follower {
@@ -93,16 +106,27 @@ struct Follower {
 impl Follower {
     /// The next lines, or none if a heartbeat is due first.
     async fn advance(&mut self) -> Result<Option<Bytes>> {
-        let Self { epoch: first, last, project, results, .. } = *self;
+        let Self {
+            epoch: first,
+            last,
+            project,
+            results,
+            ..
+        } = *self;
         let mut next = self.reader.next();
         let arrival = async { next.wait_for(|&next| next > first).await.map(|next| *next) };
-        let Ok(end) = timeout(HEARTBEAT, arrival).await else { return Ok(None) };
+        let Ok(end) = timeout(HEARTBEAT, arrival).await else {
+            return Ok(None);
+        };
         // The source has gone only if the process is stopping.
         let end = end.map_err(|_| Problem::from(RefusalCode::Recovering))?;
 
         let lines;
         (lines, self.epoch) = if first.next() == end && project.is_none() {
-            (self.reader.batch(&self.account, first, results).await?.0, end)
+            (
+                self.reader.batch(&self.account, first, results).await?.0,
+                end,
+            )
         } else {
             let reader = self.reader.clone();
             let write = move || {

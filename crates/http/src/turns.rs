@@ -40,7 +40,9 @@ impl Backlog {
     /// turned elsewhere.
     pub fn is_stale_request(&self) -> bool {
         self.asked.store(true, Ordering::Relaxed);
-        self.since.lock().is_some_and(|since| since.elapsed() > STALE_AFTER)
+        self.since
+            .lock()
+            .is_some_and(|since| since.elapsed() > STALE_AFTER)
     }
 
     /// Whether the server has put off reading what may be waiting in the socket.
@@ -77,7 +79,11 @@ impl Turns {
                 }
             }
         });
-        Self { line, bytes: limits.turn_bytes, unstarted }
+        Self {
+            line,
+            bytes: limits.turn_bytes,
+            unstarted,
+        }
     }
 
     /// To be held from when a request is read until its task first runs.
@@ -155,8 +161,17 @@ impl AsyncRead for Paced {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { socket, client, backlog, write_blocked, line, turn_bytes, left, call, paused } =
-            self.get_mut();
+        let Self {
+            socket,
+            client,
+            backlog,
+            write_blocked,
+            line,
+            turn_bytes,
+            left,
+            call,
+            paused,
+        } = self.get_mut();
         if backlog.is_unread() && has_hung_up(socket) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
@@ -173,7 +188,8 @@ impl AsyncRead for Paced {
             // Requests are what cost, so one long body need not stand in line again and again.
             if call.is_none() && backlog.asked.swap(false, Ordering::Relaxed) {
                 let (send, called) = oneshot::channel();
-                line.try_send(send).map_err(|_| io::Error::other("too many wait to be read"))?;
+                line.try_send(send)
+                    .map_err(|_| io::Error::other("too many wait to be read"))?;
                 *call = Some(called);
             }
             if let Some(called) = call {
@@ -191,7 +207,11 @@ impl AsyncRead for Paced {
         let read = part.filled().len();
         buffer.advance(read);
         // A short read has emptied the socket, and a connection that keeps up needs no turn.
-        *left = if read < room { *turn_bytes } else { *left - read };
+        *left = if read < room {
+            *turn_bytes
+        } else {
+            *left - read
+        };
         backlog.set(read == room);
         if read > 0 {
             client.update_footprint(|footprint| footprint.received(read));

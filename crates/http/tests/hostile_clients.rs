@@ -20,7 +20,11 @@ const SOON: Duration = Duration::from_secs(20);
 
 fn patient() -> Limits {
     let hour = Duration::from_secs(3600);
-    Limits { request_timeout: hour, idle_timeout: hour, ..Limits::default() }
+    Limits {
+        request_timeout: hour,
+        idle_timeout: hour,
+        ..Limits::default()
+    }
 }
 
 async fn start(limits: Limits) -> SocketAddr {
@@ -29,7 +33,13 @@ async fn start(limits: Limits) -> SocketAddr {
         .route("/large", get(|| async { vec![b'x'; LARGE] }));
     let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(serve(listener, router, limits, |_| {}, std::future::pending()));
+    tokio::spawn(serve(
+        listener,
+        router,
+        limits,
+        |_| {},
+        std::future::pending(),
+    ));
     address
 }
 
@@ -42,12 +52,17 @@ async fn send(address: SocketAddr, request: &str) -> TcpStream {
 /// All that the server says before it closes the connection, which it must do soon.
 async fn until_closed(mut socket: TcpStream) -> String {
     let mut said = Vec::new();
-    let _reset = timeout(SOON, socket.read_to_end(&mut said)).await.expect("still open");
+    let _reset = timeout(SOON, socket.read_to_end(&mut said))
+        .await
+        .expect("still open");
     String::from_utf8_lossy(&said).into_owned()
 }
 
 async fn echo(socket: &mut TcpStream) {
-    socket.write_all(b"POST /echo HTTP/1.1\r\ncontent-length: 1\r\n\r\n!").await.unwrap();
+    socket
+        .write_all(b"POST /echo HTTP/1.1\r\ncontent-length: 1\r\n\r\n!")
+        .await
+        .unwrap();
     while timeout(SOON, socket.read_u8()).await.unwrap().unwrap() != b'!' {}
 }
 
@@ -72,17 +87,32 @@ async fn both_versions_of_http_are_served_on_one_port() {
 #[tokio::test]
 async fn a_body_announced_as_huge_is_refused_before_it_is_sent() {
     let address = start(patient()).await;
-    let socket = send(address, "POST /echo HTTP/1.1\r\ncontent-length: 99999999999\r\n\r\n").await;
+    let socket = send(
+        address,
+        "POST /echo HTTP/1.1\r\ncontent-length: 99999999999\r\n\r\n",
+    )
+    .await;
     let answer = until_closed(socket).await;
-    assert!(answer.starts_with("HTTP/1.1 413") && answer.contains("too_large"), "{answer}");
+    assert!(
+        answer.starts_with("HTTP/1.1 413") && answer.contains("too_large"),
+        "{answer}"
+    );
 }
 
 #[tokio::test]
 async fn a_body_that_grows_past_the_limit_is_refused() {
-    let address = start(Limits { body_bytes: 10, ..patient() }).await;
+    let address = start(Limits {
+        body_bytes: 10,
+        ..patient()
+    })
+    .await;
     let chunks = "6\r\nabcdef\r\n".repeat(2);
     let request = format!("POST /echo HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n{chunks}");
-    assert!(until_closed(send(address, &request).await).await.starts_with("HTTP/1.1 413"));
+    assert!(
+        until_closed(send(address, &request).await)
+            .await
+            .starts_with("HTTP/1.1 413")
+    );
 }
 
 #[tokio::test]
@@ -110,15 +140,29 @@ async fn huge_headers_are_refused() {
 
 #[tokio::test]
 async fn a_body_that_never_ends_gets_a_timeout() {
-    let address = start(Limits { request_timeout: SHORT, ..patient() }).await;
-    let socket = send(address, "POST /echo HTTP/1.1\r\ncontent-length: 9\r\n\r\nab").await;
+    let address = start(Limits {
+        request_timeout: SHORT,
+        ..patient()
+    })
+    .await;
+    let socket = send(
+        address,
+        "POST /echo HTTP/1.1\r\ncontent-length: 9\r\n\r\nab",
+    )
+    .await;
     let answer = until_closed(socket).await;
-    assert!(answer.starts_with("HTTP/1.1 408") && answer.contains("too_slow"), "{answer}");
+    assert!(
+        answer.starts_with("HTTP/1.1 408") && answer.contains("too_slow"),
+        "{answer}"
+    );
 }
 
 #[tokio::test]
 async fn a_body_that_the_server_is_slow_to_read_is_not_called_too_slow() {
-    let limits = Limits { turn_bytes: 1, ..Limits::default() };
+    let limits = Limits {
+        turn_bytes: 1,
+        ..Limits::default()
+    };
     let body = "x".repeat(32 << 10);
     let head = "POST /echo HTTP/1.1\r\nconnection: close\r\nexpect: 100-continue";
     let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
@@ -134,7 +178,11 @@ async fn a_body_that_the_server_is_slow_to_read_is_not_called_too_slow() {
 
 #[tokio::test]
 async fn dripping_headers_does_not_keep_a_connection_open() {
-    let address = start(Limits { request_timeout: SHORT, ..patient() }).await;
+    let address = start(Limits {
+        request_timeout: SHORT,
+        ..patient()
+    })
+    .await;
     let mut socket = send(address, "GET /large HTTP/1.1\r\npadding: ").await;
     let drip = async {
         while socket.write_all(b"x").await.is_ok() {
@@ -146,15 +194,29 @@ async fn dripping_headers_does_not_keep_a_connection_open() {
 
 #[tokio::test]
 async fn silent_connections_are_closed_whatever_they_began_with() {
-    let address = start(Limits { request_timeout: SHORT, idle_timeout: SHORT, ..patient() }).await;
-    for opening in ["", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "POST /echo HTTP/1.1\r\n\r\n"] {
+    let address = start(Limits {
+        request_timeout: SHORT,
+        idle_timeout: SHORT,
+        ..patient()
+    })
+    .await;
+    for opening in [
+        "",
+        "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n",
+        "POST /echo HTTP/1.1\r\n\r\n",
+    ] {
         until_closed(send(address, opening).await).await;
     }
 }
 
 #[tokio::test]
 async fn a_reader_that_stops_is_dropped() {
-    let address = start(Limits { request_timeout: SHORT, idle_timeout: SHORT, ..patient() }).await;
+    let address = start(Limits {
+        request_timeout: SHORT,
+        idle_timeout: SHORT,
+        ..patient()
+    })
+    .await;
     let mut socket = stop_reading(address).await;
     // Writing fails only once the server has closed its end.
     let probe = async {
@@ -167,7 +229,11 @@ async fn a_reader_that_stops_is_dropped() {
 
 #[tokio::test]
 async fn when_memory_is_short_the_oldest_slow_reader_goes_and_small_requests_stay() {
-    let address = start(Limits { held_bytes: LARGE * 5 / 2, ..patient() }).await;
+    let address = start(Limits {
+        held_bytes: LARGE * 5 / 2,
+        ..patient()
+    })
+    .await;
     let head = "POST /echo HTTP/1.1\r\ncontent-length: 2\r\nconnection: close\r\n\r\n";
     let mut submitter = send(address, &format!("{head}o")).await;
     let oldest = stop_reading(address).await;
@@ -182,7 +248,11 @@ async fn when_memory_is_short_the_oldest_slow_reader_goes_and_small_requests_sta
 
 #[tokio::test]
 async fn a_full_server_drops_idle_connections_and_not_busy_or_new_ones() {
-    let address = start(Limits { connections: 32, ..patient() }).await;
+    let address = start(Limits {
+        connections: 32,
+        ..patient()
+    })
+    .await;
     let mut busy = send(address, "").await;
     let mut idle = Vec::new();
     for _ in 0..200 {
@@ -199,7 +269,11 @@ async fn a_full_server_drops_idle_connections_and_not_busy_or_new_ones() {
 #[cfg(target_os = "linux")] // Elsewhere loopback has one address.
 #[tokio::test]
 async fn a_full_server_drops_the_crowding_address_first() {
-    let address = start(Limits { connections: 32, ..patient() }).await;
+    let address = start(Limits {
+        connections: 32,
+        ..patient()
+    })
+    .await;
     let socket = TcpSocket::new_v4().unwrap();
     socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
     let mut quiet = socket.connect(address).await.unwrap();
@@ -216,8 +290,15 @@ async fn ten_thousand_idle_connections_lock_nobody_out() {
     // Both ends of every connection count against this process's files, so the server is made to
     // keep fewer than it could.
     let files = rlimit::increase_nofile_limit(1 << 20).unwrap() as usize;
-    assert!(files >= 16_000, "this test needs a hard limit of 16,000 open files (ulimit -Hn)");
-    let address = start(Limits { connections: files - 12_000, ..patient() }).await;
+    assert!(
+        files >= 16_000,
+        "this test needs a hard limit of 16,000 open files (ulimit -Hn)"
+    );
+    let address = start(Limits {
+        connections: files - 12_000,
+        ..patient()
+    })
+    .await;
     let mut idle = Vec::new();
     for count in 1..=10_000 {
         idle.push(send(address, "").await);
@@ -249,7 +330,13 @@ fn start_counting(listener: TcpListener, limits: Limits) -> Arc<AtomicUsize> {
     let counter = served.clone();
     let count = get(move || async move { counter.fetch_add(1, Ordering::Relaxed).to_string() });
     let router = Router::new().route("/", count);
-    tokio::spawn(serve(listener, router, limits, |_| {}, std::future::pending()));
+    tokio::spawn(serve(
+        listener,
+        router,
+        limits,
+        |_| {},
+        std::future::pending(),
+    ));
     served
 }
 
@@ -261,15 +348,30 @@ async fn served_before_a_latecomer(limits: Limits, bytes: usize) -> usize {
     let head = format!("GET / HTTP/1.1\r\nconnection: close\r\ncontent-length: {bytes}\r\n\r\n");
     let latecomer = send(address, &(head + &"x".repeat(bytes))).await;
     start_counting(listener, limits);
-    until_closed(latecomer).await.lines().last().unwrap().parse().unwrap()
+    until_closed(latecomer)
+        .await
+        .lines()
+        .last()
+        .unwrap()
+        .parse()
+        .unwrap()
 }
 
 #[tokio::test]
 async fn a_flood_waits_in_its_own_sockets_while_others_go_ahead() {
-    let without_turns =
-        served_before_a_latecomer(Limits { turn_bytes: 1 << 20, ..patient() }, 0).await;
+    let without_turns = served_before_a_latecomer(
+        Limits {
+            turn_bytes: 1 << 20,
+            ..patient()
+        },
+        0,
+    )
+    .await;
     let with_turns = served_before_a_latecomer(patient(), 0).await;
-    assert!(with_turns < 1500 && without_turns > 5000, "{with_turns} against {without_turns}");
+    assert!(
+        with_turns < 1500 && without_turns > 5000,
+        "{with_turns} against {without_turns}"
+    );
 }
 
 #[tokio::test]

@@ -48,7 +48,10 @@ impl Args {
     /// Runs the devnet until it is interrupted.
     pub fn run(self) -> Result<ExitCode> {
         interrupt::run(self.serve())?;
-        println!("\nStopped. The logs and the data are in {}.", self.dir.display());
+        println!(
+            "\nStopped. The logs and the data are in {}.",
+            self.dir.display()
+        );
         Ok(ExitCode::SUCCESS)
     }
 
@@ -56,18 +59,31 @@ impl Args {
         let _lock = claim(&self.dir)?;
         let load = f64::from(self.load.unwrap_or_else(bearable_rate)) / QUARRY_RATE;
         let quarry = Workload::Quarry.spec(self.validators, ENDLESS);
-        let submitters =
-            quarry.clone().scaled(load * self.epoch_ms as f64 / quarry.epoch_ms as f64);
+        let submitters = quarry
+            .clone()
+            .scaled(load * self.epoch_ms as f64 / quarry.epoch_ms as f64);
         // Without traffic of its own it still has Quarry's projects, for the user's.
-        let projects = if load > 0.0 { submitters.projects } else { quarry.projects };
-        let spec = Spec { epoch_ms: self.epoch_ms, projects, ..submitters };
+        let projects = if load > 0.0 {
+            submitters.projects
+        } else {
+            quarry.projects
+        };
+        let spec = Spec {
+            epoch_ms: self.epoch_ms,
+            projects,
+            ..submitters
+        };
         // With the seed that `tidemark load` assumes, it can be pointed at a devnet too.
         let seed = workload::DEFAULT_SEED;
 
-        println!("Starting {} validators and an anchor log...", self.validators);
+        println!(
+            "Starting {} validators and an anchor log...",
+            self.validators
+        );
         let trace = Trace::generate(Workload::Quarry, spec.clone(), seed);
-        let network =
-            Network::found_for(&self.dir, &trace, seed, || Mesh::genesis_ms(&spec, Epoch(1)))?;
+        let network = Network::found_for(&self.dir, &trace, seed, || {
+            Mesh::genesis_ms(&spec, Epoch(1))
+        })?;
         for spare in 0..SPARE_SUBMITTERS {
             let key = workload::submitter_key(seed, spec.submitters + spare);
             write_key(&self.dir.join(format!("submitter-{spare}.key")), &key)?;
@@ -112,7 +128,12 @@ Ctrl-C stops everything. The first batch is due in {wait_s} s.
 ",
             anchor = mesh.directory.anchor,
             hash = mesh.network.genesis.hash(),
-            wait_s = mesh.network.genesis.cutoff_ms(first).saturating_sub(unix_ms()) / 1000,
+            wait_s = mesh
+                .network
+                .genesis
+                .cutoff_ms(first)
+                .saturating_sub(unix_ms())
+                / 1000,
         );
     }
 
@@ -165,9 +186,15 @@ fn claim(folder: &Path) -> Result<File> {
     let (marker, name) = (folder.join(MARKER), folder.display());
     fs::create_dir_all(folder).with_context(|| format!("can't make {name}"))?;
     let ours = marker.exists() || fs::read_dir(folder)?.next().is_none();
-    ensure!(ours, "{name} holds something other than a devnet; choose another with --dir");
+    ensure!(
+        ours,
+        "{name} holds something other than a devnet; choose another with --dir"
+    );
     let lock = File::create(&marker)?;
-    ensure!(lock.try_lock().is_ok(), "a devnet is running in {name}; choose another with --dir");
+    ensure!(
+        lock.try_lock().is_ok(),
+        "a devnet is running in {name}; choose another with --dir"
+    );
     for entry in fs::read_dir(folder)? {
         match entry?.path() {
             path if path == marker => {}

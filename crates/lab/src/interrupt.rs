@@ -7,8 +7,10 @@ use tokio::signal::unix::{SignalKind, signal};
 /// them, and gives `None`.
 pub fn run<T>(work: impl Future<Output = Result<T>>) -> Result<Option<T>> {
     // The load and the links bring their own threads.
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(2)
+        .enable_all()
+        .build()?;
     runtime.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;

@@ -80,12 +80,16 @@ impl Args {
                 publishes_directory: true,
                 peer_listen: listen(peer_port(index)),
                 api_listen: listen(api_port(index)),
-                peers: others.map(|(i, host)| (i, format!("{host}:{}", peer_port(i)))).collect(),
+                peers: others
+                    .map(|(i, host)| (i, format!("{host}:{}", peer_port(i))))
+                    .collect(),
                 anchor: anchor.clone(),
             };
             network.configure_validator(index, addresses)?;
         }
-        let apis: Vec<_> = hosts.map(|(i, host)| format!("{host}:{}", api_port(i))).collect();
+        let apis: Vec<_> = hosts
+            .map(|(i, host)| format!("{host}:{}", api_port(i)))
+            .collect();
         network.publish(&apis, &anchor)?;
 
         println!(

@@ -52,7 +52,9 @@ pub async fn fill(log: Server, history: Arc<History>, report: Arc<Report>) {
 
 /// One round with a log that last needed `needs`. If that is not known, it only asks.
 async fn advance(log: &Server, needs: Option<Epoch>, history: &Arc<History>) -> Result<Epoch> {
-    let Some(needs) = needs else { return Ok(log.offer(&[]).await?) };
+    let Some(needs) = needs else {
+        return Ok(log.offer(&[]).await?);
+    };
     let mut finals = history.watch();
     tokio::select! {
         biased;
@@ -67,7 +69,10 @@ async fn advance(log: &Server, needs: Option<Epoch>, history: &Arc<History>) -> 
             spawn_blocking(move || backlog(&history, needs)).await?
         }
     };
-    ensure!(!offers.is_empty(), "the archive cannot give back epoch {needs}");
+    ensure!(
+        !offers.is_empty(),
+        "the archive cannot give back epoch {needs}"
+    );
     let next = log.offer(&offers).await?;
     if next > needs.plus(offers.len() as u32) && next < history.next() {
         // Another validator is refilling the log faster, so uploading now would only repeat it.
@@ -86,7 +91,10 @@ pub fn backlog(history: &History, from: Epoch) -> Vec<Offer> {
         before < OFFER_BYTES
     };
     let epochs = (from.0..history.next().0).map(Epoch);
-    epochs.map_while(|epoch| history.outline(epoch)).take_while(fits).collect()
+    epochs
+        .map_while(|epoch| history.outline(epoch))
+        .take_while(fits)
+        .collect()
 }
 
 /// Gives the log, for ever, whichever amendments its batches name and it lacks. It needs them to
@@ -95,7 +103,11 @@ pub fn backlog(history: &History, from: Epoch) -> Vec<Offer> {
 /// Validators ask at different moments, so usually only one of them uploads each amendment.
 pub async fn fill_amendments(log: Server, history: Arc<History>) {
     let mut amendments = history.library.watch();
-    drop(amendments.wait_for(|held| held.iter().next().is_some()).await);
+    drop(
+        amendments
+            .wait_for(|held| held.iter().next().is_some())
+            .await,
+    );
     loop {
         sleep(POLL.mul_f64(rand::random_range(0.5..1.5))).await;
         let mut offer = Vec::new();

@@ -62,7 +62,9 @@ pub fn with_committer<S: Sink>(
         let syncer = thread::Builder::new().name("syncer".into());
         let syncer = syncer.spawn_scoped(scope, move || shared.sync_in_groups(&waiting))?;
         let driven = drive(Committer { shared, queue });
-        syncer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        syncer
+            .join()
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         driven
     })
 }
@@ -72,13 +74,18 @@ impl<S: Sink> Committer<'_, S> {
     /// driver must stop.
     pub fn commit(&mut self, unsynced: Unsynced, attachment: S::Attachment) -> Result<()> {
         let would_stall = unsynced.has_writes() && self.shared.last_sync_was_slow.load(SeqCst);
-        let step = Group { unsynced, attachments: vec![attachment] };
+        let step = Group {
+            unsynced,
+            attachments: vec![attachment],
+        };
         if !would_stall && self.shared.handed_over.load(SeqCst) == 0 {
             return Ok(self.shared.finish(step)?);
         }
         // A step whose sync fails is never taken off this count, so no later step can overtake it.
         self.shared.handed_over.fetch_add(1, SeqCst);
-        self.queue.send(step).map_err(|_| anyhow::anyhow!("the disk has failed"))
+        self.queue
+            .send(step)
+            .map_err(|_| anyhow::anyhow!("the disk has failed"))
     }
 }
 
@@ -86,7 +93,10 @@ impl<S: Sink> Shared<S> {
     fn sync_in_groups(&self, waiting: &Receiver<Group<S>>) -> Result<(), S::Error> {
         let mut left_over = None;
         while let Some(mut group) = left_over.take().or_else(|| waiting.recv().ok()) {
-            left_over = waiting.try_iter().take(MAX_WAITING).find_map(|later| group.absorb(later));
+            left_over = waiting
+                .try_iter()
+                .take(MAX_WAITING)
+                .find_map(|later| group.absorb(later));
             let steps = group.attachments.len();
             self.finish(group)?;
             self.handed_over.fetch_sub(steps, SeqCst);
@@ -94,12 +104,19 @@ impl<S: Sink> Shared<S> {
         Ok(())
     }
 
-    fn finish(&self, Group { unsynced, attachments }: Group<S>) -> Result<(), S::Error> {
+    fn finish(
+        &self,
+        Group {
+            unsynced,
+            attachments,
+        }: Group<S>,
+    ) -> Result<(), S::Error> {
         let mut sink = self.sink.lock();
         let started = unsynced.has_writes().then(Instant::now);
         let output = unsynced.sync(&mut *sink)?;
         if let Some(started) = started {
-            self.last_sync_was_slow.store(started.elapsed() > SLOW_SYNC, SeqCst);
+            self.last_sync_was_slow
+                .store(started.elapsed() > SLOW_SYNC, SeqCst);
         }
         sink.release(output, attachments);
         Ok(())
@@ -110,7 +127,10 @@ impl<S: Sink> Group<S> {
     /// Takes in the next step, or gives it back if it cannot share this sync.
     fn absorb(&mut self, later: Self) -> Option<Self> {
         if let Some(unsynced) = self.unsynced.absorb(later.unsynced) {
-            return Some(Self { unsynced, attachments: later.attachments });
+            return Some(Self {
+                unsynced,
+                attachments: later.attachments,
+            });
         }
         self.attachments.extend(later.attachments);
         None
@@ -147,7 +167,9 @@ mod tests {
         fn sync(&mut self, writes: &Writes) -> io::Result<()> {
             self.seen.send(Seen::Sync(writes.records.len())).unwrap();
             thread::sleep(2 * SLOW_SYNC);
-            self.endings.recv_timeout(Duration::from_secs(20)).expect("the driver is not held up")
+            self.endings
+                .recv_timeout(Duration::from_secs(20))
+                .expect("the driver is not held up")
         }
     }
 
@@ -155,13 +177,22 @@ mod tests {
         type Attachment = u64;
 
         fn release(&mut self, output: Output, steps: Vec<u64>) {
-            assert!(output.replies.iter().map(|reply| &reply.ticket.0).eq(&steps));
+            assert!(
+                output
+                    .replies
+                    .iter()
+                    .map(|reply| &reply.ticket.0)
+                    .eq(&steps)
+            );
             self.seen.send(Seen::Released(steps)).unwrap();
         }
     }
 
     fn records(count: usize) -> Writes {
-        Writes { records: vec![Record::Rescued; count], ..Writes::default() }
+        Writes {
+            records: vec![Record::Rescued; count],
+            ..Writes::default()
+        }
     }
 
     /// Commits one step to show that the disk is slow, and then `later` ones while a second step's
@@ -170,18 +201,37 @@ mod tests {
         let ((seen, sights), (end, endings)) = (channel(), channel());
         let outcome = with_committer(Scripted { seen, endings }, |mut committer| {
             let mut commit = |step, writes| {
-                let replies = vec![Reply { ticket: Ticket(step), answers: Vec::new() }];
-                committer
-                    .commit(Unsynced::new(writes, Output { replies, ..Output::default() }), step)
+                let replies = vec![Reply {
+                    ticket: Ticket(step),
+                    answers: Vec::new(),
+                }];
+                committer.commit(
+                    Unsynced::new(
+                        writes,
+                        Output {
+                            replies,
+                            ..Output::default()
+                        },
+                    ),
+                    step,
+                )
             };
             end.send(Ok(()))?;
             commit(0, records(1))?;
             commit(1, records(1))?;
             let start: Vec<_> = sights.iter().take(3).collect();
-            assert_eq!(start, [Seen::Sync(1), Seen::Released(vec![0]), Seen::Sync(1)]);
+            assert_eq!(
+                start,
+                [Seen::Sync(1), Seen::Released(vec![0]), Seen::Sync(1)]
+            );
 
-            (2..).zip(later).try_for_each(|(step, writes)| commit(step, writes))?;
-            assert!(sights.try_recv().is_err(), "nothing overtakes the sync under way");
+            (2..)
+                .zip(later)
+                .try_for_each(|(step, writes)| commit(step, writes))?;
+            assert!(
+                sights.try_recv().is_err(),
+                "nothing overtakes the sync under way"
+            );
             end.send(ending)?;
             (0..10).for_each(|_| _ = end.send(Ok(())));
             Ok(())
@@ -194,15 +244,29 @@ mod tests {
         let (seen, outcome) = during_a_sync([0, 2, 0, 3].map(records).into(), Ok(()));
         let released = |steps: &[u64]| Seen::Released(steps.to_vec());
         // Step 2 wrote nothing, so it need not wait for the sync of those after it.
-        assert_eq!(seen, [released(&[1]), released(&[2]), Seen::Sync(5), released(&[3, 4, 5])]);
+        assert_eq!(
+            seen,
+            [
+                released(&[1]),
+                released(&[2]),
+                Seen::Sync(5),
+                released(&[3, 4, 5])
+            ]
+        );
         assert!(outcome.is_ok());
     }
 
     #[test]
     fn a_step_that_prunes_does_not_share_a_sync_with_earlier_steps() {
-        let prunes = Writes { prune_below: Some(Epoch(1)), ..records(3) };
+        let prunes = Writes {
+            prune_below: Some(Epoch(1)),
+            ..records(3)
+        };
         let (seen, _) = during_a_sync(vec![records(2), prunes, records(1)], Ok(()));
-        let syncs: Vec<_> = seen.into_iter().filter(|seen| matches!(seen, Seen::Sync(_))).collect();
+        let syncs: Vec<_> = seen
+            .into_iter()
+            .filter(|seen| matches!(seen, Seen::Sync(_)))
+            .collect();
         assert_eq!(syncs, [Seen::Sync(2), Seen::Sync(4)]);
     }
 
@@ -210,6 +274,9 @@ mod tests {
     fn after_a_failed_sync_nothing_is_written_or_released() {
         let (seen, outcome) =
             during_a_sync([0, 1].map(records).into(), Err(io::Error::other("full")));
-        assert_eq!((seen, outcome.unwrap_err().to_string()), (Vec::new(), "full".into()));
+        assert_eq!(
+            (seen, outcome.unwrap_err().to_string()),
+            (Vec::new(), "full".into())
+        );
     }
 }

@@ -20,7 +20,11 @@ const FEWEST_KEPT: u64 = 20;
 
 /// Locks a validator's data folder, and opens its archive.
 pub fn open(config: &Config, genesis: &Genesis, key: PublicKey) -> Result<(Folder, Arc<History>)> {
-    let label = Label { format: FORMAT, genesis: genesis.hash().0, key: Some(key.0) };
+    let label = Label {
+        format: FORMAT,
+        genesis: genesis.hash().0,
+        key: Some(key.0),
+    };
     open_labelled(&config.data_dir, label, genesis, config.keep_epochs)
 }
 
@@ -29,7 +33,11 @@ pub fn open_for_observer(
     config: &ObserverConfig,
     genesis: &Genesis,
 ) -> Result<(Folder, Arc<History>)> {
-    let label = Label { format: FORMAT, genesis: genesis.hash().0, key: None };
+    let label = Label {
+        format: FORMAT,
+        genesis: genesis.hash().0,
+        key: None,
+    };
     open_labelled(&config.data_dir, label, genesis, config.keep_epochs)
 }
 
@@ -58,8 +66,13 @@ impl Writer {
     /// Opens the journal, and returns the records in it.
     pub fn open(folder: &Folder, history: Arc<History>) -> Result<(Self, Vec<Record>)> {
         let (journal, groups) = Journal::open(folder, SEGMENT_BYTES)?;
-        let mut records: Vec<_> =
-            history.library.log().iter().cloned().map(Record::Amendment).collect();
+        let mut records: Vec<_> = history
+            .library
+            .log()
+            .iter()
+            .cloned()
+            .map(Record::Amendment)
+            .collect();
         for group in groups {
             // It passed its checksum, so this is what some program meant to write.
             let unknown = || Error::UnknownFormat(folder.path().to_owned());
@@ -70,7 +83,10 @@ impl Writer {
 
     /// Syncs one record on an operator's behalf.
     pub fn write(&mut self, record: Record) -> Result<(), Error> {
-        self.sync(&Writes { records: vec![record], ..Writes::default() })
+        self.sync(&Writes {
+            records: vec![record],
+            ..Writes::default()
+        })
     }
 
     pub fn journal_size(&self) -> u64 {
@@ -81,7 +97,14 @@ impl Writer {
 impl Disk for Writer {
     type Error = Error;
 
-    fn sync(&mut self, Writes { batches, records, prune_below }: &Writes) -> Result<(), Error> {
+    fn sync(
+        &mut self,
+        Writes {
+            batches,
+            records,
+            prune_below,
+        }: &Writes,
+    ) -> Result<(), Error> {
         if !batches.is_empty() {
             self.history.append(batches)?;
         }
@@ -89,13 +112,23 @@ impl Disk for Writer {
         let (amendments, records): (Vec<_>, Vec<_>) =
             records.iter().partition(|it| it.is_permanent());
         if !amendments.is_empty() {
-            self.history.library.add(amendments.into_iter().filter_map(Record::amendment))?;
+            self.history
+                .library
+                .add(amendments.into_iter().filter_map(Record::amendment))?;
         }
         if records.is_empty() {
             return Ok(());
         }
-        let needed_until =
-            records.iter().copied().filter_map(Record::epoch).max().unwrap_or_default();
-        self.journal.append(&encode(&records), needed_until.0, prune_below.unwrap_or_default().0)
+        let needed_until = records
+            .iter()
+            .copied()
+            .filter_map(Record::epoch)
+            .max()
+            .unwrap_or_default();
+        self.journal.append(
+            &encode(&records),
+            needed_until.0,
+            prune_below.unwrap_or_default().0,
+        )
     }
 }

@@ -38,35 +38,50 @@ pub fn drive(
     workers: usize,
     make: impl FnOnce(Vec<Arc<FinalBatch>>, Vec<Record>) -> Seats<Box<dyn Machine>>,
 ) -> Result<()> {
-    let Handle { inbox, history, report } = handle;
+    let Handle {
+        inbox,
+        history,
+        report,
+    } = handle;
     report.recall(history);
 
     let (writer, records) = Writer::open(folder, history.clone())?;
     let seats = make(history.latest(), records);
     let clients = &Clients::default();
-    with_committer(Outlet { writer, handle, outbox, clients }, |committer| {
-        let pool = |name, threads| {
-            Builder::new_current_thread().max_blocking_threads(threads).thread_name(name).build()
-        };
-        let mut driver = Driver {
-            seats,
-            committer,
-            clients,
+    with_committer(
+        Outlet {
+            writer,
             handle,
-            workers: pool("worker", workers)?,
-            urgent_workers: pool("reducer", URGENT_WORKERS)?,
-            idle_worker: pool("backfill", 1)?,
-            packets: PeerQueues::new(),
-            origin: Instant::now(),
-            tickets: 0,
-            status_due: 0,
-        };
-        let mut deadline = driver.turn(Turn::default())?;
-        while let Some(turn) = inbox.take(deadline) {
-            deadline = driver.turn(turn)?;
-        }
-        Ok(())
-    })
+            outbox,
+            clients,
+        },
+        |committer| {
+            let pool = |name, threads| {
+                Builder::new_current_thread()
+                    .max_blocking_threads(threads)
+                    .thread_name(name)
+                    .build()
+            };
+            let mut driver = Driver {
+                seats,
+                committer,
+                clients,
+                handle,
+                workers: pool("worker", workers)?,
+                urgent_workers: pool("reducer", URGENT_WORKERS)?,
+                idle_worker: pool("backfill", 1)?,
+                packets: PeerQueues::new(),
+                origin: Instant::now(),
+                tickets: 0,
+                status_due: 0,
+            };
+            let mut deadline = driver.turn(Turn::default())?;
+            while let Some(turn) = inbox.take(deadline) {
+                deadline = driver.turn(turn)?;
+            }
+            Ok(())
+        },
+    )
 }
 
 struct Driver<'a, 'b> {
@@ -133,9 +148,24 @@ impl Driver<'_, '_> {
             status = Some((self.seats.status(now), self.seats.eras().collect()));
             self.status_due = now.steady_ms + STATUS_MS;
         }
-        let mut answers = questions.into_iter().map(|question| question(&self.seats)).collect();
-        let wake_at = steps.iter().map(|(_, step)| step.wake_at).fold(u64::MAX, u64::min);
-        for (era, Step { jobs, events, mut unsynced, .. }) in steps {
+        let mut answers = questions
+            .into_iter()
+            .map(|question| question(&self.seats))
+            .collect();
+        let wake_at = steps
+            .iter()
+            .map(|(_, step)| step.wake_at)
+            .fold(u64::MAX, u64::min);
+        for (
+            era,
+            Step {
+                jobs,
+                events,
+                mut unsynced,
+                ..
+            },
+        ) in steps
+        {
             for job in jobs {
                 let inbox = self.handle.inbox.clone();
                 let pool = match &job {
@@ -147,11 +177,21 @@ impl Driver<'_, '_> {
             }
             self.clients.answer(unsynced.take_settled_replies());
             let (status, answers) = (status.take(), std::mem::take(&mut answers));
-            let notes = StepNotes { status, era, events, unix_ms: now.unix_ms, answers };
+            let notes = StepNotes {
+                status,
+                era,
+                events,
+                unix_ms: now.unix_ms,
+                answers,
+            };
             self.committer.commit(unsynced, notes)?;
         }
 
-        let wait_ms = if self.packets.is_empty() { STATUS_MS } else { 0 };
+        let wait_ms = if self.packets.is_empty() {
+            STATUS_MS
+        } else {
+            0
+        };
         Ok(self.origin + Duration::from_millis(wake_at.min(now.steady_ms + wait_ms)))
     }
 
@@ -167,8 +207,12 @@ impl Driver<'_, '_> {
         if let Some(epochs) = turn.old_batches {
             self.seats.handle_newest(now, Input::WantOldBatches(epochs));
         }
-        turn.amendments.into_iter().for_each(|signed| self.seats.hand_in(now, signed));
-        turn.news.into_iter().for_each(|news| self.seats.hear(now, news));
+        turn.amendments
+            .into_iter()
+            .for_each(|signed| self.seats.hand_in(now, signed));
+        turn.news
+            .into_iter()
+            .for_each(|news| self.seats.hear(now, news));
         for (era, done) in turn.done {
             self.seats.handle(now, era, Input::Done(done));
         }
@@ -182,13 +226,20 @@ impl Driver<'_, '_> {
             self.tickets += 1;
             let ticket = Ticket(self.tickets);
             self.clients.add(ticket, call.answer);
-            let request = Request { ticket, submissions: call.submissions, sole: call.sole };
+            let request = Request {
+                ticket,
+                submissions: call.submissions,
+                sole: call.sole,
+            };
             self.seats.submit(now, request);
         }
     }
 
     fn now(&self) -> Now {
-        Now { unix_ms: unix_ms(), steady_ms: self.origin.elapsed().as_millis() as u64 }
+        Now {
+            unix_ms: unix_ms(),
+            steady_ms: self.origin.elapsed().as_millis() as u64,
+        }
     }
 }
 
@@ -204,19 +255,38 @@ impl Sink for Outlet<'_> {
     type Attachment = StepNotes;
 
     fn release(&mut self, output: Output, steps: Vec<StepNotes>) {
-        let Output { packets, replies, serves, old_batches, muted } = output;
+        let Output {
+            packets,
+            replies,
+            serves,
+            old_batches,
+            muted,
+        } = output;
         self.outbox.mend(old_batches);
         self.handle.inbox.mute(muted);
         self.outbox.send(packets);
-        serves.into_iter().for_each(|serve| self.outbox.serve(serve));
+        serves
+            .into_iter()
+            .for_each(|serve| self.outbox.serve(serve));
         self.clients.answer(replies);
 
         let report = &self.handle.report;
-        for StepNotes { status, era, events, unix_ms, answers } in steps {
+        for StepNotes {
+            status,
+            era,
+            events,
+            unix_ms,
+            answers,
+        } in steps
+        {
             let genesis = || self.handle.history.genesis();
             if let Some((status, eras)) = status {
                 let is_recovering = |(_, seat): &(_, Status)| seat.phase == Phase::Recovering;
-                if status.seat.as_ref().map_or(status.has_forgotten, is_recovering) {
+                if status
+                    .seat
+                    .as_ref()
+                    .map_or(status.has_forgotten, is_recovering)
+                {
                     self.handle.history.distrust();
                 }
                 report.stands(&genesis(), &status);
@@ -237,13 +307,25 @@ impl Disk for Outlet<'_> {
         let report = &self.handle.report;
         let start = Instant::now();
         self.writer.sync(writes)?;
-        report.metrics.sync_seconds.observe(start.elapsed().as_secs_f64());
-        report.metrics.journal_bytes.set(self.writer.journal_size() as i64);
-        writes.batches.iter().for_each(|batch| report.finalized(batch.header(), Some(unix_ms())));
+        report
+            .metrics
+            .sync_seconds
+            .observe(start.elapsed().as_secs_f64());
+        report
+            .metrics
+            .journal_bytes
+            .set(self.writer.journal_size() as i64);
+        writes
+            .batches
+            .iter()
+            .for_each(|batch| report.finalized(batch.header(), Some(unix_ms())));
         Ok(())
     }
 }
 
 fn unix_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_millis() as u64
 }

@@ -21,7 +21,10 @@ impl Eras {
             let followed = decode(&record?).and_then(|signed| genesis.follow_trusted(&signed));
             followed.map_err(|_| Error::UnknownFormat(folder.path().to_owned()))?;
         }
-        Ok(Self { handovers: Mutex::new(handovers), genesis: RwLock::new(Arc::new(genesis)) })
+        Ok(Self {
+            handovers: Mutex::new(handovers),
+            genesis: RwLock::new(Arc::new(genesis)),
+        })
     }
 
     pub fn genesis(&self) -> Arc<Genesis> {

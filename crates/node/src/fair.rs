@@ -16,7 +16,9 @@ pub struct PeerQueues<T> {
 
 impl<T> PeerQueues<T> {
     pub fn new() -> Self {
-        Self { queues: BTreeMap::new() }
+        Self {
+            queues: BTreeMap::new(),
+        }
     }
 
     pub fn push(&mut self, peer: Peer, packet: T) {
@@ -29,7 +31,11 @@ impl<T> PeerQueues<T> {
 
     /// Handles each peer's packets until they or its slice of time run out. The rest wait for the next round.
     pub fn round(&mut self, mut handle: impl FnMut(Peer, T)) {
-        for (&peer, queue) in self.queues.iter_mut().filter(|(_, queue)| !queue.is_empty()) {
+        for (&peer, queue) in self
+            .queues
+            .iter_mut()
+            .filter(|(_, queue)| !queue.is_empty())
+        {
             let started = Instant::now();
             while let Some(packet) = queue.pop_front() {
                 handle(peer, packet);

@@ -42,7 +42,10 @@ pub async fn follow(
     anchor_log: Server,
     founders: Vec<String>,
 ) -> Error {
-    let validators = || Validators { founders: founders.clone(), servers: BTreeMap::new() };
+    let validators = || Validators {
+        founders: founders.clone(),
+        servers: BTreeMap::new(),
+    };
     tokio::select! {
         error = follow_handovers(&handle, Some(anchor_log.clone()), validators()) => error,
         error = follow_handovers(&handle, None, validators()) => error,
@@ -74,10 +77,18 @@ impl Validators {
             let council = era.membership.council();
             let founders = founders.iter().zip(&self.founders);
             let founders = founders.filter(|(it, _)| council.validators.contains(it));
-            founders.map(|(_, url)| url).chain(council.contacts.iter().map(|it| &it.api))
+            founders
+                .map(|(_, url)| url)
+                .chain(council.contacts.iter().map(|it| &it.api))
         });
         let server = |url: &String| {
-            Some((url.clone(), self.servers.get(url).cloned().or_else(|| Server::at(url).ok())?))
+            Some((
+                url.clone(),
+                self.servers
+                    .get(url)
+                    .cloned()
+                    .or_else(|| Server::at(url).ok())?,
+            ))
         };
         self.servers = urls.filter_map(server).collect();
         let mut servers: Vec<_> = self.servers.values().cloned().collect();
@@ -99,7 +110,11 @@ async fn follow_handovers(
         let Some(server) = (handle.state() != State::Ready).then(server).flatten() else {
             continue;
         };
-        for header in server.handovers(genesis.newest().number()).await.unwrap_or_default() {
+        for header in server
+            .handovers(genesis.newest().number())
+            .await
+            .unwrap_or_default()
+        {
             if genesis.follow(&header) != Ok(true) {
                 break;
             }
@@ -132,7 +147,12 @@ async fn follow_batches(handle: &Handle, mut validators: Validators) -> Error {
                 let epoch = answer?;
                 asking.clear();
                 let others = validators.shuffled(&handle.history.genesis());
-                fetch(handle, epoch, [server.clone()].into_iter().chain(others).collect()).await
+                fetch(
+                    handle,
+                    epoch,
+                    [server.clone()].into_iter().chain(others).collect(),
+                )
+                .await
             };
             match fetched.await {
                 Ok(()) => source = Some(server),
@@ -152,7 +172,10 @@ async fn follow_batches(handle: &Handle, mut validators: Validators) -> Error {
 async fn epoch_to_fetch(genesis: &Genesis, next: Epoch, server: &Server) -> Result<Epoch> {
     let header = server.header(next).await;
     if genesis.epoch_at(unix_ms()) > next.plus(MOST_MISSED) || is_not_kept(&header) {
-        let latest = server.latest_header().await?.context("nothing is final there")?;
+        let latest = server
+            .latest_header()
+            .await?
+            .context("nothing is final there")?;
         latest.verify(genesis)?;
         let first_needed = latest.epoch.next().minus(genesis.limits().late_window);
         if first_needed > next {
@@ -167,11 +190,23 @@ async fn epoch_to_fetch(genesis: &Genesis, next: Epoch, server: &Server) -> Resu
 
 /// Fetches a batch from the first of these servers that gives it, and waits until it is on the disk.
 async fn fetch(handle: &Handle, epoch: Epoch, servers: Vec<Server>) -> Result<()> {
-    let batch = Sources::new(handle.history.clone(), servers).batch(epoch, 0).await;
-    let news = if epoch > handle.history.next() { News::Skip } else { News::Batch };
-    handle.inbox.news(news(Arc::new(batch.context("nobody gave it whole")?)));
+    let batch = Sources::new(handle.history.clone(), servers)
+        .batch(epoch, 0)
+        .await;
+    let news = if epoch > handle.history.next() {
+        News::Skip
+    } else {
+        News::Batch
+    };
+    handle
+        .inbox
+        .news(news(Arc::new(batch.context("nobody gave it whole")?)));
     let mut archived = handle.history.watch();
-    timeout(HANDOVER_POLL, archived.wait_for(|archived| *archived > epoch)).await??;
+    timeout(
+        HANDOVER_POLL,
+        archived.wait_for(|archived| *archived > epoch),
+    )
+    .await??;
     Ok(())
 }
 
@@ -207,7 +242,9 @@ async fn follow_amendments(handle: &Handle, mut validators: Validators) -> Error
         let (genesis, latest) = (handle.history.genesis(), handle.history.latest().pop());
         // A seat that has every batch is still behind for as long as it lacks an amendment.
         let is_in_need = handle.report.wants_batches() || handle.state() == State::Behind;
-        let Some(latest) = latest.filter(|_| is_in_need) else { continue };
+        let Some(latest) = latest.filter(|_| is_in_need) else {
+            continue;
+        };
         let editions = latest.header().schedule.newest().editions;
         if let Err(missing) = handle.library().log().path(genesis.editions(), editions)
             && let Some(server) = validators.any(&genesis)

@@ -49,18 +49,30 @@ impl Handle {
     ) -> Vec<Result<Receipt, Refusal>> {
         let (count, start) = (submissions.len(), Instant::now());
         let (answer, answers) = oneshot::channel();
-        self.inbox.call(Call { submissions, sole, answer });
-        let answers = answers.await.unwrap_or_else(|_| vec![Err(queue_full()); count]);
+        self.inbox.call(Call {
+            submissions,
+            sole,
+            answer,
+        });
+        let answers = answers
+            .await
+            .unwrap_or_else(|_| vec![Err(queue_full()); count]);
 
         let receipts = answers.iter().flatten().count();
         if receipts > 0 {
             self.report.metrics.receipts.inc_by(receipts as u64);
-            self.report.metrics.receipt_seconds.observe(start.elapsed().as_secs_f64());
+            self.report
+                .metrics
+                .receipt_seconds
+                .observe(start.elapsed().as_secs_f64());
         }
         let refusals = answers.iter().filter_map(|answer| answer.as_ref().err());
         for refusal in refusals {
             self.count_refusal(refusal.code);
-            refusal.busy.into_iter().for_each(|reason| self.count_busy(reason));
+            refusal
+                .busy
+                .into_iter()
+                .for_each(|reason| self.count_busy(reason));
         }
         answers
     }
@@ -100,7 +112,12 @@ impl Handle {
             State::Ready if !history.complete => State::Voting,
             state => state,
         };
-        Status { state, history, next: self.history.next(), ..status }
+        Status {
+            state,
+            history,
+            next: self.history.next(),
+            ..status
+        }
     }
 
     /// The metrics, in Prometheus's text format.

@@ -66,16 +66,26 @@ impl Config {
         council: &Council,
         key: &PublicKey,
     ) -> BTreeMap<ValidatorId, String> {
-        let others =
-            (0..).map(ValidatorId).zip(&council.validators).filter(|(_, it)| it.key != *key);
-        let address = |name| self.peers.get(name).or(council.contact(name).map(|it| &it.peer));
-        others.map(|(peer, it)| (peer, address(&it.name).cloned().unwrap_or_default())).collect()
+        let others = (0..)
+            .map(ValidatorId)
+            .zip(&council.validators)
+            .filter(|(_, it)| it.key != *key);
+        let address = |name| {
+            self.peers
+                .get(name)
+                .or(council.contact(name).map(|it| &it.peer))
+        };
+        others
+            .map(|(peer, it)| (peer, address(&it.name).cloned().unwrap_or_default()))
+            .collect()
     }
 
     /// Checks that the holder of `key` could call every other validator of a council.
     pub fn check_addresses(&self, council: &Council, key: &PublicKey) -> Result<()> {
         for (peer, address) in self.addresses(council, key) {
-            let port = address.rsplit_once(':').map(|(_, port)| port.parse::<u16>());
+            let port = address
+                .rsplit_once(':')
+                .map(|(_, port)| port.parse::<u16>());
             ensure!(
                 matches!(port, Some(Ok(_))),
                 "the validator {} needs an address: add it under `peers`, as host:port",
@@ -87,23 +97,39 @@ impl Config {
 
     /// Checks that the holder of `key` has a good share of an era's coin, where its validator will look.
     pub fn check_share(&self, era: &Membership, key: &PublicKey) -> Result<()> {
-        let me = era.validator_with(key).context("this key is not in that committee")?;
-        let is_good = read_shares(self).iter().any(|share| CoinKey::new(era, me, share).is_ok());
-        ensure!(is_good, "{} is not a good share", self.share_of(&era.council().coin).display());
+        let me = era
+            .validator_with(key)
+            .context("this key is not in that committee")?;
+        let is_good = read_shares(self)
+            .iter()
+            .any(|share| CoinKey::new(era, me, share).is_ok());
+        ensure!(
+            is_good,
+            "{} is not a good share",
+            self.share_of(&era.council().coin).display()
+        );
         Ok(())
     }
 
     /// The file for this validator's share of a later coin: beside `coin_share`, and named for the coin.
     pub fn share_of(&self, coin: &[u8]) -> PathBuf {
         let name = Hash::tagged("tidemark/v1/coin-name", &coin).to_string();
-        self.coin_share.with_file_name(format!("coin-{}.share", &name[..8]))
+        self.coin_share
+            .with_file_name(format!("coin-{}.share", &name[..8]))
     }
 }
 
 /// The share in `coin_share`, and those of later coins. A file that cannot be read is left out.
 pub fn read_shares(config: &Config) -> Vec<Vec<u8>> {
     let folder = fs::read_dir(Path::new(".").join(config.coin_share.with_file_name("")));
-    let files = folder.into_iter().flatten().flatten().map(|entry| entry.path());
+    let files = folder
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|entry| entry.path());
     let later = files.filter(|path| path.extension().is_some_and(|it| it == "share"));
-    later.chain([config.coin_share.clone()]).filter_map(|path| read_secret(&path).ok()).collect()
+    later
+        .chain([config.coin_share.clone()])
+        .filter_map(|path| read_secret(&path).ok())
+        .collect()
 }

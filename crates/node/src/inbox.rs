@@ -108,7 +108,11 @@ impl Inbox {
 
     /// Whether a peer's packets would be ignored, and so are not worth decoding.
     pub fn is_muted(&self, (era, peer): Peer) -> bool {
-        self.state.lock().muted.get(&era).is_some_and(|muted| muted.contains(peer))
+        self.state
+            .lock()
+            .muted
+            .get(&era)
+            .is_some_and(|muted| muted.contains(peer))
     }
 
     pub fn done(&self, era: u64, done: Done) {
@@ -153,14 +157,20 @@ impl Inbox {
 
     /// Ends the driver's turns, and drops what waits and whatever comes later.
     pub fn close(&self) {
-        self.put(|state| *state = State { closed: true, ..State::default() });
+        self.put(|state| {
+            *state = State {
+                closed: true,
+                ..State::default()
+            }
+        });
     }
 
     /// Waits until something has come or it is `deadline`. Gives nothing once closed.
     pub fn take(&self, deadline: Instant) -> Option<Turn> {
         let mut state = self.state.lock();
         state.deadline = Some(deadline);
-        self.filled.wait_while_until(&mut state, |state| !state.pending, deadline);
+        self.filled
+            .wait_while_until(&mut state, |state| !state.pending, deadline);
         state.deadline = None;
         let mut turn = std::mem::take(&mut state.turn);
         let rest = state.queued.saturating_sub(MAX_IN_TURN);
@@ -192,7 +202,8 @@ impl Inbox {
 impl State {
     /// Whether the driver is asleep, and will take a turn this soon unprompted.
     fn wakes_within(&self, delay: Duration) -> bool {
-        self.deadline.is_some_and(|deadline| deadline <= Instant::now() + delay)
+        self.deadline
+            .is_some_and(|deadline| deadline <= Instant::now() + delay)
     }
 }
 
@@ -225,17 +236,35 @@ mod tests {
     /// Leaves a call of 256 submissions, and says whether it was let in.
     fn admits(inbox: &Inbox) -> bool {
         let (project, submitter) = (ProjectId(0), SubmitterId(0));
-        let claim = Claim { project, epoch: Epoch(0), submitter, hash: Hash([0; 32]) };
-        let submissions = vec![Submission { claim, signature: Signature([0; 64]) }; 256];
+        let claim = Claim {
+            project,
+            epoch: Epoch(0),
+            submitter,
+            hash: Hash([0; 32]),
+        };
+        let submissions = vec![
+            Submission {
+                claim,
+                signature: Signature([0; 64])
+            };
+            256
+        ];
         let (answer, mut answers) = oneshot::channel();
-        inbox.call(Call { submissions, sole: true, answer });
+        inbox.call(Call {
+            submissions,
+            sole: true,
+            answer,
+        });
         matches!(answers.try_recv(), Err(TryRecvError::Empty))
     }
 
     #[test]
     fn a_flood_of_calls_is_shed_and_drains_a_turn_at_a_time_without_holding_up_peers() {
         let inbox = Inbox::default();
-        assert_eq!((0..1000).filter(|_| admits(&inbox)).count(), MAX_QUEUED / 256);
+        assert_eq!(
+            (0..1000).filter(|_| admits(&inbox)).count(),
+            MAX_QUEUED / 256
+        );
         inbox.connected((0, ValidatorId(1)));
 
         let never = Instant::now() + Duration::from_secs(3600);
@@ -254,14 +283,20 @@ mod tests {
             let credit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
             inbox.packet(
                 (0, ValidatorId(1)),
-                Packet { position: None, messages: vec![message] },
+                Packet {
+                    position: None,
+                    messages: vec![message],
+                },
                 credit,
             );
             let woken = inbox.state.lock().pending;
             assert_eq!(inbox.take(Instant::now()).unwrap().packets.len(), 1);
             woken
         };
-        let ack = Ack { valid: true, signature: Signature([0; 64]) };
+        let ack = Ack {
+            valid: true,
+            signature: Signature([0; 64]),
+        };
         let ack = Message::Ack(Epoch(0), Height(0), ack);
         assert!(!wakes(ack.clone(), PACKET_DELAY));
         assert!(wakes(ack, Duration::from_secs(3600)));

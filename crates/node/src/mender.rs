@@ -39,7 +39,11 @@ pub async fn mend(
     log: Server,
     mut fetched: mpsc::Receiver<Vec<OldBatch>>,
 ) -> Error {
-    let Handle { history, inbox, report } = &handle;
+    let Handle {
+        history,
+        inbox,
+        report,
+    } = &handle;
     let epoch_ms = u64::from(report.genesis.charter().epoch_ms);
     let patience = Duration::from_millis(PATIENCE_EPOCHS * epoch_ms).max(LEAST_PATIENCE);
     let mut turns = Turns::default();
@@ -48,7 +52,10 @@ pub async fn mend(
         let was_idle = turns.asked.is_empty();
         // Silence says nothing about what peers have, unless a quorum of them can be heard.
         if report.state() != State::Ready {
-            turns.asked.values_mut().for_each(|began| *began = Instant::now());
+            turns
+                .asked
+                .values_mut()
+                .for_each(|began| *began = Instant::now());
         }
         let unanswered = turns.take(&wanted, Instant::now(), patience);
         if !(was_idle && turns.asked.is_empty()) {
@@ -81,10 +88,14 @@ pub async fn restore(
     let run = Arc::new(run);
     let store = async |how: fn(&History, &[OldBatch]) -> Result<usize, Error>| {
         let (history, run) = (history.clone(), run.clone());
-        spawn_blocking(move || how(&history, &run)).await.unwrap_or(Ok(0))
+        spawn_blocking(move || how(&history, &run))
+            .await
+            .unwrap_or(Ok(0))
     };
     let kept = store(History::restore).await?;
-    let Some(last) = run.last().filter(|_| kept == 0) else { return Ok(kept) };
+    let Some(last) = run.last().filter(|_| kept == 0) else {
+        return Ok(kept);
+    };
     match sources::is_anchored(log, &last.signed.header).await {
         Some(true) => return store(History::restore_anchored).await,
         Some(false) => warn!(epoch = %last.epoch(), "refused a batch that a rescue has replaced"),
@@ -106,7 +117,10 @@ async fn take_from_anchor_log(
     let batches = stream::iter(epochs).map(|epoch| sources::anchored(log, &genesis, epoch));
     let mut groups = batches.buffered(sources::AT_ONCE).chunks(128);
     while let Some(group) = groups.next().await {
-        let run = group.iter().map_while(|batch| batch.as_ref().ok().map(OldBatch::from)).collect();
+        let run = group
+            .iter()
+            .map_while(|batch| batch.as_ref().ok().map(OldBatch::from))
+            .collect();
         if restore(&handle.history, log, run).await? < group.len() {
             break;
         }
@@ -131,7 +145,11 @@ impl Turns {
         self.passed.retain(|epoch| stretches.contains_key(epoch));
 
         let is_over = |_: &Epoch, began: &mut Instant| now - *began >= patience;
-        let over: Vec<_> = self.asked.extract_if(.., is_over).map(|(epoch, _)| epoch).collect();
+        let over: Vec<_> = self
+            .asked
+            .extract_if(.., is_over)
+            .map(|(epoch, _)| epoch)
+            .collect();
         self.passed.extend(&over);
         if self.passed.len() + self.asked.len() == stretches.len() {
             self.passed.clear();

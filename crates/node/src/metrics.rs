@@ -155,8 +155,19 @@ impl Metrics {
 
     /// Drops the gauges that mirror the peers' status, so that none is left for a peer that has gone.
     pub fn forget_peers(&self) {
-        let Self { peer_reachable, peer_muted, peer_protocol_version, lane_source, .. } = self;
-        for family in [peer_reachable, peer_muted, peer_protocol_version, lane_source] {
+        let Self {
+            peer_reachable,
+            peer_muted,
+            peer_protocol_version,
+            lane_source,
+            ..
+        } = self;
+        for family in [
+            peer_reachable,
+            peer_muted,
+            peer_protocol_version,
+            lane_source,
+        ] {
             family.clear();
         }
         self.peer_backlog_submissions.clear();
@@ -182,7 +193,10 @@ impl Metrics {
 /// metrics the formats differ in two ways: OpenMetrics ends with `# EOF`, and it leaves `_total` off
 /// a counter's name in the `HELP` and `TYPE` lines.
 fn to_prometheus_format(open_metrics: &str) -> String {
-    let families = open_metrics.trim_end_matches("# EOF\n").split("# HELP ").skip(1);
+    let families = open_metrics
+        .trim_end_matches("# EOF\n")
+        .split("# HELP ")
+        .skip(1);
     let convert = |family: &str| {
         let name = family.split(' ').next().unwrap_or_default();
         let counter = format!("# TYPE {name} counter\n");
@@ -203,6 +217,9 @@ fn to_prometheus_format(open_metrics: &str) -> String {
 /// The metric of a family that has this label.
 pub fn labelled<M: Clone>(family: &By<M>, label: &'static str, value: &str) -> M {
     // The encoder escapes nothing, and validators choose their own names.
-    let value = value.replace(|c: char| c == '"' || c == '\\' || c == '#' || c.is_control(), "_");
+    let value = value.replace(
+        |c: char| c == '"' || c == '\\' || c == '#' || c.is_control(),
+        "_",
+    );
     family.get_or_create(&[(label, value)]).clone()
 }

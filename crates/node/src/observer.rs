@@ -50,9 +50,17 @@ pub struct ObserverConfig {
 /// Follows the mesh that `client` reaches, until the process is told to stop, or its disk fails.
 pub async fn observe(client: Client, config: &ObserverConfig) -> Result<()> {
     let genesis = client.genesis().clone();
-    let named = config.from.iter().map(|url| Server::at(url)).collect::<Result<_, _>>()?;
+    let named = config
+        .from
+        .iter()
+        .map(|url| Server::at(url))
+        .collect::<Result<_, _>>()?;
     let addresses = Addresses {
-        validators: client.founders().validators().map(|(_, server)| server.url().into()).collect(),
+        validators: client
+            .founders()
+            .validators()
+            .map(|(_, server)| server.url().into())
+            .collect(),
         anchor: client.anchor().url().into(),
     };
     let port = listen(tidemark_http::listen, config.api_listen, "--api-listen")?;
@@ -62,17 +70,35 @@ pub async fn observe(client: Client, config: &ObserverConfig) -> Result<()> {
     // There is no protocol to answer questions, so none may wait for one.
     let inbox = Arc::new(Inbox::default());
     inbox.close();
-    let handle = Handle { inbox, history, report: Arc::new(Report::for_observer(genesis)) };
+    let handle = Handle {
+        inbox,
+        history,
+        report: Arc::new(Report::for_observer(genesis)),
+    };
     handle.report.recall(&handle.history);
     if config.refill_anchor_log {
         let (history, report) = (handle.history.clone(), handle.report.clone());
-        tokio::spawn(anchoring::fill_amendments(client.anchor().clone(), history.clone()));
+        tokio::spawn(anchoring::fill_amendments(
+            client.anchor().clone(),
+            history.clone(),
+        ));
         tokio::spawn(anchoring::fill(client.anchor().clone(), history, report));
     }
-    let serving = tokio::spawn(api::serve(port, handle.clone(), Some(addresses), 1, terminated()));
+    let serving = tokio::spawn(api::serve(
+        port,
+        handle.clone(),
+        Some(addresses),
+        1,
+        terminated(),
+    ));
 
     let sources = Sources::new(handle.history.clone(), named);
-    let observer = Observer { client, sources, handle, mesh: watch::Sender::default() };
+    let observer = Observer {
+        client,
+        sources,
+        handle,
+        mesh: watch::Sender::default(),
+    };
     tokio::select! {
         stopped = serving => Ok(stopped?),
         failure = observer.follow() => failure,
@@ -101,10 +127,15 @@ struct Mesh {
 impl Observer {
     /// Archives each batch as it becomes final. It returns only with an error.
     async fn follow(&self) -> Result<()> {
-        let (history, late_window) =
-            (&self.handle.history, self.client.genesis().limits().late_window);
+        let (history, late_window) = (
+            &self.handle.history,
+            self.client.genesis().limits().late_window,
+        );
         // Without the survey, a new observer would take the first batch for the newest.
-        self.mesh.subscribe().wait_for(|mesh| mesh.answered.is_some()).await?;
+        self.mesh
+            .subscribe()
+            .wait_for(|mesh| mesh.answered.is_some())
+            .await?;
         let (mut announcer, mut failures) = (None, 0);
         loop {
             let (next, end) = (history.next(), self.mesh.borrow().next);
@@ -114,7 +145,11 @@ impl Observer {
             }
             // If the next batch cannot be had, it may be that nobody keeps it any more.
             let skips = failures > 0 || end > next.plus(MOST_MISSED);
-            let first = if skips { next.max(end.minus(late_window)) } else { next };
+            let first = if skips {
+                next.max(end.minus(late_window))
+            } else {
+                next
+            };
             self.learn_eras().await?;
             let run = self.sources.run(first.0..end.0, Arc::new).await;
             if run.is_empty() || self.was_replaced(&run).await {
@@ -145,7 +180,8 @@ impl Observer {
         match follower.next().await {
             Ok(_) => {
                 *due = epoch.next();
-                self.mesh.send_modify(|mesh| mesh.next = mesh.next.max(epoch.next()));
+                self.mesh
+                    .send_modify(|mesh| mesh.next = mesh.next.max(epoch.next()));
             }
             Err(error) => {
                 debug!(%error, "no server streams batches");
@@ -156,10 +192,22 @@ impl Observer {
     }
 
     async fn append(&self, run: Vec<Arc<FinalBatch>>) -> Result<()> {
-        let Handle { history, report, .. } = self.handle.clone();
-        let before = history.latest().pop().filter(|it| it.epoch().next() == run[0].epoch());
-        let chain: Vec<_> = before.iter().chain(&run).map(|batch| batch.header()).collect();
-        if let Some(pair) = chain.windows(2).find(|pair| pair[1].previous != pair[0].hash()) {
+        let Handle {
+            history, report, ..
+        } = self.handle.clone();
+        let before = history
+            .latest()
+            .pop()
+            .filter(|it| it.epoch().next() == run[0].epoch());
+        let chain: Vec<_> = before
+            .iter()
+            .chain(&run)
+            .map(|batch| batch.header())
+            .collect();
+        if let Some(pair) = chain
+            .windows(2)
+            .find(|pair| pair[1].previous != pair[0].hash())
+        {
             bail!(
                 "a quorum signed two different batches for epoch {}: unless the mesh has just been \
                  rescued, more than a third of the validators have lied. Tell their operators, and \
@@ -169,7 +217,8 @@ impl Observer {
         }
         let write = move || {
             history.append(&run)?;
-            run.iter().for_each(|batch| report.finalized(batch.header(), Some(unix_ms())));
+            run.iter()
+                .for_each(|batch| report.finalized(batch.header(), Some(unix_ms())));
             anyhow::Ok(())
         };
         spawn_blocking(write).await??;
@@ -192,7 +241,8 @@ impl Observer {
         let known = history.genesis().newest().number();
         if eras.newest().number() > known {
             spawn_blocking(move || {
-                eras.handovers_after(known).try_for_each(|it| history.learn(it))
+                eras.handovers_after(known)
+                    .try_for_each(|it| history.learn(it))
             })
             .await??;
         }
@@ -211,15 +261,25 @@ impl Observer {
                 self.handle.report.anchored(status.next);
             }
             let roster = self.client.roster();
-            let servers: Vec<_> = roster.validators().map(|(_, server)| server.clone()).collect();
+            let servers: Vec<_> = roster
+                .validators()
+                .map(|(_, server)| server.clone())
+                .collect();
             if surveyed.replace(roster.era.number()) != Some(roster.era.number()) {
                 self.sources.set_validators(servers.clone());
             }
             let answers = join_all(servers.iter().map(|server| self.next_epoch_at(server))).await;
-            let answered = roster.committee().members().filter(|id| answers[id.index()].is_some());
+            let answered = roster
+                .committee()
+                .members()
+                .filter(|id| answers[id.index()].is_some());
             let answered: ValidatorSet = answered.collect();
             self.mesh.send_modify(|mesh| {
-                mesh.next = answers.iter().flatten().copied().fold(mesh.next, Epoch::max);
+                mesh.next = answers
+                    .iter()
+                    .flatten()
+                    .copied()
+                    .fold(mesh.next, Epoch::max);
                 mesh.answered = Some((roster.era.clone(), answered));
             });
             self.publish_state();
@@ -236,7 +296,10 @@ impl Observer {
     }
 
     async fn collect_evidence(&self, server: &Server) {
-        let (evidence, eras) = (server.evidence().await.unwrap_or_default(), self.client.eras());
+        let (evidence, eras) = (
+            server.evidence().await.unwrap_or_default(),
+            self.client.eras(),
+        );
         // Around a handover a validator has evidence from two committees.
         let most = 2 * eras.newest().membership.committee().size();
         for fork in evidence.into_iter().take(most) {
@@ -249,9 +312,13 @@ impl Observer {
 
     /// Fetches the amendments that the last batch names, which readers need to look up names and keys.
     async fn collect_amendments(&self, server: &Server) -> Result<()> {
-        let Some(latest) = self.handle.history.latest().pop() else { return Ok(()) };
-        let (founding, named) =
-            (self.client.genesis().editions(), latest.header().schedule.newest().editions);
+        let Some(latest) = self.handle.history.latest().pop() else {
+            return Ok(());
+        };
+        let (founding, named) = (
+            self.client.genesis().editions(),
+            latest.header().schedule.newest().editions,
+        );
         let deadline = Instant::now() + SURVEY_TIMEOUT;
         while let Err(missing) = self.handle.library().log().path(founding, named)
             && Instant::now() < deadline
@@ -267,7 +334,10 @@ impl Observer {
     async fn next_epoch_at(&self, server: &Server) -> Option<Epoch> {
         let latest = timeout(SURVEY_TIMEOUT, server.latest_header());
         match latest.await.ok()?.ok()? {
-            Some(reply) => reply.verify(&self.client.eras()).ok().map(|()| reply.epoch.next()),
+            Some(reply) => reply
+                .verify(&self.client.eras())
+                .ok()
+                .map(|()| reply.epoch.next()),
             None => Some(Epoch(0)),
         }
     }
@@ -276,11 +346,19 @@ impl Observer {
     /// It knows that only from f + 1 validators, of which one is honest.
     fn publish_state(&self) {
         let Mesh { next, answered } = self.mesh.borrow().clone();
-        let Some((era, answered)) = answered else { return };
+        let Some((era, answered)) = answered else {
+            return;
+        };
         let is_up_to_date = answered.len() > era.membership.committee().faults()
             && next <= self.handle.history.next().next();
-        let state = if is_up_to_date { State::Observing } else { State::Behind };
-        self.handle.report.observes(state, self.client.current_epoch(), &era, answered);
+        let state = if is_up_to_date {
+            State::Observing
+        } else {
+            State::Behind
+        };
+        self.handle
+            .report
+            .observes(state, self.client.current_epoch(), &era, answered);
     }
 
     fn epoch(&self) -> Duration {

@@ -38,7 +38,10 @@ async fn link_seats(
     while seats.changed().await.is_ok() {
         let (eras, known) = (seats.borrow_and_update().clone(), handle.history.genesis());
         switchboard.keep_only(&eras);
-        for era in eras.into_iter().filter(|era| switchboard.peers(*era).is_none()) {
+        for era in eras
+            .into_iter()
+            .filter(|era| switchboard.peers(*era).is_none())
+        {
             let genesis = known.in_era(&known.eras()[era as usize]);
             let key = handle.status().key.expect("only a validator has seats");
             let addresses = config.addresses(genesis.council(), &key);
@@ -54,16 +57,26 @@ fn deliver_to(handle: Handle, genesis: Genesis) -> Deliver {
     Arc::new(move |arrival| match arrival {
         Arrival::Connected(peer) => handle.inbox.connected((era, peer)),
         Arrival::Packet { from, .. } if handle.inbox.is_muted((era, from)) => {}
-        Arrival::Packet { from, position, bytes, credit } => {
-            match Message::decode(&genesis, bytes) {
-                Ok(message) => {
-                    let packet = Packet { position, messages: vec![message] };
-                    handle.report.metrics.submission_deliveries.inc_by(packet.deliveries() as u64);
-                    handle.inbox.packet((era, from), packet, credit);
-                }
-                Err(_) => handle.inbox.malformed((era, from)),
+        Arrival::Packet {
+            from,
+            position,
+            bytes,
+            credit,
+        } => match Message::decode(&genesis, bytes) {
+            Ok(message) => {
+                let packet = Packet {
+                    position,
+                    messages: vec![message],
+                };
+                handle
+                    .report
+                    .metrics
+                    .submission_deliveries
+                    .inc_by(packet.deliveries() as u64);
+                handle.inbox.packet((era, from), packet, credit);
             }
-        }
+            Err(_) => handle.inbox.malformed((era, from)),
+        },
     })
 }
 
@@ -95,7 +108,12 @@ impl Outbox {
     ) -> Self {
         let (history, serves) = (handle.history.clone(), Arc::<Serves>::default());
         let (seats, seated) = watch::channel(Vec::new());
-        tokio::spawn(link_seats(peers.clone(), seated, handle.clone(), config.clone()));
+        tokio::spawn(link_seats(
+            peers.clone(),
+            seated,
+            handle.clone(),
+            config.clone(),
+        ));
         let (steps, mut released) = mpsc::channel::<Vec<Envelope>>(STEPS);
         tokio::spawn(serve_in_turn(serves.clone(), peers.clone(), history));
         tokio::spawn(async move {
@@ -103,12 +121,19 @@ impl Outbox {
                 envelopes.iter().for_each(|envelope| post(&peers, envelope));
             }
         });
-        Self { steps, network: thread::current(), serves, mender, seats }
+        Self {
+            steps,
+            network: thread::current(),
+            serves,
+            mender,
+            seats,
+        }
     }
 
     /// Says in which eras there are seats now. The disk must know of each.
     pub fn seated_in(&self, eras: Vec<u64>) {
-        self.seats.send_if_modified(|before| std::mem::replace(before, eras) != *before);
+        self.seats
+            .send_if_modified(|before| std::mem::replace(before, eras) != *before);
     }
 
     /// Hands over a whole step at once, so that the network's thread is woken only once.
@@ -122,7 +147,8 @@ impl Outbox {
 
     /// Hands peers' copies of old batches to the mender. It asks again for any that it has no room for.
     pub fn mend(&self, runs: Vec<Vec<OldBatch>>) {
-        runs.into_iter().for_each(|run| _ = self.mender.try_send(run));
+        runs.into_iter()
+            .for_each(|run| _ = self.mender.try_send(run));
     }
 
     pub fn serve(&self, serve: Serve) {
@@ -133,8 +159,18 @@ impl Outbox {
     }
 }
 
-fn post(switchboard: &Switchboard, Envelope { era, to, channel, packet }: &Envelope) {
-    let Some(peers) = switchboard.peers(*era) else { return };
+fn post(
+    switchboard: &Switchboard,
+    Envelope {
+        era,
+        to,
+        channel,
+        packet,
+    }: &Envelope,
+) {
+    let Some(peers) = switchboard.peers(*era) else {
+        return;
+    };
     for message in &packet.messages {
         if matches!(message, Message::AskBatches(_)) {
             peers.expect_batches(*to);
@@ -148,8 +184,11 @@ async fn serve_in_turn(serves: Arc<Serves>, peers: Arc<Switchboard>, history: Ar
     loop {
         serves.asked.notified().await;
         let round = std::mem::take(&mut *serves.waiting.lock());
-        let has_room =
-            |it: &Serve| peers.peers(it.era).is_some_and(|era| era.has_room_for_batches(it.to));
+        let has_room = |it: &Serve| {
+            peers
+                .peers(it.era)
+                .is_some_and(|era| era.has_room_for_batches(it.to))
+        };
         for serve in round.into_values().flatten().flatten().filter(has_room) {
             let (peers, history) = (peers.clone(), history.clone());
             let answer = move || post(&peers, &serve.answer(|epoch| history.bytes(epoch)));

@@ -57,7 +57,10 @@ impl Report {
     pub fn for_observer(genesis: Arc<Genesis>) -> Self {
         let report = Self::new(genesis, None, protocol::VERSION);
         report.status.lock().name = "observer".into();
-        Self { observed_forks: Some(Mutex::default()), ..report }
+        Self {
+            observed_forks: Some(Mutex::default()),
+            ..report
+        }
     }
 
     pub fn new(genesis: Arc<Genesis>, key: Option<PublicKey>, protocol: u32) -> Self {
@@ -112,7 +115,9 @@ impl Report {
         let next = history.next();
         let recent =
             (next.minus(RECENT as u32).0..next.0).map(|epoch| history.outline(Epoch(epoch)));
-        recent.flatten().for_each(|outline| self.finalized(&outline.batch.header, None));
+        recent
+            .flatten()
+            .for_each(|outline| self.finalized(&outline.batch.header, None));
     }
 
     pub fn is_observer(&self) -> bool {
@@ -121,14 +126,26 @@ impl Report {
 
     /// The evidence that an observer has collected. A validator's is kept by its protocol.
     pub fn observed_forks(&self) -> Option<Vec<Evidence>> {
-        Some(self.observed_forks.as_ref()?.lock().values().copied().collect())
+        Some(
+            self.observed_forks
+                .as_ref()?
+                .lock()
+                .values()
+                .copied()
+                .collect(),
+        )
     }
 
     /// Takes in evidence that an observer has verified, against a validator of this era.
     pub fn observed_fork(&self, era: &Era, fork: Evidence) {
-        let Some(mut forks) = self.observed_forks.as_ref().map(Mutex::lock) else { return };
+        let Some(mut forks) = self.observed_forks.as_ref().map(Mutex::lock) else {
+            return;
+        };
         let header = fork.first.header;
-        if forks.get(&header.lane).is_none_or(|known| known.first.header.epoch < header.epoch) {
+        if forks
+            .get(&header.lane)
+            .is_none_or(|known| known.first.header.epoch < header.epoch)
+        {
             forks.insert(header.lane, fork);
             self.event(era, Event::Forked(header.lane, header.epoch), 0);
         }
@@ -168,8 +185,16 @@ impl Report {
         let status = self.status.lock().clone();
         let has_reported =
             |name: &&String| labelled(&self.metrics.duplicate_key_reports, "peer", name).get() > 0;
-        let reporters = status.peers.iter().map(|peer| &peer.name).filter(has_reported);
-        Status { recent, duplicate_key_reporters: reporters.cloned().collect(), ..status }
+        let reporters = status
+            .peers
+            .iter()
+            .map(|peer| &peer.name)
+            .filter(has_reported);
+        Status {
+            recent,
+            duplicate_key_reporters: reporters.cloned().collect(),
+            ..status
+        }
     }
 
     /// Says what to check, once a minute, until this validator has first reached a quorum.
@@ -217,8 +242,12 @@ impl Report {
         }
         let reachable = status.peers.iter().filter(|peer| peer.reachable);
         metrics.peers_reachable.set(reachable.count() as i64);
-        metrics.history_missing_batches.set(status.history.missing as i64);
-        metrics.history_unchecked_batches.set(status.history.unchecked as i64);
+        metrics
+            .history_missing_batches
+            .set(status.history.missing as i64);
+        metrics
+            .history_unchecked_batches
+            .set(status.history.unchecked as i64);
         metrics.next_epoch.set(status.next.0 as i64);
         metrics.clock_epoch.set(status.epoch.0 as i64);
         metrics.render()
@@ -226,14 +255,20 @@ impl Report {
 
     /// Takes in how the protocol stands after a synced step.
     pub fn stands(&self, genesis: &Genesis, process: &ProcessStatus) {
-        self.wants_batches.store(process.wants_batches, Ordering::Relaxed);
+        self.wants_batches
+            .store(process.wants_batches, Ordering::Relaxed);
         self.note_lack(process.lack);
         let header = |proof: &JamProof| proof.to_header().try_into().expect("it is base64");
-        let jam = process.seat.as_ref().and_then(|(_, seat)| seat.jam.as_ref());
+        let jam = process
+            .seat
+            .as_ref()
+            .and_then(|(_, seat)| seat.jam.as_ref());
         *self.jam.lock() = jam.map(header);
         self.metrics.mesh_jammed.set(jam.is_some().into());
-        let era =
-            process.seat.as_ref().map_or(genesis.newest(), |it| &genesis.eras()[it.0 as usize]);
+        let era = process
+            .seat
+            .as_ref()
+            .map_or(genesis.newest(), |it| &genesis.eras()[it.0 as usize]);
         let mut status = self.status.lock();
         if std::mem::replace(&mut status.era, era.number()) != era.number() {
             status.name = name_of(genesis, status.key);
@@ -245,10 +280,16 @@ impl Report {
             None => {
                 status.epoch = genesis.epoch_at(tidemark_client::unix_ms());
                 (status.open, status.peers) = (Vec::new(), Vec::new());
-                if process.has_forgotten { State::Recovering } else { State::Observing }
+                if process.has_forgotten {
+                    State::Recovering
+                } else {
+                    State::Observing
+                }
             }
         };
-        let quorum = status.validator.map_or(0, |_| era.membership.committee().quorum());
+        let quorum = status
+            .validator
+            .map_or(0, |_| era.membership.committee().quorum());
         self.metrics.quorum_size.set(quorum as i64);
         let was = std::mem::replace(&mut status.state, state);
         drop(status);
@@ -294,7 +335,9 @@ impl Report {
             lane_source: peer.lane_source,
         };
         self.metrics.waiting_submissions.set(now.waiting as i64);
-        self.metrics.clock_correction_seconds.set(now.clock_correction_ms as f64 / 1e3);
+        self.metrics
+            .clock_correction_seconds
+            .set(now.clock_correction_ms as f64 / 1e3);
 
         (status.validator, status.epoch) = (Some(now.validator), now.clock_epoch);
         status.open = now.open.iter().map(|terms| terms.epoch).collect();
@@ -337,7 +380,12 @@ impl Report {
         let lag_ms = unix_ms.map(|unix_ms| self.since_cutoff(header.epoch, unix_ms));
         let summary = EpochSummary::new(header, lag_ms);
         if let Some(lag_ms) = lag_ms {
-            let EpochSummary { epoch, entries, hash, .. } = summary;
+            let EpochSummary {
+                epoch,
+                entries,
+                hash,
+                ..
+            } = summary;
             info!(%epoch, entries, lag_ms, %hash, "a batch is final");
             self.metrics.lag_seconds.observe(lag_ms as f64 / 1e3);
             self.metrics.entries.inc_by(entries.into());
@@ -366,5 +414,10 @@ fn name(era: &Era, validator: ValidatorId) -> &str {
 /// The name that a key had in the last committee that it was in.
 fn name_of(genesis: &Genesis, key: Option<PublicKey>) -> String {
     let named = |era: &Arc<Era>| Some(name(era, era.membership.validator_with(&key?)?).to_owned());
-    genesis.eras().iter().rev().find_map(named).unwrap_or_default()
+    genesis
+        .eras()
+        .iter()
+        .rev()
+        .find_map(named)
+        .unwrap_or_default()
 }

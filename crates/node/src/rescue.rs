@@ -41,15 +41,29 @@ pub struct Rescue {
 pub fn rescue(config: &Config, sources: &[String], allow_hollow: bool) -> Result<Rescue> {
     let Identity { genesis, key, .. } = Identity::read(config)?;
     let log = Server::at(&config.anchor)?;
-    let sources = sources.iter().map(|url| Server::at(url)).collect::<Result<_, _>>()?;
+    let sources = sources
+        .iter()
+        .map(|url| Server::at(url))
+        .collect::<Result<_, _>>()?;
     let (folder, history) = disk::open(config, &genesis, key.public())?;
     let sources = Sources::new(history.clone(), sources);
-    let fetcher = Fetcher { history: &history, log: &log, sources, allow_hollow };
+    let fetcher = Fetcher {
+        history: &history,
+        log: &log,
+        sources,
+        allow_hollow,
+    };
 
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
     let rescue = runtime.block_on(async {
-        let next = anchor_surplus(&log, &history).await.context("cannot use the anchor log")?;
-        fetch_handovers(&log, &history).await.context("cannot use the anchor log")?;
+        let next = anchor_surplus(&log, &history)
+            .await
+            .context("cannot use the anchor log")?;
+        fetch_handovers(&log, &history)
+            .await
+            .context("cannot use the anchor log")?;
         let rescue = fetcher.fill(&history, next).await?;
         fetch_amendments(&log, &genesis, &history).await?;
         anyhow::Ok(rescue)
@@ -71,7 +85,10 @@ async fn anchor_surplus(log: &Server, history: &History) -> Result<Epoch> {
     while next < history.next() {
         let before = next;
         next = log.offer(&backlog(history, next)).await?;
-        ensure!(next > before, "it did not take epoch {before} from this validator's archive");
+        ensure!(
+            next > before,
+            "it did not take epoch {before} from this validator's archive"
+        );
     }
     Ok(next)
 }
@@ -94,7 +111,9 @@ async fn fetch_handovers(log: &Server, history: &History) -> Result<()> {
 /// Copies from the log the amendments that the last batch names. If the log lacks one, a peer may
 /// still have it, and the validator will ask its peers when it starts.
 async fn fetch_amendments(log: &Server, genesis: &Genesis, history: &History) -> Result<()> {
-    let Some(last) = history.latest().pop() else { return Ok(()) };
+    let Some(last) = history.latest().pop() else {
+        return Ok(());
+    };
     let editions = last.header().schedule.newest().editions;
     while let Err(missing) = history.library.log().path(genesis.editions(), editions) {
         match log.amendments(missing).await {
@@ -128,20 +147,35 @@ impl Fetcher<'_> {
                 last.epoch()
             );
         }
-        let mut rescue = Rescue { next, fetched: 0, hollow: 0, left: 0 };
+        let mut rescue = Rescue {
+            next,
+            fetched: 0,
+            hollow: 0,
+            left: 0,
+        };
         let epochs = (history.next().max(next.minus(MOST_FETCHED)).0..next.0).map(Epoch);
-        let mut batches = stream::iter(epochs).map(|it| self.batch(it)).buffered(sources::AT_ONCE);
+        let mut batches = stream::iter(epochs)
+            .map(|it| self.batch(it))
+            .buffered(sources::AT_ONCE);
         while let Some(batch) = batches.next().await {
             let batch = Arc::new(batch?);
             let epoch = batch.epoch();
-            let before = last.replace(batch.clone()).filter(|it| it.epoch().next() == epoch);
+            let before = last
+                .replace(batch.clone())
+                .filter(|it| it.epoch().next() == epoch);
             let linked = before.is_none_or(|it| it.header().hash() == batch.header().previous);
-            ensure!(linked, "the anchor log's epoch {epoch} does not follow the one before it");
+            ensure!(
+                linked,
+                "the anchor log's epoch {epoch} does not follow the one before it"
+            );
             rescue.fetched += 1;
             rescue.hollow += u64::from(batch.is_hollow());
             history.append(&[batch])?;
         }
-        Ok(Rescue { left: history.status().missing, ..rescue })
+        Ok(Rescue {
+            left: history.status().missing,
+            ..rescue
+        })
     }
 
     /// The anchor log's batch for an epoch, with its entries from whoever has them.

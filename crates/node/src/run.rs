@@ -52,7 +52,10 @@ pub fn run(config: &Config) -> Result<()> {
 /// Resolves on SIGTERM or SIGINT.
 pub async fn terminated() {
     let listen = |kind| signal(kind).expect("these signals can be caught");
-    let (mut term, mut int) = (listen(SignalKind::terminate()), listen(SignalKind::interrupt()));
+    let (mut term, mut int) = (
+        listen(SignalKind::terminate()),
+        listen(SignalKind::interrupt()),
+    );
     tokio::select! {
         _ = term.recv() => {}
         _ = int.recv() => {}
@@ -68,17 +71,34 @@ pub fn run_machine<M: Machine + 'static>(
     mut make: impl FnMut(Setup, Vec<Arc<FinalBatch>>, Vec<Record>) -> M + Send + 'static,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
-    let cores = || thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
+    let cores = || {
+        thread::available_parallelism()
+            .map_or(1, NonZero::get)
+            .min(MAX_THREADS)
+    };
     let threads = config.threads.unwrap_or_else(cores).max(1);
     // Clients have threads of their own, so that no flood of them can delay a vote.
-    let network = Builder::new_current_thread().on_thread_park(nap).enable_all().build()?;
+    let network = Builder::new_current_thread()
+        .on_thread_park(nap)
+        .enable_all()
+        .build()?;
     let mut clients = Builder::new_multi_thread();
-    let clients =
-        clients.worker_threads(threads.div_ceil(2)).thread_name("api").enable_all().build()?;
+    let clients = clients
+        .worker_threads(threads.div_ceil(2))
+        .thread_name("api")
+        .enable_all()
+        .build()?;
 
     // All that can be refused comes before the first write.
-    let directory = config.directory.as_deref().map(Directory::load).transpose()?;
-    let founders = directory.iter().flat_map(|it| it.validators.clone()).collect();
+    let directory = config
+        .directory
+        .as_deref()
+        .map(Directory::load)
+        .transpose()?;
+    let founders = directory
+        .iter()
+        .flat_map(|it| it.validators.clone())
+        .collect();
     let published = directory.map(Into::into);
     let identity = Identity::read(config)?;
     let Identity { genesis, key } = &identity;
@@ -96,38 +116,62 @@ pub fn run_machine<M: Machine + 'static>(
     info!(key = %key.public(), genesis = %genesis.hash(), next = %history.next(), "starting");
 
     let report = Arc::new(Report::new(history.genesis(), Some(key.public()), version));
-    let handle = Handle { inbox: Arc::default(), history: history.clone(), report: report.clone() };
+    let handle = Handle {
+        inbox: Arc::default(),
+        history: history.clone(),
+        report: report.clone(),
+    };
     let (outbox, mending) = network.block_on(async {
-        tokio::spawn(anchoring::fill(anchor_log.clone(), history.clone(), report.clone()));
+        tokio::spawn(anchoring::fill(
+            anchor_log.clone(),
+            history.clone(),
+            report.clone(),
+        ));
         tokio::spawn(anchoring::fill_amendments(amendments_log, history.clone()));
         tokio::spawn(report.clone().warn_until_connected());
         let (to_mender, copies) = mpsc::channel(2 * mender::AT_ONCE);
-        let outbox = Outbox::start(Switchboard::start(key, peer_port)?, &handle, config, to_mender);
-        io::Result::Ok((outbox, mender::mend(handle.clone(), anchor_log.clone(), copies)))
+        let outbox = Outbox::start(
+            Switchboard::start(key, peer_port)?,
+            &handle,
+            config,
+            to_mender,
+        );
+        io::Result::Ok((
+            outbox,
+            mender::mend(handle.clone(), anchor_log.clone(), copies),
+        ))
     })?;
     let following = follow(handle.clone(), config.clone(), anchor_log, founders);
     let (serving, stop_serving) = oneshot::channel::<()>();
     let stop_serving = async { _ = stop_serving.await };
-    let api = clients.spawn(api::serve(api_port, handle.clone(), published, threads, stop_serving));
+    let api = clients.spawn(api::serve(
+        api_port,
+        handle.clone(),
+        published,
+        threads,
+        stop_serving,
+    ));
 
     let outcome = thread::scope(|scope| {
         let (driving, driver_ended) = oneshot::channel::<()>();
-        let driver = thread::Builder::new().name("driver".into()).spawn_scoped(scope, || {
-            let _driving = driving;
-            let setup = ProcessSetup {
-                genesis: history.genesis(),
-                key: key.clone(),
-                shares: read_shares(config),
-                version,
-                nonce: rand::random(),
-                workers: threads,
-                tuning: Tuning::default(),
-            };
-            let seat: MakeSeat<Box<dyn Machine>> =
-                Box::new(move |setup, recent, records| Box::new(make(setup, recent, records)));
-            let make = |recent, records| Seats::new(setup, recent, records, seat);
-            drive(&folder, &handle, &outbox, threads, make)
-        })?;
+        let driver = thread::Builder::new()
+            .name("driver".into())
+            .spawn_scoped(scope, || {
+                let _driving = driving;
+                let setup = ProcessSetup {
+                    genesis: history.genesis(),
+                    key: key.clone(),
+                    shares: read_shares(config),
+                    version,
+                    nonce: rand::random(),
+                    workers: threads,
+                    tuning: Tuning::default(),
+                };
+                let seat: MakeSeat<Box<dyn Machine>> =
+                    Box::new(move |setup, recent, records| Box::new(make(setup, recent, records)));
+                let make = |recent, records| Seats::new(setup, recent, records, seat);
+                drive(&folder, &handle, &outbox, threads, make)
+            })?;
         let mended = network.block_on(async {
             tokio::select! {
                 () = stop => info!("stopping"),
@@ -141,7 +185,9 @@ pub fn run_machine<M: Machine + 'static>(
         handle.inbox.close();
         // A name lookup cannot be interrupted, and is not worth waiting for.
         network.shutdown_background();
-        driver.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        driver
+            .join()
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         Ok(mended?)
     });
 

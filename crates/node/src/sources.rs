@@ -41,7 +41,11 @@ pub struct Sources {
 
 impl Sources {
     pub fn new(history: Arc<History>, named: Vec<Server>) -> Self {
-        Self { history, named, validators: Mutex::default() }
+        Self {
+            history,
+            named,
+            validators: Mutex::default(),
+        }
     }
 
     /// Names the validators of the committee in office.
@@ -66,7 +70,9 @@ impl Sources {
         let mut restored = 0;
         for stretch in self.history.wanted() {
             for first in stretch.clone().take(FILLED_IN_A_TURN).step_by(LONGEST_RUN) {
-                let run = self.run(first..stretch.end, |batch| OldBatch::from(&batch)).await;
+                let run = self
+                    .run(first..stretch.end, |batch| OldBatch::from(&batch))
+                    .await;
                 let count = mender::restore(&self.history, log, run).await?;
                 restored += count;
                 if count < LONGEST_RUN {
@@ -101,7 +107,10 @@ impl Sources {
                 Ok(Some((Ok(batch), true))) => hollow.push(batch),
                 Ok(Some(_)) => {}
                 Ok(None) => break,
-                Err(_) => last_asked.take().iter().for_each(|slow| self.ask_last(slow)),
+                Err(_) => last_asked
+                    .take()
+                    .iter()
+                    .for_each(|slow| self.ask_last(slow)),
             }
         }
         let faults = self.validators.lock().len().saturating_sub(1) / 3;
@@ -114,12 +123,18 @@ impl Sources {
     }
 
     fn ask_last(&self, slow: &Server) {
-        self.validators.lock().sort_by_key(|server| server.url() == slow.url());
+        self.validators
+            .lock()
+            .sort_by_key(|server| server.url() == slow.url());
     }
 
     /// The header comes first, since only a signed header can say how large the rest may be.
     async fn download(&self, server: &Server, epoch: Epoch) -> Result<FinalBatch> {
-        let signed = server.header(epoch).await?.context("it is not final there")?.batch;
+        let signed = server
+            .header(epoch)
+            .await?
+            .context("it is not final there")?
+            .batch;
         let genesis = self.history.genesis();
         signed.verify(&genesis)?;
         let bytes = server.bytes_of(&signed).await?;
@@ -131,7 +146,10 @@ impl Sources {
 
 /// Whether the anchor log has this header for its epoch, or none if the log cannot say.
 pub async fn is_anchored(log: &Server, header: &BatchHeader) -> Option<bool> {
-    let anchored = timeout(HEDGE, log.header(header.epoch)).await.ok()?.ok()??;
+    let anchored = timeout(HEDGE, log.header(header.epoch))
+        .await
+        .ok()?
+        .ok()??;
     Some(anchored.batch.header == *header)
 }
 
@@ -141,7 +159,11 @@ pub async fn anchored(log: &Server, genesis: &Genesis, epoch: Epoch) -> Result<F
         let reply = log.batch(epoch).await?;
         reply.verify(genesis)?;
         ensure!(reply.epoch == epoch, "it gave epoch {}", reply.epoch);
-        Ok(FinalBatch::hollow(reply.batch, reply.results.context("results are missing")?))
+        Ok(FinalBatch::hollow(
+            reply.batch,
+            reply.results.context("results are missing")?,
+        ))
     };
-    read.await.with_context(|| format!("cannot read epoch {epoch} from the anchor log"))
+    read.await
+        .with_context(|| format!("cannot read epoch {epoch} from the anchor log"))
 }

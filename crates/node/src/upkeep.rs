@@ -26,24 +26,43 @@ pub async fn keep_up(handle: Handle, data_dir: PathBuf) -> Error {
             return error;
         }
         let history = handle.history.status();
-        match (std::mem::replace(&mut was_complete, history.complete), history.complete) {
+        match (
+            std::mem::replace(&mut was_complete, history.complete),
+            history.complete,
+        ) {
             (true, false) => info!(history.missing, history.unchecked, "completing the history"),
             (false, true) => info!(from = %history.kept_from, "the history is complete"),
             _ => {}
         }
-        sleep(if history.unchecked > 0 { PAUSE_WHILE_CHECKING } else { PAUSE }).await;
+        sleep(if history.unchecked > 0 {
+            PAUSE_WHILE_CHECKING
+        } else {
+            PAUSE
+        })
+        .await;
     }
 }
 
-fn do_chores(Handle { history, report, .. }: &Handle, data_dir: &Path) -> Result<(), Error> {
+fn do_chores(
+    Handle {
+        history, report, ..
+    }: &Handle,
+    data_dir: &Path,
+) -> Result<(), Error> {
     history.check_some();
     if let Some(anchor_next) = report.anchor_next() {
         history.drop_unwanted(anchor_next)?;
     }
     report.metrics.archive_bytes.set(history.size() as i64);
     if let Ok(disk) = rustix::fs::statvfs(data_dir) {
-        report.metrics.disk_free_bytes.set(disk.f_bavail.saturating_mul(disk.f_frsize) as i64);
-        report.metrics.disk_size_bytes.set(disk.f_blocks.saturating_mul(disk.f_frsize) as i64);
+        report
+            .metrics
+            .disk_free_bytes
+            .set(disk.f_bavail.saturating_mul(disk.f_frsize) as i64);
+        report
+            .metrics
+            .disk_size_bytes
+            .set(disk.f_blocks.saturating_mul(disk.f_frsize) as i64);
     }
     Ok(())
 }

@@ -46,8 +46,18 @@ impl Proposal {
     /// The kind of the amendment, and what to ask for to get it.
     fn amendment(&self) -> (AmendmentKind, MissingAmendments) {
         let is_registry = self.from.committee == self.to.committee;
-        let kind = if is_registry { AmendmentKind::Registry } else { AmendmentKind::Committee };
-        (kind, MissingAmendments { last: self.to.of(kind).hash, after: self.from.of(kind).number })
+        let kind = if is_registry {
+            AmendmentKind::Registry
+        } else {
+            AmendmentKind::Committee
+        };
+        (
+            kind,
+            MissingAmendments {
+                last: self.to.of(kind).hash,
+                after: self.from.of(kind).number,
+            },
+        )
     }
 }
 
@@ -62,7 +72,10 @@ pub(crate) fn adopted(
         *votes.entry(proposal.to).or_default() += 1;
     }
     // Editions sort by the committee's first, so its amendment goes before the registrar's.
-    votes.into_iter().rfind(|(_, votes)| *votes > committee.faults()).map_or(last, |(to, _)| to)
+    votes
+        .into_iter()
+        .rfind(|(_, votes)| *votes > committee.faults())
+        .map_or(last, |(to, _)| to)
 }
 
 /// An amendment for a worker to judge.
@@ -163,7 +176,10 @@ impl Amendments {
 
     /// Takes an amendment from the shell: one that is missing, or one to be proposed.
     pub fn on_handed(&mut self, cx: &mut Context, signed: Arc<SignedAmendment>) {
-        if self.missing.is_some_and(|it| it.are_met_by(std::slice::from_ref(&signed))) {
+        if self
+            .missing
+            .is_some_and(|it| it.are_met_by(std::slice::from_ref(&signed)))
+        {
             self.missing = None;
             self.keep(cx, signed);
         } else if !self.pending.contains_key(&signed.amendment.kind()) {
@@ -222,8 +238,10 @@ impl Amendments {
                     self.keep(cx, signed);
                 }
             }
-        } else if let Some(proposal) =
-            self.wanted().remove(&hash).and_then(|it| it.get(&from).copied())
+        } else if let Some(proposal) = self
+            .wanted()
+            .remove(&hash)
+            .and_then(|it| it.get(&from).copied())
             && let Some(signed) = answer.into_iter().next()
         {
             self.judge(cx, Some((from, proposal)), signed);
@@ -236,20 +254,35 @@ impl Amendments {
         source: Option<(ValidatorId, Proposal)>,
         signed: Arc<SignedAmendment>,
     ) {
-        cx.start(Work::JudgeAmendment(Candidate { source, base: self.newest.clone(), signed }));
+        cx.start(Work::JudgeAmendment(Candidate {
+            source,
+            base: self.newest.clone(),
+            signed,
+        }));
     }
 
     /// Takes a worker's verdict. No batch before `first_open` is left to apply the amendment.
     pub fn on_judged(&mut self, cx: &mut Context, judged: Judged, first_open: Epoch) {
-        let Judged(Candidate { source, base, signed }, after) = judged;
-        let proposal =
-            after.as_ref().map(|it| Proposal { from: base.editions(), to: it.editions() });
+        let Judged(
+            Candidate {
+                source,
+                base,
+                signed,
+            },
+            after,
+        ) = judged;
+        let proposal = after.as_ref().map(|it| Proposal {
+            from: base.editions(),
+            to: it.editions(),
+        });
         if let Some((peer, announced)) = source
             && proposal != Some(announced)
         {
             return cx.blame(peer, Fault::BadAmendment);
         }
-        let Some((proposal, after)) = proposal.zip(after) else { return };
+        let Some((proposal, after)) = proposal.zip(after) else {
+            return;
+        };
         let (kind, expires) = (signed.amendment.kind(), signed.amendment.expires);
         if proposal.from != self.newest.editions() {
             // It may still follow, if it was an amendment of the other kind that came between.
@@ -261,7 +294,14 @@ impl Amendments {
         } else if !self.pending.contains_key(&kind) {
             self.judged.insert(proposal);
             self.keep(cx, signed);
-            self.pending.insert(kind, Pending { proposal, expires, after });
+            self.pending.insert(
+                kind,
+                Pending {
+                    proposal,
+                    expires,
+                    after,
+                },
+            );
         }
     }
 
@@ -275,10 +315,16 @@ impl Amendments {
     fn wanted(&self) -> BTreeMap<Hash, BTreeMap<ValidatorId, Proposal>> {
         let mut wanted = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (peer, (_, proposals)) in &self.announced {
-            for proposal in proposals.iter().filter(|it| it.from == self.newest.editions()) {
+            for proposal in proposals
+                .iter()
+                .filter(|it| it.from == self.newest.editions())
+            {
                 let (kind, missing) = proposal.amendment();
                 if !self.pending.contains_key(&kind) && !self.judged.contains(proposal) {
-                    wanted.entry(missing.last).or_default().insert(*peer, *proposal);
+                    wanted
+                        .entry(missing.last)
+                        .or_default()
+                        .insert(*peer, *proposal);
                 }
             }
         }
@@ -287,8 +333,10 @@ impl Amendments {
 
     /// Once a heartbeat: announces what is pending here, and asks for what is pending with peers.
     pub fn tick(&mut self, cx: &mut Context, peers: &mut Peers, first_open: Epoch) {
-        self.pending.retain(|_, pending| pending.expires >= first_open);
-        self.announced.retain(|_, (at, _)| cx.now < *at + peers.silence_ms(cx));
+        self.pending
+            .retain(|_, pending| pending.expires >= first_open);
+        self.announced
+            .retain(|_, (at, _)| cx.now < *at + peers.silence_ms(cx));
         if std::mem::take(&mut self.unexamined) {
             let successors = self.log.successors(self.newest.editions());
             for signed in successors.filter(|it| it.amendment.expires >= first_open) {
@@ -296,14 +344,21 @@ impl Amendments {
             }
         }
         if !self.pending.is_empty() {
-            cx.broadcast(Message::Proposals(self.pending.values().map(|it| it.proposal).collect()));
+            cx.broadcast(Message::Proposals(
+                self.pending.values().map(|it| it.proposal).collect(),
+            ));
         }
         let wanted = self.wanted();
         let missing = self.missing.map(|missing| missing.last);
-        self.fetcher.retain(|hash| wanted.contains_key(hash) || missing == Some(*hash));
+        self.fetcher
+            .retain(|hash| wanted.contains_key(hash) || missing == Some(*hash));
         for (hash, holders) in wanted {
             let everyone = holders.keys().copied().collect();
-            for peer in self.fetcher.want(cx, peers, hash, everyone, Urgency::Background).iter() {
+            for peer in self
+                .fetcher
+                .want(cx, peers, hash, everyone, Urgency::Background)
+                .iter()
+            {
                 cx.send(peer, Message::AskAmendments(holders[&peer].amendment().1));
             }
         }
@@ -312,7 +367,9 @@ impl Amendments {
     /// Asks for the amendments that a final header names and we lack. Any peer may have them.
     pub fn fetch_missing(&mut self, cx: &mut Context, peers: &mut Peers) {
         if let Some(missing) = self.missing {
-            let ask = self.fetcher.want(cx, peers, missing.last, cx.peers(), Urgency::Background);
+            let ask = self
+                .fetcher
+                .want(cx, peers, missing.last, cx.peers(), Urgency::Background);
             cx.multicast(ask, Message::AskAmendments(missing));
         }
     }
@@ -320,17 +377,28 @@ impl Amendments {
     /// The amendment that we propose, if it is the committee's.
     pub fn handover(&self, proposal: Proposal) -> Option<Arc<Amendment>> {
         let (kind, missing) = proposal.amendment();
-        let signed = self.log.get(&missing.last).filter(|_| kind == AmendmentKind::Committee)?;
+        let signed = self
+            .log
+            .get(&missing.last)
+            .filter(|_| kind == AmendmentKind::Committee)?;
         Some(Arc::new(signed.amendment.clone()))
     }
 
     /// What our digest for an epoch should propose: an amendment that a quorum hold, the committee's first.
     pub fn proposal(&self, cx: &Context, epoch: Epoch) -> Option<Proposal> {
         let holders = |proposal| -> ValidatorSet {
-            let announcing = self.announced.iter().filter(|(_, (_, all))| all.contains(proposal));
+            let announcing = self
+                .announced
+                .iter()
+                .filter(|(_, (_, all))| all.contains(proposal));
             announcing.map(|(peer, _)| *peer).chain([cx.me]).collect()
         };
-        let live = self.pending.values().filter(|pending| pending.expires >= epoch);
-        live.map(|it| &it.proposal).find(|it| holders(it).len() >= cx.committee().quorum()).copied()
+        let live = self
+            .pending
+            .values()
+            .filter(|pending| pending.expires >= epoch);
+        live.map(|it| &it.proposal)
+            .find(|it| holders(it).len() >= cx.committee().quorum())
+            .copied()
     }
 }

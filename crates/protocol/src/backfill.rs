@@ -38,7 +38,9 @@ impl Backfill {
     pub fn want(&mut self, epochs: &[Epoch]) {
         self.wanted.retain(|epoch, _| epochs.contains(epoch));
         self.fetcher.retain(|epoch| epochs.contains(epoch));
-        epochs.iter().for_each(|epoch| _ = self.wanted.entry(*epoch).or_default());
+        epochs
+            .iter()
+            .for_each(|epoch| _ = self.wanted.entry(*epoch).or_default());
     }
 
     pub fn advance(&mut self, cx: &mut Context, peers: &mut Peers) {
@@ -47,7 +49,10 @@ impl Backfill {
         for &epoch in self.wanted.keys() {
             let may_ask = |peer: &ValidatorId| {
                 !self.asked_at.contains_key(peer)
-                    && self.lacks.get(peer).is_none_or(|(lacked, _)| *lacked < epoch)
+                    && self
+                        .lacks
+                        .get(peer)
+                        .is_none_or(|(lacked, _)| *lacked < epoch)
             };
             let holders: ValidatorSet = peers.past(cx, epoch).iter().filter(may_ask).collect();
             let ask = self.fetcher.want(cx, peers, epoch, holders, Urgency::Idle);
@@ -79,8 +84,12 @@ impl Backfill {
         let Some(mut run) = answer.ok().filter(is_chain) else {
             return cx.blame(from, Fault::BadHistory);
         };
-        let Some(first) = run.first().map(OldBatch::epoch) else { return };
-        let Some(hollow) = self.wanted.get_mut(&first) else { return };
+        let Some(first) = run.first().map(OldBatch::epoch) else {
+            return;
+        };
+        let Some(hollow) = self.wanted.get_mut(&first) else {
+            return;
+        };
 
         // Anyone can strip a batch of its entries. Only an honest peer's word says that they are lost.
         let mut length = run.iter().take_while(|batch| !batch.is_hollow).count();
@@ -88,8 +97,9 @@ impl Backfill {
             hollow.insert(from, run.iter().take_while(|batch| batch.is_hollow).count());
             let mut lengths: Vec<_> = hollow.values().copied().collect();
             lengths.sort_unstable_by(|a, b| b.cmp(a));
-            length =
-                lengths.get(cx.committee().faults()).map_or(0, |most| hollow[&from].min(*most));
+            length = lengths
+                .get(cx.committee().faults())
+                .map_or(0, |most| hollow[&from].min(*most));
         }
         if length == 0 {
             return self.fetcher.pass_over(&first, from);
@@ -124,13 +134,24 @@ mod tests {
             let mut peers = Peers::new(&cx, 0);
             exchange_heartbeats(&mut cx, &mut peers, &[10; 3], 8);
             backfill.want(&[Epoch(0)]);
-            Self { cx, peers, backfill, batches: network.batches(3) }
+            Self {
+                cx,
+                peers,
+                backfill,
+                batches: network.batches(3),
+            }
         }
 
         /// The peers that it asks now.
         fn asks(&mut self) -> Vec<u8> {
             self.backfill.advance(&mut self.cx, &mut self.peers);
-            self.cx.out.messages.drain(..).flat_map(|(to, _)| to.iter()).map(|to| to.0).collect()
+            self.cx
+                .out
+                .messages
+                .drain(..)
+                .flat_map(|(to, _)| to.iter())
+                .map(|to| to.0)
+                .collect()
         }
 
         /// Answers with these epochs, of which the first few are hollow, and says how many are passed on.
@@ -140,7 +161,8 @@ mod tests {
                 ..OldBatch::from(&self.batches[epoch])
             };
             let run = epochs.iter().map(copy).collect();
-            self.backfill.on_checked(&mut self.cx, ValidatorId(peer), Ok(run));
+            self.backfill
+                .on_checked(&mut self.cx, ValidatorId(peer), Ok(run));
             self.cx.out.old_batches.drain(..).flatten().count()
         }
     }
@@ -149,7 +171,9 @@ mod tests {
     fn a_peer_that_lacks_a_batch_is_replaced_at_once_and_is_no_suspect() {
         let mut scene = Scene::new();
         assert_eq!([scene.asks(), scene.asks()], [vec![0], vec![]]);
-        scene.backfill.on_lacking(&scene.cx, ValidatorId(0), Epoch(0));
+        scene
+            .backfill
+            .on_lacking(&scene.cx, ValidatorId(0), Epoch(0));
         assert_eq!(scene.asks(), [1]);
         assert!(scene.peers.suspects().is_empty());
     }

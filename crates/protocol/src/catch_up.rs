@@ -60,13 +60,19 @@ impl CatchUp {
         }
 
         // An epoch that was chosen is kept while it can be had, or a slow link would never get one.
-        let is_out_of_reach = self.skip_to.is_some_and(|to| peers.past(cx, to).len() <= faults);
+        let is_out_of_reach = self
+            .skip_to
+            .is_some_and(|to| peers.past(cx, to).len() <= faults);
         let is_not_kept = self.lacking.len() > faults;
         if is_out_of_reach || is_not_kept || haste == Haste::FarBehind && self.skip_to.is_none() {
             let late_window = cx.limits().late_window;
             let first_needed = peers.next_epoch_of_some_honest(cx).minus(late_window);
             // A short way is not worth a gap in the archive.
-            let least = if is_not_kept { next } else { next.plus(late_window) };
+            let least = if is_not_kept {
+                next
+            } else {
+                next.plus(late_window)
+            };
             let skip_to = (first_needed > least).then_some(first_needed);
             if skip_to != self.skip_to {
                 self.fetcher.retain(|wanted| *wanted == next);
@@ -76,7 +82,9 @@ impl CatchUp {
 
         let epoch = self.skip_to.unwrap_or(next);
         let holders = peers.past(cx, epoch);
-        let ask = self.fetcher.want(cx, peers, epoch, holders, Urgency::Background);
+        let ask = self
+            .fetcher
+            .want(cx, peers, epoch, holders, Urgency::Background);
         cx.multicast(ask, Message::AskBatches(epoch));
     }
 
@@ -124,7 +132,10 @@ impl CatchUp {
         let landing = batches.first().filter(skips);
         let mut previous = landing.map_or(ledger.previous(), |first| first.header().previous);
         let mut run = Vec::new();
-        for batch in batches.into_iter().skip_while(|batch| batch.epoch() < ledger.next_epoch()) {
+        for batch in batches
+            .into_iter()
+            .skip_while(|batch| batch.epoch() < ledger.next_epoch())
+        {
             if batch.header().previous != previous {
                 break;
             }
@@ -170,12 +181,18 @@ mod tests {
             let (mut peers, ledger) = (Peers::new(&cx, 0), Ledger::new(&cx.genesis));
             exchange_heartbeats(&mut cx, &mut peers, &[10; 3], 8);
             hear_next_epochs(&cx, &mut peers, &next_epochs);
-            Self { cx, peers, ledger, catch_up: CatchUp::default() }
+            Self {
+                cx,
+                peers,
+                ledger,
+                catch_up: CatchUp::default(),
+            }
         }
 
         /// Whom it asks now, and for which epoch.
         fn asks(&mut self, haste: Haste) -> (ValidatorId, Epoch) {
-            self.catch_up.advance(&mut self.cx, &mut self.peers, &self.ledger, haste);
+            self.catch_up
+                .advance(&mut self.cx, &mut self.peers, &self.ledger, haste);
             match self.cx.out.messages.pop() {
                 Some((to, Message::AskBatches(epoch))) => (to.iter().next().unwrap(), epoch),
                 other => panic!("it sent {other:?}"),
@@ -186,14 +203,25 @@ mod tests {
     #[test]
     fn it_skips_to_the_late_window_before_an_honest_peers_end_whatever_a_liar_says() {
         for (liar, epoch) in [(u64::MAX, 98), (0, 97)] {
-            assert_eq!(Scene::among([liar, 100, 99]).asks(Haste::FarBehind).1, Epoch(epoch));
+            assert_eq!(
+                Scene::among([liar, 100, 99]).asks(Haste::FarBehind).1,
+                Epoch(epoch)
+            );
         }
-        assert_eq!(Scene::among([u64::MAX, 4, 4]).asks(Haste::FarBehind).1, Epoch(0));
+        assert_eq!(
+            Scene::among([u64::MAX, 4, 4]).asks(Haste::FarBehind).1,
+            Epoch(0)
+        );
     }
 
     #[test]
     fn the_first_heartbeat_after_a_start_does_not_send_it_to_the_beginning_of_the_history() {
-        let Scene { mut cx, ledger, mut catch_up, .. } = Scene::among([100; 3]);
+        let Scene {
+            mut cx,
+            ledger,
+            mut catch_up,
+            ..
+        } = Scene::among([100; 3]);
         let mut peers = Peers::new(&cx, 0);
         hear_next_epochs(&cx, &mut peers, &[100]);
         catch_up.advance(&mut cx, &mut peers, &ledger, Haste::FarBehind);
@@ -215,13 +243,24 @@ mod tests {
     fn only_the_epoch_that_was_chosen_is_skipped_to_and_the_ledger_is_whole_a_late_window_later() {
         let (mut scene, batches) = (Scene::among([10; 3]), Network::new().batches(10));
         let (peer, _) = scene.asks(Haste::FarBehind);
-        let Scene { cx, ledger, catch_up, .. } = &mut scene;
-        assert_eq!(catch_up.on_checked(cx, ledger, peer, Ok(batches[7..].to_vec())), []);
+        let Scene {
+            cx,
+            ledger,
+            catch_up,
+            ..
+        } = &mut scene;
+        assert_eq!(
+            catch_up.on_checked(cx, ledger, peer, Ok(batches[7..].to_vec())),
+            []
+        );
         let run = catch_up.on_checked(cx, ledger, peer, Ok(batches[8..].to_vec()));
         let is_whole_after = |batch| {
             ledger.push(Arc::new(batch));
             ledger.is_whole()
         };
-        assert_eq!(Vec::from_iter(run.into_iter().map(is_whole_after)), [false, true]);
+        assert_eq!(
+            Vec::from_iter(run.into_iter().map(is_whole_after)),
+            [false, true]
+        );
     }
 }

@@ -21,7 +21,10 @@ pub(crate) struct Authentic {
 impl Authentic {
     /// Vouches for a parcel that this validator packed, or read from its own journal.
     pub fn own(parcel: Arc<Parcel>) -> Self {
-        Self { hash: parcel.header().hash(), parcel }
+        Self {
+            hash: parcel.header().hash(),
+            parcel,
+        }
     }
 
     pub fn hash(&self) -> Hash {
@@ -94,7 +97,11 @@ impl Task {
     /// How many submissions it keeps in memory that no lane holds yet. A header counts as two.
     pub fn size(&self) -> usize {
         let size = |it: &Unchecked| 2 + it.parcel.submissions.len();
-        if matches!(self.purpose, Purpose::Audit) { 0 } else { self.parcels.iter().map(size).sum() }
+        if matches!(self.purpose, Purpose::Audit) {
+            0
+        } else {
+            self.parcels.iter().map(size).sum()
+        }
     }
 }
 
@@ -103,10 +110,23 @@ pub(crate) fn run(genesis: &Genesis, tasks: Vec<Task>) -> Vec<Checked> {
     let (all_pass, alone) = (check(genesis, &tasks).is_ok(), tasks.len() == 1);
     let judge = |task: Task| {
         let passes = all_pass || !alone && check(genesis, std::slice::from_ref(&task)).is_ok();
-        let Task { from, epoch, purpose, parcels } = task;
+        let Task {
+            from,
+            epoch,
+            purpose,
+            parcels,
+        } = task;
         let parcels: Vec<_> = parcels.into_iter().map(|it| it.parcel).collect();
         let passed = passes.then(|| parcels.iter().cloned().map(Authentic::own).collect());
-        Checked { task: Task { from, epoch, purpose, parcels }, passed }
+        Checked {
+            task: Task {
+                from,
+                epoch,
+                purpose,
+                parcels,
+            },
+            passed,
+        }
     };
     tasks.into_iter().map(judge).collect()
 }
@@ -114,7 +134,12 @@ pub(crate) fn run(genesis: &Genesis, tasks: Vec<Task>) -> Vec<Checked> {
 fn check(genesis: &Genesis, tasks: &[Task]) -> Result<(), Invalid> {
     let mut checks = Checks::new(genesis);
     for task in tasks {
-        for Unchecked { parcel, signatures, registry } in &task.parcels {
+        for Unchecked {
+            parcel,
+            signatures,
+            registry,
+        } in &task.parcels
+        {
             if !matches!(task.purpose, Purpose::Audit) {
                 authenticate(genesis, registry, parcel, &mut checks)?;
             }
@@ -139,5 +164,8 @@ fn authenticate(
         return Err(Invalid::Contents);
     }
     parcel.signed.check(genesis, checks)?;
-    parcel.shown.iter().try_for_each(|shown| shown.acks.check(genesis, shown.parcel, checks))
+    parcel
+        .shown
+        .iter()
+        .try_for_each(|shown| shown.acks.check(genesis, shown.parcel, checks))
 }

@@ -79,7 +79,10 @@ impl CheckQueue {
     /// Drops all that a peer has waiting.
     pub fn clear(&mut self, peer: ValidatorId) {
         let queue = &mut self.queues[peer.index()];
-        *queue = Queue { taken: queue.taken, ..Queue::default() };
+        *queue = Queue {
+            taken: queue.taken,
+            ..Queue::default()
+        };
     }
 
     /// How long parcels have waited, from more peers than can be flooding us on purpose.
@@ -90,12 +93,16 @@ impl CheckQueue {
         };
         let mut arrivals: Vec<_> = cx.peers().iter().filter_map(oldest).collect();
         arrivals.sort_unstable();
-        arrivals.get(cx.committee().faults()).map_or(0, |came| cx.now - came)
+        arrivals
+            .get(cx.committee().faults())
+            .map_or(0, |came| cx.now - came)
     }
 
     /// Starts whatever jobs there is room for. `distance_ms` is the round trip to a quorum.
     pub fn dispatch(&mut self, cx: &mut Context, distance_ms: u64) {
-        let Some((since, urgent)) = self.gathering else { return };
+        let Some((since, urgent)) = self.gathering else {
+            return;
+        };
         // Far apart, the parcels of one beat come spread out, and a few milliseconds matter little.
         let gather_ms = (distance_ms / 32).clamp(cx.tuning.fill_ms / 8, cx.tuning.fill_ms / 4);
         if !self.light_running && (urgent || cx.due(since + gather_ms)) {

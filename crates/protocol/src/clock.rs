@@ -40,7 +40,9 @@ impl Clock {
     }
 
     pub fn unix_ms(&self, now: Now) -> u64 {
-        self.offset.map_or(now.unix_ms, |offset| now.steady_ms.saturating_add_signed(offset))
+        self.offset.map_or(now.unix_ms, |offset| {
+            now.steady_ms.saturating_add_signed(offset)
+        })
     }
 
     /// How far this clock is ahead of our wall clock.
@@ -67,13 +69,18 @@ impl Clock {
         let middle = low.midpoint(high);
         let follow =
             wall.abs_diff(offset) <= DRIFT_MS || wall.abs_diff(middle) < offset.abs_diff(middle);
-        let step = if follow { wall } else { offset }.clamp(low, high).saturating_sub(offset);
+        let step = if follow { wall } else { offset }
+            .clamp(low, high)
+            .saturating_sub(offset);
 
         let (step, since) = match self.proposed.take() {
             Some((earlier, since))
                 if step.unsigned_abs() > DRIFT_MS && earlier.signum() == step.signum() =>
             {
-                (std::cmp::min_by_key(earlier, step, |step| step.unsigned_abs()), since)
+                (
+                    std::cmp::min_by_key(earlier, step, |step| step.unsigned_abs()),
+                    since,
+                )
             }
             _ => (step, now.steady_ms),
         };
@@ -101,7 +108,8 @@ fn bounds(committee: Committee, peers: &[Reading], wall: i64) -> Option<(i64, i6
 
 /// `a - b`, for times that may be anything at all.
 pub(crate) fn difference(a: u64, b: u64) -> i64 {
-    a.checked_signed_diff(b).unwrap_or(if a > b { i64::MAX } else { i64::MIN })
+    a.checked_signed_diff(b)
+        .unwrap_or(if a > b { i64::MAX } else { i64::MIN })
 }
 
 #[cfg(test)]
@@ -123,14 +131,21 @@ mod tests {
         /// peers' are `theirs` ahead. Gives how far ahead the clock then is.
         fn run(&mut self, ms: u64, ours: i64, stepped: usize, theirs: i64) -> i64 {
             let lead = |peer| START + if peer < stepped { theirs } else { 0 };
-            let reading = |peer| Reading { least: lead(peer) - 50, most: lead(peer) + 50 };
+            let reading = |peer| Reading {
+                least: lead(peer) - 50,
+                most: lead(peer) + 50,
+            };
             let readings: Vec<_> = (0..24).map(reading).collect();
             let mut error = 0;
             for _ in 0..ms / 250 {
                 self.steady_ms += 250;
                 let unix_ms = self.steady_ms.saturating_add_signed(START + ours);
-                let now = Now { unix_ms, steady_ms: self.steady_ms };
-                self.clock.compare(now, Committee::new(25).unwrap(), &readings, 1500);
+                let now = Now {
+                    unix_ms,
+                    steady_ms: self.steady_ms,
+                };
+                self.clock
+                    .compare(now, Committee::new(25).unwrap(), &readings, 1500);
                 error = self.clock.correction_ms(now) + ours;
             }
             error
@@ -170,8 +185,19 @@ mod tests {
 
     #[test]
     fn the_clock_is_not_set_by_fewer_than_a_quorum() {
-        let (mut clock, now) = (Clock::default(), Now { unix_ms: 0, steady_ms: 0 });
-        clock.compare(now, Committee::new(25).unwrap(), &[Reading { least: 0, most: 0 }; 15], 0);
+        let (mut clock, now) = (
+            Clock::default(),
+            Now {
+                unix_ms: 0,
+                steady_ms: 0,
+            },
+        );
+        clock.compare(
+            now,
+            Committee::new(25).unwrap(),
+            &[Reading { least: 0, most: 0 }; 15],
+            0,
+        );
         assert!(!clock.is_set());
     }
 }

@@ -153,7 +153,10 @@ impl Context {
 
     /// Whether a time of day has come. If not, asks for a step when it does.
     pub fn due_by_clock(&mut self, unix_ms: u64) -> bool {
-        self.due(self.now.saturating_add(unix_ms.saturating_sub(self.unix_ms)))
+        self.due(
+            self.now
+                .saturating_add(unix_ms.saturating_sub(self.unix_ms)),
+        )
     }
 }
 

@@ -57,12 +57,18 @@ impl Digest {
 
     /// Signs the digest as its owner.
     pub fn sign(self, genesis: &Genesis, key: &SecretKey) -> SignedDigest {
-        SignedDigest { signature: key.sign(genesis, Domain::Digest, &self.hash()), digest: self }
+        SignedDigest {
+            signature: key.sign(genesis, Domain::Digest, &self.hash()),
+            digest: self,
+        }
     }
 
     /// Each lane in which it lists anything, with the tip.
     pub(crate) fn listed(&self) -> impl Iterator<Item = (ValidatorId, Tip)> {
-        (0..).map(ValidatorId).zip(&self.tips).filter_map(|(lane, tip)| Some((lane, (*tip)?)))
+        (0..)
+            .map(ValidatorId)
+            .zip(&self.tips)
+            .filter_map(|(lane, tip)| Some((lane, (*tip)?)))
     }
 
     /// The height of the first parcel of a lane that it does not list.

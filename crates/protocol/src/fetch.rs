@@ -55,7 +55,10 @@ struct Want {
 
 impl<K> Default for Fetcher<K> {
     fn default() -> Self {
-        Self { wants: BTreeMap::new(), last_asked: None }
+        Self {
+            wants: BTreeMap::new(),
+            last_asked: None,
+        }
     }
 }
 
@@ -78,8 +81,15 @@ impl<K: Ord> Fetcher<K> {
         let mut candidates = Vec::from(holders - want.wave - want.tried);
         let (suspects, turn) = (peers.suspects(), self.last_asked.unwrap_or(cx.me));
         candidates.sort_by_key(|&peer| {
-            let distance = peers.round_trip_ms(peer).filter(|_| urgency == Urgency::Urgent);
-            (suspects.contains(peer), distance.unwrap_or(u64::MAX), peer <= turn, peer)
+            let distance = peers
+                .round_trip_ms(peer)
+                .filter(|_| urgency == Urgency::Urgent);
+            (
+                suspects.contains(peer),
+                distance.unwrap_or(u64::MAX),
+                peer <= turn,
+                peer,
+            )
         });
         let mut more = want.width(cx, urgency).saturating_sub(want.wave.len());
         if want.wave.is_subset(suspects)
@@ -121,7 +131,10 @@ impl<K: Ord> Fetcher<K> {
     /// rest at once. Answers that are still owed will be read.
     pub fn restart(&mut self, key: &K) {
         if let Some(want) = self.wants.get_mut(key) {
-            *want = Want { awaited: want.awaited, ..Want::default() };
+            *want = Want {
+                awaited: want.awaited,
+                ..Want::default()
+            };
         }
     }
 
@@ -140,7 +153,11 @@ impl<K: Ord> Fetcher<K> {
             let asked_at = want.pacer.filter(|_| want.timeouts > 0).map(|(_, at)| at);
             asked_at.is_some_and(|at| cx.now >= at + peers.patience_ms(cx))
         };
-        let silent = self.wants.values().filter(has_had_time).map(|want| want.wave & want.awaited);
+        let silent = self
+            .wants
+            .values()
+            .filter(has_had_time)
+            .map(|want| want.wave & want.awaited);
         let silent = silent.fold(ValidatorSet::EMPTY, |all, some| all | some);
         silent.iter().for_each(|peer| peers.suspect(cx, peer));
     }
@@ -152,7 +169,9 @@ impl<K: Ord> Fetcher<K> {
 
 impl Want {
     fn time_out(&mut self, cx: &Context, peers: &mut Peers, holders: ValidatorSet) {
-        (self.wave & self.awaited).iter().for_each(|peer| peers.suspect(cx, peer));
+        (self.wave & self.awaited)
+            .iter()
+            .for_each(|peer| peers.suspect(cx, peer));
         self.timeouts = self.timeouts.saturating_add(1);
         self.tried = self.tried | std::mem::take(&mut self.wave);
         if holders.is_subset(self.tried) {
@@ -202,11 +221,23 @@ mod tests {
             let mut peers = Peers::new(&cx, 0);
             cx.tuning.silence_ms = u32::MAX.into();
             exchange_heartbeats(&mut cx, &mut peers, &Vec::from_iter(100..124), 40);
-            Self { cx, peers, fetcher: Fetcher::default() }
+            Self {
+                cx,
+                peers,
+                fetcher: Fetcher::default(),
+            }
         }
 
         fn want(&mut self, key: u8, holders: u128, urgency: Urgency) -> u128 {
-            self.fetcher.want(&mut self.cx, &mut self.peers, key, ValidatorSet(holders), urgency).0
+            self.fetcher
+                .want(
+                    &mut self.cx,
+                    &mut self.peers,
+                    key,
+                    ValidatorSet(holders),
+                    urgency,
+                )
+                .0
         }
     }
 
@@ -242,7 +273,9 @@ mod tests {
             scene.cx.now += 1000;
         }
         scene.fetcher.admit(&0, ValidatorId(3));
-        scene.fetcher.suspect_the_silent(&scene.cx, &mut scene.peers);
+        scene
+            .fetcher
+            .suspect_the_silent(&scene.cx, &mut scene.peers);
         assert_eq!(scene.peers.suspects(), ValidatorSet(0b0111));
     }
 
@@ -278,7 +311,10 @@ mod tests {
         let asked_at = Vec::from_iter((0..3_600_000 / timeout_ms).filter(is_asked));
         let pauses = Vec::from_iter(asked_at.windows(2).map(|pair| pair[1] - pair[0]));
         assert_eq!(pauses[0], 2);
-        assert!(pauses[1..].iter().all(|timeouts| *timeouts == 4), "{pauses:?}");
+        assert!(
+            pauses[1..].iter().all(|timeouts| *timeouts == 4),
+            "{pauses:?}"
+        );
         assert!(asked_at[asked_at.len() - 1] + 4 >= 3_600_000 / timeout_ms);
     }
 

@@ -110,11 +110,18 @@ impl Finality {
         open: &OpenEpoch,
         outcome: Outcome,
     ) -> &mut Attempt {
-        let known = self.attempts.iter().position(|attempt| attempt.outcome == outcome);
+        let known = self
+            .attempts
+            .iter()
+            .position(|attempt| attempt.outcome == outcome);
         let place = known.unwrap_or_else(|| {
             let reduction = Box::new(reduction(cx, ledger, open, &outcome));
             cx.start(Work::Reduce(outcome.clone(), reduction));
-            self.attempts.push(Attempt { outcome, may_sign: false, reduced: None });
+            self.attempts.push(Attempt {
+                outcome,
+                may_sign: false,
+                reduced: None,
+            });
             self.attempts.len() - 1
         });
         &mut self.attempts[place]
@@ -140,16 +147,19 @@ impl Finality {
             let hash = batch.header.hash();
             let signature = cx.sign(Domain::Batch, &hash);
             ours.push((hash, signature));
-            self.drafts
-                .entry(hash)
-                .or_insert(Draft { batch, signatures: BTreeMap::from([(cx.me, signature)]) });
+            self.drafts.entry(hash).or_insert(Draft {
+                batch,
+                signatures: BTreeMap::from([(cx.me, signature)]),
+            });
         }
         let ours = Signatures::from(ours);
         cx.broadcast(Message::BatchSignatures(ours.clone()));
         self.sent.push(ours);
         self.sent_at = cx.now;
         for (peer, messages) in self.received.clone() {
-            messages.iter().for_each(|signatures| self.count(cx, peer, signatures));
+            messages
+                .iter()
+                .for_each(|signatures| self.count(cx, peer, signatures));
         }
     }
 
@@ -201,21 +211,27 @@ impl Finality {
             .drafts
             .iter()
             .filter(|(_, draft)| draft.signatures.len() >= cx.committee().quorum());
-        let successors: BTreeMap<_, _> =
-            signed.map(|(hash, draft)| (draft.batch.header.previous, *hash)).collect();
-        let run =
-            std::iter::successors(successors.get(&ledger.previous()), |hash| successors.get(hash));
+        let successors: BTreeMap<_, _> = signed
+            .map(|(hash, draft)| (draft.batch.header.previous, *hash))
+            .collect();
+        let run = std::iter::successors(successors.get(&ledger.previous()), |hash| {
+            successors.get(hash)
+        });
         let finalize = |Draft { batch, signatures }| {
             Some(batch.with_signatures(Quorum::gather(&cx.genesis, &signatures)?))
         };
-        run.filter_map(|hash| self.drafts.remove(hash).and_then(finalize)).collect()
+        run.filter_map(|hash| self.drafts.remove(hash).and_then(finalize))
+            .collect()
     }
 
     /// Drops what the ledger has overtaken.
     pub fn on_final(&mut self, ledger: &Ledger) {
-        self.drafts.retain(|_, draft| draft.batch.header.epoch >= ledger.next_epoch());
+        self.drafts
+            .retain(|_, draft| draft.batch.header.epoch >= ledger.next_epoch());
         self.sent.retain(|signatures| {
-            signatures.last().is_some_and(|(hash, _)| self.drafts.contains_key(hash))
+            signatures
+                .last()
+                .is_some_and(|(hash, _)| self.drafts.contains_key(hash))
         });
         self.attempts.clear();
     }
@@ -227,14 +243,19 @@ fn gaps(ledger: &Ledger) -> Vec<Batch> {
             .then(|| reduce::gap(epoch, previous, ledger.schedule().clone()))
     };
     let first = gap(ledger.next_epoch(), ledger.previous());
-    std::iter::successors(first, |batch| gap(batch.header.epoch.next(), batch.header.hash()))
-        .take(Message::MOST_SIGNATURES)
-        .collect()
+    std::iter::successors(first, |batch| {
+        gap(batch.header.epoch.next(), batch.header.hash())
+    })
+    .take(Message::MOST_SIGNATURES)
+    .collect()
 }
 
 fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &Outcome) -> Reduction {
     let digest = |(_, hash): &(_, Hash)| {
-        open.digests.get(hash).expect("an outcome names only offered digests").clone()
+        open.digests
+            .get(hash)
+            .expect("an outcome names only offered digests")
+            .clone()
     };
     let digests: Vec<_> = outcome.digests.iter().map(digest).collect();
     let tips = digests

@@ -53,8 +53,9 @@ impl Network {
     }
 
     pub fn of(size: u8) -> Self {
-        let mut validators: Vec<_> =
-            (0..size).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+        let mut validators: Vec<_> = (0..size)
+            .map(|seed| SecretKey::from_seed([seed; 32]))
+            .collect();
         validators.sort_by_key(SecretKey::public);
         let coin = tidemark_ceremony::in_memory(&validators);
         let charter = Charter {
@@ -63,24 +64,44 @@ impl Network {
             limits: LIMITS,
             validators: validators
                 .iter()
-                .map(|key| Member { name: String::new(), key: key.public() })
+                .map(|key| Member {
+                    name: String::new(),
+                    key: key.public(),
+                })
                 .collect(),
             coin: coin.public,
             projects: 2,
-            submitters: (0..20).map(|submitter| submitter_key(submitter).public()).collect(),
+            submitters: (0..20)
+                .map(|submitter| submitter_key(submitter).public())
+                .collect(),
             described: Vec::new(),
             assignments: Vec::new(),
             registrar: None,
         };
-        Self { genesis: Genesis::new(charter).unwrap(), validators, coin_shares: coin.shares }
+        Self {
+            genesis: Genesis::new(charter).unwrap(),
+            validators,
+            coin_shares: coin.shares,
+        }
     }
 
     /// The last validator's context, as the network starts.
     pub fn context(&self) -> Context {
         let me = ValidatorId(self.validators.len() as u8 - 1);
-        let (genesis, key) = (Arc::new(self.genesis.clone()), self.validators[me.index()].clone());
+        let (genesis, key) = (
+            Arc::new(self.genesis.clone()),
+            self.validators[me.index()].clone(),
+        );
         let (tuning, out) = Default::default();
-        Context { genesis, me, key, tuning, now: 0, unix_ms: 0, out }
+        Context {
+            genesis,
+            me,
+            key,
+            tuning,
+            now: 0,
+            unix_ms: 0,
+            out,
+        }
     }
 
     /// The chain's first batches, each with one entry, as if they had been agreed.
@@ -89,14 +110,23 @@ impl Network {
             (self.genesis.hash(), Schedule::at_genesis(&self.genesis));
         let batch = |epoch| {
             schedule.agreements += 1;
-            schedule.open.iter_mut().for_each(|terms| terms.epoch = terms.epoch.next());
+            schedule
+                .open
+                .iter_mut()
+                .for_each(|terms| terms.epoch = terms.epoch.next());
             let mut batch = gap(Epoch(epoch), previous, schedule.clone());
-            let entry = Entry { claim: claim(0, epoch, 0), listing: Listing::Conflict };
+            let entry = Entry {
+                claim: claim(0, epoch, 0),
+                listing: Listing::Conflict,
+            };
             batch.entries = Entries::from_iter([entry]);
             batch.header.entries = batch.entries.commitment();
             previous = batch.header.hash();
             let sign = |id: ValidatorId| {
-                (id, self.validators[id.index()].sign(&self.genesis, Domain::Batch, &previous))
+                (
+                    id,
+                    self.validators[id.index()].sign(&self.genesis, Domain::Batch, &previous),
+                )
             };
             let signatures = self.genesis.committee().members().map(sign).collect();
             batch.with_signatures(Quorum::gather(&self.genesis, &signatures).unwrap())
@@ -106,8 +136,10 @@ impl Network {
 
     /// A parcel of lane 0 in epoch 0, with these claims.
     pub fn parcel(&self, after: Option<&Authentic>, claims: &[Claim]) -> Authentic {
-        let submissions: Vec<_> =
-            claims.iter().map(|c| c.sign(&self.genesis, &submitter_key(c.submitter.0))).collect();
+        let submissions: Vec<_> = claims
+            .iter()
+            .map(|c| c.sign(&self.genesis, &submitter_key(c.submitter.0)))
+            .collect();
         let header = ParcelHeader {
             epoch: Epoch(0),
             lane: ValidatorId(0),
@@ -119,17 +151,21 @@ impl Network {
             closes: false,
         };
         let signed = header.sign(&self.genesis, &self.validators[0]);
-        Authentic::own(Arc::new(Parcel { signed, shown: None, submissions }))
+        Authentic::own(Arc::new(Parcel {
+            signed,
+            shown: None,
+            submissions,
+        }))
     }
 
     /// A changed copy of a parcel, signed again.
     pub fn edit(&self, parcel: &Authentic, change: impl FnOnce(&mut Parcel)) -> Authentic {
         let mut parcel = Parcel::clone(parcel);
         change(&mut parcel);
-        parcel.signed = parcel
-            .signed
-            .header
-            .sign(&self.genesis, &self.validators[parcel.header().lane.index()]);
+        parcel.signed = parcel.signed.header.sign(
+            &self.genesis,
+            &self.validators[parcel.header().lane.index()],
+        );
         Authentic::own(Arc::new(parcel))
     }
 
@@ -137,8 +173,15 @@ impl Network {
     pub fn showing(&self, parcel: &Authentic, earlier: &Authentic) -> Authentic {
         self.edit(parcel, |parcel| {
             let (signers, signatures, checkers) = Default::default();
-            let acks = Acks { signers, signatures, checkers };
-            let shown = Certificate { parcel: earlier.hash(), acks };
+            let acks = Acks {
+                signers,
+                signatures,
+                checkers,
+            };
+            let shown = Certificate {
+                parcel: earlier.hash(),
+                acks,
+            };
             (parcel.signed.header.shown, parcel.shown) = (Some(shown.hash()), Some(shown));
         })
     }
@@ -150,13 +193,26 @@ pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u
     for _ in 0..beats {
         cx.now += cx.tuning.heartbeat_ms;
         for (peer, round_trip) in cx.peers().iter().zip(round_trips) {
-            let echo = Some(Echo { stamp: cx.now - round_trip, held_ms: 0 });
-            let ping = Ping { stamp: 0, unix_ms: cx.unix_ms, echo };
+            let echo = Some(Echo {
+                stamp: cx.now - round_trip,
+                held_ms: 0,
+            });
+            let ping = Ping {
+                stamp: 0,
+                unix_ms: cx.unix_ms,
+                echo,
+            };
             let (phase, next_epoch) = (Phase::Serving, Epoch(1));
             peers.on_heartbeat(
                 cx,
                 peer,
-                &Heartbeat { phase, version: 1, next_epoch, ping, holdings: Vec::new() },
+                &Heartbeat {
+                    phase,
+                    version: 1,
+                    next_epoch,
+                    ping,
+                    holdings: Vec::new(),
+                },
             );
         }
         peers.tick(cx, 0);
@@ -167,12 +223,25 @@ pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u
 pub fn hear_next_epochs(cx: &Context, peers: &mut Peers, next_epochs: &[u64]) {
     for (peer, next) in cx.peers().iter().zip(next_epochs) {
         let (phase, next_epoch) = (Phase::Serving, Epoch(*next));
-        let ping = Ping { stamp: 0, unix_ms: cx.unix_ms, echo: None };
-        let heartbeat = Heartbeat { phase, next_epoch, ping, holdings: Vec::new(), version: 1 };
+        let ping = Ping {
+            stamp: 0,
+            unix_ms: cx.unix_ms,
+            echo: None,
+        };
+        let heartbeat = Heartbeat {
+            phase,
+            next_epoch,
+            ping,
+            holdings: Vec::new(),
+            version: 1,
+        };
         peers.on_heartbeat(cx, peer, &heartbeat);
     }
 }
 
 pub fn no_signatures() -> Quorum {
-    Quorum { signers: ValidatorSet::EMPTY, signatures: Vec::new() }
+    Quorum {
+        signers: ValidatorSet::EMPTY,
+        signatures: Vec::new(),
+    }
 }

@@ -103,7 +103,11 @@ impl Job {
             Work::Presort(epoch, merge) => Finding::Presorted(epoch, Box::new(merge.run())),
             Work::Reduce(outcome, reduction) => {
                 let (batch, forked) = reduction.run(genesis);
-                Finding::Reduced { outcome, batch: Box::new(batch), forked }
+                Finding::Reduced {
+                    outcome,
+                    batch: Box::new(batch),
+                    forked,
+                }
             }
             Work::JudgeAmendment(candidate) => Finding::Judged(Box::new(candidate.judge())),
             Work::ApplyAmendments(base, path) => Finding::Applied(Arc::new(base.after(&path))),

@@ -120,12 +120,16 @@ impl Lane {
 
     /// The heights of the accepted parcels that may yet turn out to be valid.
     pub fn undecided(&self) -> Range<u32> {
-        self.valid..self.forged.map_or(self.accepted, |forged| forged.0.min(self.accepted))
+        self.valid
+            ..self
+                .forged
+                .map_or(self.accepted, |forged| forged.0.min(self.accepted))
     }
 
     /// How many submissions the chain has beyond its last certificate.
     pub fn tail(&self) -> u64 {
-        self.submissions_between(self.certified_height(), self.next_height()).into()
+        self.submissions_between(self.certified_height(), self.next_height())
+            .into()
     }
 
     /// Whether some of the chain is held and not accepted.
@@ -149,7 +153,10 @@ impl Lane {
     /// The last parcel of the chain below a height.
     pub fn tip_below(&self, height: Height) -> Option<Tip> {
         let height = Height(height.0.checked_sub(1)?);
-        Some(Tip { height, hash: *self.chain.get(height.index())? })
+        Some(Tip {
+            height,
+            hash: *self.chain.get(height.index())?,
+        })
     }
 
     /// How many submissions the chain has from one height up to another.
@@ -194,7 +201,9 @@ impl Lane {
     /// Notes whether the submissions of the chain's parcel at a height are all genuine.
     pub fn judge(&mut self, height: Height, genuine: bool) {
         if genuine {
-            self.held.entry(self.chain[height.index()]).and_modify(|link| link.checked = true);
+            self.held
+                .entry(self.chain[height.index()])
+                .and_modify(|link| link.checked = true);
             self.extend_valid();
         } else {
             self.forged = Some(self.forged.map_or(height, |earlier| earlier.min(height)));
@@ -203,10 +212,14 @@ impl Lane {
 
     /// The answer to a peer's pull. Only what is valid is passed on, so a forgery is its sender's fault.
     pub fn answer(&self, pull: &Pull) -> Vec<Arc<Parcel>> {
-        let tip = pull.tip.or(self.tip_below(self.valid_height())).filter(|tip| self.holds(*tip));
+        let tip = pull
+            .tip
+            .or(self.tip_below(self.valid_height()))
+            .filter(|tip| self.holds(*tip));
         let ancestry = tip.into_iter().flat_map(|tip| self.ancestry(tip.hash));
-        let mut stretch: Vec<_> =
-            ancestry.take_while(|parcel| parcel.header().height >= pull.from).collect();
+        let mut stretch: Vec<_> = ancestry
+            .take_while(|parcel| parcel.header().height >= pull.from)
+            .collect();
         let mut answer = Vec::new();
         while !Pull::is_full(&answer)
             && let Some(parcel) = stretch.pop()
@@ -218,7 +231,9 @@ impl Lane {
 
     /// The chain's parcel at a height.
     pub fn at(&self, height: Height) -> Option<&Authentic> {
-        self.chain.get(height.index()).map(|hash| &self.held[hash].parcel)
+        self.chain
+            .get(height.index())
+            .map(|hash| &self.held[hash].parcel)
     }
 
     /// A held parcel and those before it, last first.
@@ -242,8 +257,13 @@ impl Lane {
 
     /// The evidence that a parcel makes together with the chain, if any.
     pub fn contradiction(&self, parcel: &Authentic) -> Option<Evidence> {
-        let ours = self.at(parcel.header().height).filter(|ours| ours.hash() != parcel.hash())?;
-        Some(Evidence { first: ours.signed, second: parcel.signed })
+        let ours = self
+            .at(parcel.header().height)
+            .filter(|ours| ours.hash() != parcel.hash())?;
+        Some(Evidence {
+            first: ours.signed,
+            second: parcel.signed,
+        })
     }
 
     /// Holds a parcel that [extends or forks](Fit) the lane, if it keeps the rules. The caller says
@@ -258,8 +278,10 @@ impl Lane {
         if parent.is_some_and(|link| link.parcel.header().closes) {
             return Err(Breach::AfterClose);
         }
-        let shown =
-            self.shown_after(header.previous, parcel.shown.as_ref().map(|shown| shown.parcel))?;
+        let shown = self.shown_after(
+            header.previous,
+            parcel.shown.as_ref().map(|shown| shown.parcel),
+        )?;
         // A lane can always be closed, however full or barred it is.
         let exempt = header.closes && header.count == 0;
         if !exempt && !(1..=self.room_after(before, shown)).contains(&header.count) {
@@ -277,16 +299,30 @@ impl Lane {
             self.chain.push(hash);
             rests_on += 1;
         } else {
-            let cached = self.fork_usage.take().filter(|(end, _)| *end == header.previous);
+            let cached = self
+                .fork_usage
+                .take()
+                .filter(|(end, _)| *end == header.previous);
             let mut usage =
                 cached.map_or_else(|| self.count_usage(header.previous), |(_, usage)| usage);
             charge(&mut usage, &parcel, is_allowed)?;
             self.fork_usage = Some((hash, usage));
         }
-        let total =
-            Extent { parcels: before.parcels + 1, submissions: before.submissions + header.count };
+        let total = Extent {
+            parcels: before.parcels + 1,
+            submissions: before.submissions + header.count,
+        };
         let checked = checked || header.count == 0;
-        self.held.insert(hash, Link { parcel, checked, rests_on, total, shown });
+        self.held.insert(
+            hash,
+            Link {
+                parcel,
+                checked,
+                rests_on,
+                total,
+                shown,
+            },
+        );
         self.extend_valid();
         Ok(())
     }
@@ -296,7 +332,10 @@ impl Lane {
         let shown = self
             .shown_after(self.previous(), showing)
             .expect("the packer shows only its own parcels");
-        self.room_after(self.end().map_or_else(Extent::default, |link| link.total), shown)
+        self.room_after(
+            self.end().map_or_else(Extent::default, |link| link.total),
+            shown,
+        )
     }
 
     /// Whether the chain can take no more submissions, whatever it shows.
@@ -332,7 +371,11 @@ impl Lane {
 
     fn extend_valid(&mut self) {
         self.valid = self.valid.max(self.certified_height().0);
-        while self.chain.get(self.valid as usize).is_some_and(|hash| self.held[hash].checked) {
+        while self
+            .chain
+            .get(self.valid as usize)
+            .is_some_and(|hash| self.held[hash].checked)
+        {
             self.valid += 1;
         }
     }
@@ -343,10 +386,17 @@ impl Lane {
 
     /// How much of a chain has been shown, once the parcel after `previous` shows the acks of `showing`.
     fn shown_after(&self, previous: Hash, showing: Option<Hash>) -> Result<Extent, Breach> {
-        let inherited = self.held.get(&previous).map_or_else(Extent::default, |link| link.shown);
+        let inherited = self
+            .held
+            .get(&previous)
+            .map_or_else(Extent::default, |link| link.shown);
         match showing {
             None => Ok(inherited),
-            Some(hash) if self.ancestry(previous).any(|ancestor| ancestor.hash() == hash) => {
+            Some(hash)
+                if self
+                    .ancestry(previous)
+                    .any(|ancestor| ancestor.hash() == hash) =>
+            {
                 Ok(inherited.max(self.held[&hash].total))
             }
             Some(_) => Err(Breach::Shown),
@@ -363,7 +413,8 @@ impl Lane {
             return 0;
         }
         let lead = limits.lead_submissions - (before.submissions - shown.submissions);
-        lead.min(limits.lane_submissions - before.submissions).min(limits.parcel_submissions)
+        lead.min(limits.lane_submissions - before.submissions)
+            .min(limits.parcel_submissions)
     }
 
     fn count_usage(&self, end: Hash) -> Usage {
@@ -381,7 +432,12 @@ fn charge(
     parcel: &Authentic,
     is_allowed: impl Fn(SubmitterId, u32) -> bool,
 ) -> Result<(), Breach> {
-    let submitters = || parcel.submissions.iter().map(|submission| submission.claim.submitter);
+    let submitters = || {
+        parcel
+            .submissions
+            .iter()
+            .map(|submission| submission.claim.submitter)
+    };
     let mut over = false;
     for submitter in submitters() {
         let used = usage.entry(submitter).or_default();

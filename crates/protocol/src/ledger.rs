@@ -104,8 +104,14 @@ impl Ledger {
 
     /// The last of the recent batches that lists a claim.
     fn listing(&self, claim: &Claim) -> Option<&FinalBatch> {
-        let candidates = self.recent.iter().rev().take_while(|batch| batch.epoch() >= claim.epoch);
-        candidates.map(AsRef::as_ref).find(|batch| batch.lists(claim))
+        let candidates = self
+            .recent
+            .iter()
+            .rev()
+            .take_while(|batch| batch.epoch() >= claim.epoch);
+        candidates
+            .map(AsRef::as_ref)
+            .find(|batch| batch.lists(claim))
     }
 
     /// Whether the next batch must leave a claim out. Every validator has to answer alike, and a

@@ -156,7 +156,10 @@ impl Unsynced {
 
     /// Gives up the replies that rest on nothing unsynced, so that they need not wait for a slow disk.
     pub fn take_settled_replies(&mut self) -> Vec<Reply> {
-        self.output.replies.extract_if(.., |reply| reply.answers.iter().all(is_settled)).collect()
+        self.output
+            .replies
+            .extract_if(.., |reply| reply.answers.iter().all(is_settled))
+            .collect()
     }
 
     /// Takes in the next step, so that one sync serves both, or gives it back if they must stay apart.
@@ -170,7 +173,13 @@ impl Unsynced {
         if !only_records || (later.has_writes() && !self.has_writes()) {
             return Some(later);
         }
-        let Output { packets, replies, serves, old_batches, muted } = later.output;
+        let Output {
+            packets,
+            replies,
+            serves,
+            old_batches,
+            muted,
+        } = later.output;
         self.output.old_batches.extend(old_batches);
         self.output.muted.extend(muted);
         self.writes.records.extend(later.writes.records);
@@ -266,7 +275,11 @@ impl OldBatch {
 
 impl From<&FinalBatch> for OldBatch {
     fn from(batch: &FinalBatch) -> Self {
-        Self { signed: batch.signed.clone(), is_hollow: batch.is_hollow(), bytes: batch.to_bytes() }
+        Self {
+            signed: batch.signed.clone(),
+            is_hollow: batch.is_hollow(),
+            bytes: batch.to_bytes(),
+        }
     }
 }
 
@@ -300,7 +313,9 @@ impl Serve {
 
     /// Whether these are no more batches than an answer holds.
     pub(crate) fn fits(batches: &[Vec<u8>]) -> bool {
-        batches.split_last().is_none_or(|(_, rest)| !Self::is_full(rest))
+        batches
+            .split_last()
+            .is_none_or(|(_, rest)| !Self::is_full(rest))
     }
 
     pub(crate) fn is_full(batches: &[Vec<u8>]) -> bool {
@@ -322,8 +337,16 @@ impl Serve {
         } else {
             Message::Batches(batches)
         };
-        let packet = Packet { position: None, messages: vec![message] };
-        Envelope { era: self.era, to: self.to, channel: Channel::Bulk, packet }
+        let packet = Packet {
+            position: None,
+            messages: vec![message],
+        };
+        Envelope {
+            era: self.era,
+            to: self.to,
+            channel: Channel::Bulk,
+            packet,
+        }
     }
 }
 
@@ -392,23 +415,53 @@ mod tests {
         let parcel = net.parcel(None, &[claim(0, 0, 1)]);
         let acked_by = |count| {
             let signers = (0..count).map(ValidatorId).collect();
-            let acks = Acks { signers, signatures: Vec::new(), checkers: signers };
+            let acks = Acks {
+                signers,
+                signatures: Vec::new(),
+                checkers: signers,
+            };
             let (submission, header) = (parcel.submissions[0], *parcel.header());
             let parcel = Arc::new(AckedParcel { header, acks });
-            Ok(Receipt::Acked { submission, index: 0, path: Vec::new(), parcel })
+            Ok(Receipt::Acked {
+                submission,
+                index: 0,
+                path: Vec::new(),
+                parcel,
+            })
         };
         let ledger = Ledger::new(&net.genesis);
         let batch = gap(Epoch(0), ledger.previous(), ledger.schedule().clone());
         let (batch, claim) = (batch.with_signatures(no_signatures()), claim(0, 0, 1));
         let proof = batch.prove_entry(&claim).unwrap();
-        let listed = Ok(Receipt::Listed { claim, proof, batch: batch.signed });
+        let listed = Ok(Receipt::Listed {
+            claim,
+            proof,
+            batch: batch.signed,
+        });
         let refused = Err(RefusalCode::BadSignature.into());
 
-        let answers = [vec![acked_by(3), refused], vec![acked_by(1)], vec![acked_by(3), listed]];
-        let reply = |(ticket, answers)| Reply { ticket: Ticket(ticket), answers };
+        let answers = [
+            vec![acked_by(3), refused],
+            vec![acked_by(1)],
+            vec![acked_by(3), listed],
+        ];
+        let reply = |(ticket, answers)| Reply {
+            ticket: Ticket(ticket),
+            answers,
+        };
         let replies = (0..).zip(answers).map(reply).collect();
-        let mut step = Unsynced::new(Writes::default(), Output { replies, ..Output::default() });
-        let settled: Vec<_> = step.take_settled_replies().iter().map(|it| it.ticket).collect();
+        let mut step = Unsynced::new(
+            Writes::default(),
+            Output {
+                replies,
+                ..Output::default()
+            },
+        );
+        let settled: Vec<_> = step
+            .take_settled_replies()
+            .iter()
+            .map(|it| it.ticket)
+            .collect();
         assert_eq!((settled, step.output.replies.len()), (vec![Ticket(0)], 2));
     }
 }

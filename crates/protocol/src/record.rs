@@ -51,13 +51,21 @@ impl Record {
 
     /// The amendment in this record, if it holds one.
     pub fn amendment(&self) -> Option<Arc<SignedAmendment>> {
-        if let Self::Amendment(signed) = self { Some(signed.clone()) } else { None }
+        if let Self::Amendment(signed) = self {
+            Some(signed.clone())
+        } else {
+            None
+        }
     }
 
     /// The form in which the journal holds this record of the seat in an era. Amendments belong to all.
     #[must_use]
     pub fn in_era(self, era: u64) -> Self {
-        if era == 0 || self.is_permanent() { self } else { Self::InEra(era, Box::new(self)) }
+        if era == 0 || self.is_permanent() {
+            self
+        } else {
+            Self::InEra(era, Box::new(self))
+        }
     }
 
     /// The era whose seat wrote this record of the journal, and the record as it wrote it.

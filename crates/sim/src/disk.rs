@@ -38,7 +38,10 @@ pub(crate) struct Platter {
 impl Platter {
     /// A disk as `init` leaves it.
     pub fn first_start() -> Self {
-        Self { archive: BTreeMap::new(), journal: vec![Record::first_start()] }
+        Self {
+            archive: BTreeMap::new(),
+            journal: vec![Record::first_start()],
+        }
     }
 
     /// How far the journal is synced, unless the disk is as good as empty.
@@ -51,7 +54,8 @@ impl Platter {
 
     /// How many agreements its archive holds.
     pub fn agreements(&self) -> u64 {
-        self.last_batch().map_or(0, |batch| batch.header().schedule.agreements)
+        self.last_batch()
+            .map_or(0, |batch| batch.header().schedule.agreements)
     }
 
     pub fn last_batch(&self) -> Option<&Arc<FinalBatch>> {
@@ -60,14 +64,17 @@ impl Platter {
 
     /// The epoch after its last batch.
     pub fn next_epoch(&self) -> Epoch {
-        self.last_batch().map_or(Epoch(0), |batch| batch.epoch().next())
+        self.last_batch()
+            .map_or(Epoch(0), |batch| batch.epoch().next())
     }
 
     /// Its last few batches, or as many of them as follow its last gap, oldest first.
     pub fn recent(&self, count: u32) -> Vec<Arc<FinalBatch>> {
         let epochs = (self.next_epoch().minus(count).0..self.next_epoch().0).rev();
-        let mut recent: Vec<_> =
-            epochs.map_while(|it| self.archive.get(&Epoch(it))).cloned().collect();
+        let mut recent: Vec<_> = epochs
+            .map_while(|it| self.archive.get(&Epoch(it)))
+            .cloned()
+            .collect();
         recent.reverse();
         recent
     }
@@ -75,12 +82,22 @@ impl Platter {
     /// The first epoch of each gap in its archive.
     pub fn gaps(&self) -> Vec<Epoch> {
         let after_each = self.archive.keys().map(|epoch| epoch.next());
-        let expected = [Epoch(0)].into_iter().chain(after_each).zip(self.archive.keys());
-        expected.filter(|(expected, found)| expected != *found).map(|(first, _)| first).collect()
+        let expected = [Epoch(0)]
+            .into_iter()
+            .chain(after_each)
+            .zip(self.archive.keys());
+        expected
+            .filter(|(expected, found)| expected != *found)
+            .map(|(first, _)| first)
+            .collect()
     }
 
     pub fn keep<'a>(&mut self, batches: impl IntoIterator<Item = &'a Arc<FinalBatch>>) {
-        self.archive.extend(batches.into_iter().map(|batch| (batch.epoch(), batch.clone())));
+        self.archive.extend(
+            batches
+                .into_iter()
+                .map(|batch| (batch.epoch(), batch.clone())),
+        );
     }
 
     /// The furthest position that it remembers for a peer.
@@ -98,7 +115,8 @@ impl Platter {
             let zeal = dice.pick(&[100, 100, 50, 0]);
             let is_needed =
                 |record: &Record| record.is_permanent() || record.epoch() >= Some(floor);
-            self.journal.retain(|record| is_needed(record) || !dice.percent(zeal));
+            self.journal
+                .retain(|record| is_needed(record) || !dice.percent(zeal));
         }
         self.keep(&writes.batches);
         self.journal.extend_from_slice(&writes.records);
@@ -107,8 +125,13 @@ impl Platter {
     /// The part of a sync that reached the disk before the power went.
     pub fn torn(mut writes: Writes, dice: &mut Dice) -> Writes {
         let kept = dice.roll(0..=(writes.batches.len() + writes.records.len()) as u64) as usize;
-        writes.records.truncate(kept.saturating_sub(writes.batches.len()));
+        writes
+            .records
+            .truncate(kept.saturating_sub(writes.batches.len()));
         writes.batches.truncate(kept);
-        Writes { prune_below: None, ..writes }
+        Writes {
+            prune_below: None,
+            ..writes
+        }
     }
 }

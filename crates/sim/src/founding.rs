@@ -38,8 +38,9 @@ impl Founding {
             (None, Scale::Full { .. }) => 48,
         };
         let mut founded = FOUNDED.lock();
-        let all =
-            founded.entry((size, submitters)).or_insert_with(|| Self::all(size, scale, submitters));
+        let all = founded
+            .entry((size, submitters))
+            .or_insert_with(|| Self::all(size, scale, submitters));
         all[scenario.limits as usize].clone()
     }
 
@@ -56,8 +57,9 @@ impl Founding {
         };
         let mut dice = Dice::new("keys", size as u64);
         let mut key = |_| SecretKey::from_seed(dice.bytes());
-        let submitters: Vec<_> =
-            (0..honest_submitters as usize + lying_submitters).map(&mut key).collect();
+        let submitters: Vec<_> = (0..honest_submitters as usize + lying_submitters)
+            .map(&mut key)
+            .collect();
         let mut keys: Vec<_> = (0..size).map(key).collect();
         keys.sort_by_key(SecretKey::public);
         let coin = tidemark_ceremony::in_memory(&keys);
@@ -80,11 +82,21 @@ impl Founding {
                 registrar: Some(crate::guests::registrar_key().public()),
             };
             let genesis = Arc::new(Genesis::new(charter).expect("the charter is sound"));
-            let coins = genesis.committee().members().zip(&coin.shares).map(|(id, share)| {
-                CoinKey::new(&genesis, id, share).expect("the ceremony dealt this share")
-            });
+            let coins = genesis
+                .committee()
+                .members()
+                .zip(&coin.shares)
+                .map(|(id, share)| {
+                    CoinKey::new(&genesis, id, share).expect("the ceremony dealt this share")
+                });
             let (coins, keys, submitters) = (coins.collect(), keys.clone(), submitters.clone());
-            Arc::new(Self { genesis, keys, coins, submitters, honest_submitters })
+            Arc::new(Self {
+                genesis,
+                keys,
+                coins,
+                submitters,
+                honest_submitters,
+            })
         };
         (0..variants).map(found).collect()
     }

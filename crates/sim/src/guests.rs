@@ -32,5 +32,11 @@ pub(crate) fn submission(genesis: &Genesis, dice: &mut Dice, epoch: Epoch) -> Su
     let submitter = SubmitterId(genesis.registry().submitter_count() + draw(MOST));
     let project = ProjectId(genesis.registry().project_count() + draw(MOST));
     let turn = draw(KEYS);
-    Claim { project, epoch, submitter, hash: content(turn) }.sign(genesis, &key(submitter, turn))
+    Claim {
+        project,
+        epoch,
+        submitter,
+        hash: content(turn),
+    }
+    .sign(genesis, &key(submitter, turn))
 }

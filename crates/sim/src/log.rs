@@ -64,7 +64,11 @@ pub(crate) struct Log<'a> {
 
 impl<'a> Log<'a> {
     pub fn new(reader: Option<Reader<'a>>) -> Self {
-        Self { now: 0, failures: Vec::new(), reader }
+        Self {
+            now: 0,
+            failures: Vec::new(),
+            reader,
+        }
     }
 
     pub fn note(&mut self, validator: ValidatorId, what: fmt::Arguments<'_>) {
@@ -73,12 +77,19 @@ impl<'a> Log<'a> {
 
     pub fn note_mesh(&mut self, what: fmt::Arguments<'_>) {
         if let Some(reader) = &mut self.reader {
-            reader(format_args!("{:>4}.{:03} {what}", self.now / 1000, self.now % 1000));
+            reader(format_args!(
+                "{:>4}.{:03} {what}",
+                self.now / 1000,
+                self.now % 1000
+            ));
         }
     }
 
     pub fn fail(&mut self, rule: Rule, evidence: fmt::Arguments<'_>) {
-        let failure = Failure { rule, evidence: format!("at {} ms, {evidence}", self.now) };
+        let failure = Failure {
+            rule,
+            evidence: format!("at {} ms, {evidence}", self.now),
+        };
         self.note_mesh(format_args!("FAILED {failure}"));
         self.failures.push(failure);
     }

@@ -56,7 +56,10 @@ impl Pace {
             at_ms.saturating_sub(genesis.cutoff_ms(Epoch(epoch)))
         };
         let lags_ms = (0..record.measured.end.0).map(lag_ms).collect();
-        let mut pace = Self { lags_ms, ..Self::default() };
+        let mut pace = Self {
+            lags_ms,
+            ..Self::default()
+        };
 
         let mut listed = BTreeMap::new();
         for batch in record.batches.iter().rev() {
@@ -78,7 +81,8 @@ impl Pace {
             }
             if !record.conditions.liars.contains(first.first) {
                 let held_ms = tries.iter().filter_map(|sent| receipted_ms(sent)).min();
-                pace.waits_ms.push(held_ms.unwrap_or(record.ended_ms) - first.at_ms);
+                pace.waits_ms
+                    .push(held_ms.unwrap_or(record.ended_ms) - first.at_ms);
                 pace.refused += usize::from(matches!(first.outcome, Outcome::Refused(_)));
             }
         }
@@ -107,12 +111,22 @@ impl Pace {
     /// The targets that it misses, of those that hold with 8 liars on the world's round trips.
     pub fn misses(&self) -> Vec<&'static str> {
         let targets = [
-            (self.median_lag_ms() <= 1_250, "a median lag of at most 1.25 s"),
+            (
+                self.median_lag_ms() <= 1_250,
+                "a median lag of at most 1.25 s",
+            ),
             (self.worst_lag_ms() <= 3_000, "no lag over 3 s"),
             (self.in_good_time.on_time() >= 0.999, "99.9% on time"),
-            (self.receipt_p99_ms() <= 500, "a receipt p99 of at most 500 ms"),
+            (
+                self.receipt_p99_ms() <= 500,
+                "a receipt p99 of at most 500 ms",
+            ),
         ];
-        targets.into_iter().filter(|(met, _)| !met).map(|(_, target)| target).collect()
+        targets
+            .into_iter()
+            .filter(|(met, _)| !met)
+            .map(|(_, target)| target)
+            .collect()
     }
 }
 
@@ -148,7 +162,10 @@ mod tests {
         let pace = |past: u64| Pace {
             lags_ms: vec![0, 1_250 + past, 3_000 + past],
             waits_ms: [vec![0; 98], vec![500 + past, 9_000]].concat(),
-            in_good_time: Share { sent: 1_000, late: 1 + past as usize },
+            in_good_time: Share {
+                sent: 1_000,
+                late: 1 + past as usize,
+            },
             ..Pace::default()
         };
         assert_eq!((pace(0).misses().len(), pace(1).misses().len()), (0, 4));

@@ -51,29 +51,52 @@ impl Search {
     /// A search that plays each trial for so many epochs. Leaving some attacks out shows what the
     /// others can do.
     pub fn new(goal: Goal, epochs: u64, without: &[Attack], seed: u64) -> Self {
-        let attacks = Attack::ALL.iter().copied().filter(|it| !without.contains(it)).collect();
-        Self { goal, epochs, attacks, dice: Dice::new("search", seed), survivors: Vec::new() }
+        let attacks = Attack::ALL
+            .iter()
+            .copied()
+            .filter(|it| !without.contains(it))
+            .collect();
+        Self {
+            goal,
+            epochs,
+            attacks,
+            dice: Dice::new("search", seed),
+            survivors: Vec::new(),
+        }
     }
 
     /// Tries one generation, and gives the most harmful tactics so far.
     pub fn breed(&mut self, size: usize, threads: usize) -> &Trial {
         let brood = match self.survivors.len() {
-            0 => Tactics::named().values().filter(|it| self.may_use(it)).cloned().collect(),
+            0 => Tactics::named()
+                .values()
+                .filter(|it| self.may_use(it))
+                .cloned()
+                .collect(),
             _ => (0..size).map(|_| self.child()).collect(),
         };
         self.survivors.extend(try_all(brood, self.epochs, threads));
         // Of two that do the same harm, the simpler says more.
         self.survivors.sort_by_key(|Trial { tactics, outcome }| {
             let attacks = tactics.attacks.len() + tactics.second_attacks.len();
-            (outcome.failures.is_empty(), Reverse(self.goal.harm(outcome)), attacks)
+            (
+                outcome.failures.is_empty(),
+                Reverse(self.goal.harm(outcome)),
+                attacks,
+            )
         });
-        self.survivors.dedup_by(|a, b| a.outcome.pace == b.outcome.pace);
+        self.survivors
+            .dedup_by(|a, b| a.outcome.pace == b.outcome.pace);
         self.survivors.truncate(SURVIVORS);
         &self.survivors[0]
     }
 
     fn may_use(&self, tactics: &Tactics) -> bool {
-        tactics.attacks.iter().chain(&tactics.second_attacks).all(|it| self.attacks.contains(it))
+        tactics
+            .attacks
+            .iter()
+            .chain(&tactics.second_attacks)
+            .all(|it| self.attacks.contains(it))
     }
 
     fn child(&mut self) -> Tactics {
@@ -87,16 +110,31 @@ impl Search {
 }
 
 impl Goal {
-    fn harm(self, Outcome { pace, lying_favourites, .. }: &Outcome) -> u64 {
+    fn harm(
+        self,
+        Outcome {
+            pace,
+            lying_favourites,
+            ..
+        }: &Outcome,
+    ) -> u64 {
         match self {
             // What can be had in every epoch matters most. Validators soon learn whom to ask last, and
             // a slow favourite loses its seat. So that shows in the later epochs with honest favourites.
             Self::Lag => {
-                let epochs = pace.lags_ms.iter().zip(lying_favourites).skip(pace.lags_ms.len() / 2);
-                let mut lasting: Vec<_> =
-                    epochs.filter(|(_, lying)| !**lying).map(|it| *it.0).collect();
+                let epochs = pace
+                    .lags_ms
+                    .iter()
+                    .zip(lying_favourites)
+                    .skip(pace.lags_ms.len() / 2);
+                let mut lasting: Vec<_> = epochs
+                    .filter(|(_, lying)| !**lying)
+                    .map(|it| *it.0)
+                    .collect();
                 lasting.sort_unstable();
-                let median_ms = lasting.get(lasting.len().saturating_sub(1) / 2).unwrap_or(&0);
+                let median_ms = lasting
+                    .get(lasting.len().saturating_sub(1) / 2)
+                    .unwrap_or(&0);
                 4 * median_ms + pace.worst_lag_ms()
             }
             // The mean breaks ties, and shows the search the way before the slowest 1% moves.
@@ -110,7 +148,10 @@ impl Goal {
 }
 
 fn try_all(brood: Vec<Tactics>, epochs: u64, threads: usize) -> Vec<Trial> {
-    let (untried, tried) = (Mutex::new(brood.into_iter().enumerate()), Mutex::new(Vec::new()));
+    let (untried, tried) = (
+        Mutex::new(brood.into_iter().enumerate()),
+        Mutex::new(Vec::new()),
+    );
     let next = || untried.lock().next();
     let work = || {
         while let Some((index, tactics)) = next() {
@@ -126,8 +167,19 @@ fn try_all(brood: Vec<Tactics>, epochs: u64, threads: usize) -> Vec<Trial> {
 }
 
 fn mutate(tactics: &mut Tactics, mate: &Tactics, allowed: &[Attack], dice: &mut Dice) {
-    let Tactics { liars, attacks, second_crew, second_attacks, aim, .. } = tactics;
-    let crew = if *second_crew > 0 && dice.percent(40) { &mut *second_attacks } else { attacks };
+    let Tactics {
+        liars,
+        attacks,
+        second_crew,
+        second_attacks,
+        aim,
+        ..
+    } = tactics;
+    let crew = if *second_crew > 0 && dice.percent(40) {
+        &mut *second_attacks
+    } else {
+        attacks
+    };
     match dice.roll(0..=14) {
         0..=3 => crew.push(dice.pick(allowed)),
         4 | 5 if !crew.is_empty() => _ = crew.remove(dice.roll(0..=crew.len() as u64 - 1) as usize),

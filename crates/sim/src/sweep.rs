@@ -42,7 +42,12 @@ pub fn sweep(
     scenario: impl Fn(u64) -> Scenario + Sync,
 ) -> Sweep {
     let (seeds, sum) = (Mutex::new(seeds), Mutex::new(Sweep::default()));
-    let next = || seeds.lock().next().filter(|_| sum.lock().failures.len() < enough);
+    let next = || {
+        seeds
+            .lock()
+            .next()
+            .filter(|_| sum.lock().failures.len() < enough)
+    };
     let work = || {
         while let Some(seed) = next() {
             let (scenario, began) = (scenario(seed), Instant::now());
@@ -57,8 +62,16 @@ pub fn sweep(
 pub(crate) fn run_or_panic(scenario: &Scenario) -> Outcome {
     catch_unwind(AssertUnwindSafe(|| scenario.run())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().map(ToString::to_string);
-        let evidence = text.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default();
-        Outcome { failures: vec![Failure { rule: Rule::NoPanic, evidence }], ..Outcome::default() }
+        let evidence = text
+            .or(panic.downcast_ref::<String>().cloned())
+            .unwrap_or_default();
+        Outcome {
+            failures: vec![Failure {
+                rule: Rule::NoPanic,
+                evidence,
+            }],
+            ..Outcome::default()
+        }
     })
 }
 
@@ -68,8 +81,16 @@ impl Sweep {
         let (runs, micros) = self.runs.entry(size).or_default();
         *runs += 1;
         *micros += began.elapsed().as_micros();
-        self.failures.extend(outcome.failures.first().map(|f| ((scenario.seed, size), f.clone())));
-        outcome.marks.into_keys().for_each(|mark| *self.marks.entry(mark).or_default() += 1);
+        self.failures.extend(
+            outcome
+                .failures
+                .first()
+                .map(|f| ((scenario.seed, size), f.clone())),
+        );
+        outcome
+            .marks
+            .into_keys()
+            .for_each(|mark| *self.marks.entry(mark).or_default() += 1);
         self.receipts += outcome.receipts;
         self.batches += outcome.batches;
         self.handovers += outcome.handovers;
@@ -80,9 +101,16 @@ impl fmt::Display for Sweep {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (size, (runs, micros)) in &self.runs {
             let each_ms = micros / u128::from(*runs) / 1000;
-            writeln!(f, "{runs:>9} runs with {size} validators, {each_ms} ms each")?;
+            writeln!(
+                f,
+                "{runs:>9} runs with {size} validators, {each_ms} ms each"
+            )?;
         }
-        writeln!(f, "{:>9} receipts\n{:>9} batches", self.receipts, self.batches)?;
+        writeln!(
+            f,
+            "{:>9} receipts\n{:>9} batches",
+            self.receipts, self.batches
+        )?;
         writeln!(f, "{:>9} handovers", self.handovers)?;
         for (mark, runs) in &self.marks {
             writeln!(f, "{runs:>9} runs reached {mark:?}")?;

@@ -66,7 +66,11 @@ impl Archive {
         let size = archive.records.size()?;
         let marks = archive.load_marks(size)?;
         *archive.index.write() = match archive.sealed_count(marks.len(), size)? {
-            Some(count) => Index { marks, count, end: size },
+            Some(count) => Index {
+                marks,
+                count,
+                end: size,
+            },
             None => archive.rescan(marks, size, u64::MAX)?,
         };
         Ok(archive)
@@ -85,7 +89,9 @@ impl Archive {
     /// Appends records and syncs them. A crash before it returns may keep any prefix of them.
     pub fn append(&self, records: &[impl AsRef<[u8]>]) -> Result<()> {
         let _writing = self.writing.lock();
-        records.chunks(MOST_UNSYNCED).try_for_each(|records| self.append_with_one_sync(records))
+        records
+            .chunks(MOST_UNSYNCED)
+            .try_for_each(|records| self.append_with_one_sync(records))
     }
 
     fn append_with_one_sync(&self, records: &[impl AsRef<[u8]>]) -> Result<()> {
@@ -97,7 +103,9 @@ impl Archive {
 
         let mut index = self.index.write();
         let written = index.marks.len();
-        records.iter().for_each(|record| index.push(frame::HEADER + record.as_ref().len()));
+        records
+            .iter()
+            .for_each(|record| index.push(frame::HEADER + record.as_ref().len()));
         self.write_marks(&index.marks[written..], written)
     }
 
@@ -108,7 +116,10 @@ impl Archive {
         if number >= index.count {
             return Ok(None);
         }
-        let (first, mark) = (number - number % STRIDE, index.marks[(number / STRIDE) as usize]);
+        let (first, mark) = (
+            number - number % STRIDE,
+            index.marks[(number / STRIDE) as usize],
+        );
         let offset = self.hop(mark, number - first, index.end)?;
         if let Some(record) = self.record(number, offset, index.end)? {
             return Ok(Some(record));
@@ -121,14 +132,21 @@ impl Archive {
             offset += (frame::HEADER + record.len()) as u64;
             bad += 1;
         }
-        Err(Error::Damaged { path: self.records.path.clone(), index: bad })
+        Err(Error::Damaged {
+            path: self.records.path.clone(),
+            index: bad,
+        })
     }
 
     /// Keeps only the first `count` records, or fewer if the last of those are damaged too.
     pub fn cut(&self, count: u64) -> Result<()> {
         let _writing = self.writing.lock();
         let mut index = self.index.write();
-        let marks = index.marks.iter().copied().take((count / STRIDE + 1) as usize);
+        let marks = index
+            .marks
+            .iter()
+            .copied()
+            .take((count / STRIDE + 1) as usize);
         *index = self.rescan(marks.collect(), index.end, count)?;
         Ok(())
     }
@@ -139,7 +157,8 @@ impl Archive {
         let _writing = self.writing.lock();
         let (index, mut bytes) = (self.index.read(), Vec::new());
         frame::write(&mut bytes, index.end, &[&index.count.to_le_bytes()]);
-        self.marks.write((index.marks.len() * MARK_BYTES) as u64, &bytes)
+        self.marks
+            .write((index.marks.len() * MARK_BYTES) as u64, &bytes)
     }
 
     /// How many records there are, if a seal follows the marks. A seal is placed by the size of the
@@ -173,7 +192,9 @@ impl Archive {
                 marks.push(offset);
                 continue;
             }
-            let offset = marks.last().map_or(Ok(0), |&before| self.hop(before, STRIDE, size))?;
+            let offset = marks
+                .last()
+                .map_or(Ok(0), |&before| self.hop(before, STRIDE, size))?;
             // A rotten header leads astray. Reads then fail their checksums, and nothing is stored.
             if self.record(place as u64 * STRIDE, offset, size)?.is_some() {
                 self.write_marks(&[offset], place)?;
@@ -195,7 +216,11 @@ impl Archive {
     fn rescan(&self, mut marks: Vec<u64>, size: u64, limit: u64) -> Result<Index> {
         let end = marks.pop().unwrap_or(0);
         let written = marks.len();
-        let mut index = Index { marks, count: written as u64 * STRIDE, end };
+        let mut index = Index {
+            marks,
+            count: written as u64 * STRIDE,
+            end,
+        };
         while index.count < limit
             && let Some(frame_size) = self.size_unless_torn(index.count, index.end, size)?
         {
@@ -213,7 +238,9 @@ impl Archive {
     /// The size of a record's frame, if it is sound, or if it was synced and has rotted since.
     fn size_unless_torn(&self, number: u64, offset: u64, end: u64) -> Result<Option<usize>> {
         let is_sound = |ahead| -> Result<bool> {
-            Ok(self.record(number + ahead, self.hop(offset, ahead, end)?, end)?.is_some())
+            Ok(self
+                .record(number + ahead, self.hop(offset, ahead, end)?, end)?
+                .is_some())
         };
         if is_sound(0)? || is_sound(MOST_UNSYNCED as u64)? {
             return self.claimed_size(offset, end);
@@ -239,13 +266,19 @@ impl Archive {
     }
 
     fn record(&self, number: u64, offset: u64, end: u64) -> Result<Option<Vec<u8>>> {
-        let Some(size) = self.claimed_size(offset, end)? else { return Ok(None) };
+        let Some(size) = self.claimed_size(offset, end)? else {
+            return Ok(None);
+        };
         let mut bytes = self.records.read(offset, size)?;
-        Ok(frame::parse(&bytes, number).is_some().then(|| bytes.split_off(frame::HEADER)))
+        Ok(frame::parse(&bytes, number)
+            .is_some()
+            .then(|| bytes.split_off(frame::HEADER)))
     }
 }
 
 /// The number in a mark or a seal.
 fn parse_number(bytes: &[u8], place: u64) -> Option<u64> {
-    Some(u64::from_le_bytes(frame::parse(bytes, place)?.try_into().ok()?))
+    Some(u64::from_le_bytes(
+        frame::parse(bytes, place)?.try_into().ok()?,
+    ))
 }

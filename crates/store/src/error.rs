@@ -58,6 +58,10 @@ pub(crate) fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error
     use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
     move |cause| match cause.kind() {
         StorageFull | QuotaExceeded | FileTooLarge => Error::Full(path.to_owned()),
-        _ => Error::Io { action, path: path.to_owned(), cause },
+        _ => Error::Io {
+            action,
+            path: path.to_owned(),
+            cause,
+        },
     }
 }

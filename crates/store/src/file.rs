@@ -27,33 +27,49 @@ impl File {
     }
 
     pub fn size(&self) -> Result<u64> {
-        Ok(self.file.metadata().map_err(failed("read", &self.path))?.len())
+        Ok(self
+            .file
+            .metadata()
+            .map_err(failed("read", &self.path))?
+            .len())
     }
 
     pub fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
         let mut bytes = vec![0; length];
-        self.file.read_exact_at(&mut bytes, offset).map_err(failed("read", &self.path))?;
+        self.file
+            .read_exact_at(&mut bytes, offset)
+            .map_err(failed("read", &self.path))?;
         Ok(bytes)
     }
 
     pub fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.file.write_all_at(bytes, offset).map_err(failed("write", &self.path))
+        self.file
+            .write_all_at(bytes, offset)
+            .map_err(failed("write", &self.path))
     }
 
     /// Writes at the end of what the file usefully holds, and syncs.
     pub fn append(&self, end: u64, bytes: &[u8]) -> Result<()> {
-        self.write(end, bytes).and_then(|()| self.sync()).inspect_err(|_| {
-            // A torn write only takes up room. The first error is the one worth reporting.
-            let _ = self.cut(end);
-        })
+        self.write(end, bytes)
+            .and_then(|()| self.sync())
+            .inspect_err(|_| {
+                // A torn write only takes up room. The first error is the one worth reporting.
+                let _ = self.cut(end);
+            })
     }
 
     /// Writes a stretch again, so that the next sync covers it. After a failed sync the kernel goes
     /// on showing pages that it will never write, even to a later process, whose syncs then succeed.
     pub fn write_again(&self, stretch: Range<u64>) -> Result<()> {
-        stretch.clone().step_by(PIECE as usize).try_for_each(|offset| {
-            self.write(offset, &self.read(offset, PIECE.min(stretch.end - offset) as usize)?)
-        })
+        stretch
+            .clone()
+            .step_by(PIECE as usize)
+            .try_for_each(|offset| {
+                self.write(
+                    offset,
+                    &self.read(offset, PIECE.min(stretch.end - offset) as usize)?,
+                )
+            })
     }
 
     /// Drops everything from `size` on, and syncs what is left.
@@ -101,9 +117,13 @@ pub(crate) fn remove(path: &Path) -> Result<()> {
 
 fn sync_parent(path: &Path) -> Result<()> {
     let dir = parent(path);
-    fs::File::open(dir).and_then(|dir| dir.sync_all()).map_err(failed("sync", dir))
+    fs::File::open(dir)
+        .and_then(|dir| dir.sync_all())
+        .map_err(failed("sync", dir))
 }
 
 fn parent(path: &Path) -> &Path {
-    path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."))
+    path.parent()
+        .filter(|dir| !dir.as_os_str().is_empty())
+        .unwrap_or(Path::new("."))
 }

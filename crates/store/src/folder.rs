@@ -39,7 +39,10 @@ impl Folder {
             TryLockError::WouldBlock => Error::InUse(path.to_owned()),
             TryLockError::Error(cause) => failed("lock", path)(cause),
         })?;
-        let folder = Self { path: path.to_owned(), _lock: lock };
+        let folder = Self {
+            path: path.to_owned(),
+            _lock: lock,
+        };
         match fs::read(path.join(LABEL)) {
             Ok(found) => folder.check(&String::from_utf8_lossy(&found), label)?,
             Err(cause) if cause.kind() == ErrorKind::NotFound => folder.claim(label)?,
@@ -81,7 +84,10 @@ impl Label {
         [
             format!("tidemark {}\n", self.format),
             format!("genesis {}\n", const_hex::encode(self.genesis)),
-            format!("key {}\n", self.key.map_or("none".into(), const_hex::encode)),
+            format!(
+                "key {}\n",
+                self.key.map_or("none".into(), const_hex::encode)
+            ),
         ]
     }
 }

@@ -44,11 +44,20 @@ impl Journal {
         let dir = folder.path().join("journal");
         file::create_dir(&dir)?;
         let paths = file::list(&dir)?;
-        let Replay { mut segments, groups, last_group, end, .. } = Replay::of(&paths)?;
+        let Replay {
+            mut segments,
+            groups,
+            last_group,
+            end,
+            ..
+        } = Replay::of(&paths)?;
 
         // A crash in here leaves the same bad frame or gap for the next run to find.
         for path in paths.iter().rev() {
-            if !segments.iter().any(|segment| start_of(path) == Some(segment.start)) {
+            if !segments
+                .iter()
+                .any(|segment| start_of(path) == Some(segment.start))
+            {
                 file::remove(path)?;
             }
         }
@@ -60,7 +69,17 @@ impl Journal {
         // Each group was synced before the next was written, so only the last is in doubt.
         file.write_again(last_group - start..end - start)?;
         file.cut(end - start)?;
-        Ok((Self { dir, segment_bytes, segments, file, end, spares: Vec::new() }, groups))
+        Ok((
+            Self {
+                dir,
+                segment_bytes,
+                segments,
+                file,
+                end,
+                spares: Vec::new(),
+            },
+            groups,
+        ))
     }
 
     /// Appends a group and syncs it. After a crash it is there in full or not at all.
@@ -76,7 +95,11 @@ impl Journal {
         let floor = self.segments[expired].start;
 
         let mut bytes = Vec::new();
-        frame::write(&mut bytes, self.end, &[&floor.to_le_bytes(), &expiry.to_le_bytes(), group]);
+        frame::write(
+            &mut bytes,
+            self.end,
+            &[&floor.to_le_bytes(), &expiry.to_le_bytes(), group],
+        );
         let start = self.last().start;
         self.file.append(self.end - start, &bytes)?;
         self.end += bytes.len() as u64;
@@ -100,13 +123,19 @@ impl Journal {
             fs::rename(&spare, &path).map_err(failed("rename", &spare))?;
         }
         self.file = File::open(path)?;
-        self.segments.push_back(Segment { start: self.end, expiry: 0 });
+        self.segments.push_back(Segment {
+            start: self.end,
+            expiry: 0,
+        });
         Ok(())
     }
 
     /// Each retirement is durable before the next, or a crash could leave what looks like a gap.
     fn retire_first(&mut self) -> Result<()> {
-        let first = self.segments.pop_front().expect("only closed segments expire");
+        let first = self
+            .segments
+            .pop_front()
+            .expect("only closed segments expire");
         let path = path_of(&self.dir, first.start);
         if self.spares.len() == MAX_SPARES {
             return file::remove(&path);
@@ -132,14 +161,20 @@ struct Replay {
 impl Replay {
     fn of(paths: &[PathBuf]) -> Result<Self> {
         let mut replay = Self::default();
-        for (path, start) in paths.iter().filter_map(|path| Some((path, start_of(path)?))) {
+        for (path, start) in paths
+            .iter()
+            .filter_map(|path| Some((path, start_of(path)?)))
+        {
             if !replay.segments.is_empty() && start != replay.end {
                 break;
             }
             replay.read(start, &fs::read(path).map_err(failed("read", path))?);
         }
         // Without their beginning the groups describe no state that their writer was ever in.
-        let headless = replay.segments.front().is_some_and(|first| first.start > replay.floor);
+        let headless = replay
+            .segments
+            .front()
+            .is_some_and(|first| first.start > replay.floor);
         Ok(if headless { Self::default() } else { replay })
     }
 
@@ -166,5 +201,9 @@ fn path_of(dir: &Path, start: u64) -> PathBuf {
 }
 
 fn start_of(path: &Path) -> Option<u64> {
-    path.file_name()?.to_str()?.strip_suffix(".segment")?.parse().ok()
+    path.file_name()?
+        .to_str()?
+        .strip_suffix(".segment")?
+        .parse()
+        .ok()
 }

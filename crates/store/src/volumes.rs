@@ -30,8 +30,16 @@ impl Volumes {
     /// Opens all the volumes called `name`. New ones will hold up to `span` records each.
     pub fn open(folder: &Folder, name: &str, span: NonZeroU64) -> Result<Self> {
         let (dir, name) = (folder.path().to_owned(), name.to_owned());
-        let this = Self { dir, name, span, volumes: RwLock::default() };
-        for first in file::list(&this.dir)?.iter().filter_map(|path| this.first_in(path)) {
+        let this = Self {
+            dir,
+            name,
+            span,
+            volumes: RwLock::default(),
+        };
+        for first in file::list(&this.dir)?
+            .iter()
+            .filter_map(|path| this.first_in(path))
+        {
             let volume = this.open_volume(first)?;
             if volume.count() == 0 {
                 volume.remove()?;
@@ -39,13 +47,21 @@ impl Volumes {
                 this.volumes.write().insert(first, volume);
             }
         }
-        this.volumes.read().values().rev().skip(1).try_for_each(|volume| volume.seal())?;
+        this.volumes
+            .read()
+            .values()
+            .rev()
+            .skip(1)
+            .try_for_each(|volume| volume.seal())?;
         Ok(this)
     }
 
     /// The number after the last record's.
     pub fn end(&self) -> u64 {
-        self.volumes.read().last_key_value().map_or(0, |(first, volume)| first + volume.count())
+        self.volumes
+            .read()
+            .last_key_value()
+            .map_or(0, |(first, volume)| first + volume.count())
     }
 
     /// The runs of records before the end that are not here, in order.
@@ -54,22 +70,33 @@ impl Volumes {
         let gap_before = |(&first, volume): (&u64, &Arc<Archive>)| {
             std::mem::replace(&mut end, first + volume.count())..first
         };
-        self.volumes.read().iter().map(gap_before).filter(|gap| !gap.is_empty()).collect()
+        self.volumes
+            .read()
+            .iter()
+            .map(gap_before)
+            .filter(|gap| !gap.is_empty())
+            .collect()
     }
 
     /// How many bytes the records take.
     pub fn bytes(&self) -> u64 {
-        self.volumes.read().values().map(|volume| volume.bytes()).sum()
+        self.volumes
+            .read()
+            .values()
+            .map(|volume| volume.bytes())
+            .sum()
     }
 
     /// Whether this record is here, sound or not.
     pub fn holds(&self, number: u64) -> bool {
-        self.volume_from(number).is_some_and(|(first, volume)| number < first + volume.count())
+        self.volume_from(number)
+            .is_some_and(|(first, volume)| number < first + volume.count())
     }
 
     /// The record with this number, or `None` if it is not here. It fails as [`Archive::read`] does.
     pub fn read(&self, number: u64) -> Result<Option<Vec<u8>>> {
-        self.volume_from(number).map_or(Ok(None), |(first, volume)| volume.read(number - first))
+        self.volume_from(number)
+            .map_or(Ok(None), |(first, volume)| volume.read(number - first))
     }
 
     /// Writes and syncs consecutive records, in a gap, at the end or beyond it. A crash before it
@@ -131,7 +158,10 @@ impl Volumes {
     /// The last volume that begins with this record or an earlier one.
     fn volume_from(&self, number: u64) -> Option<(u64, Arc<Archive>)> {
         let volumes = self.volumes.read();
-        volumes.range(..=number).next_back().map(|(first, volume)| (*first, volume.clone()))
+        volumes
+            .range(..=number)
+            .next_back()
+            .map(|(first, volume)| (*first, volume.clone()))
     }
 
     fn open_volume(&self, first: u64) -> Result<Arc<Archive>> {
@@ -139,7 +169,11 @@ impl Volumes {
     }
 
     fn name_of(&self, first: u64) -> String {
-        if first == 0 { self.name.clone() } else { format!("{}-{first:012}", self.name) }
+        if first == 0 {
+            self.name.clone()
+        } else {
+            format!("{}-{first:012}", self.name)
+        }
     }
 
     /// The first record of the volume whose records are in this file, if it is such a file.

@@ -37,9 +37,15 @@ impl Batch {
             Some(epoch) => client.batch(epoch).await?,
             None => client.latest().await?,
         };
-        let epoch = first.as_ref().map(|batch| batch.epoch).or(self.epoch).unwrap_or_default();
+        let epoch = first
+            .as_ref()
+            .map(|batch| batch.epoch)
+            .or(self.epoch)
+            .unwrap_or_default();
         if !self.follow {
-            return self.show(&client, project, &first.with_context(|| not_final(epoch))?).await;
+            return self
+                .show(&client, project, &first.with_context(|| not_final(epoch))?)
+                .await;
         }
         let mut batches = client.follow(epoch);
         loop {
@@ -55,15 +61,28 @@ impl Batch {
     ) -> Result<()> {
         let epoch = reply.epoch;
         if let Some(project) = project {
-            let proved = client.result(epoch, project).await?.with_context(|| not_final(epoch))?;
-            return self.output.show(&proved, format!("Epoch {epoch}, {}", result(&proved.result)));
+            let proved = client
+                .result(epoch, project)
+                .await?
+                .with_context(|| not_final(epoch))?;
+            return self.output.show(
+                &proved,
+                format!("Epoch {epoch}, {}", result(&proved.result)),
+            );
         }
         let mut lines = vec![summary(&reply.batch.header)];
         if let (Some(results), false) = (&reply.results, self.follow) {
-            lines.extend(results.iter().take(SHOWN).map(|shown| format!("  {}", result(shown))));
+            lines.extend(
+                results
+                    .iter()
+                    .take(SHOWN)
+                    .map(|shown| format!("  {}", result(shown))),
+            );
             if results.len() > SHOWN {
-                lines
-                    .push(format!("  and {} more: use --project or --json", results.len() - SHOWN));
+                lines.push(format!(
+                    "  and {} more: use --project or --json",
+                    results.len() - SHOWN
+                ));
             }
         }
         self.output.show(reply, lines.join("\n"))
@@ -75,7 +94,13 @@ fn not_final(epoch: Epoch) -> String {
 }
 
 pub fn summary(header: &BatchHeader) -> String {
-    let BatchHeader { epoch, entries, results, totals, .. } = header;
+    let BatchHeader {
+        epoch,
+        entries,
+        results,
+        totals,
+        ..
+    } = header;
     let contents = if header.is_gap() {
         "a gap".into()
     } else {
@@ -87,7 +112,14 @@ pub fn summary(header: &BatchHeader) -> String {
     format!("Epoch {epoch}, batch {}: {contents}", header.hash())
 }
 
-pub fn result(&ProjectResult { project, hash, backers, submitters }: &ProjectResult) -> String {
+pub fn result(
+    &ProjectResult {
+        project,
+        hash,
+        backers,
+        submitters,
+    }: &ProjectResult,
+) -> String {
     match hash {
         Some(hash) => format!("project {project}: {hash}, backed by {backers} of {submitters}"),
         None => format!("project {project}: no-consensus, at best {backers} of {submitters}"),

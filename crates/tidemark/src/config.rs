@@ -61,7 +61,9 @@ impl ValidatorFlags {
             peer_listen: self.peer_listen.unwrap_or(file.peer_listen),
             api_listen: self.api_listen.unwrap_or(file.api_listen),
             anchor: self.anchor.unwrap_or(file.anchor),
-            directory: self.directory.or(file.directory.map(|path| home.join(path))),
+            directory: self
+                .directory
+                .or(file.directory.map(|path| home.join(path))),
             threads: self.threads.or(file.threads),
             ..file
         })
@@ -108,7 +110,11 @@ fn load<T: DeserializeOwned + Default>(
     let settings = toml::from_slice(&text).map_err(|error| {
         let before = &text[..error.span().map_or(0, |span| span.start)];
         let line = before.split(|&byte| byte == b'\n').count();
-        anyhow!("line {line} of {} is wrong: {}", path.display(), error.message())
+        anyhow!(
+            "line {line} of {} is wrong: {}",
+            path.display(),
+            error.message()
+        )
     })?;
     Ok((path.with_file_name(""), settings))
 }

@@ -27,7 +27,8 @@ impl Keygen {
     pub fn run(self) -> Result<()> {
         let key = SecretKey::generate(&mut rand::rng());
         write_key(&self.file, &key)?;
-        self.output.show(&json!({ "key": key.public() }), key.public())
+        self.output
+            .show(&json!({ "key": key.public() }), key.public())
     }
 }
 
@@ -63,7 +64,12 @@ pub enum Ceremony {
 #[derive(clap::Args)]
 pub struct Desk {
     /// This validator's secret key, from `tidemark keygen`.
-    #[arg(long, env = "TIDEMARK_KEY", value_name = "FILE", default_value = "validator.key")]
+    #[arg(
+        long,
+        env = "TIDEMARK_KEY",
+        value_name = "FILE",
+        default_value = "validator.key"
+    )]
     key: PathBuf,
     /// The folder of public files, everyone's and this operator's own.
     #[arg(long, value_name = "DIR", default_value = "ceremony")]
@@ -78,7 +84,12 @@ pub struct Finish {
     #[arg(long, value_name = "FILE", required_unless_present = "registrar")]
     submitters: Option<PathBuf>,
     /// How many projects there are at first. They are open to every submitter, and have no names.
-    #[arg(long, value_name = "N", default_value_t = 0, required_unless_present = "registrar")]
+    #[arg(
+        long,
+        value_name = "N",
+        default_value_t = 0,
+        required_unless_present = "registrar"
+    )]
     projects: u32,
     /// The public key that may change the registry later. Without one, the committee must name one first.
     #[arg(long, value_name = "KEY")]
@@ -93,10 +104,20 @@ pub struct Finish {
     #[arg(long, value_name = "MS", default_value_t = 12_000)]
     epoch_ms: u32,
     /// Where to write the genesis.
-    #[arg(long, env = "TIDEMARK_GENESIS", value_name = "FILE", default_value = "genesis.json")]
+    #[arg(
+        long,
+        env = "TIDEMARK_GENESIS",
+        value_name = "FILE",
+        default_value = "genesis.json"
+    )]
     genesis: PathBuf,
     /// Where to write the secret share.
-    #[arg(long, env = "TIDEMARK_COIN_SHARE", value_name = "FILE", default_value = "coin.share")]
+    #[arg(
+        long,
+        env = "TIDEMARK_COIN_SHARE",
+        value_name = "FILE",
+        default_value = "coin.share"
+    )]
     coin_share: PathBuf,
     #[command(flatten)]
     desk: Desk,
@@ -129,7 +150,8 @@ impl Desk {
             .with_context(|| format!("cannot make {}", self.dir.display()))?;
         let file = self.files().file(name, "card");
         write_json(&file, &card)?;
-        self.output.show(&json!({ "file": file }), what_next(&file, "deal"))
+        self.output
+            .show(&json!({ "file": file }), what_next(&file, "deal"))
     }
 
     fn step<M: Message>(
@@ -141,14 +163,19 @@ impl Desk {
         let operator = Operator::new(&roster, &read_key(&self.key)?)?;
         let file = self.files().file(operator.name(), M::FILE);
         write(&file, take(&roster, &operator)?)?;
-        let names: Vec<_> = roster.cards().iter().map(|card| card.name.as_str()).collect();
+        let names: Vec<_> = roster
+            .cards()
+            .iter()
+            .map(|card| card.name.as_str())
+            .collect();
         let text = format!(
             "The {} cards are those of {}.\n{}",
             names.len(),
             names.join(", "),
             what_next(&file, next)
         );
-        self.output.show(&json!({ "file": file, "operators": names }), text)
+        self.output
+            .show(&json!({ "file": file, "operators": names }), text)
     }
 }
 
@@ -165,7 +192,10 @@ impl Files<'_> {
             fs::read_dir(self.dir).with_context(|| format!("cannot read {}", self.dir.display()))?
         {
             let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == "card") {
+            if path
+                .extension()
+                .is_some_and(|extension| extension == "card")
+            {
                 let card = serde_json::from_slice(&read(&path)?);
                 cards.push(card.with_context(|| format!("{} is not a card", path.display()))?);
             }
@@ -175,7 +205,10 @@ impl Files<'_> {
     }
 
     fn letters<M: Message>(self, roster: &Roster) -> Result<Vec<M>> {
-        let files = roster.cards().iter().map(|card| self.file(&card.name, M::FILE));
+        let files = roster
+            .cards()
+            .iter()
+            .map(|card| self.file(&card.name, M::FILE));
         let letters = files.map(|file| file.exists().then(|| read(&file)).transpose());
         Ok(roster.open(&letters.collect::<Result<Vec<_>>>()?)?)
     }
@@ -189,7 +222,10 @@ impl Files<'_> {
 pub fn finish_ceremony(dir: &Path, key: &SecretKey) -> Result<(Vec<Member>, Outcome)> {
     let (files, roster) = (Files { dir }, Files { dir }.roster()?);
     let operator = Operator::new(&roster, key)?;
-    Ok((roster.members(), operator.finish(&files.letters(&roster)?, &files.letters(&roster)?)?))
+    Ok((
+        roster.members(),
+        operator.finish(&files.letters(&roster)?, &files.letters(&roster)?)?,
+    ))
 }
 
 fn what_next(file: &Path, step: &str) -> String {
@@ -201,12 +237,20 @@ fn what_next(file: &Path, step: &str) -> String {
 
 impl Finish {
     fn run(self) -> Result<()> {
-        let submitters =
-            self.submitters.as_deref().map(read_registry).transpose()?.unwrap_or_default();
+        let submitters = self
+            .submitters
+            .as_deref()
+            .map(read_registry)
+            .transpose()?
+            .unwrap_or_default();
         let desk = &self.desk;
         let (validators, outcome) = finish_ceremony(&desk.dir, &read_key(&desk.key)?)?;
         let genesis = Genesis::new(Charter {
-            start_ms: self.start.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?,
+            start_ms: self
+                .start
+                .duration_since(SystemTime::UNIX_EPOCH)?
+                .as_millis()
+                .try_into()?,
             epoch_ms: self.epoch_ms,
             limits: Limits::for_network(validators.len(), submitters.len()),
             validators,
@@ -257,7 +301,10 @@ fn read_registry(path: &Path) -> Result<Vec<PublicKey>> {
             .parse()
             .with_context(|| format!("line {line} of {} is not a public key", path.display()))
     };
-    (1..).zip(String::from_utf8_lossy(&text).trim_end().lines()).map(key).collect()
+    (1..)
+        .zip(String::from_utf8_lossy(&text).trim_end().lines())
+        .map(key)
+        .collect()
 }
 
 /// Check a network's genesis file, and print its hash, its validators and its start time.
@@ -277,9 +324,19 @@ impl ShowGenesis {
 }
 
 fn show(output: &Output, genesis: &Genesis, advice: &str) -> Result<()> {
-    let Charter { start_ms, epoch_ms, validators, projects, submitters, .. } = genesis.charter();
-    let (hash, quorum, submitters) =
-        (genesis.hash(), genesis.committee().quorum(), submitters.len());
+    let Charter {
+        start_ms,
+        epoch_ms,
+        validators,
+        projects,
+        submitters,
+        ..
+    } = genesis.charter();
+    let (hash, quorum, submitters) = (
+        genesis.hash(),
+        genesis.committee().quorum(),
+        submitters.len(),
+    );
     let start =
         humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_millis(*start_ms));
     let mut text = format!(
@@ -291,8 +348,9 @@ fn show(output: &Output, genesis: &Genesis, advice: &str) -> Result<()> {
         text += &format!("{index:>4}  {}  {}\n", member.key, member.name);
     }
     let registrar = genesis.charter().registrar;
-    text += &registrar
-        .map_or("There is no registrar.\n".into(), |key| format!("The registrar is {key}.\n"));
+    text += &registrar.map_or("There is no registrar.\n".into(), |key| {
+        format!("The registrar is {key}.\n")
+    });
     let summary = json!({
         "hash": hash, "start_ms": start_ms, "epoch_ms": epoch_ms, "validators": validators,
         "quorum": quorum, "submitters": submitters, "projects": projects, "registrar": registrar,

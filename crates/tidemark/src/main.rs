@@ -25,7 +25,10 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// that a majority of them agree on.
 #[derive(Parser)]
 #[command(name = "tidemark", version)]
-#[cfg_attr(feature = "lab", command(after_help = "To see it work, run: tidemark devnet"))]
+#[cfg_attr(
+    feature = "lab",
+    command(after_help = "To see it work, run: tidemark devnet")
+)]
 enum Command {
     #[cfg(feature = "lab")]
     Devnet(tidemark_lab::devnet::Args),

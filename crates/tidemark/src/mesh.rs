@@ -10,7 +10,12 @@ use tidemark_types::Hash;
 pub struct Mesh {
     /// Where to find the network: a file with its servers' URLs, or one validator's URL together
     /// with --network.
-    #[arg(long, env = "TIDEMARK_MESH", value_name = "FILE|URL", default_value = "mesh.json")]
+    #[arg(
+        long,
+        env = "TIDEMARK_MESH",
+        value_name = "FILE|URL",
+        default_value = "mesh.json"
+    )]
     mesh: PathBuf,
     /// The hash of the network's genesis, as `tidemark genesis` prints it.
     #[arg(long, env = "TIDEMARK_NETWORK", value_name = "HASH")]
@@ -37,7 +42,8 @@ impl Mesh {
         );
         let client = Client::open(&Directory::load(&self.mesh)?)?;
         ensure!(
-            self.network.is_none_or(|network| network == client.genesis().hash()),
+            self.network
+                .is_none_or(|network| network == client.genesis().hash()),
             "{} is for another network",
             self.mesh.display()
         );
@@ -46,7 +52,9 @@ impl Mesh {
 }
 
 pub fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
     let outcome = runtime.block_on(command);
     // A name lookup for a server that was not needed after all cannot be interrupted.
     runtime.shutdown_background();

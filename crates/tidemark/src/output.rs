@@ -17,7 +17,11 @@ pub struct Output {
 impl Output {
     /// Prints one of two forms of the same answer.
     pub fn show(&self, value: &impl Serialize, text: impl Display) -> Result<()> {
-        let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
+        let line = if self.json {
+            serde_json::to_string(value)?
+        } else {
+            text.to_string()
+        };
         Ok(writeln!(std::io::stdout(), "{line}")?)
     }
 }

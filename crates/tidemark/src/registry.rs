@@ -72,9 +72,19 @@ pub struct Apply {
 
 impl Apply {
     async fn run(self) -> Result<()> {
-        let in_file = || format!("cannot use {}, and nothing was changed", self.file.display());
+        let in_file = || {
+            format!(
+                "cannot use {}, and nothing was changed",
+                self.file.display()
+            )
+        };
         let orders = String::from_utf8(read(&self.file)?).with_context(in_file)?;
-        let key = self.key.as_deref().filter(|_| !self.dry_run).map(read_key).transpose()?;
+        let key = self
+            .key
+            .as_deref()
+            .filter(|_| !self.dry_run)
+            .map(read_key)
+            .transpose()?;
         let client = self.mesh.client().await?;
         let mut membership = client.membership().await?;
         if let Some(key) = &key {
@@ -88,7 +98,9 @@ impl Apply {
         }
         let changes = plan_changes(membership.registry(), &orders).with_context(in_file)?;
         if changes.is_empty() {
-            return self.output.show(&json!(null), "The registry already says all of that.");
+            return self
+                .output
+                .show(&json!(null), "The registry already says all of that.");
         }
         for change in changes {
             let summary = summary(membership.registry(), &change);
@@ -110,7 +122,8 @@ impl Apply {
                 }
             };
             let value = json!({ "number": number, "hash": hash, "in_force": in_force });
-            self.output.show(&value, format!("Amendment {number} {summary}. {outcome}"))?;
+            self.output
+                .show(&value, format!("Amendment {number} {summary}. {outcome}"))?;
             membership = membership.apply(&amendment)?;
         }
         Ok(())
@@ -118,10 +131,18 @@ impl Apply {
 }
 
 fn summary(before: &tidemark_types::Registry, change: &RegistryChange) -> String {
-    let RegistryChange { projects, submitters } = change;
-    let new_projects = projects.iter().filter(|it| before.project(it.project).is_none()).count();
-    let new_submitters =
-        submitters.iter().filter(|it| before.submitter(it.submitter).is_none()).count();
+    let RegistryChange {
+        projects,
+        submitters,
+    } = change;
+    let new_projects = projects
+        .iter()
+        .filter(|it| before.project(it.project).is_none())
+        .count();
+    let new_submitters = submitters
+        .iter()
+        .filter(|it| before.submitter(it.submitter).is_none())
+        .count();
     format!(
         "adds {new_projects} projects and {new_submitters} submitters, and changes {} projects and {} submitters",
         projects.len() - new_projects,
@@ -158,7 +179,9 @@ impl Show {
             let record = registry
                 .find_submitter(submitter)
                 .with_context(|| format!("there is no submitter {submitter}"))?;
-            return self.output.show(record, describe_submitter(registry, record));
+            return self
+                .output
+                .show(record, describe_submitter(registry, record));
         }
         let (projects, submitters) = (registry.project_count(), registry.submitter_count());
         let (editions, registrar) = (membership.editions(), membership.council().registrar);
@@ -172,24 +195,42 @@ impl Show {
     }
 }
 
-fn describe_project(Project { project, name, access }: &Project) -> String {
+fn describe_project(
+    Project {
+        project,
+        name,
+        access,
+    }: &Project,
+) -> String {
     let access = match access {
         Access::Open => "is open to every submitter",
         Access::Restricted => "is restricted to the submitters that are assigned to it",
         Access::Retired => "is retired",
     };
-    format!("Project {project} ({}) {access}.", name.as_deref().unwrap_or("no name"))
+    format!(
+        "Project {project} ({}) {access}.",
+        name.as_deref().unwrap_or("no name")
+    )
 }
 
 fn describe_submitter(registry: &tidemark_types::Registry, record: &Registration) -> String {
     let name = |number| {
-        registry.project(number).and_then(|it| it.name.clone()).unwrap_or(format!("{number}"))
+        registry
+            .project(number)
+            .and_then(|it| it.name.clone())
+            .unwrap_or(format!("{number}"))
     };
     let projects: Vec<_> = record.projects.iter().copied().map(name).collect();
     format!(
         "Submitter {} has {}, and is assigned to {}.",
         record.submitter,
-        record.key.map_or("no key".into(), |key| format!("the key {key}")),
-        if projects.is_empty() { "no project".into() } else { projects.join(", ") }
+        record
+            .key
+            .map_or("no key".into(), |key| format!("the key {key}")),
+        if projects.is_empty() {
+            "no project".into()
+        } else {
+            projects.join(", ")
+        }
     )
 }

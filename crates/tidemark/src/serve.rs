@@ -28,8 +28,12 @@ impl Init {
     pub fn run(self) -> Result<()> {
         let config = self.flags.resolve()?;
         tidemark_node::init(&config)?;
-        let text = format!("{} is ready. Next: tidemark validator", config.data_dir.display());
-        self.output.show(&json!({ "data_dir": config.data_dir }), text)
+        let text = format!(
+            "{} is ready. Next: tidemark validator",
+            config.data_dir.display()
+        );
+        self.output
+            .show(&json!({ "data_dir": config.data_dir }), text)
     }
 }
 
@@ -57,7 +61,12 @@ pub struct Observer {
     #[command(flatten)]
     mesh: Mesh,
     /// The folder for the archive.
-    #[arg(long, env = "TIDEMARK_DATA_DIR", value_name = "DIR", default_value = "observer-data")]
+    #[arg(
+        long,
+        env = "TIDEMARK_DATA_DIR",
+        value_name = "DIR",
+        default_value = "observer-data"
+    )]
     data_dir: PathBuf,
     /// Where to listen for readers.
     #[arg(
@@ -82,7 +91,15 @@ pub struct Observer {
 
 impl Observer {
     pub fn run(self) -> Result<()> {
-        let Self { mesh, data_dir, api_listen, keep_epochs, from, refill_anchor_log, logs } = self;
+        let Self {
+            mesh,
+            data_dir,
+            api_listen,
+            keep_epochs,
+            from,
+            refill_anchor_log,
+            logs,
+        } = self;
         logs.start();
         let config = tidemark_node::ObserverConfig {
             data_dir,
@@ -91,7 +108,9 @@ impl Observer {
             from,
             refill_anchor_log,
         };
-        let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .enable_all()
+            .build()?;
         runtime.block_on(async { tidemark_node::observe(mesh.client().await?, &config).await })
     }
 }
@@ -109,8 +128,10 @@ impl Anchor {
     pub fn run(self) -> Result<()> {
         self.logs.start();
         let config = self.flags.resolve()?;
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(4)
+            .enable_all()
+            .build()?;
         runtime.block_on(tidemark_anchor::run(&config, tidemark_node::terminated()))
     }
 }
@@ -144,7 +165,12 @@ impl Rescue {
         );
         let rescue =
             tidemark_node::rescue(&self.flags.resolve()?, &self.from, self.without_entries)?;
-        let tidemark_node::Rescue { next, fetched, hollow, left } = rescue;
+        let tidemark_node::Rescue {
+            next,
+            fetched,
+            hollow,
+            left,
+        } = rescue;
         let text = format!(
             "Fetched {fetched} batches, {hollow} of them without entries, and left {left} older ones \
              for later. This validator will go on from epoch {next}: start it once every operator has \
@@ -157,7 +183,12 @@ impl Rescue {
 #[derive(clap::Args)]
 struct Logs {
     /// What to log on standard error: a level, or a list such as warn,tidemark_node=debug.
-    #[arg(long, env = "TIDEMARK_LOG", value_name = "FILTER", default_value = "info")]
+    #[arg(
+        long,
+        env = "TIDEMARK_LOG",
+        value_name = "FILTER",
+        default_value = "info"
+    )]
     log: Targets,
     /// Log JSON, one event a line.
     #[arg(long, env = "TIDEMARK_LOG_JSON")]
@@ -170,8 +201,14 @@ impl Logs {
         let lines = if self.json {
             lines.json().flatten_event(true).boxed()
         } else {
-            lines.with_target(false).with_ansi(std::io::stderr().is_terminal()).boxed()
+            lines
+                .with_target(false)
+                .with_ansi(std::io::stderr().is_terminal())
+                .boxed()
         };
-        tracing_subscriber::registry().with(lines).with(self.log).init();
+        tracing_subscriber::registry()
+            .with(lines)
+            .with(self.log)
+            .init();
     }
 }

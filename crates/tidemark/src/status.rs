@@ -31,7 +31,12 @@ enum Answer<T> {
 
 impl<T> From<Result<T>> for Answer<T> {
     fn from(result: Result<T>) -> Self {
-        result.map_or_else(|error| Self::Failed { error: error.to_string() }, Self::Given)
+        result.map_or_else(
+            |error| Self::Failed {
+                error: error.to_string(),
+            },
+            Self::Given,
+        )
     }
 }
 
@@ -39,14 +44,22 @@ impl Status {
     pub async fn run(self) -> Result<ExitCode> {
         let client = self.mesh.client().await?;
         let (roster, epoch) = (client.roster(), client.current_epoch());
-        let asked = roster.validators().map(|(member, server)| validator(&client, member, server));
+        let asked = roster
+            .validators()
+            .map(|(member, server)| validator(&client, member, server));
         let (validators, anchor) = join(join_all(asked), anchor(&client)).await;
         let validators: Vec<Answer<_>> = validators.into_iter().map(Answer::from).collect();
         let anchor = Answer::from(anchor);
 
-        let Council { validators: members, version, .. } = roster.era.membership.council();
-        let width =
-            members.iter().map(|member| member.name.len()).fold("anchor log".len(), usize::max);
+        let Council {
+            validators: members,
+            version,
+            ..
+        } = roster.era.membership.council();
+        let width = members
+            .iter()
+            .map(|member| member.name.len())
+            .fold("anchor log".len(), usize::max);
         let mut lines = vec![format!(
             "{:width$}  state       peers  next epoch  last lag  protocol  program   history",
             ""
@@ -55,22 +68,33 @@ impl Status {
             lines.push(format!("{:width$}  {}", member.name, answer.describe(row)));
         }
         let log = |status: &AnchorStatus| {
-            let state = if status.rivals == 0 { "ready" } else { "SAW A RIVAL" };
+            let state = if status.rivals == 0 {
+                "ready"
+            } else {
+                "SAW A RIVAL"
+            };
             format!("{state:17}{:>12}", status.next)
         };
         lines.push(format!("{:width$}  {}", "anchor log", anchor.describe(log)));
 
         let is_ready = |answer: &&Answer<api::Status>| matches!(answer, Answer::Given(status) if matches!(status.state, State::Ready | State::Voting));
-        let (ready, quorum) =
-            (validators.iter().filter(is_ready).count(), roster.committee().quorum());
+        let (ready, quorum) = (
+            validators.iter().filter(is_ready).count(),
+            roster.committee().quorum(),
+        );
         lines.push(format!(
             "\nEpoch {epoch}: {ready} of {} validators are ready, and {quorum} are needed.",
             members.len()
         ));
-        lines.extend(members.iter().zip(&validators).filter_map(|(member, answer)| match answer {
-            Answer::Given(status) => duplicate_key_warning(&member.name, status, members),
-            Answer::Failed { .. } => None,
-        }));
+        lines.extend(
+            members
+                .iter()
+                .zip(&validators)
+                .filter_map(|(member, answer)| match answer {
+                    Answer::Given(status) => duplicate_key_warning(&member.name, status, members),
+                    Answer::Failed { .. } => None,
+                }),
+        );
         let (era, known) = (roster.era.number(), client.eras());
         if era > 0 {
             lines.push(format!(
@@ -78,12 +102,18 @@ impl Status {
             ));
         }
         if known.newest().number() > era {
-            lines
-                .push(format!("A new council takes over in epoch {}.", known.newest().first_epoch));
+            lines.push(format!(
+                "A new council takes over in epoch {}.",
+                known.newest().first_epoch
+            ));
         }
         let report = json!({ "epoch": epoch, "era": era, "protocol": version, "ready": ready, "quorum": quorum, "validators": validators, "anchor": anchor });
         self.output.show(&report, lines.join("\n"))?;
-        Ok(if ready >= quorum { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(if ready >= quorum {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::FAILURE
+        })
     }
 }
 
@@ -115,7 +145,10 @@ async fn anchor(client: &Client) -> Result<AnchorStatus> {
 }
 
 fn same_network(client: &Client, genesis: Hash) -> Result<()> {
-    ensure!(genesis == client.genesis().hash(), "it runs another genesis, {genesis}");
+    ensure!(
+        genesis == client.genesis().hash(),
+        "it runs another genesis, {genesis}"
+    );
     Ok(())
 }
 
@@ -152,7 +185,12 @@ fn row(status: &api::Status) -> String {
 }
 
 fn history(status: &api::Status) -> String {
-    let HistoryStatus { complete, kept_from, missing, unchecked } = status.history;
+    let HistoryStatus {
+        complete,
+        kept_from,
+        missing,
+        unchecked,
+    } = status.history;
     match status.state {
         // It does not know yet how much there is.
         State::Starting | State::Recovering | State::Behind if complete => "-".into(),

@@ -56,11 +56,18 @@ struct Content {
 impl Submit {
     pub async fn run(self) -> Result<ExitCode> {
         if let Some(out) = &self.out {
-            ensure!(!out.exists(), "{} exists, and may hold an earlier receipt", out.display());
+            ensure!(
+                !out.exists(),
+                "{} exists, and may hold an earlier receipt",
+                out.display()
+            );
         }
         let hash = match self.content.file {
             Some(file) => Hash::of(&read(&file)?),
-            None => self.content.hash.expect("the group requires one of the two"),
+            None => self
+                .content
+                .hash
+                .expect("the group requires one of the two"),
         };
         let client = self.mesh.client().await?;
         let submitter = client.submitter(read_key(&self.key)?).await?;
@@ -68,7 +75,8 @@ impl Submit {
         let epoch = self.epoch.unwrap_or(client.current_epoch());
         let submission = submitter.sign(project, epoch, hash);
         if self.sign_only {
-            self.output.show(&submission, serde_json::to_string(&submission)?)?;
+            self.output
+                .show(&submission, serde_json::to_string(&submission)?)?;
             return Ok(ExitCode::SUCCESS);
         }
         let receipt = match submitter.submit(&[submission]).await.remove(0) {

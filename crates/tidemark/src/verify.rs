@@ -74,11 +74,19 @@ impl Verify {
             }
             proves
         };
-        if let Document::Fate(FateReply { fate: Fate::Pending | Fate::Unknown, .. }) = document {
-            self.output.show(&json!({ "verdict": "pending" }), format!("Pending. {proves}"))?;
+        if let Document::Fate(FateReply {
+            fate: Fate::Pending | Fate::Unknown,
+            ..
+        }) = document
+        {
+            self.output.show(
+                &json!({ "verdict": "pending" }),
+                format!("Pending. {proves}"),
+            )?;
             return Ok(PENDING.into());
         }
-        self.output.show(&json!({ "verdict": "valid" }), format!("Valid. {proves}"))?;
+        self.output
+            .show(&json!({ "verdict": "valid" }), format!("Valid. {proves}"))?;
         Ok(ExitCode::SUCCESS)
     }
 }
@@ -98,28 +106,44 @@ impl Document {
     fn check(&self, genesis: &Genesis) -> Result<String, Invalid> {
         match self {
             Self::Receipt(receipt) => receipt.verify(genesis).map(|()| promise(receipt)),
-            Self::Batch(reply) => {
-                reply.verify(genesis).map(|()| batch::summary(&reply.batch.header))
-            }
-            Self::Result(ResultReply { result, batch, proof }) => {
+            Self::Batch(reply) => reply
+                .verify(genesis)
+                .map(|()| batch::summary(&reply.batch.header)),
+            Self::Result(ResultReply {
+                result,
+                batch,
+                proof,
+            }) => {
                 batch.verify(genesis)?;
                 let shown = batch.header.result(result.project, proof)?;
                 let text = format!("Epoch {}, {}", batch.header.epoch, batch::result(result));
                 (shown == *result).then_some(text).ok_or(Invalid::Contents)
             }
-            Self::Fate(FateReply { claim, fate, proofs, .. }) => {
+            Self::Fate(FateReply {
+                claim,
+                fate,
+                proofs,
+                ..
+            }) => {
                 let proved = Fate::verify(genesis, claim, proofs)?;
                 let text = format!("{}.\n{}", describe(claim), explain(proved));
                 let agrees = *fate == proved || (*fate, proved) == (Fate::Unknown, Fate::Pending);
-                agrees.then(|| format!("The proof is about this: {text}")).ok_or(Invalid::Contents)
+                agrees
+                    .then(|| format!("The proof is about this: {text}"))
+                    .ok_or(Invalid::Contents)
             }
             Self::Evidence(forks) => {
-                forks.iter().try_fold(format!("{} forks.", forks.len()), |text, fork| {
-                    let membership = &genesis.at(fork.epoch()).membership;
-                    fork.verify(membership)?;
-                    let name = &membership.council().validators[fork.lane().index()].name;
-                    Ok(format!("{text} {name} forked its lane in epoch {}.", fork.epoch()))
-                })
+                forks
+                    .iter()
+                    .try_fold(format!("{} forks.", forks.len()), |text, fork| {
+                        let membership = &genesis.at(fork.epoch()).membership;
+                        fork.verify(membership)?;
+                        let name = &membership.council().validators[fork.lane().index()].name;
+                        Ok(format!(
+                            "{text} {name} forked its lane in epoch {}.",
+                            fork.epoch()
+                        ))
+                    })
             }
         }
     }
@@ -133,10 +157,20 @@ pub fn promise(receipt: &Receipt) -> String {
     } else {
         format!("by the batch of epoch {deadline}, so it may be late")
     };
-    format!("Saved: {}.\nA quorum promises it a place {place}.", describe(claim))
+    format!(
+        "Saved: {}.\nA quorum promises it a place {place}.",
+        describe(claim)
+    )
 }
 
-fn describe(Claim { project, epoch, submitter, hash }: &Claim) -> String {
+fn describe(
+    Claim {
+        project,
+        epoch,
+        submitter,
+        hash,
+    }: &Claim,
+) -> String {
     format!("submitter {submitter} says {hash} for project {project} in epoch {epoch}")
 }
 
@@ -154,7 +188,11 @@ pub async fn judge(
     }
     let deadline = receipt.deadline();
     let (code, text) = match verdict {
-        Verdict::Kept { epoch, fate, anchored: false } => (
+        Verdict::Kept {
+            epoch,
+            fate,
+            anchored: false,
+        } => (
             ExitCode::SUCCESS,
             format!(
                 "Kept: the batch that a quorum signed for epoch {epoch} lists the submission. {}\n\
@@ -162,7 +200,11 @@ pub async fn judge(
                 explain(fate)
             ),
         ),
-        Verdict::Kept { epoch, fate, anchored: true } => (
+        Verdict::Kept {
+            epoch,
+            fate,
+            anchored: true,
+        } => (
             ExitCode::SUCCESS,
             format!(
                 "Kept: the anchored batch of epoch {epoch} lists the submission. {}",

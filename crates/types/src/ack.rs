@@ -26,7 +26,10 @@ pub struct Ack {
 impl Ack {
     /// Acks the parcel whose header has this hash.
     pub fn sign(membership: &Membership, key: &SecretKey, parcel: Hash, valid: bool) -> Self {
-        Self { valid, signature: key.sign(membership, domain(valid), &parcel) }
+        Self {
+            valid,
+            signature: key.sign(membership, domain(valid), &parcel),
+        }
     }
 }
 
@@ -58,7 +61,10 @@ impl Acks {
         let signers: ValidatorSet = chosen.map(|(signer, _)| *signer).collect();
         Some(Self {
             signers,
-            signatures: signers.iter().map(|signer| acks[&signer].signature).collect(),
+            signatures: signers
+                .iter()
+                .map(|signer| acks[&signer].signature)
+                .collect(),
             checkers: signers.iter().filter(|signer| acks[signer].valid).collect(),
         })
     }
@@ -80,7 +86,12 @@ impl Acks {
         }
         for (signer, signature) in self.signers.iter().zip(&self.signatures) {
             let key = membership.validator_key(signer).ok_or(Invalid::Signature)?;
-            checks.push(key, domain(self.checkers.contains(signer)), &parcel, signature);
+            checks.push(
+                key,
+                domain(self.checkers.contains(signer)),
+                &parcel,
+                signature,
+            );
         }
         Ok(())
     }

@@ -140,7 +140,10 @@ impl Amendment {
 
     /// The end of the chain that it extends.
     pub fn follows(&self) -> Edition {
-        Edition { number: self.number.wrapping_sub(1), hash: self.previous }
+        Edition {
+            number: self.number.wrapping_sub(1),
+            hash: self.previous,
+        }
     }
 
     /// Signs the amendment with each of these keys.
@@ -154,7 +157,10 @@ impl Amendment {
             key: key.public(),
             signature: key.sign(network, Domain::Amendment, &hash),
         };
-        SignedAmendment { signatures: keys.into_iter().map(approve).collect(), amendment: self }
+        SignedAmendment {
+            signatures: keys.into_iter().map(approve).collect(),
+            amendment: self,
+        }
     }
 }
 
@@ -177,8 +183,14 @@ impl SignedAmendment {
 impl Editions {
     /// The editions of a network that has never been amended.
     pub fn founding(genesis: Hash) -> Self {
-        let first = Edition { number: 0, hash: genesis };
-        Self { committee: first, registry: first }
+        let first = Edition {
+            number: 0,
+            hash: genesis,
+        };
+        Self {
+            committee: first,
+            registry: first,
+        }
     }
 
     /// The end of one kind's chain.
@@ -192,8 +204,14 @@ impl Editions {
     /// These editions, with another end for one kind's chain.
     pub fn with(self, kind: AmendmentKind, edition: Edition) -> Self {
         match kind {
-            AmendmentKind::Committee => Self { committee: edition, ..self },
-            AmendmentKind::Registry => Self { registry: edition, ..self },
+            AmendmentKind::Committee => Self {
+                committee: edition,
+                ..self
+            },
+            AmendmentKind::Registry => Self {
+                registry: edition,
+                ..self
+            },
         }
     }
 }

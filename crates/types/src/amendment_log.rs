@@ -37,7 +37,9 @@ pub struct MissingAmendments {
 impl AmendmentLog {
     /// Keeps an amendment, and says whether that changed anything.
     pub fn insert(&mut self, signed: Arc<SignedAmendment>) -> bool {
-        self.0.insert(signed.amendment.hash(), signed.clone()).is_none_or(|old| old != signed)
+        self.0
+            .insert(signed.amendment.hash(), signed.clone())
+            .is_none_or(|old| old != signed)
     }
 
     /// The amendment with this hash.
@@ -52,7 +54,8 @@ impl AmendmentLog {
 
     /// The amendments that claim to come next after these editions.
     pub fn successors(&self, editions: Editions) -> impl Iterator<Item = &Arc<SignedAmendment>> {
-        self.iter().filter(move |it| it.amendment.follows() == editions.of(it.amendment.kind()))
+        self.iter()
+            .filter(move |it| it.amendment.follows() == editions.of(it.amendment.kind()))
     }
 
     /// The amendments that lead from one pair of editions to a later one, in the order to apply them.
@@ -63,8 +66,13 @@ impl AmendmentLog {
     ) -> Result<Vec<Arc<SignedAmendment>>, MissingAmendments> {
         let mut path = Vec::new();
         for kind in AmendmentKind::ALL {
-            let (after, Edition { mut number, hash: mut last }) =
-                (from.of(kind).number, to.of(kind));
+            let (
+                after,
+                Edition {
+                    mut number,
+                    hash: mut last,
+                },
+            ) = (from.of(kind).number, to.of(kind));
             while number > after {
                 let signed = self.get(&last).ok_or(MissingAmendments { last, after })?;
                 (number, last) = (number - 1, signed.amendment.previous);
@@ -78,8 +86,9 @@ impl AmendmentLog {
     /// As much of a stretch as one answer holds, last first.
     pub fn answer(&self, missing: MissingAmendments) -> Vec<Arc<SignedAmendment>> {
         let mut bytes = 0;
-        let chain =
-            std::iter::successors(self.get(&missing.last), |it| self.get(&it.amendment.previous));
+        let chain = std::iter::successors(self.get(&missing.last), |it| {
+            self.get(&it.amendment.previous)
+        });
         let fits = |signed: &&Arc<SignedAmendment>| {
             bytes += signed.size();
             signed.amendment.number > missing.after && bytes <= SignedAmendment::MOST_BYTES
@@ -107,7 +116,9 @@ impl Membership {
     /// If one of them does not apply. An honest validator judged each before any header named it.
     pub fn after(&self, path: &[Arc<SignedAmendment>]) -> Self {
         path.iter().fold(self.clone(), |before, signed| {
-            before.apply(&signed.amendment).expect("a final header names only valid amendments")
+            before
+                .apply(&signed.amendment)
+                .expect("a final header names only valid amendments")
         })
     }
 }

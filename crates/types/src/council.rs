@@ -52,7 +52,9 @@ impl Council {
 
     /// The validators of this council that are not in another.
     pub fn missing_from<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Member> {
-        self.validators.iter().filter(|member| !other.validators.contains(member))
+        self.validators
+            .iter()
+            .filter(|member| !other.validators.contains(member))
     }
 
     /// Checks the rules that every council keeps, and gives its thresholds.
@@ -63,8 +65,14 @@ impl Council {
             return Err(GenesisError::Order);
         }
         // The registrar does not ask the committee before it adds projects.
-        self.limits.check(committee, Registry::MOST_PROJECTS).map_err(GenesisError::Limit)?;
-        let mut keys = self.validators.iter().map(|member| &member.key).chain(&self.registrar);
+        self.limits
+            .check(committee, Registry::MOST_PROJECTS)
+            .map_err(GenesisError::Limit)?;
+        let mut keys = self
+            .validators
+            .iter()
+            .map(|member| &member.key)
+            .chain(&self.registrar);
         keys.find(|key| !key.is_sound())
             .map_or(Ok(committee), |key| Err(GenesisError::UnsoundKey(*key)))
     }
@@ -74,8 +82,14 @@ impl Council {
         let committee = next.check().map_err(|why| why.to_string())?;
         // Operators and clients find a validator by its name, so a name must never change hands.
         for Member { name, key } in next.missing_from(self) {
-            if self.validators.iter().any(|old| old.name == *name || old.key == *key) {
-                return Err(format!("the newcomer {name} needs a new name and a new key"));
+            if self
+                .validators
+                .iter()
+                .any(|old| old.name == *name || old.key == *key)
+            {
+                return Err(format!(
+                    "the newcomer {name} needs a new name and a new key"
+                ));
             }
             if next.contact(name).is_none() {
                 return Err(format!("the newcomer {name} needs an address"));
@@ -94,13 +108,22 @@ impl Council {
                 contacts.len() == next.contacts.len() && contacts.is_subset(&names),
                 "each address must be that of a different validator",
             ),
-            (windows(self) == windows(next), "window and late_window can never change"),
-            (next.version >= self.version, "the protocol's version cannot go back"),
+            (
+                windows(self) == windows(next),
+                "window and late_window can never change",
+            ),
+            (
+                next.version >= self.version,
+                "the protocol's version cannot go back",
+            ),
             (
                 !has_new_members || next.coin != self.coin,
                 "a new committee needs a new coin: hold a ceremony",
             ),
-            (crate::encode(next).len() <= Self::MOST_BYTES, "the council takes more than 32 KiB"),
+            (
+                crate::encode(next).len() <= Self::MOST_BYTES,
+                "the council takes more than 32 KiB",
+            ),
         ];
         rules
             .iter()

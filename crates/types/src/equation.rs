@@ -50,7 +50,10 @@ fn weighted_sum<'a>(
     // The signatures of one key share one term.
     let mut by_key = BTreeMap::<&PublicKey, Scalar>::new();
     for signed in batch {
-        let (r, s) = (signed.signature.0.first_chunk()?, signed.signature.0.last_chunk()?);
+        let (r, s) = (
+            signed.signature.0.first_chunk()?,
+            signed.signature.0.last_chunk()?,
+        );
         let weight = Scalar::from(weights.random::<u128>());
         factors[0] -= weight * Scalar::from_canonical_bytes(*s).into_option()?;
         *by_key.entry(signed.key).or_default() += weight * challenge(r, &signed);
@@ -65,10 +68,21 @@ fn weighted_sum<'a>(
 }
 
 /// The `h` of the equation. The message is signed behind its domain's tag and the tag's length.
-fn challenge(r: &[u8; 32], Signed { key, domain, message, .. }: &Signed) -> Scalar {
+fn challenge(
+    r: &[u8; 32],
+    Signed {
+        key,
+        domain,
+        message,
+        ..
+    }: &Signed,
+) -> Scalar {
     let tag = domain.tag().as_bytes();
     let parts = [r, &key.0, &[tag.len() as u8][..], tag, message];
-    let hash = parts.iter().fold(Sha512::new(), Sha512::chain_update).finalize();
+    let hash = parts
+        .iter()
+        .fold(Sha512::new(), Sha512::chain_update)
+        .finalize();
     Scalar::from_bytes_mod_order_wide(&hash.into())
 }
 

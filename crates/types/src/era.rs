@@ -22,7 +22,12 @@ pub struct Era {
 
 impl Era {
     pub(crate) fn founding(membership: Membership) -> Self {
-        Self { membership, first_epoch: Epoch(0), agreements_before: 0, handover: None }
+        Self {
+            membership,
+            first_epoch: Epoch(0),
+            agreements_before: 0,
+            handover: None,
+        }
     }
 
     /// How many eras come before it.
@@ -46,7 +51,10 @@ impl Era {
         }
         let still_open = header.schedule.open.len() as u64 - 1;
         Ok(Self {
-            membership: self.membership.under(edition, council).ok_or(Invalid::Contents)?,
+            membership: self
+                .membership
+                .under(edition, council)
+                .ok_or(Invalid::Contents)?,
             first_epoch,
             agreements_before: header.schedule.agreements.saturating_add(still_open),
             handover: Some(Arc::new(signed.clone())),

@@ -65,7 +65,9 @@ impl Fate {
         entries: &RangeProof<Entry>,
         results: &RangeProof<ProjectResult>,
     ) -> Result<Option<Self>, Invalid> {
-        let Some(entry) = header.entry(claim, entries)? else { return Ok(None) };
+        let Some(entry) = header.entry(claim, entries)? else {
+            return Ok(None);
+        };
         Ok(Some(match entry.listing {
             Listing::Late => Fate::Late,
             Listing::Conflict => Fate::Conflict,

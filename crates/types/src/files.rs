@@ -38,7 +38,9 @@ pub fn write_genesis(path: &Path, charter: &Charter) -> Result<(), FileError> {
 
 /// Reads a key file.
 pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
-    let seed = read_secret(path)?.try_into().map_err(|_| FileError::NotSecret(path.into()))?;
+    let seed = read_secret(path)?
+        .try_into()
+        .map_err(|_| FileError::NotSecret(path.into()))?;
     Ok(SecretKey::from_seed(seed))
 }
 
@@ -55,7 +57,11 @@ pub fn read_secret(path: &Path) -> Result<Vec<u8>, FileError> {
 /// Writes a secret that only its owner can read. It never replaces a different one.
 pub fn write_secret(path: &Path, secret: &[u8]) -> Result<(), FileError> {
     let write = || {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        let mut file = OpenOptions::new()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(path)?;
         writeln!(file, "{}", const_hex::encode(secret))?;
         file.sync_all()
     };

@@ -146,13 +146,19 @@ impl Limits {
                 (1..=self.lane_parcels).contains(&self.lead_parcels),
                 "lead_parcels must be from 1 to lane_parcels",
             ),
-            (self.submitter_quota >= 1, "submitter_quota must be at least 1"),
+            (
+                self.submitter_quota >= 1,
+                "submitter_quota must be at least 1",
+            ),
             (
                 self.most_batch_bytes(committee, projects) <= u32::MAX.into(),
                 "a batch could pass 4 GiB: lower lane_submissions or lead_submissions",
             ),
         ];
-        rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
+        rules
+            .into_iter()
+            .find(|(holds, _)| !holds)
+            .map_or(Ok(()), |(_, rule)| Err(rule))
     }
 }
 
@@ -189,7 +195,11 @@ impl Genesis {
             return Err(GenesisError::Limit("epoch_ms must be at least 100"));
         }
         let founding = Era::founding(Membership::founded_by(&charter)?);
-        Ok(Self { charter: Arc::new(charter), eras: [Arc::new(founding)].into(), chosen: 0 })
+        Ok(Self {
+            charter: Arc::new(charter),
+            eras: [Arc::new(founding)].into(),
+            chosen: 0,
+        })
     }
 
     /// What the genesis file says.
@@ -225,13 +235,19 @@ impl Genesis {
     /// The same genesis, dereferencing to another era.
     #[must_use]
     pub fn in_era(&self, era: &Era) -> Self {
-        Self { chosen: era.number() as usize, ..self.clone() }
+        Self {
+            chosen: era.number() as usize,
+            ..self.clone()
+        }
     }
 
     /// The headers that announced the eras after this one.
     pub fn handovers_after(&self, era: u64) -> impl Iterator<Item = &Arc<SignedHeader>> {
         let known = usize::try_from(era).unwrap_or(usize::MAX);
-        self.eras.iter().filter_map(|era| era.handover.as_ref()).skip(known)
+        self.eras
+            .iter()
+            .filter_map(|era| era.handover.as_ref())
+            .skip(known)
     }
 
     /// Learns the era that a header from anywhere announces, and says whether that was news.
@@ -271,7 +287,14 @@ impl Charter {
     pub(crate) fn council(&self) -> Council {
         let (validators, coin) = (self.validators.clone(), self.coin.clone());
         let (limits, registrar) = (self.limits, self.registrar);
-        Council { validators, contacts: Vec::new(), coin, limits, registrar, version: 1 }
+        Council {
+            validators,
+            contacts: Vec::new(),
+            coin,
+            limits,
+            registrar,
+            version: 1,
+        }
     }
 
     /// The registry that the network starts with.
@@ -281,22 +304,43 @@ impl Charter {
         }
         let mut registry = Registry::default();
         for project in (0..self.projects).map(ProjectId) {
-            registry.put_project(Project { project, name: None, access: Access::Open })?;
+            registry.put_project(Project {
+                project,
+                name: None,
+                access: Access::Open,
+            })?;
         }
-        if let Some(unknown) = self.described.iter().find(|it| it.project.0 >= self.projects) {
+        if let Some(unknown) = self
+            .described
+            .iter()
+            .find(|it| it.project.0 >= self.projects)
+        {
             return Err(RegistryError::NoProject(unknown.project));
         }
         if self.assignments.len() > self.submitters.len() {
-            return Err(RegistryError::NoSubmitter(SubmitterId(self.submitters.len() as u32)));
+            return Err(RegistryError::NoSubmitter(SubmitterId(
+                self.submitters.len() as u32,
+            )));
         }
-        let assignments = self.assignments.iter().cloned().chain(std::iter::repeat(Arc::default()));
+        let assignments = self
+            .assignments
+            .iter()
+            .cloned()
+            .chain(std::iter::repeat(Arc::default()));
         let register = |((number, key), projects): ((_, &PublicKey), _)| Registration {
             submitter: SubmitterId(number),
             key: Some(*key),
             projects,
         };
-        let submitters = (0..).zip(&self.submitters).zip(assignments).map(register).collect();
-        let change = RegistryChange { projects: self.described.clone(), submitters };
+        let submitters = (0..)
+            .zip(&self.submitters)
+            .zip(assignments)
+            .map(register)
+            .collect();
+        let change = RegistryChange {
+            projects: self.described.clone(),
+            submitters,
+        };
         change.check_keys()?;
         registry.changed(&change)
     }
@@ -326,7 +370,10 @@ mod tests {
     fn the_default_limits_are_safe_for_any_mesh_and_registry() {
         for validators in 4..=100 {
             for submitters in [0, 40_000, 400_000, 1_000_000, usize::MAX] {
-                assert_eq!(check(validators, Limits::for_network(validators, submitters)), Ok(()));
+                assert_eq!(
+                    check(validators, Limits::for_network(validators, submitters)),
+                    Ok(())
+                );
             }
         }
         assert_eq!(check(25, Limits::for_submitters(1_000_000)), Ok(()));
@@ -336,15 +383,41 @@ mod tests {
     #[test]
     fn limits_that_let_a_batch_pass_4_gib_are_refused() {
         let largest = Limits::for_submitters(400_000);
-        assert!(check(25, Limits { lane_submissions: 2_200_000, ..largest }).is_err());
-        assert!(check(25, Limits { lead_submissions: 150_000, ..largest }).is_err());
+        assert!(
+            check(
+                25,
+                Limits {
+                    lane_submissions: 2_200_000,
+                    ..largest
+                }
+            )
+            .is_err()
+        );
+        assert!(
+            check(
+                25,
+                Limits {
+                    lead_submissions: 150_000,
+                    ..largest
+                }
+            )
+            .is_err()
+        );
         assert!(check(28, largest).is_err());
-        assert!(largest.check(Committee::new(25).unwrap(), u32::MAX).is_err());
+        assert!(
+            largest
+                .check(Committee::new(25).unwrap(), u32::MAX)
+                .is_err()
+        );
     }
 
     #[test]
     fn a_late_window_that_outlasts_sitting_out_is_refused() {
-        let limits = |late_window| Limits { window: 3, late_window, ..Limits::for_submitters(0) };
+        let limits = |late_window| Limits {
+            window: 3,
+            late_window,
+            ..Limits::for_submitters(0)
+        };
         assert!(check(25, limits(4)).is_ok() && check(25, limits(5)).is_err());
     }
 }

@@ -52,10 +52,17 @@ mod tests {
         assert_eq!(raw.parse(), Ok(Hash::of(b"hello world")));
 
         // The two names of one file, from the IPFS documentation.
-        let file: Hash =
-            "c3c4733ec8affd06cf9e9ff50ffc6bcd2ec85a6170004bb709669c31de94391a".parse().unwrap();
-        assert_eq!("QmbWqxBEKC3P8tqsKc98xmWNzrzDtRLMiMPL8wBuTGsMnR".parse(), Ok(file));
-        assert_eq!("bafybeigdyrzt5sfp7udm7hu76uh7y26nf3efuylqabf3oclgtqy55fbzdi".parse(), Ok(file));
+        let file: Hash = "c3c4733ec8affd06cf9e9ff50ffc6bcd2ec85a6170004bb709669c31de94391a"
+            .parse()
+            .unwrap();
+        assert_eq!(
+            "QmbWqxBEKC3P8tqsKc98xmWNzrzDtRLMiMPL8wBuTGsMnR".parse(),
+            Ok(file)
+        );
+        assert_eq!(
+            "bafybeigdyrzt5sfp7udm7hu76uh7y26nf3efuylqabf3oclgtqy55fbzdi".parse(),
+            Ok(file)
+        );
 
         let blake3 = raw.replace("bafkrei", "bafkr4i");
         for other in [&blake3, &format!("Qm{}", "z".repeat(44)), &raw[..58]] {

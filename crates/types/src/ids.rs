@@ -169,7 +169,10 @@ impl Sub for ValidatorSet {
 
 impl FromIterator<ValidatorId> for ValidatorSet {
     fn from_iter<I: IntoIterator<Item = ValidatorId>>(validators: I) -> Self {
-        validators.into_iter().map(Self::of).fold(Self::EMPTY, BitOr::bitor)
+        validators
+            .into_iter()
+            .map(Self::of)
+            .fold(Self::EMPTY, BitOr::bitor)
     }
 }
 
@@ -193,7 +196,9 @@ impl TryFrom<Vec<ValidatorId>> for ValidatorSet {
 
 impl fmt::Debug for ValidatorSet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_set().entries(self.iter().map(|validator| validator.0)).finish()
+        f.debug_set()
+            .entries(self.iter().map(|validator| validator.0))
+            .finish()
     }
 }
 

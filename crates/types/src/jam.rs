@@ -24,7 +24,8 @@ impl JamProof {
 
     /// Checks that a quorum signed it.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
-        self.signatures.verify(genesis, Domain::Jam, Self::hash(self.second))
+        self.signatures
+            .verify(genesis, Domain::Jam, Self::hash(self.second))
     }
 
     /// Whether it still says anything about the mesh. A liar may have saved it from an earlier jam.

@@ -30,8 +30,10 @@ pub struct Membership {
 
 impl Membership {
     pub(crate) fn founded_by(charter: &Charter) -> Result<Self, GenesisError> {
-        let (genesis_hash, council) =
-            (Hash::tagged("tidemark/v1/genesis", charter), charter.council());
+        let (genesis_hash, council) = (
+            Hash::tagged("tidemark/v1/genesis", charter),
+            charter.council(),
+        );
         Ok(Self {
             genesis_hash,
             start_ms: charter.start_ms,
@@ -45,9 +47,18 @@ impl Membership {
 
     /// The unsigned amendment that would make this change next.
     pub fn draft(&self, change: Change, expires: Epoch) -> Amendment {
-        let unplaced = Amendment { number: 0, previous: Hash::ZERO, expires, change };
+        let unplaced = Amendment {
+            number: 0,
+            previous: Hash::ZERO,
+            expires,
+            change,
+        };
         let last = self.editions.of(unplaced.kind());
-        Amendment { number: last.number + 1, previous: last.hash, ..unplaced }
+        Amendment {
+            number: last.number + 1,
+            previous: last.hash,
+            ..unplaced
+        }
     }
 
     /// The membership after an amendment from anywhere, if the batch of `epoch` may apply it.
@@ -71,14 +82,19 @@ impl Membership {
     /// only for an amendment that a final header vouches for, or to see what one would do.
     pub fn apply(&self, amendment: &Amendment) -> Result<Self, AmendmentError> {
         self.check_place(amendment)?;
-        let edition = Edition { number: amendment.number, hash: amendment.hash() };
+        let edition = Edition {
+            number: amendment.number,
+            hash: amendment.hash(),
+        };
         let mut next = self.clone();
         next.editions = self.editions.with(amendment.kind(), edition);
         match &amendment.change {
             Change::Registry(change) => next.registry = Arc::new(self.registry.changed(change)?),
             Change::Committee(council) => {
-                next.committee =
-                    self.council.check_successor(council).map_err(AmendmentError::Council)?;
+                next.committee = self
+                    .council
+                    .check_successor(council)
+                    .map_err(AmendmentError::Council)?;
                 next.council = Arc::new(council.clone());
             }
         }
@@ -91,7 +107,10 @@ impl Membership {
         if amendment.follows() == last {
             Ok(())
         } else if number > last.number + 1 {
-            Err(AmendmentError::Early { number, next: last.number + 1 })
+            Err(AmendmentError::Early {
+                number,
+                next: last.number + 1,
+            })
         } else if number == last.number && amendment.hash() == last.hash {
             Err(AmendmentError::Replayed(number))
         } else {
@@ -102,16 +121,23 @@ impl Membership {
     /// Checks that enough of those who may sign an amendment have, and nobody else.
     pub fn authorize(&self, signed: &SignedAmendment) -> Result<(), AmendmentError> {
         let (signers, needed): (BTreeSet<_>, _) = match signed.amendment.kind() {
-            AmendmentKind::Registry => {
-                ([self.council.registrar.ok_or(AmendmentError::NoRegistrar)?].into(), 1)
-            }
-            AmendmentKind::Committee => {
-                (self.council.validators.iter().map(|it| it.key).collect(), self.committee.quorum())
-            }
+            AmendmentKind::Registry => (
+                [self.council.registrar.ok_or(AmendmentError::NoRegistrar)?].into(),
+                1,
+            ),
+            AmendmentKind::Committee => (
+                self.council.validators.iter().map(|it| it.key).collect(),
+                self.committee.quorum(),
+            ),
         };
         let mut allowed = signers.clone();
         if let Change::Committee(next) = &signed.amendment.change {
-            allowed.extend(next.validators.iter().take(*Committee::SIZES.end()).map(|it| it.key));
+            allowed.extend(
+                next.validators
+                    .iter()
+                    .take(*Committee::SIZES.end())
+                    .map(|it| it.key),
+            );
         }
         let hash = signed.amendment.hash();
         for Approval { key, signature } in &signed.signatures {
@@ -122,9 +148,15 @@ impl Membership {
                 return Err(AmendmentError::Forged(*key));
             }
         }
-        let agreed = signers.iter().filter(|key| signed.is_signed_by(key)).count();
+        let agreed = signers
+            .iter()
+            .filter(|key| signed.is_signed_by(key))
+            .count();
         if agreed < needed {
-            return Err(AmendmentError::TooFewSignatures { signed: agreed, needed });
+            return Err(AmendmentError::TooFewSignatures {
+                signed: agreed,
+                needed,
+            });
         }
         match self.unready(signed) {
             (newcomers, 0) if newcomers.is_empty() => Ok(()),
@@ -135,9 +167,14 @@ impl Membership {
     /// The newcomers that have not signed a committee amendment, and how many more of the next
     /// committee must. A signature of one of its validators says that it is ready.
     pub fn unready<'a>(&'a self, signed: &'a SignedAmendment) -> (Vec<&'a Member>, usize) {
-        let Change::Committee(next) = &signed.amendment.change else { return (Vec::new(), 0) };
+        let Change::Committee(next) = &signed.amendment.change else {
+            return (Vec::new(), 0);
+        };
         let quorum = Committee::new(next.validators.len()).map_or(0, Committee::quorum);
-        let ready = next.validators.iter().filter(|member| signed.is_signed_by(&member.key));
+        let ready = next
+            .validators
+            .iter()
+            .filter(|member| signed.is_signed_by(&member.key));
         let newcomers = next.missing_from(&self.council);
         let silent = newcomers.filter(|member| !signed.is_signed_by(&member.key));
         (silent.collect(), quorum.saturating_sub(ready.count()))
@@ -156,7 +193,11 @@ impl Membership {
     /// The hash that a signature of this domain covers. A validator's signature is good in its own
     /// era only, or a reader who knew only a smaller committee would take too few for a quorum.
     pub(crate) fn scope(&self, domain: Domain) -> Hash {
-        if domain.outlasts_eras() { self.genesis_hash } else { self.editions.committee.hash }
+        if domain.outlasts_eras() {
+            self.genesis_hash
+        } else {
+            self.editions.committee.hash
+        }
     }
 
     /// The network's identity, which every signature covers.
@@ -191,12 +232,17 @@ impl Membership {
 
     /// A validator's key.
     pub fn validator_key(&self, validator: ValidatorId) -> Option<&PublicKey> {
-        self.council.validators.get(validator.index()).map(|member| &member.key)
+        self.council
+            .validators
+            .get(validator.index())
+            .map(|member| &member.key)
     }
 
     /// The validator with this key.
     pub fn validator_with(&self, key: &PublicKey) -> Option<ValidatorId> {
-        self.committee.members().find(|&validator| self.validator_key(validator) == Some(key))
+        self.committee
+            .members()
+            .find(|&validator| self.validator_key(validator) == Some(key))
     }
 
     /// The epoch in progress at a time. Before the start, epoch 0.
@@ -206,7 +252,10 @@ impl Membership {
 
     /// When an epoch begins, in milliseconds since the Unix epoch.
     pub fn start_ms(&self, epoch: Epoch) -> u64 {
-        epoch.0.saturating_mul(self.epoch_ms.into()).saturating_add(self.start_ms)
+        epoch
+            .0
+            .saturating_mul(self.epoch_ms.into())
+            .saturating_add(self.start_ms)
     }
 
     /// When an epoch ends, in milliseconds since the Unix epoch.

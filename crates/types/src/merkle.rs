@@ -29,7 +29,11 @@ impl Tree {
 
     /// The hash that commits to every leaf.
     pub fn root(&self) -> Hash {
-        self.levels.last().and_then(|top| top.first()).copied().unwrap_or(Hash::ZERO)
+        self.levels
+            .last()
+            .and_then(|top| top.first())
+            .copied()
+            .unwrap_or(Hash::ZERO)
     }
 
     /// The siblings between a leaf and the root, lowest first.
@@ -59,7 +63,9 @@ impl TreeBuilder {
         let mut nodes = self.leaves;
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             let (pairs, odd) = level.as_chunks();
-            pairs.iter().for_each(|[left, right]| nodes.push(&(NODE, left, right)));
+            pairs
+                .iter()
+                .for_each(|[left, right]| nodes.push(&(NODE, left, right)));
             let mut parents = nodes.take();
             parents.extend(odd);
             levels.push(parents);
@@ -83,7 +89,9 @@ impl Hasher {
 
     fn push(&mut self, value: &impl BorshSerialize) {
         let start = self.waiting.len();
-        value.serialize(&mut self.waiting).expect("writing to memory cannot fail");
+        value
+            .serialize(&mut self.waiting)
+            .expect("writing to memory cannot fail");
         self.places.push(start..self.waiting.len());
         if self.places.len() == Self::WIDTH {
             self.hash_waiting();
@@ -97,9 +105,14 @@ impl Hasher {
     }
 
     fn hash_waiting(&mut self) {
-        let messages: Vec<_> = self.places.drain(..).map(|place| &self.waiting[place]).collect();
+        let messages: Vec<_> = self
+            .places
+            .drain(..)
+            .map(|place| &self.waiting[place])
+            .collect();
         let digests = Sha256::hash_many(&messages, &Sequential);
-        self.hashes.extend(digests.into_iter().map(|digest| Hash(digest.0)));
+        self.hashes
+            .extend(digests.into_iter().map(|digest| Hash(digest.0)));
         self.waiting.clear();
     }
 }

@@ -73,9 +73,14 @@ pub(crate) fn unless_remembered<'a>(
 ) -> bool {
     const MOST_REMEMBERED: usize = 1 << 18;
     PASSED.with_borrow_mut(|passed| {
-        let Some(passed) = passed else { return verify() };
+        let Some(passed) = passed else {
+            return verify();
+        };
         let fingerprints: Vec<[u8; 32]> = checks.map(|it| Sha256::digest(it).into()).collect();
-        if fingerprints.iter().all(|fingerprint| passed.contains(fingerprint)) {
+        if fingerprints
+            .iter()
+            .all(|fingerprint| passed.contains(fingerprint))
+        {
             return true;
         }
         let valid = verify();

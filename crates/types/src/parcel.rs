@@ -83,7 +83,9 @@ impl ParcelHeader {
 impl SignedParcelHeader {
     /// Adds the owner's signature to `checks`. Fails if the genesis has no such lane.
     pub fn check(&self, membership: &Membership, checks: &mut Checks) -> Result<(), Invalid> {
-        let key = membership.validator_key(self.header.lane).ok_or(Invalid::Signature)?;
+        let key = membership
+            .validator_key(self.header.lane)
+            .ok_or(Invalid::Signature)?;
         checks.push(key, Domain::Ack, &self.header.hash(), &self.signature);
         Ok(())
     }

@@ -45,7 +45,10 @@ data! {
 impl AckedParcel {
     /// Checks the acks.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
-        self.acks.verify(&genesis.at(self.header.epoch).membership, self.header.hash())
+        self.acks.verify(
+            &genesis.at(self.header.epoch).membership,
+            self.header.hash(),
+        )
     }
 }
 
@@ -79,11 +82,20 @@ impl Receipt {
     /// verified the signatures on this very header.
     pub fn verify_inclusion(&self) -> Result<(), Invalid> {
         let included = match self {
-            Self::Acked { submission, index, path, parcel } => {
+            Self::Acked {
+                submission,
+                index,
+                path,
+                parcel,
+            } => {
                 merkle::root_from(submission, *index, parcel.header.count, path)
                     == Some(parcel.header.root)
             }
-            Self::Listed { claim, proof, batch } => batch.header.entry(claim, proof)?.is_some(),
+            Self::Listed {
+                claim,
+                proof,
+                batch,
+            } => batch.header.entry(claim, proof)?.is_some(),
         };
         included.then_some(()).ok_or(Invalid::Contents)
     }

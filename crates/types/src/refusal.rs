@@ -60,7 +60,10 @@ busy_reasons! {
 impl BusyReason {
     /// The `busy` refusal for this reason.
     pub fn retry_after(self, ms: u64) -> Refusal {
-        Refusal { busy: Some(self), ..RefusalCode::Busy.retry_after(ms) }
+        Refusal {
+            busy: Some(self),
+            ..RefusalCode::Busy.retry_after(ms)
+        }
     }
 }
 
@@ -145,12 +148,20 @@ impl RefusalCode {
 
     /// A refusal that may not stand after a wait. A server says `busy` through [`BusyReason`].
     pub fn retry_after(self, ms: u64) -> Refusal {
-        Refusal { code: self, retry_after_ms: Some(ms), busy: None }
+        Refusal {
+            code: self,
+            retry_after_ms: Some(ms),
+            busy: None,
+        }
     }
 }
 
 impl From<RefusalCode> for Refusal {
     fn from(code: RefusalCode) -> Self {
-        Self { code, retry_after_ms: None, busy: None }
+        Self {
+            code,
+            retry_after_ms: None,
+            busy: None,
+        }
     }
 }

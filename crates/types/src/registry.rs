@@ -65,7 +65,9 @@ impl Project {
     pub fn is_name(name: &str) -> bool {
         name.len() <= 128
             && name.starts_with(|first: char| first.is_ascii_alphanumeric())
-            && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._:-".contains(&byte))
+            && name
+                .bytes()
+                .all(|byte| byte.is_ascii_alphanumeric() || b"._:-".contains(&byte))
             && !name.bytes().all(|byte| byte.is_ascii_digit())
     }
 }
@@ -75,7 +77,8 @@ impl RegistryChange {
     /// itself, so it is not repeated for an amendment that a final header vouches for.
     pub fn check_keys(&self) -> Result<(), RegistryError> {
         let mut keys = self.submitters.iter().filter_map(|submitter| submitter.key);
-        keys.find(|key| !key.is_sound()).map_or(Ok(()), |key| Err(RegistryError::UnsoundKey(key)))
+        keys.find(|key| !key.is_sound())
+            .map_or(Ok(()), |key| Err(RegistryError::UnsoundKey(key)))
     }
 }
 
@@ -135,15 +138,22 @@ impl Registry {
 
     /// The registry after a change. If any record is bad, none is taken.
     pub fn changed(&self, change: &RegistryChange) -> Result<Self, RegistryError> {
-        let RegistryChange { projects, submitters } = change;
+        let RegistryChange {
+            projects,
+            submitters,
+        } = change;
         if !projects.is_sorted_by(|a, b| a.project < b.project)
             || !submitters.is_sorted_by(|a, b| a.submitter < b.submitter)
         {
             return Err(RegistryError::Order);
         }
         let mut next = self.clone();
-        projects.iter().try_for_each(|project| next.put_project(project.clone()))?;
-        submitters.iter().try_for_each(|submitter| next.put_submitter(submitter.clone()))?;
+        projects
+            .iter()
+            .try_for_each(|project| next.put_project(project.clone()))?;
+        submitters
+            .iter()
+            .try_for_each(|submitter| next.put_submitter(submitter.clone()))?;
         Ok(next)
     }
 
@@ -186,7 +196,11 @@ impl Registry {
         if !new.projects.is_sorted_by(|a, b| a < b) {
             return Err(RegistryError::Assignments(number));
         }
-        if let Some(&unknown) = new.projects.last().filter(|last| self.project(**last).is_none()) {
+        if let Some(&unknown) = new
+            .projects
+            .last()
+            .filter(|last| self.project(**last).is_none())
+        {
             return Err(RegistryError::NoProject(unknown));
         }
         if let Some(key) = new.key.filter(|key| self.key(number) != Some(key)) {
@@ -201,8 +215,12 @@ impl Registry {
 
     /// The key that must have signed a claim, or why no signature could make it count.
     pub fn signer(&self, claim: &Claim) -> Result<&PublicKey, RefusalCode> {
-        let submitter = self.submitter(claim.submitter).ok_or(RefusalCode::UnknownSubmitter)?;
-        let project = self.project(claim.project).ok_or(RefusalCode::UnknownProject)?;
+        let submitter = self
+            .submitter(claim.submitter)
+            .ok_or(RefusalCode::UnknownSubmitter)?;
+        let project = self
+            .project(claim.project)
+            .ok_or(RefusalCode::UnknownProject)?;
         let key = submitter.key.as_ref().ok_or(RefusalCode::Revoked)?;
         match project.access {
             Access::Retired => Err(RefusalCode::Retired),
@@ -216,7 +234,10 @@ impl Registry {
     /// How many submissions of a submitter's one lane may carry in an epoch. For one that has
     /// assignments that is two for each and two to spare, and never more than `submitter_quota`.
     pub fn allowance(&self, submitter: SubmitterId, limits: &Limits) -> u32 {
-        match self.submitter(submitter).map_or(0, |submitter| submitter.projects.len() as u32) {
+        match self
+            .submitter(submitter)
+            .map_or(0, |submitter| submitter.projects.len() as u32)
+        {
             0 => limits.submitter_quota,
             assigned => limits.submitter_quota.min(2 * assigned + 2),
         }

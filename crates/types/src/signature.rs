@@ -95,7 +95,9 @@ impl SecretKey {
 
     /// The matching public key.
     pub fn public(&self) -> PublicKey {
-        PublicKey(commonware_codec::EncodeFixed::encode_fixed(&self.0.verifying_key()))
+        PublicKey(commonware_codec::EncodeFixed::encode_fixed(
+            &self.0.verifying_key(),
+        ))
     }
 
     /// Signs a payload for one purpose in one network.
@@ -106,9 +108,10 @@ impl SecretKey {
         payload: &impl BorshSerialize,
     ) -> Signature {
         Operation::Sign.count(1);
-        let signature = self
-            .0
-            .sign(domain.tag().as_bytes(), &crate::encode(&(membership.scope(domain), payload)));
+        let signature = self.0.sign(
+            domain.tag().as_bytes(),
+            &crate::encode(&(membership.scope(domain), payload)),
+        );
         Signature(commonware_codec::EncodeFixed::encode_fixed(&signature))
     }
 }
@@ -136,7 +139,9 @@ impl PublicKey {
 
     /// Whether only the key's holder can sign for it. Anyone can for a point of small order.
     pub fn is_sound(&self) -> bool {
-        CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
+        CompressedEdwardsY(self.0)
+            .decompress()
+            .is_some_and(|point| !point.is_small_order())
     }
 }
 
@@ -211,10 +216,18 @@ impl Checks {
     ) {
         let write = "writing to memory cannot fail";
         let begins = self.transcript.len();
-        (key, signature, domain as u8).serialize(&mut self.transcript).expect(write);
+        (key, signature, domain as u8)
+            .serialize(&mut self.transcript)
+            .expect(write);
         let start = self.transcript.len();
-        let scope = if domain.outlasts_eras() { self.genesis } else { self.era };
-        (scope, payload).serialize(&mut self.transcript).expect(write);
+        let scope = if domain.outlasts_eras() {
+            self.genesis
+        } else {
+            self.era
+        };
+        (scope, payload)
+            .serialize(&mut self.transcript)
+            .expect(write);
         let end = self.transcript.len();
         (end as u64).serialize(&mut self.transcript).expect(write);
         self.checks.push(Check {
@@ -264,17 +277,27 @@ impl Checks {
             Operation::StartBatch.count(1);
             Operation::CheckInBatch.count(checks.len());
         }
-        let bytes = checks.iter().map(|check| &self.transcript[check.begins..check.message.end]);
+        let bytes = checks
+            .iter()
+            .map(|check| &self.transcript[check.begins..check.message.end]);
         meter::unless_remembered(bytes, || self.verify(checks, weights))
     }
 
     fn verify(&self, checks: &[Check], weights: &mut ChaCha20Rng) -> bool {
-        let batch = checks.iter().map(|Check { key, signature, domain, message, .. }| Signed {
-            key,
-            domain: *domain,
-            message: &self.transcript[message.clone()],
-            signature,
-        });
+        let batch = checks.iter().map(
+            |Check {
+                 key,
+                 signature,
+                 domain,
+                 message,
+                 ..
+             }| Signed {
+                key,
+                domain: *domain,
+                message: &self.transcript[message.clone()],
+                signature,
+            },
+        );
         match self.arithmetic {
             Arithmetic::Dalek if checks.len() > 1 => equation::holds(batch, weights),
             _ => library_accepts(batch, weights),
@@ -291,7 +314,11 @@ fn library_accepts<'a>(batch: impl Iterator<Item = Signed<'a>>, weights: &mut Ch
     let decode = |signed: Signed<'a>| {
         let key = signing::VerifyingKey::decode(Copying(&signed.key.0));
         let signature = signing::Signature::decode(Copying(&signed.signature.0));
-        (key.expect("any 32 bytes decode"), signature.expect("any 64 bytes decode"), signed)
+        (
+            key.expect("any 32 bytes decode"),
+            signature.expect("any 64 bytes decode"),
+            signed,
+        )
     };
     let batch: Vec<_> = batch.map(decode).collect();
     if batch.len() < Checks::SMALLEST_BATCH {
@@ -299,7 +326,11 @@ fn library_accepts<'a>(batch: impl Iterator<Item = Signed<'a>>, weights: &mut Ch
             key.verify(signed.domain.tag().as_bytes(), signed.message, signature)
         });
     }
-    let pieces = if batch.len() < LARGE_BATCH { batch.len().div_ceil(PIECE) } else { 1 };
+    let pieces = if batch.len() < LARGE_BATCH {
+        batch.len().div_ceil(PIECE)
+    } else {
+        1
+    };
     batch.chunks(batch.len().div_ceil(pieces)).all(|piece| {
         signing::VerifyingKey::verify_batch(
             weights,

@@ -30,7 +30,10 @@ data! {
 impl Claim {
     /// Signs the claim with its submitter's key.
     pub fn sign(self, membership: &Membership, key: &SecretKey) -> Submission {
-        Submission { claim: self, signature: key.sign(membership, Domain::Submission, &self) }
+        Submission {
+            claim: self,
+            signature: key.sign(membership, Domain::Submission, &self),
+        }
     }
 
     /// The epochs whose batches can list this claim: its own, and then as late.
@@ -42,7 +45,9 @@ impl Claim {
 impl Submission {
     /// Adds the submitter's signature to `checks`. Fails if the registry does not allow the claim.
     pub fn check(&self, registry: &Registry, checks: &mut Checks) -> Result<(), Invalid> {
-        let key = registry.signer(&self.claim).map_err(|_| Invalid::Signature)?;
+        let key = registry
+            .signer(&self.claim)
+            .map_err(|_| Invalid::Signature)?;
         checks.push(key, Domain::Submission, &self.claim, &self.signature);
         Ok(())
     }

@@ -19,7 +19,9 @@ static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
 /// Everyone's honest letters, for each of the three steps.
 static LETTERS: LazyLock<[Vec<Option<Letter>>; 3]> = LazyLock::new(|| {
     let post = |step: &dyn Fn(Operator) -> Letter| -> Vec<_> {
-        KEYS.iter().map(|key| Some(step(Operator::new(&ROSTER, key).unwrap()))).collect()
+        KEYS.iter()
+            .map(|key| Some(step(Operator::new(&ROSTER, key).unwrap())))
+            .collect()
     };
     let dealt = post(&|operator| operator.deal());
     let accepted = post(&|operator| operator.accept(&ROSTER.open(&dealt).unwrap()).unwrap());
@@ -32,13 +34,22 @@ fuzz_target!(init: sow("ceremony", seeds()), |bytes: &[u8]| check(bytes));
 fn check(bytes: &[u8]) {
     if let Some(card) = json::<Card>(bytes) {
         let roster = Roster::new([&[card], &ROSTER.cards()[1..]].concat());
-        assert!(roster.ok().is_none_or(|roster| roster.hash() == ROSTER.hash()));
+        assert!(
+            roster
+                .ok()
+                .is_none_or(|roster| roster.hash() == ROSTER.hash())
+        );
     }
-    if ROSTER.open::<Dealing>(&[&[Some(bytes.to_vec())], &LETTERS[0][1..]].concat()).is_ok() {
+    if ROSTER
+        .open::<Dealing>(&[&[Some(bytes.to_vec())], &LETTERS[0][1..]].concat())
+        .is_ok()
+    {
         assert_eq!(LETTERS[0][0].as_deref(), Some(bytes));
     }
 
-    let Some(parts) = binary::<Vec<Vec<u8>>>(bytes) else { return };
+    let Some(parts) = binary::<Vec<Vec<u8>>>(bytes) else {
+        return;
+    };
     let victim = Operator::new(&ROSTER, &KEYS[1]).unwrap();
     if let Some(dealings) = with::<Dealing>(0, &parts) {
         let _ = victim.accept(&dealings);

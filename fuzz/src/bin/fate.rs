@@ -17,7 +17,9 @@ fuzz_target!(init: sow("fate", [0, 1, 9, 23, 32, 99, 200].map(seed)), |bytes: &[
 });
 
 fn prove(claim: &Claim) -> impl Iterator<Item = FateProof> {
-    let since = batches().iter().filter(|batch| batch.epoch() >= claim.epoch);
+    let since = batches()
+        .iter()
+        .filter(|batch| batch.epoch() >= claim.epoch);
     since.map(|batch| FateProof::new(batch, claim).unwrap())
 }
 

@@ -16,7 +16,9 @@ fuzz_target!(
 /// The binary form is never read in earnest, but its mutations get past the parser more often.
 fn check(bytes: &[u8]) {
     let charter = json::<Charter>(bytes).or_else(|| binary(bytes));
-    let Some(Ok(genesis)) = charter.map(Genesis::new) else { return };
+    let Some(Ok(genesis)) = charter.map(Genesis::new) else {
+        return;
+    };
     assert!(genesis.start_ms(genesis.epoch_at(u64::MAX)) <= genesis.cutoff_ms(Epoch(u64::MAX)));
     let _ = CoinKey::new(&genesis, ValidatorId(0), &COIN.shares[0]);
 }

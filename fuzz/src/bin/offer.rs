@@ -19,5 +19,8 @@ fuzz_target!(init: sow("offer", [encode(&real())]), |bytes: &[u8]| {
 });
 
 fn real() -> Vec<Offer> {
-    batches().iter().map(|batch| Offer::from(&**batch)).collect()
+    batches()
+        .iter()
+        .map(|batch| Offer::from(&**batch))
+        .collect()
 }

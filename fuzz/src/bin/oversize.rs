@@ -24,7 +24,10 @@ fuzz_target!(init: sow("oversize", seeds()), |bytes: &[u8]| {
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
     (1..=batches().len()).map(|count| {
-        let answer = batches()[..count].iter().map(|batch| batch.to_bytes()).collect();
+        let answer = batches()[..count]
+            .iter()
+            .map(|batch| batch.to_bytes())
+            .collect();
         let seed = encode(&Message::Batches(answer));
         assert!(RUNTIME.block_on(PORT.vouches_for(&seed, seed.len())));
         seed

@@ -38,7 +38,9 @@ fuzz_target!(init: sow("peer_port", seeds()), |bytes: &[u8]| {
 /// A second reading of the simplest frames: a length, the kind 1, and the message as it is.
 fn leading_plain_frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
-        let [a, b, c, d, 1] = *bytes.split_off(..5)? else { return None };
+        let [a, b, c, d, 1] = *bytes.split_off(..5)? else {
+            return None;
+        };
         bytes.split_off(..u32::from_le_bytes([a, b, c, d]) as usize)
     })
 }
@@ -48,5 +50,9 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
     let [call, answer] = HANDSHAKE.transcripts();
     assert_eq!(HANDSHAKE.meet(Side::Called, &call), Reached::Proof);
     assert_eq!(HANDSHAKE.meet(Side::Caller, &answer), Reached::Proof);
-    SAMPLE.packets.iter().map(|packet| Port::frames(&packet.messages)).chain([call, answer])
+    SAMPLE
+        .packets
+        .iter()
+        .map(|packet| Port::frames(&packet.messages))
+        .chain([call, answer])
 }

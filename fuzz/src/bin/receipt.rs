@@ -11,11 +11,16 @@ use tidemark_types::{Receipt, encode};
 fuzz_target!(init: sow("receipt", seeds()), |bytes: &[u8]| check(bytes));
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
-    SAMPLE.receipts.iter().flat_map(|receipt| [encode(receipt), to_json(receipt)])
+    SAMPLE
+        .receipts
+        .iter()
+        .flat_map(|receipt| [encode(receipt), to_json(receipt)])
 }
 
 fn check(bytes: &[u8]) {
-    let Some(receipt) = binary::<Receipt>(bytes).or_else(|| json(bytes)) else { return };
+    let Some(receipt) = binary::<Receipt>(bytes).or_else(|| json(bytes)) else {
+        return;
+    };
     if receipt.verify(&GENESIS).is_ok() {
         let in_time = &batches()[..=receipt.deadline().0 as usize];
         assert!(in_time.iter().any(|batch| batch.lists(receipt.claim())));

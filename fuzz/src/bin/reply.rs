@@ -58,21 +58,46 @@ fn seeds() -> [Vec<u8>; 8] {
     let signed = || SignedHeader::clone(&batch.signed);
     let problem = Problem::from(RefusalCode::Busy.retry_after(400));
     let mut submitted = SubmitReply::default();
-    let receipts = SAMPLE.receipts.iter().filter(|receipt| *receipt.claim() == claim);
+    let receipts = SAMPLE
+        .receipts
+        .iter()
+        .filter(|receipt| *receipt.claim() == claim);
     receipts.for_each(|receipt| submitted.push(Ok(receipt.clone())));
     submitted.push(Err(problem.clone()));
     let proof = batch.prove_result(claim.project);
     let proofs = FateProof::new(batch, &claim).into_iter().collect();
-    let receipt = SAMPLE.receipts.iter().find(|receipt| *receipt.claim() == claim).cloned();
+    let receipt = SAMPLE
+        .receipts
+        .iter()
+        .find(|receipt| *receipt.claim() == claim)
+        .cloned();
     let answer = receipt.ok_or(RefusalCode::Busy.into());
-    let listing = ClaimProof::new(batch, &claim).into_iter().map(|(proof, _)| proof).collect();
+    let listing = ClaimProof::new(batch, &claim)
+        .into_iter()
+        .map(|(proof, _)| proof)
+        .collect();
     [
-        encode(&CompactReply::new(&[submission(Epoch(0), 0); 2], vec![answer; 2])),
-        encode(&OutcomesReply { batches: vec![batch.signed.clone()], proofs: vec![listing] }),
+        encode(&CompactReply::new(
+            &[submission(Epoch(0), 0); 2],
+            vec![answer; 2],
+        )),
+        encode(&OutcomesReply {
+            batches: vec![batch.signed.clone()],
+            proofs: vec![listing],
+        }),
         to_json(&submitted),
         to_json(&BatchReply::new(signed(), Some(batch.results.to_vec()))),
-        to_json(&ResultReply { result: batch.results[0], batch: signed(), proof }),
-        to_json(&FateReply { claim, fate: Fate::Conflict, held: false, proofs }),
+        to_json(&ResultReply {
+            result: batch.results[0],
+            batch: signed(),
+            proof,
+        }),
+        to_json(&FateReply {
+            claim,
+            fate: Fate::Conflict,
+            held: false,
+            proofs,
+        }),
         to_json(&EntriesReply {
             total: 2,
             offset: 0,

@@ -19,9 +19,18 @@ fuzz_target!(init: sow("request", seeds()), |bytes: &[u8]| {
 fn seeds() -> [Vec<u8>; 6] {
     let one = submission(Epoch(0), 0);
     [
-        to_json(&SubmitRequest { submissions: vec![one; 2], sole: true }),
-        encode(&SubmitRequest { submissions: vec![one; 2], sole: true }),
-        encode(&OutcomesRequest { claims: vec![one.claim], wait_for: Some(Epoch(0)) }),
+        to_json(&SubmitRequest {
+            submissions: vec![one; 2],
+            sole: true,
+        }),
+        encode(&SubmitRequest {
+            submissions: vec![one; 2],
+            sole: true,
+        }),
+        encode(&OutcomesRequest {
+            claims: vec![one.claim],
+            wait_for: Some(Epoch(0)),
+        }),
         to_json(&one),
         to_json(&Hash::ZERO),
         to_json(&"bafkreifzjut3te2nhyekklss27nh3k72ysco7y32koao5eei66wof36n5e"),

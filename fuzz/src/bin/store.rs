@@ -8,7 +8,11 @@ use arbitrary::Arbitrary;
 use libfuzzer_sys::fuzz_target;
 use tidemark_store::{Archive, Error, Folder, Journal, Label};
 
-const LABEL: Label = Label { format: "fuzz 1", genesis: [0; 32], key: None };
+const LABEL: Label = Label {
+    format: "fuzz 1",
+    genesis: [0; 32],
+    key: None,
+};
 /// Enough for several of the archive's marks, and of the journal's segments.
 const RECORDS: u8 = 40;
 const SEGMENT_BYTES: u64 = 512;
@@ -27,9 +31,14 @@ impl Damage {
         let place = |at: &u16| usize::from(*at) % (size + 1);
         let (at, bytes) = match self {
             Self::Overwrite { at, bytes } => (place(at), bytes.clone()),
-            Self::Misdirect { from, to, length } => {
-                (place(to), file[place(from)..].iter().copied().take((*length).into()).collect())
-            }
+            Self::Misdirect { from, to, length } => (
+                place(to),
+                file[place(from)..]
+                    .iter()
+                    .copied()
+                    .take((*length).into())
+                    .collect(),
+            ),
             Self::Cut(at) => return Some(file[..place(at)].to_vec()),
             Self::Delete => return None,
         };
@@ -42,12 +51,21 @@ fuzz_target!(|damages: Vec<(u8, Damage)>| check(&damages));
 
 fn check(damages: &[(u8, Damage)]) {
     // In memory where there is such a folder, since every write is synced.
-    let dir = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+    let dir = tempfile::tempdir_in("/dev/shm")
+        .or_else(|_| tempfile::tempdir())
+        .unwrap();
     let folder = Folder::open(dir.path(), LABEL).unwrap();
-    let written: Vec<_> = (0..RECORDS).map(|number| vec![number; number.into()]).collect();
-    Archive::open(&folder, "a").unwrap().append(&written).unwrap();
+    let written: Vec<_> = (0..RECORDS)
+        .map(|number| vec![number; number.into()])
+        .collect();
+    Archive::open(&folder, "a")
+        .unwrap()
+        .append(&written)
+        .unwrap();
     let (mut journal, _) = Journal::open(&folder, SEGMENT_BYTES).unwrap();
-    written.iter().for_each(|group| journal.append(group, 1, 0).unwrap());
+    written
+        .iter()
+        .for_each(|group| journal.append(group, 1, 0).unwrap());
 
     let segments = fs::read_dir(dir.path().join("journal")).unwrap();
     let mut paths: Vec<_> = segments.map(|entry| entry.unwrap().path()).collect();
@@ -56,7 +74,10 @@ fn check(damages: &[(u8, Damage)]) {
     for (file, damage) in damages {
         let path = &paths[usize::from(*file) % paths.len()];
         let Ok(bytes) = fs::read(path) else { continue };
-        damage.apply(bytes).map_or_else(|| fs::remove_file(path), |b| fs::write(path, b)).unwrap();
+        damage
+            .apply(bytes)
+            .map_or_else(|| fs::remove_file(path), |b| fs::write(path, b))
+            .unwrap();
     }
 
     let (_, groups) = Journal::open(&folder, SEGMENT_BYTES).unwrap();

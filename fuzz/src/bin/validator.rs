@@ -84,42 +84,76 @@ impl Liar {
                 }
                 (0..ticks % 16).for_each(|_| self.mesh.tick());
             }
-            Move::Ask { to, lane, height, tip } => {
+            Move::Ask {
+                to,
+                lane,
+                height,
+                tip,
+            } => {
                 let (lane, from) = (ValidatorId(lane % 6), Height((height % 8).into()));
                 let header = tip.and_then(|back| latest(&self.headers(lane), back).copied());
                 let hash = header.map(|header| header.hash());
                 let tip = hash.map(|hash| Tip { height: from, hash });
-                let pull = Box::new(Pull { epoch, lane, tip, from });
+                let pull = Box::new(Pull {
+                    epoch,
+                    lane,
+                    tip,
+                    from,
+                });
                 let messages = vec![
                     Message::Pull(pull.clone()),
                     Message::Pulled(pull, self.forged.last().cloned().into_iter().collect()),
-                    Message::Pushed(Cursor { epoch, rewinds: 0, height: from }),
-                    Message::Rewind(Cursor { epoch, rewinds: 0, height: from }),
+                    Message::Pushed(Cursor {
+                        epoch,
+                        rewinds: 0,
+                        height: from,
+                    }),
+                    Message::Rewind(Cursor {
+                        epoch,
+                        rewinds: 0,
+                        height: from,
+                    }),
                     Message::AskAck(epoch, from),
                     Message::AskQuorum(epoch, from),
                     Message::AskDigest(epoch, hash.unwrap_or(Hash::ZERO)),
                     Message::AskBatches(epoch.minus(from.0)),
                 ];
-                self.send(to, Packet { position: None, messages });
+                self.send(
+                    to,
+                    Packet {
+                        position: None,
+                        messages,
+                    },
+                );
             }
             Move::Submit { to, late, numbers } => {
                 let sign = |number| submission(epoch.minus(late.into()), number);
-                self.mesh.submit(ValidatorId(to % 4), numbers.into_iter().map(sign).collect());
+                self.mesh
+                    .submit(ValidatorId(to % 4), numbers.into_iter().map(sign).collect());
             }
             Move::Restart(validator) => self.mesh.restart(ValidatorId(validator % 4)),
             Move::Gag(on) => self.mesh.gagged = on.then_some(LIAR).into_iter().collect(),
             Move::Mangle { to, packet, edits } => {
                 let mut bytes = encode(latest(&self.mesh.packets, packet).unwrap());
                 let size = bytes.len();
-                edits.into_iter().for_each(|(at, byte)| bytes[usize::from(at) % size] = byte);
+                edits
+                    .into_iter()
+                    .for_each(|(at, byte)| bytes[usize::from(at) % size] = byte);
                 if let Ok(packet) = decode(&bytes) {
                     self.send(to, packet);
                 }
             }
-            Move::Parcel { to, ahead, after, numbers, closes } => {
+            Move::Parcel {
+                to,
+                ahead,
+                after,
+                numbers,
+                closes,
+            } => {
                 let parent = after.and_then(|back| latest(&self.headers(LIAR), back).copied());
-                let epoch =
-                    parent.map_or(epoch.plus((ahead % 3).into()).minus(1), |parent| parent.epoch);
+                let epoch = parent.map_or(epoch.plus((ahead % 3).into()).minus(1), |parent| {
+                    parent.epoch
+                });
                 let submissions: Vec<_> = numbers.iter().map(|&n| submission(epoch, n)).collect();
                 let header = ParcelHeader {
                     epoch,
@@ -132,16 +166,37 @@ impl Liar {
                     closes,
                 };
                 let signed = header.sign(&GENESIS, &KEYS[LIAR.index()]);
-                let parcel = Arc::new(Parcel { signed, shown: None, submissions });
+                let parcel = Arc::new(Parcel {
+                    signed,
+                    shown: None,
+                    submissions,
+                });
                 self.forged.push(parcel.clone());
-                self.say(to, Message::Parcel(parcel, Push { rewinds: 0, check: to % 32 < 16 }));
+                self.say(
+                    to,
+                    Message::Parcel(
+                        parcel,
+                        Push {
+                            rewinds: 0,
+                            check: to % 32 < 16,
+                        },
+                    ),
+                );
             }
-            Move::Digest { to, ahead, tips, clock } => {
+            Move::Digest {
+                to,
+                ahead,
+                tips,
+                clock,
+            } => {
                 let tip = |(lane, tip): (ValidatorId, Option<(u8, i8)>)| {
                     let (back, error) = tip?;
                     let header = *latest(&self.headers(lane), back)?;
                     let height = header.height.0.saturating_add_signed((error / 64).into());
-                    Some(Tip { height: Height(height), hash: header.hash() })
+                    Some(Tip {
+                        height: Height(height),
+                        hash: header.hash(),
+                    })
                 };
                 let digest = Digest {
                     proposal: None,
@@ -157,7 +212,10 @@ impl Liar {
                     },
                     evidence: Vec::new(),
                 };
-                self.say(to, Message::Digest(Arc::new(digest.sign(&GENESIS, &KEYS[LIAR.index()]))));
+                self.say(
+                    to,
+                    Message::Digest(Arc::new(digest.sign(&GENESIS, &KEYS[LIAR.index()]))),
+                );
             }
         }
     }
@@ -166,7 +224,10 @@ impl Liar {
     fn headers(&self, lane: ValidatorId) -> Vec<ParcelHeader> {
         let messages = self.mesh.packets.iter().flat_map(|packet| &packet.messages);
         let parcels = messages.flat_map(Message::parcels).chain(&self.forged);
-        parcels.map(|parcel| *parcel.header()).filter(|header| header.lane == lane).collect()
+        parcels
+            .map(|parcel| *parcel.header())
+            .filter(|header| header.lane == lane)
+            .collect()
     }
 
     /// Whether the liar has the acks to give receipts for a parcel.
@@ -175,16 +236,27 @@ impl Liar {
         let says = |key: &SecretKey, valid| {
             let ack = Ack::sign(&GENESIS, key, header.hash(), valid);
             let ack = Message::Ack(header.epoch, header.height, ack);
-            self.mesh.packets.iter().any(|packet| packet.messages.contains(&ack))
+            self.mesh
+                .packets
+                .iter()
+                .any(|packet| packet.messages.contains(&ack))
         };
         let honest = &KEYS[..LIAR.index()];
-        let ackers = honest.iter().filter(|key| says(key, true) || says(key, false));
+        let ackers = honest
+            .iter()
+            .filter(|key| says(key, true) || says(key, false));
         ackers.count() + 1 >= GENESIS.committee().quorum()
             && honest.iter().any(|key| says(key, true))
     }
 
     fn say(&mut self, to: u8, message: Message) {
-        self.send(to, Packet { position: None, messages: vec![message] });
+        self.send(
+            to,
+            Packet {
+                position: None,
+                messages: vec![message],
+            },
+        );
     }
 
     fn send(&mut self, to: u8, mut packet: Packet) {
@@ -213,7 +285,10 @@ fn latest<T>(items: &[T], back: u8) -> Option<&T> {
 fuzz_target!(init: sow("validator", seeds()), |bytes: &[u8]| check(bytes));
 
 fn check(bytes: &[u8]) {
-    let mut liar = Liar { mesh: Mesh::serving(), forged: Vec::new() };
+    let mut liar = Liar {
+        mesh: Mesh::serving(),
+        forged: Vec::new(),
+    };
     let before = HEAP.allocated();
     let mut input = arbitrary::Unstructured::new(bytes);
     for _ in 0..MOVES {
@@ -226,14 +301,33 @@ fn check(bytes: &[u8]) {
     assert!(HEAP.allocated() < before + GROWTH);
 
     let honest = &mesh.stores[..LIAR.index()];
-    let archive = honest.iter().map(|store| &store.archive).max_by_key(|it| it.len()).unwrap();
+    let archive = honest
+        .iter()
+        .map(|store| &store.archive)
+        .max_by_key(|it| it.len())
+        .unwrap();
     for (store, blamed) in honest.iter().zip(mesh.blamed) {
         assert!(blamed.is_subset(ValidatorSet::of(LIAR)));
-        assert!(store.archive.iter().zip(archive).all(|(a, b)| a.header() == b.header()));
+        assert!(
+            store
+                .archive
+                .iter()
+                .zip(archive)
+                .all(|(a, b)| a.header() == b.header())
+        );
     }
-    let mut promises: Vec<_> = mesh.receipts.iter().map(|it| (it.claim(), it.deadline())).collect();
+    let mut promises: Vec<_> = mesh
+        .receipts
+        .iter()
+        .map(|it| (it.claim(), it.deadline()))
+        .collect();
     for parcel in liar.forged.iter().filter(|parcel| liar.can_certify(parcel)) {
-        promises.extend(parcel.submissions.iter().map(|it| (&it.claim, parcel.header().epoch)));
+        promises.extend(
+            parcel
+                .submissions
+                .iter()
+                .map(|it| (&it.claim, parcel.header().epoch)),
+        );
     }
     for (claim, deadline) in promises {
         if let Some(in_time) = archive.get(..=deadline.0 as usize) {
@@ -244,5 +338,9 @@ fn check(bytes: &[u8]) {
 
 /// Any bytes are a list of moves, so noise is as good a seed as any.
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
-    (0..16).map(|seed| (0..16).flat_map(|block| Hash::of(&[seed, block]).0).collect())
+    (0..16).map(|seed| {
+        (0..16)
+            .flat_map(|block| Hash::of(&[seed, block]).0)
+            .collect()
+    })
 }

@@ -38,8 +38,18 @@ async fn a_damaged_batch_is_never_served_and_the_log_goes_on() {
     bytes[100] ^= 1;
     fs::write(&records, bytes).unwrap();
 
-    assert!(log.get::<()>("/v1/batches/0").await.unwrap_err().is(RequestCode::Unreadable));
-    assert!(log.offer(&chain[..1]).await.unwrap_err().is(RequestCode::Unreadable));
+    assert!(
+        log.get::<()>("/v1/batches/0")
+            .await
+            .unwrap_err()
+            .is(RequestCode::Unreadable)
+    );
+    assert!(
+        log.offer(&chain[..1])
+            .await
+            .unwrap_err()
+            .is(RequestCode::Unreadable)
+    );
     assert!(log.get::<BatchReply>("/v1/batches/1").await.is_ok());
     assert_eq!(log.offer(&chain[40..]).await, Ok(41));
 }
@@ -48,7 +58,9 @@ async fn a_damaged_batch_is_never_served_and_the_log_goes_on() {
 async fn a_taken_port_changes_nothing_on_disk() {
     let network = Network::new(4);
     let _taken = std::net::TcpListener::bind(network.config.listen).unwrap();
-    let error = tidemark_anchor::run(&network.config, async {}).await.unwrap_err();
+    let error = tidemark_anchor::run(&network.config, async {})
+        .await
+        .unwrap_err();
     assert!(error.to_string().contains("free that port"), "{error}");
     assert!(!network.config.data_dir.exists());
 }

@@ -13,7 +13,11 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 /// No outgoing connection comes from this address, so none takes the port while the log restarts.
-const HOST: &str = if cfg!(target_os = "linux") { "127.0.0.74" } else { "127.0.0.1" };
+const HOST: &str = if cfg!(target_os = "linux") {
+    "127.0.0.74"
+} else {
+    "127.0.0.1"
+};
 
 pub struct Network {
     pub genesis: Genesis,
@@ -24,9 +28,14 @@ pub struct Network {
 
 impl Network {
     pub fn new(validators: u8) -> Self {
-        let mut keys: Vec<_> = (0..validators).map(|i| SecretKey::from_seed([i; 32])).collect();
+        let mut keys: Vec<_> = (0..validators)
+            .map(|i| SecretKey::from_seed([i; 32]))
+            .collect();
         keys.sort_by_key(SecretKey::public);
-        let member = |key: &SecretKey| Member { name: key.public().to_string(), key: key.public() };
+        let member = |key: &SecretKey| Member {
+            name: key.public().to_string(),
+            key: key.public(),
+        };
         let charter = Charter {
             start_ms: 0,
             epoch_ms: 1000,
@@ -46,7 +55,12 @@ impl Network {
             listen: TcpListener::bind((HOST, 0)).unwrap().local_addr().unwrap(),
         };
         write_genesis(&config.genesis, &charter).unwrap();
-        Self { genesis: Genesis::new(charter).unwrap(), config, keys, _folder: folder }
+        Self {
+            genesis: Genesis::new(charter).unwrap(),
+            config,
+            keys,
+            _folder: folder,
+        }
     }
 
     /// Batches from epoch 0 on, each with a result for the first `projects` even projects.
@@ -71,13 +85,22 @@ impl Network {
                 schedule: Schedule::at_genesis(&self.genesis),
             };
             previous = header.hash();
-            let signers =
-                self.genesis.committee().members().take(self.genesis.committee().quorum());
+            let signers = self
+                .genesis
+                .committee()
+                .members()
+                .take(self.genesis.committee().quorum());
             let sign = |id: ValidatorId| {
-                (id, self.keys[id.index()].sign(&self.genesis, Domain::Batch, &previous))
+                (
+                    id,
+                    self.keys[id.index()].sign(&self.genesis, Domain::Batch, &previous),
+                )
             };
             let signatures = Quorum::gather(&self.genesis, &signers.map(sign).collect()).unwrap();
-            Offer { batch: SignedHeader { header, signatures }, results }
+            Offer {
+                batch: SignedHeader { header, signatures },
+                results,
+            }
         };
         (0..epochs).map(batch).collect()
     }
@@ -87,15 +110,23 @@ impl Network {
         let (stop, stopped) = oneshot::channel();
         let config = self.config.clone();
         let run = async move { tidemark_anchor::run(&config, async { _ = stopped.await }).await };
-        let running = Running { stop, task: tokio::spawn(run) };
+        let running = Running {
+            stop,
+            task: tokio::spawn(run),
+        };
         (self.client().await, running)
     }
 
     /// A client, once the log answers.
     pub async fn client(&self) -> Client {
-        let http = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .http2_prior_knowledge();
         let http = http.timeout(Duration::from_secs(120)).build().unwrap();
-        let client = Client { http, url: format!("http://{}", self.config.listen) };
+        let client = Client {
+            http,
+            url: format!("http://{}", self.config.listen),
+        };
         for _ in 0..3000 {
             if client.request("/readyz").await.is_ok() {
                 return client;
@@ -131,7 +162,11 @@ impl Client {
 
     pub async fn request_encoded(&self, path: &str, accepted: &str) -> reqwest::Response {
         let request = self.http.get(format!("{}{path}", self.url));
-        request.header("accept-encoding", accepted).send().await.unwrap()
+        request
+            .header("accept-encoding", accepted)
+            .send()
+            .await
+            .unwrap()
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Problem> {
@@ -144,7 +179,12 @@ impl Client {
 
     /// Fails only if the log does not answer.
     pub async fn post(&self, body: Vec<u8>) -> reqwest::Result<Result<u64, Problem>> {
-        let response = self.http.post(format!("{}/v1/batches", self.url)).body(body).send().await?;
+        let response = self
+            .http
+            .post(format!("{}/v1/batches", self.url))
+            .body(body)
+            .send()
+            .await?;
         Ok(parse(response).await?.map(|AnchorReply { next }| next.0))
     }
 

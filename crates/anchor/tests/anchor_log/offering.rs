@@ -10,7 +10,12 @@ async fn batches_are_taken_in_order_and_a_repeat_is_a_success() {
     let chain = network.chain(6, 3);
 
     assert_eq!(log.offer(&[]).await, Ok(0));
-    assert!(log.offer(&chain[1..2]).await.unwrap_err().is(RequestCode::OutOfOrder));
+    assert!(
+        log.offer(&chain[1..2])
+            .await
+            .unwrap_err()
+            .is(RequestCode::OutOfOrder)
+    );
     assert_eq!(log.offer(&chain[..3]).await, Ok(3));
     assert_eq!(log.offer(&chain[2..3]).await, Ok(3));
     assert_eq!(log.offer(&chain[..1]).await, Ok(3));
@@ -36,10 +41,21 @@ async fn an_unsound_batch_is_rejected_and_those_before_it_are_kept() {
     for (spoil, epoch) in spoilers.into_iter().zip((150..).step_by(200)) {
         let mut offers = chain[..=epoch].to_vec();
         spoil(&mut offers[epoch]);
-        assert!(log.offer(&offers).await.unwrap_err().is(RequestCode::InvalidBatch));
+        assert!(
+            log.offer(&offers)
+                .await
+                .unwrap_err()
+                .is(RequestCode::InvalidBatch)
+        );
         assert_eq!(log.next().await, epoch as u64);
     }
-    assert!(log.post(vec![0xff; 99]).await.unwrap().unwrap_err().is(RefusalCode::Malformed));
+    assert!(
+        log.post(vec![0xff; 99])
+            .await
+            .unwrap()
+            .unwrap_err()
+            .is(RefusalCode::Malformed)
+    );
 }
 
 #[tokio::test]
@@ -48,7 +64,10 @@ async fn an_offer_that_is_not_one_chain_is_rejected() {
     let (log, _running) = network.start().await;
     let (ours, theirs) = (network.chain(3, 3), network.chain(3, 4));
     for second in [&ours[0], &ours[2], &theirs[1]] {
-        let problem = log.offer(&[ours[0].clone(), second.clone()]).await.unwrap_err();
+        let problem = log
+            .offer(&[ours[0].clone(), second.clone()])
+            .await
+            .unwrap_err();
         assert!(problem.is(RequestCode::InvalidBatch));
     }
     assert_eq!(log.next().await, 0);
@@ -63,7 +82,12 @@ async fn a_rival_is_rejected_and_recorded_once_and_for_good() {
 
     // For an old epoch, for the last, and for the next but after another.
     for epoch in [0, 1, 2, 1] {
-        assert!(log.offer(&theirs[epoch..=epoch]).await.unwrap_err().is(RequestCode::Rival));
+        assert!(
+            log.offer(&theirs[epoch..=epoch])
+                .await
+                .unwrap_err()
+                .is(RequestCode::Rival)
+        );
     }
     running.stop().await;
     let (log, _running) = network.start().await;
@@ -73,8 +97,14 @@ async fn a_rival_is_rejected_and_recorded_once_and_for_good() {
         anchored: ours[anchored].batch.clone(),
         rejected: theirs[rejected].batch.clone(),
     };
-    assert_eq!(log.get("/v1/rivals").await, Ok([(0, 0), (1, 1), (1, 2)].map(pair)));
-    assert_eq!(log.get::<BatchReply>("/v1/batches/1").await.unwrap().batch, ours[1].batch);
+    assert_eq!(
+        log.get("/v1/rivals").await,
+        Ok([(0, 0), (1, 1), (1, 2)].map(pair))
+    );
+    assert_eq!(
+        log.get::<BatchReply>("/v1/batches/1").await.unwrap().batch,
+        ours[1].batch
+    );
     assert_eq!(log.offer(&ours).await, Ok(3));
 }
 
@@ -86,7 +116,12 @@ async fn a_rival_that_no_quorum_signed_is_not_recorded() {
     log.offer(&chain).await.unwrap();
     chain[0].batch.header.totals.late += 1;
 
-    assert!(log.offer(&chain).await.unwrap_err().is(RequestCode::InvalidBatch));
+    assert!(
+        log.offer(&chain)
+            .await
+            .unwrap_err()
+            .is(RequestCode::InvalidBatch)
+    );
     assert_eq!(log.get::<Vec<Rival>>("/v1/rivals").await, Ok(Vec::new()));
 }
 

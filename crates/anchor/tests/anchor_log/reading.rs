@@ -14,7 +14,10 @@ struct Follower {
 impl Follower {
     async fn new(log: &Client, query: &str) -> Self {
         let response = log.request(&format!("/v1/stream{query}")).await.unwrap();
-        Self { response, unread: VecDeque::new() }
+        Self {
+            response,
+            unread: VecDeque::new(),
+        }
     }
 
     async fn line(&mut self) -> Vec<u8> {
@@ -22,7 +25,8 @@ impl Follower {
             if let Some(end) = self.unread.iter().position(|&byte| byte == b'\n') {
                 return self.unread.drain(..=end).collect();
             }
-            self.unread.extend(self.response.chunk().await.unwrap().unwrap());
+            self.unread
+                .extend(self.response.chunk().await.unwrap().unwrap());
         }
     }
 
@@ -42,7 +46,10 @@ async fn batches_and_results_can_be_verified_against_the_genesis() {
     let (log, _running) = network.start().await;
     let chain = network.chain(3, 40);
     log.offer(&chain).await.unwrap();
-    assert_eq!(&log.get::<Charter>("/v1/genesis").await.unwrap(), network.genesis.charter());
+    assert_eq!(
+        &log.get::<Charter>("/v1/genesis").await.unwrap(),
+        network.genesis.charter()
+    );
 
     let first: BatchReply = log.get("/v1/batches/0").await.unwrap();
     assert_eq!(first.verify(&network.genesis), Ok(()));
@@ -50,9 +57,16 @@ async fn batches_and_results_can_be_verified_against_the_genesis() {
     let latest = log.get("/v1/batches/latest?results=false").await;
     assert_eq!(latest, Ok(BatchReply::new(chain[2].batch.clone(), None)));
 
-    for expected in [chain[1].results[20], ProjectResult::unsubmitted(ProjectId(31))] {
+    for expected in [
+        chain[1].results[20],
+        ProjectResult::unsubmitted(ProjectId(31)),
+    ] {
         let path = format!("/v1/batches/1/results/{}", expected.project);
-        let ResultReply { result, batch, proof } = log.get(&path).await.unwrap();
+        let ResultReply {
+            result,
+            batch,
+            proof,
+        } = log.get(&path).await.unwrap();
         assert_eq!((result, &batch), (expected, &chain[1].batch));
         assert_eq!(batch.header.result(expected.project, &proof), Ok(expected));
     }
@@ -64,14 +78,22 @@ async fn every_failed_read_says_why() {
     let (log, _running) = network.start().await;
     let problem = async |path| log.get::<()>(path).await.unwrap_err();
 
-    for path in ["/v1/batches/0", "/v1/batches/latest", "/v1/batches/18446744073709551615"] {
+    for path in [
+        "/v1/batches/0",
+        "/v1/batches/latest",
+        "/v1/batches/18446744073709551615",
+    ] {
         let problem = problem(path).await;
         assert!(problem.is(RequestCode::NotFinal) && problem.retry_after_ms.is_some());
     }
     for path in ["/v1/batches/-1", "/v1/batches/%ff", "/v1/stream?from=x"] {
         assert!(problem(path).await.is(RefusalCode::Malformed));
     }
-    assert!(problem("/v1/batches/0/results/100").await.is(RefusalCode::UnknownProject));
+    assert!(
+        problem("/v1/batches/0/results/100")
+            .await
+            .is(RefusalCode::UnknownProject)
+    );
     assert!(problem("/v1/batches").await.is(RequestCode::WrongMethod));
     assert!(problem("/v2/batches/0").await.is(RequestCode::NotFound));
 }
@@ -84,7 +106,12 @@ async fn a_stream_resumes_from_any_epoch_and_skips_none() {
     log.offer(&chain[..200]).await.unwrap();
 
     let mut followers = Vec::new();
-    for (first, query) in [(0, "?from=0"), (199, "?from=199"), (200, ""), (300, "?from=300")] {
+    for (first, query) in [
+        (0, "?from=0"),
+        (199, "?from=199"),
+        (200, ""),
+        (300, "?from=300"),
+    ] {
         followers.push((first, Follower::new(&log, query).await));
     }
     for offers in [&chain[200..201], &chain[201..399], &chain[399..]] {
@@ -92,7 +119,10 @@ async fn a_stream_resumes_from_any_epoch_and_skips_none() {
     }
     for (first, mut follower) in followers {
         for offer in chain[first..].iter().cloned() {
-            assert_eq!(follower.batch().await, BatchReply::new(offer.batch, Some(offer.results)));
+            assert_eq!(
+                follower.batch().await,
+                BatchReply::new(offer.batch, Some(offer.results))
+            );
         }
     }
 }
@@ -117,7 +147,10 @@ async fn latest_stands_for_an_epoch_in_the_path_of_a_result() {
     let chain = network.chain(3, 2);
     log.offer(&chain).await.unwrap();
     let reply: ResultReply = log.get("/v1/batches/latest/results/0").await.unwrap();
-    assert_eq!((reply.result, &reply.batch), (chain[2].results[0], &chain[2].batch));
+    assert_eq!(
+        (reply.result, &reply.batch),
+        (chain[2].results[0], &chain[2].batch)
+    );
 }
 
 #[tokio::test]
@@ -125,8 +158,14 @@ async fn a_mistyped_query_parameter_is_refused_with_the_names_of_the_real_ones()
     let network = Network::new(4);
     let (log, _running) = network.start().await;
     for (path, advice) in [
-        ("/v1/batches/0?result=false", "no parameter `result`; it takes results."),
-        ("/v1/stream?from=0&projects=1", "no parameter `projects`; it takes from, to, project"),
+        (
+            "/v1/batches/0?result=false",
+            "no parameter `result`; it takes results.",
+        ),
+        (
+            "/v1/stream?from=0&projects=1",
+            "no parameter `projects`; it takes from, to, project",
+        ),
         ("/v1/status?pretty", "no parameter `pretty`; it takes none."),
     ] {
         let problem = log.get::<()>(path).await.unwrap_err();
@@ -143,14 +182,21 @@ async fn one_request_gives_a_projects_history_with_proofs_and_waits_for_what_is_
     let (log, _running) = network.start().await;
     let chain = network.chain(300, 40);
     log.offer(&chain[..200]).await.unwrap();
-    let history = log.request("/v1/stream?project=6&from=10&to=250").await.unwrap();
+    let history = log
+        .request("/v1/stream?project=6&from=10&to=250")
+        .await
+        .unwrap();
     log.offer(&chain[200..]).await.unwrap();
 
     let history = history.text().await.unwrap();
     let lines: Vec<_> = history.lines().filter(|line| !line.is_empty()).collect();
     assert_eq!(lines.len(), chain[10..=250].len());
     for (line, offer) in lines.into_iter().zip(&chain[10..]) {
-        let ResultReply { result, batch, proof } = serde_json::from_str(line).unwrap();
+        let ResultReply {
+            result,
+            batch,
+            proof,
+        } = serde_json::from_str(line).unwrap();
         assert_eq!((result, &batch), (offer.results[3], &offer.batch));
         assert_eq!(batch.header.result(ProjectId(6), &proof), Ok(result));
     }
@@ -162,10 +208,18 @@ async fn one_request_gives_a_projects_history_with_proofs_and_waits_for_what_is_
 async fn a_script_on_any_web_page_may_read_batches_and_problems_but_not_metrics() {
     let network = Network::new(4);
     let (log, _running) = network.start().await;
-    for (path, allowed) in [("/v1/stream", true), ("/v1/batches/9", true), ("/metrics", false)] {
+    for (path, allowed) in [
+        ("/v1/stream", true),
+        ("/v1/batches/9", true),
+        ("/metrics", false),
+    ] {
         let response = log.request(path).await.unwrap();
         let origins = response.headers().get("access-control-allow-origin");
-        assert_eq!(origins.is_some_and(|origins| origins == "*"), allowed, "{path}");
+        assert_eq!(
+            origins.is_some_and(|origins| origins == "*"),
+            allowed,
+            "{path}"
+        );
     }
 }
 
@@ -174,13 +228,27 @@ async fn a_large_reply_is_compressed_only_for_a_client_that_accepts_it() {
     let network = Network::new(4);
     let (log, _running) = network.start().await;
     log.offer(&network.chain(1, 2000)).await.unwrap();
-    let plain = log.request("/v1/batches/0").await.unwrap().bytes().await.unwrap();
+    let plain = log
+        .request("/v1/batches/0")
+        .await
+        .unwrap()
+        .bytes()
+        .await
+        .unwrap();
 
     let response = log.request_encoded("/v1/batches/0", "br, gzip;q=0.5").await;
     assert_eq!(response.headers()["content-encoding"], "gzip");
     let compressed = response.bytes().await.unwrap();
-    assert!(compressed.len() < plain.len() / 2, "{} of {}", compressed.len(), plain.len());
-    assert_eq!(std::io::read_to_string(GzDecoder::new(&compressed[..])).unwrap(), plain);
+    assert!(
+        compressed.len() < plain.len() / 2,
+        "{} of {}",
+        compressed.len(),
+        plain.len()
+    );
+    assert_eq!(
+        std::io::read_to_string(GzDecoder::new(&compressed[..])).unwrap(),
+        plain
+    );
 
     for refusal in ["br", "gzip; q=0"] {
         let response = log.request_encoded("/v1/batches/0", refusal).await;

@@ -84,8 +84,11 @@ pub(crate) async fn run<E: Errand>(
         async move { (validator, reply.await, asked_at.elapsed()) }
     };
     let sole = failover.asked.len() == 1;
-    let mut attempts: FuturesUnordered<_> =
-        failover.asked.iter().map(|validator| ask(errand, validator, sole)).collect();
+    let mut attempts: FuturesUnordered<_> = failover
+        .asked
+        .iter()
+        .map(|validator| ask(errand, validator, sole))
+        .collect();
 
     loop {
         let end = now + errand.time_wanted().min(give_up_at - now);
@@ -168,7 +171,9 @@ impl Failover {
         now: Instant,
     ) -> Self {
         let home = first.iter().next().filter(|_| first.len() == 1);
-        let asked = home.map_or(first, |home| ValidatorSet::of(experience.start(committee, home)));
+        let asked = home.map_or(first, |home| {
+            ValidatorSet::of(experience.start(committee, home))
+        });
         let is_at_home = home.is_some() && asked == first;
         Self {
             committee,
@@ -177,7 +182,10 @@ impl Failover {
             doubts_home: is_at_home && experience.doubts_home(),
             started_at: now,
             // However slow the mesh was, there must be time left to try a second validator.
-            hedge: experience.hedge(committee).min(patience * 2 / 3).max(PROMPT),
+            hedge: experience
+                .hedge(committee)
+                .min(patience * 2 / 3)
+                .max(PROMPT),
             patience,
             asked,
             waiting: asked.iter().map(|validator| (validator, now)).collect(),
@@ -195,8 +203,11 @@ impl Failover {
     fn next(&mut self, experience: &mut Experience, now: Instant) -> Option<ValidatorId> {
         self.wake_at(experience).filter(|&at| at <= now)?;
         let fresh = self.committee.everyone() - self.asked;
-        let validator =
-            experience.choose(if fresh.is_empty() { self.rested(now) } else { fresh })?;
+        let validator = experience.choose(if fresh.is_empty() {
+            self.rested(now)
+        } else {
+            fresh
+        })?;
         if !self.is_free() {
             self.pause = self.pause.map(|pause| 2 * pause);
             if !self.too_early {
@@ -230,13 +241,25 @@ impl Failover {
             return None;
         }
         let pause = *self.pause.get_or_insert_with(|| experience.jitter(PROMPT));
-        let pause = if self.waiting.is_empty() { pause } else { pause.max(self.hedge) };
+        let pause = if self.waiting.is_empty() {
+            pause
+        } else {
+            pause.max(self.hedge)
+        };
         let after_pause = self.last_asked_at + pause;
 
         // A liar may name any retry time, but the soonest of f + 1 is no later than an honest one.
-        let soonest = self.not_before.values().min().map(|&at| at.max(after_pause));
+        let soonest = self
+            .not_before
+            .values()
+            .min()
+            .map(|&at| at.max(after_pause));
         let agreed = self.not_before.len() > self.committee.faults();
-        if agreed || self.asked == self.committee.everyone() { soonest } else { Some(after_pause) }
+        if agreed || self.asked == self.committee.everyone() {
+            soonest
+        } else {
+            Some(after_pause)
+        }
     }
 
     fn answered(
@@ -249,7 +272,8 @@ impl Failover {
     ) {
         let is_first_answer = self.not_before.is_empty();
         self.waiting.retain(|&(other, _)| other != validator);
-        self.not_before.insert(validator, now + heard.retry_after.min(self.patience));
+        self.not_before
+            .insert(validator, now + heard.retry_after.min(self.patience));
         self.too_early = heard.too_early;
         if heard.receipt {
             self.has_receipt = true;
@@ -262,7 +286,9 @@ impl Failover {
             }
         }
         if let Some(jammed) = heard.jammed {
-            jammed.iter().for_each(|validator| experience.note_strain(self.committee, validator));
+            jammed
+                .iter()
+                .for_each(|validator| experience.note_strain(self.committee, validator));
             self.is_hopeless = true;
         }
         if heard.busy {
@@ -302,6 +328,10 @@ impl Failover {
 
     /// Those that have answered, and whose retry time has come.
     fn rested(&self, now: Instant) -> ValidatorSet {
-        self.not_before.iter().filter(|&(_, &at)| at <= now).map(|(&id, _)| id).collect()
+        self.not_before
+            .iter()
+            .filter(|&(_, &at)| at <= now)
+            .map(|(&id, _)| id)
+            .collect()
     }
 }

@@ -71,9 +71,14 @@ impl Network {
     /// A network whose epoch [`NOW`] ends in `left_ms`.
     pub fn new(size: u8, left_ms: u64) -> Self {
         let epoch_ms = 600_000;
-        let mut keys: Vec<_> = (1..=size).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+        let mut keys: Vec<_> = (1..=size)
+            .map(|seed| SecretKey::from_seed([seed; 32]))
+            .collect();
         keys.sort_by_key(SecretKey::public);
-        let member = |key: &SecretKey| Member { name: key.public().to_string(), key: key.public() };
+        let member = |key: &SecretKey| Member {
+            name: key.public().to_string(),
+            key: key.public(),
+        };
         let charter = Charter {
             start_ms: unix_ms() + left_ms - (NOW.0 + 1) * u64::from(epoch_ms),
             epoch_ms,
@@ -86,11 +91,17 @@ impl Network {
             assignments: Vec::new(),
             registrar: None,
         };
-        Self { genesis: Arc::new(Genesis::new(charter).unwrap()), keys }
+        Self {
+            genesis: Arc::new(Genesis::new(charter).unwrap()),
+            keys,
+        }
     }
 
     fn quorum(&self, domain: Domain, hash: Hash) -> Quorum {
-        let signatures = self.keys.iter().map(|key| key.sign(&self.genesis, domain, &hash));
+        let signatures = self
+            .keys
+            .iter()
+            .map(|key| key.sign(&self.genesis, domain, &hash));
         let signatures = self.genesis.committee().members().zip(signatures).collect();
         Quorum::gather(&self.genesis, &signatures).unwrap()
     }
@@ -98,7 +109,10 @@ impl Network {
     /// Proof that the mesh was jammed so many seconds ago.
     pub fn jam(&self, seconds_ago: u64) -> JamProof {
         let second = unix_ms() / 1000 - seconds_ago;
-        JamProof { second, signatures: self.quorum(Domain::Jam, JamProof::hash(second)) }
+        JamProof {
+            second,
+            signatures: self.quorum(Domain::Jam, JamProof::hash(second)),
+        }
     }
 
     /// Sound receipts from one parcel of `epoch`.
@@ -114,12 +128,24 @@ impl Network {
             shown: None,
             closes: false,
         };
-        let Quorum { signers, signatures } = self.quorum(Domain::Ack, header.hash());
-        let acks = tidemark_types::Acks { signers, signatures, checkers: signers };
+        let Quorum {
+            signers,
+            signatures,
+        } = self.quorum(Domain::Ack, header.hash());
+        let acks = tidemark_types::Acks {
+            signers,
+            signatures,
+            checkers: signers,
+        };
         let parcel = Arc::new(AckedParcel { header, acks });
         let receipt = |(index, &submission): (u32, _)| {
             let (path, parcel) = (tree.path(index as usize), parcel.clone());
-            Receipt::Acked { submission, index, path, parcel }
+            Receipt::Acked {
+                submission,
+                index,
+                path,
+                parcel,
+            }
         };
         (0..).zip(submissions).map(receipt).collect()
     }
@@ -130,7 +156,11 @@ impl Network {
         let batch = |(epoch, claims): (u64, &&[Claim])| {
             let entry = |&claim: &Claim| Entry {
                 claim,
-                listing: if claim.epoch.0 == epoch { Listing::Counted } else { Listing::Late },
+                listing: if claim.epoch.0 == epoch {
+                    Listing::Counted
+                } else {
+                    Listing::Late
+                },
             };
             let result = |&Claim { project, hash, .. }: &Claim| ProjectResult {
                 project,
@@ -139,8 +169,13 @@ impl Network {
                 submitters: 1,
             };
             let entries: tidemark_types::Entries = claims.iter().map(entry).collect();
-            let results =
-                Paged::new(claims.iter().filter(|c| c.epoch.0 == epoch).map(result).collect());
+            let results = Paged::new(
+                claims
+                    .iter()
+                    .filter(|c| c.epoch.0 == epoch)
+                    .map(result)
+                    .collect(),
+            );
             let header = BatchHeader {
                 handover: None,
                 epoch: Epoch(epoch),
@@ -152,7 +187,12 @@ impl Network {
                 schedule: Schedule::at_genesis(&self.genesis),
             };
             previous = header.hash();
-            Batch { header, results, entries }.with_signatures(self.quorum(Domain::Batch, previous))
+            Batch {
+                header,
+                results,
+                entries,
+            }
+            .with_signatures(self.quorum(Domain::Batch, previous))
         };
         (0..).zip(listed).map(batch).collect()
     }
@@ -185,7 +225,11 @@ impl Mesh {
         script: impl Fn(&Network, &Asked) -> Reply + Send + Sync + 'static,
     ) -> Self {
         let genesis = network.genesis.clone();
-        let shared = Arc::new(Shared { network, script: Box::new(script), log: Mutex::default() });
+        let shared = Arc::new(Shared {
+            network,
+            script: Box::new(script),
+            log: Mutex::default(),
+        });
         let mut sockets = Vec::new();
         let mut start = |server| {
             let socket = TcpSocket::new_v4().unwrap();
@@ -199,15 +243,28 @@ impl Mesh {
             url
         };
         let validators = (0..genesis.committee().size()).map(&mut start).collect();
-        let directory = Directory { genesis: "unused".into(), validators, anchor: start(ANCHOR) };
-        let options = Options { patience: Duration::from_secs(4), ..Options::default() };
+        let directory = Directory {
+            genesis: "unused".into(),
+            validators,
+            anchor: start(ANCHOR),
+        };
+        let options = Options {
+            patience: Duration::from_secs(4),
+            ..Options::default()
+        };
         let client = Client::new(genesis, &directory, options).unwrap();
-        Self { client, shared, _dead: sockets }
+        Self {
+            client,
+            shared,
+            _dead: sockets,
+        }
     }
 
     /// A submitter that knows nothing yet, and tries validator 0 first.
     pub fn submitter(&self) -> Submitter {
-        self.client.numbered_submitter(SubmitterId(0), submitter_key()).preferring(ValidatorId(0))
+        self.client
+            .numbered_submitter(SubmitterId(0), submitter_key())
+            .preferring(ValidatorId(0))
     }
 
     /// Every request so far, in order.
@@ -231,32 +288,51 @@ async fn answer(
     server: usize,
     shared: Arc<Shared>,
 ) -> Result<Response<Full<Bytes>>, Infallible> {
-    let route = request.uri().path_and_query().unwrap().as_str().replace("/v1/", "");
+    let route = request
+        .uri()
+        .path_and_query()
+        .unwrap()
+        .as_str()
+        .replace("/v1/", "");
     let body = request.into_body().collect().await.unwrap().to_bytes();
-    let nothing = SubmitRequest { submissions: Vec::new(), sole: false };
+    let nothing = SubmitRequest {
+        submissions: Vec::new(),
+        sole: false,
+    };
     let submit = decode(&body).unwrap_or(nothing);
     let asked = {
         let mut log = shared.log.lock();
-        let asked = Asked { server, turn: log.len(), route, submit };
+        let asked = Asked {
+            server,
+            turn: log.len(),
+            route,
+            submit,
+        };
         log.push(asked.clone());
         asked
     };
     match (shared.script)(&shared.network, &asked) {
-        Reply::Body(status, body) => {
-            Ok(Response::builder().status(status).body(body.into()).unwrap())
-        }
+        Reply::Body(status, body) => Ok(Response::builder()
+            .status(status)
+            .body(body.into())
+            .unwrap()),
         Reply::Answers(answers) => {
             let reply = CompactReply::new(&asked.submit.submissions, answers);
             Ok(Response::new(encode(&reply).into()))
         }
         Reply::InEra(era, answers) => {
             let reply = encode(&CompactReply::new(&asked.submit.submissions, answers));
-            Ok(Response::builder().header(ERA_HEADER, era).body(reply.into()).unwrap())
+            Ok(Response::builder()
+                .header(ERA_HEADER, era)
+                .body(reply.into())
+                .unwrap())
         }
         Reply::Binary(body) => Ok(Response::new(body.into())),
         Reply::Jammed(proof) => {
             let problem = serde_json::to_string(&Problem::from(RefusalCode::Busy.retry_after(400)));
-            let reply = Response::builder().status(503).header(JAM_HEADER, proof.to_header());
+            let reply = Response::builder()
+                .status(503)
+                .header(JAM_HEADER, proof.to_header());
             Ok(reply.body(problem.unwrap().into()).unwrap())
         }
         Reply::Hang => std::future::pending().await,

@@ -22,7 +22,10 @@ fn network() -> Network {
 }
 
 fn whole(batch: &FinalBatch) -> BatchReply {
-    BatchReply::new(SignedHeader::clone(&batch.signed), Some(batch.results.to_vec()))
+    BatchReply::new(
+        SignedHeader::clone(&batch.signed),
+        Some(batch.results.to_vec()),
+    )
 }
 
 fn stream(replies: impl IntoIterator<Item = BatchReply>) -> Reply {
@@ -31,8 +34,10 @@ fn stream(replies: impl IntoIterator<Item = BatchReply>) -> Reply {
 }
 
 fn fate(network: &Network, chain: &[FinalBatch]) -> FateReply {
-    let proofs: Vec<_> =
-        chain[1..].iter().flat_map(|batch| FateProof::new(batch, &CLAIM)).collect();
+    let proofs: Vec<_> = chain[1..]
+        .iter()
+        .flat_map(|batch| FateProof::new(batch, &CLAIM))
+        .collect();
     FateReply {
         claim: CLAIM,
         fate: Fate::verify(&network.genesis, &CLAIM, &proofs).unwrap(),
@@ -44,7 +49,11 @@ fn fate(network: &Network, chain: &[FinalBatch]) -> FateReply {
 fn result(batch: &FinalBatch) -> ResultReply {
     let proof = batch.prove_result(CLAIM.project);
     let result = batch.header().result(CLAIM.project, &proof).unwrap();
-    ResultReply { result, batch: SignedHeader::clone(&batch.signed), proof }
+    ResultReply {
+        result,
+        batch: SignedHeader::clone(&batch.signed),
+        proof,
+    }
 }
 
 /// What an honest server says, if its batches list these claims.
@@ -67,8 +76,14 @@ async fn a_batch_is_read_past_servers_that_hang_doctor_it_or_give_another() {
         let chain = network.chain(ON_TIME);
         match asked.turn {
             0 => Reply::Hang,
-            1 => Reply::json(&BatchReply { results: Some(Vec::new()), ..whole(&chain[1]) }),
-            2 => Reply::json(&BatchReply { results: None, ..whole(&chain[1]) }),
+            1 => Reply::json(&BatchReply {
+                results: Some(Vec::new()),
+                ..whole(&chain[1])
+            }),
+            2 => Reply::json(&BatchReply {
+                results: None,
+                ..whole(&chain[1])
+            }),
             3 => Reply::json(&whole(&chain[2])),
             4..6 => honest(network, &[], asked),
             _ => honest(network, ON_TIME, asked),
@@ -85,19 +100,30 @@ async fn a_result_must_be_the_one_that_its_proof_shows_for_the_epoch_asked() {
         let chain = network.chain(ON_TIME);
         let nothing = ProjectResult::unsubmitted(CLAIM.project);
         match asked.turn {
-            0 => Reply::json(&ResultReply { result: nothing, ..result(&chain[1]) }),
+            0 => Reply::json(&ResultReply {
+                result: nothing,
+                ..result(&chain[1])
+            }),
             1 => Reply::json(&result(&chain[2])),
             _ => honest(network, ON_TIME, asked),
         }
     });
-    let reply = mesh.client.result(Epoch(1), CLAIM.project).await.unwrap().unwrap();
+    let reply = mesh
+        .client
+        .result(Epoch(1), CLAIM.project)
+        .await
+        .unwrap()
+        .unwrap();
     assert_eq!(reply.result.hash, Some(CLAIM.hash));
 }
 
 #[tokio::test]
 async fn a_fate_is_not_taken_on_a_validators_word_or_left_pending_on_the_word_of_f() {
     let mesh = Mesh::start(network(), &[], |network, asked| match asked.turn {
-        0 => Reply::json(&FateReply { fate: Fate::Absent, ..fate(network, &network.chain(LATE)) }),
+        0 => Reply::json(&FateReply {
+            fate: Fate::Absent,
+            ..fate(network, &network.chain(LATE))
+        }),
         1..3 => honest(network, &LATE[..2], asked),
         _ => honest(network, LATE, asked),
     });
@@ -122,17 +148,27 @@ async fn following_skips_and_repeats_nothing_when_streams_break_or_lie() {
     let mut follower = mesh.client.follow(Epoch(0));
     for epoch in 0..4 {
         let reply = follower.next().await.unwrap();
-        assert_eq!((reply.epoch, reply.verify(mesh.client.genesis())), (Epoch(epoch), Ok(())));
+        assert_eq!(
+            (reply.epoch, reply.verify(mesh.client.genesis())),
+            (Epoch(epoch), Ok(()))
+        );
     }
-    assert!(matches!(follower.next().await, Err(Error::Unreachable { .. })), "all streams end");
+    assert!(
+        matches!(follower.next().await, Err(Error::Unreachable { .. })),
+        "all streams end"
+    );
 }
 
 /// A mesh of 25, in which the anchor log and the first eight validators to be asked all hang.
 fn mesh_that_hangs_nine_times() -> Mesh {
-    Mesh::start(Network::new(25, 300_000), &[], |network, asked| match asked.turn {
-        0..9 => Reply::Hang,
-        _ => honest(network, ON_TIME, asked),
-    })
+    Mesh::start(
+        Network::new(25, 300_000),
+        &[],
+        |network, asked| match asked.turn {
+            0..9 => Reply::Hang,
+            _ => honest(network, ON_TIME, asked),
+        },
+    )
 }
 
 #[tokio::test]
@@ -140,11 +176,18 @@ async fn servers_that_hang_are_waited_for_together_and_not_in_turn() {
     let meshes = [mesh_that_hangs_nine_times(), mesh_that_hangs_nine_times()];
     let mut follower = meshes[0].client.follow(Epoch(0));
     let both = async { tokio::try_join!(follower.next(), meshes[1].client.batch(Epoch(0))) };
-    timeout(Duration::from_secs(3), both).await.expect("four doublings take 2 s").unwrap();
+    timeout(Duration::from_secs(3), both)
+        .await
+        .expect("four doublings take 2 s")
+        .unwrap();
 
     let asked = meshes[0].log().len();
     assert_eq!(follower.next().await.unwrap().epoch, Epoch(1));
-    assert_eq!(meshes[0].log().len(), asked, "it stays with the one that delivered");
+    assert_eq!(
+        meshes[0].log().len(),
+        asked,
+        "it stays with the one that delivered"
+    );
 }
 
 #[tokio::test]
@@ -180,24 +223,51 @@ async fn verdict(
     let submission = CLAIM.sign(&network.genesis, &submitter_key());
     let receipt = network.receipts(&[submission], Epoch(deadline)).remove(0);
     let mesh = Mesh::start(network, &[0, 1], move |network, asked| {
-        honest(network, if asked.server == ANCHOR { anchored } else { held }, asked)
+        honest(
+            network,
+            if asked.server == ANCHOR {
+                anchored
+            } else {
+                held
+            },
+            asked,
+        )
     });
     mesh.client.check_promise(&receipt).await
 }
 
 #[tokio::test]
 async fn a_promise_is_kept_by_a_listing_up_to_its_deadline_and_broken_by_a_later_one() {
-    let kept = |epoch, fate| Verdict::Kept { epoch: Epoch(epoch), fate, anchored: true };
-    assert_eq!(verdict(2, ON_TIME, ON_TIME).await.unwrap(), kept(1, Fate::Backed));
+    let kept = |epoch, fate| Verdict::Kept {
+        epoch: Epoch(epoch),
+        fate,
+        anchored: true,
+    };
+    assert_eq!(
+        verdict(2, ON_TIME, ON_TIME).await.unwrap(),
+        kept(1, Fate::Backed)
+    );
     assert_eq!(verdict(2, LATE, LATE).await.unwrap(), kept(2, Fate::Late));
-    assert!(matches!(verdict(1, LATE, LATE).await, Ok(Verdict::Broken { .. })));
+    assert!(matches!(
+        verdict(1, LATE, LATE).await,
+        Ok(Verdict::Broken { .. })
+    ));
 }
 
 #[tokio::test]
 async fn a_verdict_waits_for_the_anchor_log_and_never_contradicts_it() {
-    assert_eq!(verdict(2, &LATE[..2], &LATE[..2]).await.unwrap(), Verdict::Pending);
-    assert_eq!(verdict(2, LATE, &LATE[..2]).await.unwrap(), Verdict::Pending);
-    assert!(matches!(verdict(2, ON_TIME, LATE).await, Err(Error::Rival(Epoch(1)))));
+    assert_eq!(
+        verdict(2, &LATE[..2], &LATE[..2]).await.unwrap(),
+        Verdict::Pending
+    );
+    assert_eq!(
+        verdict(2, LATE, &LATE[..2]).await.unwrap(),
+        Verdict::Pending
+    );
+    assert!(matches!(
+        verdict(2, ON_TIME, LATE).await,
+        Err(Error::Rival(Epoch(1)))
+    ));
 }
 
 #[tokio::test]
@@ -205,7 +275,11 @@ async fn a_reply_that_is_far_longer_than_any_header_is_not_read() {
     for (padding, is_read) in [(0, true), (2 << 20, false)] {
         let mesh = Mesh::start(network(), &[], move |network, asked| {
             let header = serde_json::to_string(&whole(&network.chain(ON_TIME)[0])).unwrap();
-            let body = if asked.route.starts_with("handovers") { "[]" } else { &header };
+            let body = if asked.route.starts_with("handovers") {
+                "[]"
+            } else {
+                &header
+            };
             Reply::Body(200, " ".repeat(padding) + body)
         });
         let server = mesh.client.validator(ValidatorId(0));

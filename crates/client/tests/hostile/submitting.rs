@@ -18,7 +18,12 @@ fn network(size: u8) -> Network {
 }
 
 fn sound(network: &Network, asked: &Asked) -> Reply {
-    Reply::answers(network.receipts(&asked.submit.submissions, NOW).into_iter().map(Ok))
+    Reply::answers(
+        network
+            .receipts(&asked.submit.submissions, NOW)
+            .into_iter()
+            .map(Ok),
+    )
 }
 
 fn refuse(asked: &Asked, refusal: impl Into<Refusal>) -> Reply {
@@ -39,11 +44,23 @@ async fn submit_one(submitter: &Submitter) -> (Result<Receipt, Failure>, Duratio
 async fn a_sound_validator_is_the_only_one_asked_and_is_told_so() {
     let mesh = Mesh::start(network(4), &[], sound);
     let submitter = mesh.submitter();
-    let submissions: Vec<_> = (0..300).map(|project| snapshot(&submitter, project)).collect();
+    let submissions: Vec<_> = (0..300)
+        .map(|project| snapshot(&submitter, project))
+        .collect();
     let answers = submitter.submit(&submissions).await;
-    let claims: Vec<_> = answers.iter().map(|answer| *answer.as_ref().unwrap().claim()).collect();
-    assert_eq!(claims, Vec::from_iter(submissions.iter().map(|submission| submission.claim)));
-    let asked: Vec<_> = mesh.log().iter().map(|asked| (asked.server, asked.submit.sole)).collect();
+    let claims: Vec<_> = answers
+        .iter()
+        .map(|answer| *answer.as_ref().unwrap().claim())
+        .collect();
+    assert_eq!(
+        claims,
+        Vec::from_iter(submissions.iter().map(|submission| submission.claim))
+    );
+    let asked: Vec<_> = mesh
+        .log()
+        .iter()
+        .map(|asked| (asked.server, asked.submit.sole))
+        .collect();
     assert_eq!(asked, [(0, true); 2], "300 take two requests");
 }
 
@@ -51,7 +68,10 @@ async fn a_sound_validator_is_the_only_one_asked_and_is_told_so() {
 async fn dead_validators_cost_no_wait() {
     let mesh = Mesh::start(network(25), &Vec::from_iter(0..8), sound);
     let (answer, took) = submit_one(&mesh.submitter()).await;
-    assert!(answer.is_ok() && took < AT_ONCE, "{answer:?} after {took:?}");
+    assert!(
+        answer.is_ok() && took < AT_ONCE,
+        "{answer:?} after {took:?}"
+    );
     assert_eq!(mesh.log().len(), 1);
 }
 
@@ -62,7 +82,10 @@ async fn a_receipt_comes_within_two_seconds_even_if_the_first_eight_asked_all_ha
         _ => sound(network, asked),
     });
     let (answer, took) = submit_one(&mesh.submitter()).await;
-    assert!(answer.is_ok() && took < Duration::from_secs(2), "{answer:?} after {took:?}");
+    assert!(
+        answer.is_ok() && took < Duration::from_secs(2),
+        "{answer:?} after {took:?}"
+    );
 }
 
 #[tokio::test]
@@ -93,8 +116,15 @@ async fn no_bad_reply_passes_for_a_receipt_even_after_a_good_one_for_the_same_pa
     for spoil in spoilers {
         let mesh = Mesh::start(network(4), &[], move |network, asked| {
             let mut receipts = network.receipts(&asked.submit.submissions, NOW);
-            if let (1, Receipt::Acked { submission, path, parcel, .. }) =
-                (asked.turn, &mut receipts[0])
+            if let (
+                1,
+                Receipt::Acked {
+                    submission,
+                    path,
+                    parcel,
+                    ..
+                },
+            ) = (asked.turn, &mut receipts[0])
             {
                 spoil(submission, path, Arc::make_mut(parcel));
             }
@@ -116,7 +146,10 @@ async fn garbage_an_error_page_or_a_short_reply_sends_the_client_on() {
         _ => sound(network, asked),
     });
     let (answer, took) = submit_one(&mesh.submitter()).await;
-    assert!(answer.is_ok() && took < AT_ONCE, "{answer:?} after {took:?}");
+    assert!(
+        answer.is_ok() && took < AT_ONCE,
+        "{answer:?} after {took:?}"
+    );
 }
 
 #[tokio::test]
@@ -124,18 +157,31 @@ async fn a_reply_far_longer_than_any_honest_one_is_not_read() {
     for whole_request in [true, false] {
         let mesh = Mesh::start(network(4), &[], move |network, asked| {
             let too_late = Problem::from(Refusal::from(RefusalCode::TooLate));
-            let problem = Problem { message: "a".repeat(1 << 20), ..too_late };
+            let problem = Problem {
+                message: "a".repeat(1 << 20),
+                ..too_late
+            };
             // The same refusal in a sound binary reply, after thousands of parcels that nothing uses.
             let sent = &asked.submit.submissions;
             let Receipt::Acked { parcel, .. } = network.receipts(sent, NOW).remove(0) else {
                 unreachable!()
             };
-            let short = encode(&CompactReply::new(sent, vec![Err(RefusalCode::TooLate.into())]));
+            let short = encode(&CompactReply::new(
+                sent,
+                vec![Err(RefusalCode::TooLate.into())],
+            ));
             let long = [&encode(&vec![parcel; 4000]), &short[size_of::<u32>()..]].concat();
             assert!(decode::<CompactReply>(&long).is_ok());
-            if whole_request { Reply::problem(&problem) } else { Reply::Binary(long) }
+            if whole_request {
+                Reply::problem(&problem)
+            } else {
+                Reply::Binary(long)
+            }
         });
-        assert_eq!(submit_one(&mesh.submitter()).await.0, Err(Failure::Unanswered));
+        assert_eq!(
+            submit_one(&mesh.submitter()).await.0,
+            Err(Failure::Unanswered)
+        );
     }
 }
 
@@ -145,7 +191,10 @@ async fn a_liars_retry_time_is_not_passed_on_to_the_caller() {
         refuse(asked, RefusalCode::Busy.retry_after(u64::MAX))
     });
     let one_epoch = RefusalCode::Busy.retry_after(mesh.client.genesis().charter().epoch_ms.into());
-    assert_eq!(submit_one(&mesh.submitter()).await.0, Err(Failure::Refused(one_epoch)));
+    assert_eq!(
+        submit_one(&mesh.submitter()).await.0,
+        Err(Failure::Refused(one_epoch))
+    );
 }
 
 #[tokio::test]
@@ -163,13 +212,18 @@ async fn f_liars_cannot_refuse_a_good_submission() {
             _ => sound(network, asked),
         });
         let (answer, took) = submit_one(&mesh.submitter()).await;
-        assert!(answer.is_ok() && took < AT_ONCE, "{answer:?} after {took:?}");
+        assert!(
+            answer.is_ok() && took < AT_ONCE,
+            "{answer:?} after {took:?}"
+        );
     }
 }
 
 #[tokio::test]
 async fn a_refusal_is_final_once_f_plus_one_agree() {
-    let mesh = Mesh::start(network(7), &[], |_, asked| refuse(asked, RefusalCode::TooLate));
+    let mesh = Mesh::start(network(7), &[], |_, asked| {
+        refuse(asked, RefusalCode::TooLate)
+    });
     let (answer, _) = submit_one(&mesh.submitter()).await;
     assert_eq!(answer, Err(Failure::Refused(RefusalCode::TooLate.into())));
     assert_eq!(mesh.log().len(), 3);
@@ -179,7 +233,9 @@ async fn a_refusal_is_final_once_f_plus_one_agree() {
 async fn too_late_is_final_at_once_if_our_own_clock_agrees_and_not_an_epoch_sooner() {
     let late_window = network(7).genesis.charter().limits.late_window;
     for (epochs_ago, asked) in [(late_window + 1, 1), (late_window, 3)] {
-        let mesh = Mesh::start(network(7), &[], |_, asked| refuse(asked, RefusalCode::TooLate));
+        let mesh = Mesh::start(network(7), &[], |_, asked| {
+            refuse(asked, RefusalCode::TooLate)
+        });
         let submitter = mesh.submitter();
         let stale = submitter.sign(ProjectId(0), NOW.minus(epochs_ago), Hash::ZERO);
         assert!(submitter.submit(&[stale]).await[0].is_err());
@@ -195,14 +251,21 @@ async fn only_what_is_unsettled_goes_to_the_next_validator() {
         }
         let receipt = network.receipts(&asked.submit.submissions, NOW).remove(0);
         let busy = RefusalCode::Busy.retry_after(100);
-        Reply::answers([Ok(receipt), Err(RefusalCode::BadSignature.into()), Err(busy)])
+        Reply::answers([
+            Ok(receipt),
+            Err(RefusalCode::BadSignature.into()),
+            Err(busy),
+        ])
     });
     let submitter = mesh.submitter();
     let mut submissions = [0, 1, 2].map(|project| snapshot(&submitter, project));
     submissions[1].signature = submissions[0].signature;
     let answers = submitter.submit(&submissions).await;
     assert!(answers[0].is_ok() && answers[2].is_ok());
-    assert_eq!(answers[1], Err(Failure::Refused(RefusalCode::BadSignature.into())));
+    assert_eq!(
+        answers[1],
+        Err(Failure::Refused(RefusalCode::BadSignature.into()))
+    );
     assert_eq!(mesh.log()[1].submit.submissions, [submissions[2]]);
 }
 
@@ -213,7 +276,10 @@ async fn a_retry_time_that_f_plus_one_give_is_waited_out() {
         _ => sound(network, asked),
     });
     let (answer, took) = submit_one(&mesh.submitter()).await;
-    assert!(answer.is_ok() && took >= Duration::from_secs(1), "{answer:?} after {took:?}");
+    assert!(
+        answer.is_ok() && took >= Duration::from_secs(1),
+        "{answer:?} after {took:?}"
+    );
 }
 
 #[tokio::test]
@@ -231,7 +297,12 @@ async fn the_client_gives_up_with_the_commonest_reason_or_with_none() {
 }
 
 fn late(network: &Network, asked: &Asked) -> Reply {
-    Reply::answers(network.receipts(&asked.submit.submissions, NOW.next()).into_iter().map(Ok))
+    Reply::answers(
+        network
+            .receipts(&asked.submit.submissions, NOW.next())
+            .into_iter()
+            .map(Ok),
+    )
 }
 
 #[tokio::test]
@@ -240,14 +311,19 @@ async fn a_late_receipt_is_bettered_while_there_is_time() {
         0 => late(network, asked),
         _ => sound(network, asked),
     });
-    assert_eq!(submit_one(&mesh.submitter()).await.0.unwrap().deadline(), NOW);
+    assert_eq!(
+        submit_one(&mesh.submitter()).await.0.unwrap().deadline(),
+        NOW
+    );
 }
 
 #[tokio::test]
 async fn a_late_receipt_is_settled_for_at_the_cutoff() {
-    let mesh = Mesh::start(Network::new(4, 400), &[], |network, asked| match asked.server {
-        0 => late(network, asked),
-        _ => Reply::Hang,
+    let mesh = Mesh::start(Network::new(4, 400), &[], |network, asked| {
+        match asked.server {
+            0 => late(network, asked),
+            _ => Reply::Hang,
+        }
     });
     let (answer, took) = submit_one(&mesh.submitter()).await;
     assert_eq!(answer.unwrap().deadline(), NOW.next());
@@ -262,8 +338,17 @@ async fn a_fan_out_is_not_marked_sole_and_ends_with_the_first_receipt() {
     });
     let three = [1, 3, 5].map(ValidatorId).into_iter().collect();
     let submission = snapshot(&mesh.submitter(), 0);
-    assert!(mesh.client.submit(&[submission], three, &Suspects::default()).await[0].is_ok());
-    let mut asked: Vec<_> = mesh.log().iter().map(|a| (a.server, a.submit.sole)).collect();
+    assert!(
+        mesh.client
+            .submit(&[submission], three, &Suspects::default())
+            .await[0]
+            .is_ok()
+    );
+    let mut asked: Vec<_> = mesh
+        .log()
+        .iter()
+        .map(|a| (a.server, a.submit.sole))
+        .collect();
     asked.sort_unstable();
     assert_eq!(asked, [(1, false), (3, false), (5, false)]);
 }
@@ -277,9 +362,14 @@ async fn a_swamped_validator_is_sent_no_more_and_the_rest_go_elsewhere_at_once()
     let submitter = mesh.submitter();
     let submission = [snapshot(&submitter, 0)];
     let mut swamp = pin!(join_all((0..1024).map(|_| submitter.submit(&submission))));
-    timeout(Duration::from_millis(100), &mut swamp).await.expect_err("all are waiting");
+    timeout(Duration::from_millis(100), &mut swamp)
+        .await
+        .expect_err("all are waiting");
     let (answer, took) = submit_one(&submitter).await;
-    assert!(answer.is_ok() && took < AT_ONCE, "{answer:?} after {took:?}");
+    assert!(
+        answer.is_ok() && took < AT_ONCE,
+        "{answer:?} after {took:?}"
+    );
 }
 
 #[tokio::test]
@@ -288,7 +378,13 @@ async fn only_a_fresh_and_genuine_proof_of_a_jam_ends_a_request() {
     let cases: [(Prove, bool); 3] = [
         (|network| network.jam(0), true),
         (|network| network.jam(5), false),
-        (|network| JamProof { second: network.jam(0).second, ..network.jam(5) }, false),
+        (
+            |network| JamProof {
+                second: network.jam(0).second,
+                ..network.jam(5)
+            },
+            false,
+        ),
     ];
     for (prove, is_believed) in cases {
         let mesh = Mesh::start(network(4), &[], move |network, asked| match asked.server {
@@ -296,21 +392,29 @@ async fn only_a_fresh_and_genuine_proof_of_a_jam_ends_a_request() {
             _ => sound(network, asked),
         });
         let (answer, _) = submit_one(&mesh.submitter()).await;
-        assert_eq!((answer.is_err(), mesh.log().len() == 1), (is_believed, is_believed));
+        assert_eq!(
+            (answer.is_err(), mesh.log().len() == 1),
+            (is_believed, is_believed)
+        );
     }
 }
 
 #[tokio::test]
 async fn a_liar_that_names_an_era_with_every_receipt_is_asked_to_show_it_once() {
-    let mesh = Mesh::start(network(4), &[], |network, asked| match &asked.submit.submissions[..] {
-        [] => Reply::Body(200, "[]".into()),
-        sent => Reply::InEra(1, network.receipts(sent, NOW).into_iter().map(Ok).collect()),
+    let mesh = Mesh::start(network(4), &[], |network, asked| {
+        match &asked.submit.submissions[..] {
+            [] => Reply::Body(200, "[]".into()),
+            sent => Reply::InEra(1, network.receipts(sent, NOW).into_iter().map(Ok).collect()),
+        }
     });
     let submitter = mesh.submitter();
     for _ in 0..10 {
         assert!(submit_one(&submitter).await.0.is_ok());
     }
-    let asked = mesh.log().into_iter().filter(|it| it.server == 0 && it.route != "submissions");
+    let asked = mesh
+        .log()
+        .into_iter()
+        .filter(|it| it.server == 0 && it.route != "submissions");
     assert_eq!(asked.count(), 1);
 }
 
@@ -321,7 +425,11 @@ async fn one_liar_that_outlives_its_committee_does_not_keep_us_from_asking_who_i
         _ => refuse(asked, RefusalCode::Recovering.retry_after(100)),
     });
     assert!(submit_one(&mesh.submitter()).await.0.is_err());
-    assert!(mesh.log().iter().any(|it| it.server == ANCHOR && it.route == "handovers?after=0"));
+    assert!(
+        mesh.log()
+            .iter()
+            .any(|it| it.server == ANCHOR && it.route == "handovers?after=0")
+    );
 }
 
 #[tokio::test]
@@ -330,10 +438,15 @@ async fn submitters_spread_over_a_committee_that_has_outgrown_its_genesis() {
     let mut handover = SignedHeader::clone(&small.chain(&[&[]])[0].signed);
     handover.header.handover = Some(Arc::new(network(25).genesis.council().clone()));
     handover.header.schedule.open[2].editions.committee.number = 1;
-    Arc::make_mut(&mut small.genesis).follow_trusted(&handover).unwrap();
+    Arc::make_mut(&mut small.genesis)
+        .follow_trusted(&handover)
+        .unwrap();
 
     let client = Mesh::start(small, &[], sound).client;
-    let home =
-        |_| client.numbered_submitter(SubmitterId(0), submitter_key()).home_in(&client.roster());
+    let home = |_| {
+        client
+            .numbered_submitter(SubmitterId(0), submitter_key())
+            .home_in(&client.roster())
+    };
     assert_eq!((0..1000).map(home).collect::<ValidatorSet>().len(), 25);
 }

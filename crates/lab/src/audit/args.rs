@@ -45,22 +45,37 @@ impl Args {
         }
         let mut record = Record::open(&self.record)?;
         if self.other_traffic {
-            let played: BTreeSet<_> =
-                record.sends.iter().map(|sent| sent.claim.submitter).collect();
+            let played: BTreeSet<_> = record
+                .sends
+                .iter()
+                .map(|sent| sent.claim.submitter)
+                .collect();
             let registry = (0..record.genesis.charter().submitters.len() as u32).map(SubmitterId);
-            record.conditions.other_submitters.extend(registry.filter(|id| !played.contains(id)));
+            record
+                .conditions
+                .other_submitters
+                .extend(registry.filter(|id| !played.contains(id)));
         }
 
-        let report =
-            Report { violations: super::violations(&record), figures: super::figures(&record) };
+        let report = Report {
+            violations: super::violations(&record),
+            figures: super::figures(&record),
+        };
         if self.json {
             println!("{}", serde_json::to_string_pretty(&report)?);
         } else if report.violations.is_empty() {
             println!("{}Every promise was kept.", report.figures);
         } else {
             print!("{}", report.figures);
-            report.violations.iter().for_each(|violation| println!("{violation}"));
+            report
+                .violations
+                .iter()
+                .for_each(|violation| println!("{violation}"));
         }
-        Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(if report.violations.is_empty() {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::FAILURE
+        })
     }
 }

@@ -47,7 +47,9 @@ impl<'a> Table<'a> {
         let mut worst_us: Vec<HashMap<SubmitterId, u32>> =
             epochs.clone().map(|_| HashMap::default()).collect();
         for sent in &record.sends {
-            let Some(place) = place(record, sent.at_ms) else { continue };
+            let Some(place) = place(record, sent.at_ms) else {
+                continue;
+            };
             let worst_us = worst_us[place].entry(sent.claim.submitter).or_default();
             *worst_us = sent.lateness_us.max(*worst_us);
         }
@@ -55,15 +57,26 @@ impl<'a> Table<'a> {
             let lateness_p99_ms = p99_ms(worst_us.into_values());
             let load_too_late = lateness_p99_ms > Some(TOO_LATE_MS);
             (
-                EpochClients { epoch, lateness_p99_ms, load_too_late, ..Default::default() },
+                EpochClients {
+                    epoch,
+                    lateness_p99_ms,
+                    load_too_late,
+                    ..Default::default()
+                },
                 Vec::new(),
             )
         };
-        Self { record, rows: epochs.zip(worst_us).map(row).collect() }
+        Self {
+            record,
+            rows: epochs.zip(worst_us).map(row).collect(),
+        }
     }
 
     pub(super) fn add(&mut self, history: &History) {
-        let Some(place) = history.first_send.and_then(|sent| place(self.record, sent.at_ms)) else {
+        let Some(place) = history
+            .first_send
+            .and_then(|sent| place(self.record, sent.at_ms))
+        else {
             return;
         };
         let (row, waits_us) = &mut self.rows[place];
@@ -74,7 +87,10 @@ impl<'a> Table<'a> {
     }
 
     pub(super) fn into_rows(self) -> Vec<EpochClients> {
-        let finish = |(row, waits_us)| EpochClients { receipt_p99_ms: p99_ms(waits_us), ..row };
+        let finish = |(row, waits_us)| EpochClients {
+            receipt_p99_ms: p99_ms(waits_us),
+            ..row
+        };
         self.rows.into_iter().map(finish).collect()
     }
 }
@@ -82,7 +98,10 @@ impl<'a> Table<'a> {
 /// Which of the measured epochs a moment falls in.
 fn place(record: &Record, at_ms: u64) -> Option<usize> {
     let epoch = record.genesis.epoch_at(at_ms);
-    record.measured.contains(&epoch).then(|| (epoch.0 - record.measured.start.0) as usize)
+    record
+        .measured
+        .contains(&epoch)
+        .then(|| (epoch.0 - record.measured.start.0) as usize)
 }
 
 fn p99_ms(micros: impl IntoIterator<Item = u32>) -> Option<f64> {
@@ -93,9 +112,19 @@ fn p99_ms(micros: impl IntoIterator<Item = u32>) -> Option<f64> {
 pub(super) fn write_trouble(f: &mut fmt::Formatter<'_>, rows: &[EpochClients]) -> fmt::Result {
     let late = rows.iter().filter(|row| row.load_too_late).count();
     if late > 0 || rows.iter().any(|row| 100 * row.receipted < 99 * row.sent) {
-        writeln!(f, "  epoch       sent  receipted    on time  receipt p99  load late by")?;
+        writeln!(
+            f,
+            "  epoch       sent  receipted    on time  receipt p99  load late by"
+        )?;
         let text = |ms: Option<f64>| ms.map_or("-".to_owned(), |ms| format!("{ms:.0} ms"));
-        for row @ EpochClients { epoch, sent, receipted, on_time, .. } in rows {
+        for row @ EpochClients {
+            epoch,
+            sent,
+            receipted,
+            on_time,
+            ..
+        } in rows
+        {
             let (wait, lateness) = (text(row.receipt_p99_ms), text(row.lateness_p99_ms));
             writeln!(
                 f,

@@ -42,13 +42,22 @@ fn final_reports(record: &Record) -> impl Iterator<Item = (ValidatorId, &Sightin
 
 fn check_agreement(record: &Record, findings: &mut Findings) {
     let mut first: BTreeMap<Epoch, (Hash, Source)> = (record.batches.iter())
-        .map(|batch| (batch.header.epoch, (batch.header.hash(), Source::FinalReading)))
+        .map(|batch| {
+            (
+                batch.header.epoch,
+                (batch.header.hash(), Source::FinalReading),
+            )
+        })
         .collect();
     // A liar may say what it likes, but must not be able to show a quorum's signatures for it.
     let reported = final_reports(record)
         .filter(|(validator, seen)| seen.signed || !record.conditions.liars.contains(*validator))
         .map(|(validator, seen)| (Source::Validator(validator), seen));
-    for (source, seen) in record.anchored.iter().map(|seen| (Source::Stream, seen)).chain(reported)
+    for (source, seen) in record
+        .anchored
+        .iter()
+        .map(|seen| (Source::Stream, seen))
+        .chain(reported)
     {
         let Sighting { epoch, hash, .. } = *seen;
         if !seen.signed {
@@ -72,7 +81,10 @@ fn check_order(record: &Record, findings: &mut Findings) {
         if after.epoch != before.epoch.next() {
             findings.add(
                 Kind::OutOfOrder,
-                format_args!("the anchor log gave batch {} after {}", after.epoch, before.epoch),
+                format_args!(
+                    "the anchor log gave batch {} after {}",
+                    after.epoch, before.epoch
+                ),
             );
         }
     }
@@ -88,7 +100,10 @@ fn check_order(record: &Record, findings: &mut Findings) {
             );
         }
         if header.is_gap() && (header.entries.count > 0 || header.results.count > 0) {
-            findings.add(Kind::GapNotEmpty, format_args!("batch {epoch} is a gap, but not empty"));
+            findings.add(
+                Kind::GapNotEmpty,
+                format_args!("batch {epoch} is a gap, but not empty"),
+            );
         }
         before = Some((epoch.next(), header.hash()));
     }
@@ -103,7 +118,10 @@ fn check_not_early(record: &Record, timeline: &Timeline, findings: &mut Findings
             let early_ms = seen.lag_ms(&record.genesis).unsigned_abs();
             findings.add(
                 Kind::EarlyBatch,
-                format_args!("batch {} was anchored {early_ms} ms before its cutoff", seen.epoch),
+                format_args!(
+                    "batch {} was anchored {early_ms} ms before its cutoff",
+                    seen.epoch
+                ),
             );
         }
     }
@@ -111,7 +129,11 @@ fn check_not_early(record: &Record, timeline: &Timeline, findings: &mut Findings
 
 fn check_anchored_survive(record: &Record, findings: &mut Findings) {
     let kept = record.batches.last().map(|batch| batch.header.epoch);
-    for seen in record.anchored.iter().filter(|seen| Some(seen.epoch) > kept) {
+    for seen in record
+        .anchored
+        .iter()
+        .filter(|seen| Some(seen.epoch) > kept)
+    {
         findings.add(
             Kind::BatchLost,
             format_args!(
@@ -120,10 +142,17 @@ fn check_anchored_survive(record: &Record, findings: &mut Findings) {
             ),
         );
     }
-    for batch in record.batches.iter().filter(|batch| batch.entries.is_none()) {
+    for batch in record
+        .batches
+        .iter()
+        .filter(|batch| batch.entries.is_none())
+    {
         findings.add(
             Kind::BatchLost,
-            format_args!("no validator gives the entries of batch {}", batch.header.epoch),
+            format_args!(
+                "no validator gives the entries of batch {}",
+                batch.header.epoch
+            ),
         );
     }
 }

@@ -87,7 +87,10 @@ impl Figures {
     pub(super) fn of(record: &Record, timeline: &Timeline) -> Self {
         let lag_by_epoch: Vec<_> = (record.anchored.iter())
             .filter(|seen| record.measured.contains(&seen.epoch))
-            .map(|seen| EpochLag { epoch: seen.epoch, lag_ms: seen.lag_ms(&record.genesis) })
+            .map(|seen| EpochLag {
+                epoch: seen.epoch,
+                lag_ms: seen.lag_ms(&record.genesis),
+            })
             .collect();
         let mut counts = Counts::default();
         let mut clients_by_epoch = by_epoch::Table::of_sends(record);
@@ -133,7 +136,9 @@ struct Counts {
 
 impl Counts {
     fn add(&mut self, record: &Record, history: &History) {
-        let Some(sent) = history.first_send else { return };
+        let Some(sent) = history.first_send else {
+            return;
+        };
         if let Some(deadline) = history.deadline {
             self.receipted += 1;
             let anchored = record.batches.last().map(|batch| batch.header.epoch);
@@ -203,13 +208,21 @@ impl Spread {
             let rank = (durations.len() * percent).div_ceil(100).checked_sub(1)?;
             Some(*durations.select_nth_unstable(rank).1 as f64 / 1000.0)
         };
-        Some(Self { p50: percentile(50)?, p99: percentile(99)?, max: percentile(100)? })
+        Some(Self {
+            p50: percentile(50)?,
+            p99: percentile(99)?,
+            max: percentile(100)?,
+        })
     }
 }
 
 impl fmt::Display for Spread {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "p50 {:.0} ms, p99 {:.0} ms, max {:.0} ms", self.p50, self.p99, self.max)
+        write!(
+            f,
+            "p50 {:.0} ms, p99 {:.0} ms, max {:.0} ms",
+            self.p50, self.p99, self.max
+        )
     }
 }
 
@@ -224,7 +237,10 @@ impl fmt::Display for Figures {
         let percent = |share: Option<f64>| share.map(|share| format!("{:.3}%", 100.0 * share));
         line("epochs", Some(self.epochs.to_string()))?;
         line("lag", text(self.lag_ms))?;
-        line("receipted", Some(format!("{} of {}", self.receipted, self.sent)))?;
+        line(
+            "receipted",
+            Some(format!("{} of {}", self.receipted, self.sent)),
+        )?;
         for (reason, count) in &self.refusals {
             line(&format!("  {reason}"), Some(count.to_string()))?;
         }
@@ -234,15 +250,24 @@ impl fmt::Display for Figures {
             let waits = waits.map(|(waits, share)| format!("{waits}, for the {share} receipted"));
             line(&format!("receipt wait{whose}"), waits)?;
             line(&format!("on time{whose}"), percent(clients.on_time_share))?;
-            line(&format!("last moment{whose}"), percent(clients.last_moment_share))?;
+            line(
+                &format!("last moment{whose}"),
+                percent(clients.last_moment_share),
+            )?;
         }
         line("outcome wait", text(self.outcome_ms))?;
         line(
             "outcomes missed",
             (self.outcomes_missed > 0).then(|| self.outcomes_missed.to_string()),
         )?;
-        line("resumed within", self.resume_ms.map(|ms| format!("{ms} ms")))?;
-        line("unsettled receipts", (self.unsettled > 0).then(|| self.unsettled.to_string()))?;
+        line(
+            "resumed within",
+            self.resume_ms.map(|ms| format!("{ms} ms")),
+        )?;
+        line(
+            "unsettled receipts",
+            (self.unsettled > 0).then(|| self.unsettled.to_string()),
+        )?;
         line("load's own lateness", text(self.lateness_ms))?;
         by_epoch::write_trouble(f, &self.clients_by_epoch)
     }

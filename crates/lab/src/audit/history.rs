@@ -49,7 +49,9 @@ impl<'a> History<'a> {
         }
         if let Some((held_ms, deadline)) = receipt(sent) {
             if let Outcome::Receipt { wait_us, .. } = sent.outcome
-                && self.receipted_ms.is_none_or(|earliest_ms| held_ms < earliest_ms)
+                && self
+                    .receipted_ms
+                    .is_none_or(|earliest_ms| held_ms < earliest_ms)
             {
                 (self.receipted_ms, self.wait_us) = (Some(held_ms), Some(wait_us));
             }
@@ -94,10 +96,16 @@ pub(super) fn for_each<'a>(record: &'a Record, mut visit: impl FnMut(&History<'a
         let mut histories = HashMap::with_capacity_and_hasher(sends.len(), FixedState::default());
         for sent in sends {
             let claim = &sent.claim;
-            histories.entry(claim).or_insert_with(|| History::new(claim)).add_send(sent);
+            histories
+                .entry(claim)
+                .or_insert_with(|| History::new(claim))
+                .add_send(sent);
         }
         for (batch, claim) in listings {
-            histories.entry(claim).or_insert_with(|| History::new(claim)).add_listing(batch);
+            histories
+                .entry(claim)
+                .or_insert_with(|| History::new(claim))
+                .add_listing(batch);
         }
         histories.values().for_each(&mut visit);
     }
@@ -108,7 +116,15 @@ pub(super) struct Named<'a>(pub &'a Claim);
 
 impl fmt::Display for Named<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Claim { project, epoch, submitter, hash } = self.0;
-        write!(f, "(submitter {submitter}, project {project}, epoch {epoch}, hash {hash})")
+        let Claim {
+            project,
+            epoch,
+            submitter,
+            hash,
+        } = self.0;
+        write!(
+            f,
+            "(submitter {submitter}, project {project}, epoch {epoch}, hash {hash})"
+        )
     }
 }

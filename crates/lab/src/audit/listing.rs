@@ -16,7 +16,10 @@ pub(super) struct Rules {
 
 impl Rules {
     pub(super) fn new(record: &Record) -> Self {
-        let readable = record.batches.iter().filter(|batch| batch.entries.is_some());
+        let readable = record
+            .batches
+            .iter()
+            .filter(|batch| batch.entries.is_some());
         Self {
             readable: readable.map(|batch| batch.header.epoch).collect(),
             other_submitters: record.conditions.other_submitters.iter().copied().collect(),

@@ -20,7 +20,10 @@ pub(super) fn check_receipt(
 ) {
     if let (Some(sent), Some(held_ms)) = (history.first_send, history.receipted_ms)
         && let Some(outage) = outage_over(timeline, sent.at_ms, held_ms)
-        && !record.conditions.other_submitters.contains(&history.claim.submitter)
+        && !record
+            .conditions
+            .other_submitters
+            .contains(&history.claim.submitter)
     {
         let (claim, sent_ms) = (Named(history.claim), sent.at_ms);
         findings.add(
@@ -68,7 +71,10 @@ fn allowed_ms(record: &Record) -> u64 {
 
 /// The stretches in which something held again, having not held.
 fn returns(timeline: &Timeline, holds: fn(&Phase) -> bool) -> impl Iterator<Item = Range<u64>> {
-    timeline.spans(holds).into_iter().filter(|span| span.start > 0)
+    timeline
+        .spans(holds)
+        .into_iter()
+        .filter(|span| span.start > 0)
 }
 
 fn check_resumes(record: &Record, timeline: &Timeline, findings: &mut Findings) {
@@ -84,7 +90,11 @@ fn check_resumes(record: &Record, timeline: &Timeline, findings: &mut Findings) 
         }
     };
     for span in returns(timeline, |phase| phase.sound_quorum) {
-        check("receipts", &span, wait_for_receipts(record, timeline, &span));
+        check(
+            "receipts",
+            &span,
+            wait_for_receipts(record, timeline, &span),
+        );
     }
     for span in returns(timeline, can_anchor) {
         check("batches", &span, wait_for_batches(record, &span));
@@ -113,11 +123,19 @@ fn wait_for_receipts(record: &Record, timeline: &Timeline, span: &Range<u64>) ->
     }
     // A receipt from before the outage may reach a slow client after it, and shows nothing.
     let before = |phase: &&Phase| phase.sound_quorum && phase.span.end <= span.start;
-    let lost_ms = timeline.phases.iter().rfind(before).map_or(0, |phase| phase.span.end);
+    let lost_ms = timeline
+        .phases
+        .iter()
+        .rfind(before)
+        .map_or(0, |phase| phase.span.end);
     let fresh = |sent: &&Sent| sent.at_ms + u64::from(sent.lateness_us / 1000) >= lost_ms;
-    let held_ms = (record.sends.iter().filter(fresh).filter_map(history::receipt))
-        .filter(|&(held_ms, deadline)| held_ms >= span.start && deadline >= present)
-        .fold(span.end, |first_ms, (held_ms, _)| first_ms.min(held_ms));
+    let held_ms = (record
+        .sends
+        .iter()
+        .filter(fresh)
+        .filter_map(history::receipt))
+    .filter(|&(held_ms, deadline)| held_ms >= span.start && deadline >= present)
+    .fold(span.end, |first_ms, (held_ms, _)| first_ms.min(held_ms));
     held_ms - span.start
 }
 
@@ -127,18 +145,33 @@ fn wait_for_batches(record: &Record, span: &Range<u64>) -> u64 {
     if present <= record.measured.start {
         return 0;
     }
-    let seen = record.anchored.iter().find(|seen| seen.epoch.next() >= present);
+    let seen = record
+        .anchored
+        .iter()
+        .find(|seen| seen.epoch.next() >= present);
     seen.map_or(span.end, |seen| seen.at_ms.clamp(span.start, span.end)) - span.start
 }
 
 /// Every measured epoch, and every epoch that a receipt names, must be anchored in the end.
 fn check_not_stalled(record: &Record, timeline: &Timeline, findings: &mut Findings) {
-    let deadlines = record.sends.iter().filter_map(history::receipt).map(|(_, epoch)| epoch.next());
+    let deadlines = record
+        .sends
+        .iter()
+        .filter_map(history::receipt)
+        .map(|(_, epoch)| epoch.next());
     let owed_until = deadlines.fold(record.measured.end, Epoch::max);
-    let missing = record.anchored.last().map_or(record.measured.start, |seen| seen.epoch.next());
-    let last_chance = timeline.spans(can_anchor).pop().filter(|span| span.end == record.ended_ms);
+    let missing = record
+        .anchored
+        .last()
+        .map_or(record.measured.start, |seen| seen.epoch.next());
+    let last_chance = timeline
+        .spans(can_anchor)
+        .pop()
+        .filter(|span| span.end == record.ended_ms);
     if let Some(span) = last_chance.filter(|_| missing < owed_until) {
-        let waited_ms = span.end.saturating_sub(span.start.max(record.genesis.cutoff_ms(missing)));
+        let waited_ms = span
+            .end
+            .saturating_sub(span.start.max(record.genesis.cutoff_ms(missing)));
         if waited_ms > allowed_ms(record) {
             findings.add(
                 Kind::Stalled,

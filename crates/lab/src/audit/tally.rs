@@ -10,7 +10,9 @@ use crate::record::Record;
 
 pub(super) fn check(record: &Record, findings: &mut Findings) {
     for batch in &record.batches {
-        let Some(entries) = &batch.entries else { continue };
+        let Some(entries) = &batch.entries else {
+            continue;
+        };
         let epoch = batch.header.epoch;
         check_late_marks(epoch, entries, findings);
 
@@ -46,7 +48,10 @@ fn count(entries: &[&Entry], findings: &mut Findings) -> ProjectResult {
         if !conflict {
             *backers.entry(hash).or_default() += 1;
         }
-        for entry in own.iter().filter(|entry| (entry.listing == Listing::Conflict) != conflict) {
+        for entry in own
+            .iter()
+            .filter(|entry| (entry.listing == Listing::Conflict) != conflict)
+        {
             let (claim, listing, hashes) = (Named(&entry.claim), entry.listing, own.len());
             findings.add(
                 Kind::WrongConflictMark,
@@ -57,7 +62,9 @@ fn count(entries: &[&Entry], findings: &mut Findings) -> ProjectResult {
     let best = backers.into_iter().max_by_key(|&(_, backers)| backers);
     ProjectResult {
         project: entries[0].claim.project,
-        hash: best.filter(|&(_, backers)| 2 * backers > submitters).map(|(hash, _)| hash),
+        hash: best
+            .filter(|&(_, backers)| 2 * backers > submitters)
+            .map(|(hash, _)| hash),
         backers: best.map_or(0, |(_, backers)| backers),
         submitters,
     }
@@ -75,7 +82,10 @@ fn compare(
             projects.entry(result.project).or_default()[side].push(result);
         }
     }
-    for [stated, counted] in projects.values().filter(|[stated, counted]| stated != counted) {
+    for [stated, counted] in projects
+        .values()
+        .filter(|[stated, counted]| stated != counted)
+    {
         findings.add(
             Kind::WrongResult,
             format_args!("batch {epoch} states {stated:?}, but its entries give {counted:?}"),

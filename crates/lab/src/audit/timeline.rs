@@ -36,13 +36,23 @@ enum Change<'a> {
 
 impl Timeline {
     pub(super) fn of(record: &Record) -> Self {
-        let faults = record.conditions.faults.iter().map(|f| (f.at_ms, Change::Fault(&f.action)));
-        let recoveries = record.recoveries.iter().map(|r| (r.at_ms, Change::Whole(r.validator)));
+        let faults = record
+            .conditions
+            .faults
+            .iter()
+            .map(|f| (f.at_ms, Change::Fault(&f.action)));
+        let recoveries = record
+            .recoveries
+            .iter()
+            .map(|r| (r.at_ms, Change::Whole(r.validator)));
         let mut changes: Vec<_> = faults.chain(recoveries).collect();
         changes.sort_by_key(|(at_ms, _)| *at_ms);
 
         let mut mesh = Mesh::default();
-        let mut timeline = Self { phases: Vec::new(), ever_forgot: ValidatorSet::EMPTY };
+        let mut timeline = Self {
+            phases: Vec::new(),
+            ever_forgot: ValidatorSet::EMPTY,
+        };
         let mut from_ms = 0;
         let phase = |mesh: &Mesh, span| {
             let committee = record.genesis.committee();
@@ -74,14 +84,24 @@ impl Timeline {
 
     /// The phase in which a moment falls.
     pub(super) fn at(&self, at_ms: u64) -> Option<&Phase> {
-        self.phases.get(self.phases.partition_point(|phase| phase.span.end <= at_ms))
+        self.phases
+            .get(self.phases.partition_point(|phase| phase.span.end <= at_ms))
     }
 
     /// The latest time that f + 1 clocks had shown by this moment. They may have been put right
     /// since, but an epoch that they closed stays closed.
     pub(super) fn latest_shown_ms(&self, at_ms: u64) -> u64 {
-        let begun = self.phases.iter().take_while(|phase| phase.span.start <= at_ms);
-        let shown = |phase: &Phase| phase.span.end.min(at_ms).saturating_add(phase.clocks_ahead_ms);
+        let begun = self
+            .phases
+            .iter()
+            .take_while(|phase| phase.span.start <= at_ms);
+        let shown = |phase: &Phase| {
+            phase
+                .span
+                .end
+                .min(at_ms)
+                .saturating_add(phase.clocks_ahead_ms)
+        };
         begun.map(shown).fold(at_ms, u64::max)
     }
 
@@ -146,16 +166,25 @@ impl Mesh {
             offset_ms => offset_ms.map_or(0, |&ms| ms.try_into().unwrap_or(0)),
         };
         let mut ahead_ms: Vec<_> = committee.members().map(ahead_ms).collect();
-        *ahead_ms.select_nth_unstable_by(committee.faults(), |a, b| b.cmp(a)).1
+        *ahead_ms
+            .select_nth_unstable_by(committee.faults(), |a, b| b.cmp(a))
+            .1
     }
 
     fn has_quorum(&self, committee: Committee, without: ValidatorSet) -> bool {
         let up = committee.everyone() - self.killed - self.paused - without;
         let unnamed = self.sides.iter().fold(up, |rest, &side| rest - side);
-        self.sides.iter().chain([&unnamed]).any(|&side| (side & up).len() >= committee.quorum())
+        self.sides
+            .iter()
+            .chain([&unnamed])
+            .any(|&side| (side & up).len() >= committee.quorum())
     }
 }
 
 fn set(validators: &[usize]) -> ValidatorSet {
-    validators.iter().filter_map(|&index| index.try_into().ok()).map(ValidatorId).collect()
+    validators
+        .iter()
+        .filter_map(|&index| index.try_into().ok())
+        .map(ValidatorId)
+        .collect()
 }

@@ -101,7 +101,11 @@ impl Findings {
     pub(super) fn into_violations(self) -> Vec<Violation> {
         let of_kind = |(kind, (examples, more)): (Kind, (Vec<String>, usize))| {
             let rest = (more > 0).then(|| format!("and {more} more of the same kind"));
-            let violation = move |evidence| Violation { promise: kind.promise(), kind, evidence };
+            let violation = move |evidence| Violation {
+                promise: kind.promise(),
+                kind,
+                evidence,
+            };
             examples.into_iter().chain(rest).map(violation)
         };
         self.0.into_iter().flat_map(of_kind).collect()

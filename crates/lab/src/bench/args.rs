@@ -85,13 +85,19 @@ const MORE: &str = "Other experiments";
 impl Args {
     /// Runs the benchmark and prints its report.
     pub fn run(self) -> Result<ExitCode> {
-        let Some(report) = interrupt::run(super::run(&self))? else { bail!("interrupted") };
+        let Some(report) = interrupt::run(super::run(&self))? else {
+            bail!("interrupted")
+        };
         if self.json {
             println!("{}", serde_json::to_string_pretty(&report)?);
         } else {
             print!("{report}");
         }
-        Ok(if report.is_clean() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(if report.is_clean() {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::FAILURE
+        })
     }
 
     /// What to send, checked against the other options.
@@ -110,13 +116,19 @@ impl Args {
                 trace
             }
             (None, Some(workload)) => {
-                ensure!(self.scale.is_none_or(|scale| scale > 0.0), "--scale must be above 0");
+                ensure!(
+                    self.scale.is_none_or(|scale| scale > 0.0),
+                    "--scale must be above 0"
+                );
                 let (validators, epochs) = (self.validators, self.epochs);
                 let spec =
                     workload.spec(validators.unwrap_or(VALIDATORS), epochs.unwrap_or(EPOCHS));
                 let mut spec = spec.scaled(self.scale.unwrap_or(1.0));
                 spec.epoch_ms = self.epoch_ms.unwrap_or(spec.epoch_ms);
-                spec.faults = self.faults.as_deref().map_or(Ok(Vec::new()), faults::read_script)?;
+                spec.faults = self
+                    .faults
+                    .as_deref()
+                    .map_or(Ok(Vec::new()), faults::read_script)?;
                 Trace::generate(workload, spec, self.seed)
             }
             (None, None) => bail!("give --workload or --trace"),
@@ -124,9 +136,16 @@ impl Args {
         trace.shares = self.shares.clone();
         let slow = self.faulty.is_some_and(|faulty| faulty.how == How::Slow);
         let why = "the other processes of such a load would not see the validators as slow";
-        ensure!(!(slow && trace.spec.await_outcomes), "can't wait for outcomes: {why}");
+        ensure!(
+            !(slow && trace.spec.await_outcomes),
+            "can't wait for outcomes: {why}"
+        );
         let size = trace.spec.validators;
-        let mut named = trace.spec.faults.iter().flat_map(|fault| faults::nodes(&fault.action));
+        let mut named = trace
+            .spec
+            .faults
+            .iter()
+            .flat_map(|fault| faults::nodes(&fault.action));
         if let Some(node) = named.find(|&node| node >= Node::Validator(size)) {
             bail!("a fault names {node}, and the mesh has {size} validators");
         }
@@ -135,7 +154,9 @@ impl Args {
 
     /// Which of `size` validators are faulty throughout, if any.
     pub(super) fn culprits(&self, size: usize) -> Result<Option<Culprits>> {
-        self.faulty.map(|it| it.choose(size, &self.faulty_validators, self.seed)).transpose()
+        self.faulty
+            .map(|it| it.choose(size, &self.faulty_validators, self.seed))
+            .transpose()
     }
 
     /// The state of the links at the start, or `None` if this run can do without them.

@@ -93,8 +93,14 @@ impl Meter {
     /// A meter for a mesh whose load is played by this process and these others.
     pub fn new(others: Vec<u32>) -> Self {
         let processes = others.into_iter().chain([std::process::id()]);
-        let load_cpu_s = processes.map(|process| (process, Counter::default())).collect();
-        Self { gauges: Vec::new(), load_cpu_s, epochs: Vec::new() }
+        let load_cpu_s = processes
+            .map(|process| (process, Counter::default()))
+            .collect();
+        Self {
+            gauges: Vec::new(),
+            load_cpu_s,
+            epochs: Vec::new(),
+        }
     }
 
     /// Takes readings from the start of `first` until it is dropped.
@@ -106,11 +112,16 @@ impl Meter {
         let mut epoch = first;
         loop {
             let (before, begun_ms) = (self.gauges.clone(), unix_ms());
-            let mut usage = EpochUsage { epoch, ..Default::default() };
+            let mut usage = EpochUsage {
+                epoch,
+                ..Default::default()
+            };
             while unix_ms() < genesis.cutoff_ms(epoch) {
                 sleep_until_ms((unix_ms() + PERIOD_MS).min(genesis.cutoff_ms(epoch))).await;
                 self.read(mesh).await;
-                usage.rss_mb = usage.rss_mb.max(most(self.gauges.iter().map(|g| g.rss_bytes)) / MB);
+                usage.rss_mb = usage
+                    .rss_mb
+                    .max(most(self.gauges.iter().map(|g| g.rss_bytes)) / MB);
             }
             let seconds = (unix_ms() - begun_ms).max(1) as f64 / 1000.0;
             let rates = |of: fn(&Gauge) -> &Counter| {
@@ -133,18 +144,28 @@ impl Meter {
         let read = async |(index, gauge): (usize, &mut Gauge)| {
             let node = Node::Validator(index);
             gauge.rss_bytes = 0.0;
-            let Some(process) = mesh.process_id(node) else { return };
+            let Some(process) = mesh.process_id(node) else {
+                return;
+            };
             gauge.cpu_s.read(process, cpu_seconds(process));
             let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
             let bytes = |name| field(&status, name).unwrap_or(0.0) * 1024.0;
             gauge.rss_bytes = bytes("VmRSS:");
             gauge.peak_rss_bytes = gauge.peak_rss_bytes.max(bytes("VmHWM:"));
             let metrics = mesh.get(node, "/metrics").await.unwrap_or_default();
-            gauge.sent_bytes.read(process, field(&metrics, "tidemark_peer_sent_bytes_total"));
-            gauge.deliveries.read(process, field(&metrics, "tidemark_submission_deliveries_total"));
+            gauge
+                .sent_bytes
+                .read(process, field(&metrics, "tidemark_peer_sent_bytes_total"));
+            gauge.deliveries.read(
+                process,
+                field(&metrics, "tidemark_submission_deliveries_total"),
+            );
             for (code, count) in by_first_label(&metrics, "tidemark_refusals_total") {
                 // A code is not listed until it has been used.
-                let from_zero = Counter { last: Some((process, 0.0)), total: 0.0 };
+                let from_zero = Counter {
+                    last: Some((process, 0.0)),
+                    total: 0.0,
+                };
                 gauge
                     .refusals
                     .entry(code.to_owned())
@@ -172,7 +193,11 @@ impl Meter {
             refused_by_validators,
             deliveries_per_submission: sum(|gauge| gauge.deliveries.total) / sent.max(1) as f64,
             validator_cores: sum(|gauge| gauge.cpu_s.total) / seconds,
-            bench_cores: self.load_cpu_s.iter().map(|(_, cpu_s)| cpu_s.total).sum::<f64>()
+            bench_cores: self
+                .load_cpu_s
+                .iter()
+                .map(|(_, cpu_s)| cpu_s.total)
+                .sum::<f64>()
                 / seconds,
             validator_rss_mb: most(self.gauges.iter().map(|gauge| gauge.peak_rss_bytes)) / MB,
             usage_by_epoch: self.epochs,
@@ -188,7 +213,11 @@ fn most(values: impl Iterator<Item = f64>) -> f64 {
 fn cpu_seconds(process: u32) -> Option<f64> {
     let stat = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
     let after_name = stat.rsplit_once(')')?.1.split_whitespace();
-    let ticks: Option<f64> = after_name.skip(11).take(2).map(|t| t.parse::<f64>().ok()).sum();
+    let ticks: Option<f64> = after_name
+        .skip(11)
+        .take(2)
+        .map(|t| t.parse::<f64>().ok())
+        .sum();
     Some(ticks? / rustix::param::clock_ticks_per_second() as f64)
 }
 
@@ -199,7 +228,9 @@ fn field(text: &str, name: &str) -> Option<f64> {
         let rest = rest.rsplit_once('}').map_or(rest, |(_labels, rest)| rest);
         rest.split_whitespace().next()?.parse::<f64>().ok()
     };
-    text.lines().filter_map(value).reduce(|sum, value| sum + value)
+    text.lines()
+        .filter_map(value)
+        .reduce(|sum, value| sum + value)
 }
 
 /// A Prometheus metric, summed for each value of its first label.
@@ -220,7 +251,12 @@ mod tests {
     #[test]
     fn a_count_carries_on_across_a_restart_and_a_missed_reading() {
         let mut counter = Counter::default();
-        for (process, count) in [(1, Some(100.0)), (1, None), (1, Some(130.0)), (2, Some(5.0))] {
+        for (process, count) in [
+            (1, Some(100.0)),
+            (1, None),
+            (1, Some(130.0)),
+            (2, Some(5.0)),
+        ] {
             counter.read(process, count);
         }
         assert_eq!(counter.total, 35.0);
@@ -230,7 +266,10 @@ mod tests {
     fn a_metric_is_summed_over_its_labels_and_no_other() {
         let text = "# HELP sent 9\nsent{to=\"a b\"} 1\nsent{to=\"c\"} 2\nsent_again 4\n";
         assert_eq!(field(text, "sent"), Some(3.0));
-        assert_eq!(by_first_label(text, "sent"), [("a b", 1.0), ("c", 2.0)].into());
+        assert_eq!(
+            by_first_label(text, "sent"),
+            [("a b", 1.0), ("c", 2.0)].into()
+        );
         assert_eq!(field(text, "received"), None);
     }
 }

@@ -31,23 +31,44 @@ const CALM_EPOCHS: u64 = 3;
 async fn run(args: &Args) -> Result<Report> {
     let trace = args.trace()?;
     let spec = &trace.spec;
-    let scratch = tempfile::Builder::new().prefix("tidemark-").tempdir_in(&args.scratch);
+    let scratch = tempfile::Builder::new()
+        .prefix("tidemark-")
+        .tempdir_in(&args.scratch);
     let scratch = scratch.with_context(|| format!("can't write in {}", args.scratch.display()))?;
     let out = args.out.as_deref().unwrap_or(scratch.path());
     let record_dir = out.join("record");
-    ensure!(!record_dir.exists(), "{} holds an earlier run; choose another", out.display());
+    ensure!(
+        !record_dir.exists(),
+        "{} holds an earlier run; choose another",
+        out.display()
+    );
 
     let culprits = args.culprits(spec.validators)?;
     let faulty = culprits.as_ref().map_or(Vec::new(), Culprits::validators);
     let shards = Shards::of(&trace, scratch.path().join("shared-trace"))?;
     let folder = scratch.path().join("mesh");
-    let mesh = start(args, &trace, &faulty, shards.notice(), &folder, out.join("logs")).await?;
+    let mesh = start(
+        args,
+        &trace,
+        &faulty,
+        shards.notice(),
+        &folder,
+        out.join("logs"),
+    )
+    .await?;
     let first = mesh.next_whole_epoch_after(shards.notice());
     let others = shards.start(args, &mesh, first, &record_dir)?;
-    let (player, mut meter) = (Player::new(&mesh, args.seed), Meter::new(others.process_ids()));
+    let (player, mut meter) = (
+        Player::new(&mesh, args.seed),
+        Meter::new(others.process_ids()),
+    );
     let load = async {
         let plan = mesh.plan(trace.clone(), args.seed, first);
-        let plan = Plan { record: Some(record_dir.clone()), shard: shards.own(), ..plan };
+        let plan = Plan {
+            record: Some(record_dir.clone()),
+            shard: shards.own(),
+            ..plan
+        };
         let (progress, anchored) = mpsc::channel(1024);
         let own = async { tokio::join!(load::run(plan, progress), show(anchored, first, spec)).0 };
         let load = async { tokio::try_join!(own, others.finish(&mesh)).map(drop) };
@@ -63,15 +84,32 @@ async fn run(args: &Args) -> Result<Report> {
 
     eprintln!("reading the batches back, and auditing");
     if mesh.process_id(Node::Anchor).is_none() {
-        player.play(&[Fault { at_ms: 0, action: Action::RestartAnchor }], 0).await?;
+        player
+            .play(
+                &[Fault {
+                    at_ms: 0,
+                    action: Action::RestartAnchor,
+                }],
+                0,
+            )
+            .await?;
     }
     record::collect(&mesh.client()?, &record_dir).await?;
-    let faulty: ValidatorSet = faulty.iter().map(|&index| ValidatorId(index as u8)).collect();
+    let faulty: ValidatorSet = faulty
+        .iter()
+        .map(|&index| ValidatorId(index as u8))
+        .collect();
     let conditions = Conditions {
         faults: player.played(),
         faulty,
-        liars: if lying(args) { faulty } else { ValidatorSet::EMPTY },
-        other_submitters: (0..SPARE_SUBMITTERS).map(|i| SubmitterId(spec.submitters + i)).collect(),
+        liars: if lying(args) {
+            faulty
+        } else {
+            ValidatorSet::EMPTY
+        },
+        other_submitters: (0..SPARE_SUBMITTERS)
+            .map(|i| SubmitterId(spec.submitters + i))
+            .collect(),
         clock_skew_ms: 0,
     };
     conditions.save(&record_dir)?;
@@ -130,7 +168,14 @@ async fn start(
     });
     let own_clocks = faults::needs_clocks(&spec.faults);
     let (program, newcomers) = (std::env::current_exe()?, faults::newcomers(&spec.faults));
-    let setup = Setup { program, logs, conditions, liars, own_clocks, newcomers };
+    let setup = Setup {
+        program,
+        logs,
+        conditions,
+        liars,
+        own_clocks,
+        newcomers,
+    };
     Mesh::start(network, setup).await
 }
 
@@ -146,7 +191,9 @@ async fn play(
     let genesis = &mesh.network.genesis;
     let start_ms = genesis.start_ms(first);
     let afflict = async {
-        let Some(culprits) = culprits else { return Ok(()) };
+        let Some(culprits) = culprits else {
+            return Ok(());
+        };
         player.afflict(culprits, genesis.cutoff_ms(first)).await
     };
     let chaos = async {
@@ -162,7 +209,13 @@ async fn play(
 }
 
 async fn show(mut anchored: mpsc::Receiver<Progress>, first: Epoch, spec: &Spec) {
-    while let Some(Progress { batch, lag_ms, sent, receipted }) = anchored.recv().await {
+    while let Some(Progress {
+        batch,
+        lag_ms,
+        sent,
+        receipted,
+    }) = anchored.recv().await
+    {
         let epoch = batch.batch.header.epoch;
         let nth = epoch.next().0.saturating_sub(first.0);
         if (1..=spec.epochs).contains(&nth) {

@@ -34,7 +34,12 @@ struct Axis {
 pub fn draw(folder: &Path, report: &Report, record: &Record) -> Result<()> {
     let axis = Axis {
         epochs: record.measured.start.0 as f64..record.measured.end.0 as f64,
-        faults: record.conditions.faults.iter().map(|f| in_epochs(record, f.at_ms)).collect(),
+        faults: record
+            .conditions
+            .faults
+            .iter()
+            .map(|f| in_epochs(record, f.at_ms))
+            .collect(),
     };
     fs::create_dir_all(folder)?;
     let files = [
@@ -62,8 +67,13 @@ fn in_epochs(record: &Record, unix_ms: u64) -> f64 {
 
 fn lag(report: &Report) -> Panel {
     let lags = report.figures.lag_by_epoch.iter();
-    let points = lags.map(|lag| (lag.epoch.0 as f64 + 0.5, lag.lag_ms as f64)).collect();
-    Panel { title: "Lag from cutoff to anchored batch (ms)", lines: vec![("lag", points)] }
+    let points = lags
+        .map(|lag| (lag.epoch.0 as f64 + 0.5, lag.lag_ms as f64))
+        .collect();
+    Panel {
+        title: "Lag from cutoff to anchored batch (ms)",
+        lines: vec![("lag", points)],
+    }
 }
 
 /// The waits of clients whose first validator was sound, by when they sent.
@@ -72,38 +82,60 @@ fn waits(record: &Record) -> Panel {
     let step_ms =
         ((time(record.measured.end) - time(record.measured.start)) / WAIT_POINTS).max(500);
     let mut steps = BTreeMap::<u64, Vec<u32>>::new();
-    for sent in record.sends.iter().filter(|sent| !record.conditions.faulty.contains(sent.first)) {
+    for sent in record
+        .sends
+        .iter()
+        .filter(|sent| !record.conditions.faulty.contains(sent.first))
+    {
         if let Outcome::Receipt { wait_us, .. } = sent.outcome {
             steps.entry(sent.at_ms / step_ms).or_default().push(wait_us);
         }
     }
     let (mut medians, mut tails) = (Vec::new(), Vec::new());
     for (step, waits) in steps {
-        let Some(spread) = Spread::of_micros(waits.into_iter().map(i64::from)) else { continue };
+        let Some(spread) = Spread::of_micros(waits.into_iter().map(i64::from)) else {
+            continue;
+        };
         let middle = in_epochs(record, step * step_ms + step_ms / 2);
         medians.push((middle, spread.p50));
         tails.push((middle, spread.p99));
     }
-    Panel { title: "Wait for a receipt (ms)", lines: vec![("median", medians), ("p99", tails)] }
+    Panel {
+        title: "Wait for a receipt (ms)",
+        lines: vec![("median", medians), ("p99", tails)],
+    }
 }
 
 fn resources(report: &Report) -> Vec<Panel> {
     let panel = |title, value: fn(&EpochUsage) -> f64| {
         let epochs = report.usage.usage_by_epoch.iter();
-        let points = epochs.map(|usage| (usage.epoch.0 as f64 + 0.5, value(usage))).collect();
-        Panel { title, lines: vec![(title, points)] }
+        let points = epochs
+            .map(|usage| (usage.epoch.0 as f64 + 0.5, value(usage)))
+            .collect();
+        Panel {
+            title,
+            lines: vec![(title, points)],
+        }
     };
     vec![
-        panel("Cores, all validators together", |usage| usage.validator_cores),
+        panel("Cores, all validators together", |usage| {
+            usage.validator_cores
+        }),
         panel("Memory of the largest validator (MB)", |usage| usage.rss_mb),
         panel("Disk of the largest validator (MB)", |usage| usage.disk_mb),
-        panel("Outbound rate of the busiest validator (MB/s)", |usage| usage.outbound_mb_per_s),
+        panel("Outbound rate of the busiest validator (MB/s)", |usage| {
+            usage.outbound_mb_per_s
+        }),
     ]
 }
 
 impl Panel {
     fn draw(&self, area: &DrawingArea<SVGBackend<'_>, Shift>, axis: &Axis) -> Result<()> {
-        let values = self.lines.iter().flat_map(|(_, points)| points).map(|&(_, y)| y);
+        let values = self
+            .lines
+            .iter()
+            .flat_map(|(_, points)| points)
+            .map(|&(_, y)| y);
         let top = 1.15 * values.fold(0.1, f64::max);
         let mut chart = ChartBuilder::on(area)
             .caption(self.title, (FONT, 20))
@@ -116,7 +148,11 @@ impl Panel {
             .disable_x_mesh()
             .max_light_lines(0)
             .y_labels(6)
-            .x_desc(if axis.faults.is_empty() { "epoch" } else { "epoch (grey: faults and cures)" })
+            .x_desc(if axis.faults.is_empty() {
+                "epoch"
+            } else {
+                "epoch (grey: faults and cures)"
+            })
             .x_label_formatter(&|x| format!("{}", *x as f32))
             .y_label_formatter(&|y| format!("{}", *y as f32))
             .label_style((FONT, 15))
@@ -129,12 +165,20 @@ impl Panel {
         for ((name, points), colour) in self.lines.iter().zip(COLOURS) {
             let style = colour.stroke_width(2);
             let key = move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style);
-            let points = points.iter().copied().filter(|(x, _)| axis.epochs.contains(x));
-            chart.draw_series(LineSeries::new(points, style))?.label(*name).legend(key);
+            let points = points
+                .iter()
+                .copied()
+                .filter(|(x, _)| axis.epochs.contains(x));
+            chart
+                .draw_series(LineSeries::new(points, style))?
+                .label(*name)
+                .legend(key);
         }
         if self.lines.len() > 1 {
             let mut legend = chart.configure_series_labels();
-            legend.position(SeriesLabelPosition::UpperRight).label_font((FONT, 15));
+            legend
+                .position(SeriesLabelPosition::UpperRight)
+                .label_font((FONT, 15));
             legend.background_style(WHITE.mix(0.8)).draw()?;
         }
         Ok(())

@@ -32,19 +32,41 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { workload, validators, seed, usage, .. } = self;
+        let Self {
+            workload,
+            validators,
+            seed,
+            usage,
+            ..
+        } = self;
         writeln!(f, "{workload} on {validators} validators, seed {seed}")?;
         write!(f, "{}", self.figures)?;
         let mut line = |name: &str, value: fmt::Arguments<'_>| writeln!(f, "{name:<22}{value}");
-        line("deliveries", format_args!("{:.2} a submission", usage.deliveries_per_submission))?;
-        line("validators' cores", format_args!("{:.2}", usage.validator_cores))?;
-        line("clients' and links'", format_args!("{:.2}", usage.bench_cores))?;
-        line("largest memory", format_args!("{:.0} MB", usage.validator_rss_mb))?;
+        line(
+            "deliveries",
+            format_args!("{:.2} a submission", usage.deliveries_per_submission),
+        )?;
+        line(
+            "validators' cores",
+            format_args!("{:.2}", usage.validator_cores),
+        )?;
+        line(
+            "clients' and links'",
+            format_args!("{:.2}", usage.bench_cores),
+        )?;
+        line(
+            "largest memory",
+            format_args!("{:.0} MB", usage.validator_rss_mb),
+        )?;
         if !self.faulty.is_empty() {
             line("faulty", format_args!("{:?}", self.faulty))?;
         }
-        self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
-        self.failures.iter().try_for_each(|failure| writeln!(f, "{failure}"))?;
+        self.violations
+            .iter()
+            .try_for_each(|violation| writeln!(f, "{violation}"))?;
+        self.failures
+            .iter()
+            .try_for_each(|failure| writeln!(f, "{failure}"))?;
         if self.violations.is_empty() {
             writeln!(f, "no promise was broken")?;
         }

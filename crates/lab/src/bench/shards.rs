@@ -35,12 +35,19 @@ pub(super) struct Running(Vec<(String, Process)>);
 impl Shards {
     /// Divides a trace, and leaves it in `folder` if other processes will need it.
     pub(super) fn of(trace: &Trace, folder: PathBuf) -> Result<Self> {
-        let connected = if trace.spec.await_outcomes { trace.spec.submitters } else { 1 };
+        let connected = if trace.spec.await_outcomes {
+            trace.spec.submitters
+        } else {
+            1
+        };
         let count = connected.div_ceil(SUBMITTERS_PER_PROCESS);
         if count > 1 {
             trace.save(&folder)?;
         }
-        Ok(Self { count, trace_folder: folder })
+        Ok(Self {
+            count,
+            trace_folder: folder,
+        })
     }
 
     /// The shard that this process plays.
@@ -50,7 +57,11 @@ impl Shards {
 
     /// How much longer than usual before its first epoch this load must be started.
     pub(super) fn notice(&self) -> Duration {
-        if self.count > 1 { NOTICE } else { Duration::ZERO }
+        if self.count > 1 {
+            NOTICE
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// Starts the other shards.
@@ -64,9 +75,17 @@ impl Shards {
         let start = |index| {
             let mut load = Command::new(std::env::current_exe()?);
             load.args(["load", "--shard", &format!("{index}/{}", self.count)]);
-            load.args(["--first-epoch", &first.to_string(), "--seed", &args.seed.to_string()]);
+            load.args([
+                "--first-epoch",
+                &first.to_string(),
+                "--seed",
+                &args.seed.to_string(),
+            ]);
             load.arg("--mesh").arg(mesh.network.directory_file());
-            load.arg("--trace").arg(&self.trace_folder).arg("--out").arg(record);
+            load.arg("--trace")
+                .arg(&self.trace_folder)
+                .arg("--out")
+                .arg(record);
             if let Some(table) = &args.rtt {
                 load.arg("--rtt").arg(table);
             }
@@ -74,7 +93,10 @@ impl Shards {
             let process = mesh.run_beside(&name, &mut load)?;
             Ok((name, process))
         };
-        (1..self.count).map(start).collect::<Result<_>>().map(Running)
+        (1..self.count)
+            .map(start)
+            .collect::<Result<_>>()
+            .map(Running)
     }
 }
 

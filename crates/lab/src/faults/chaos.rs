@@ -40,8 +40,15 @@ impl Chaos {
     pub fn new(committee: Committee, faulty: &[usize], epoch_ms: u64, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(STREAM);
-        let sound = (0..committee.size()).filter(|index| !faulty.contains(index)).collect();
-        Self { rng, epoch_ms, sound, spare: committee.faults().saturating_sub(faulty.len()) }
+        let sound = (0..committee.size())
+            .filter(|index| !faulty.contains(index))
+            .collect();
+        Self {
+            rng,
+            epoch_ms,
+            sound,
+            spare: committee.faults().saturating_sub(faulty.len()),
+        }
     }
 
     /// Plays episodes from `start_ms` on, as long as they fit before `end_ms`.
@@ -64,39 +71,77 @@ impl Chaos {
 
         let mut script = Vec::new();
         for &trouble in &troubles[..self.rng.random_range(1..=3)] {
-            let Some((harm, cure)) = self.draw(trouble, &mut untouched) else { continue };
+            let Some((harm, cure)) = self.draw(trouble, &mut untouched) else {
+                continue;
+            };
             // The calm is long enough to take a rollback's backup in.
-            let begins = self.rng.random_range(self.epoch_ms * 3 / 2..self.epoch_ms * 5 / 2);
-            let longest = if self.rng.random() { self.epoch_ms / 4 } else { self.epoch_ms * 4 };
-            script.push(Fault { at_ms: begins, action: harm });
-            script.push(Fault { at_ms: begins + self.rng.random_range(1..longest), action: cure });
+            let begins = self
+                .rng
+                .random_range(self.epoch_ms * 3 / 2..self.epoch_ms * 5 / 2);
+            let longest = if self.rng.random() {
+                self.epoch_ms / 4
+            } else {
+                self.epoch_ms * 4
+            };
+            script.push(Fault {
+                at_ms: begins,
+                action: harm,
+            });
+            script.push(Fault {
+                at_ms: begins + self.rng.random_range(1..longest),
+                action: cure,
+            });
         }
         script.sort_by_key(|fault| fault.at_ms);
         let at_ms = script.last().map_or(0, |last| last.at_ms);
-        script.push(Fault { at_ms, action: Action::AwaitWhole { validators: self.sound.clone() } });
+        script.push(Fault {
+            at_ms,
+            action: Action::AwaitWhole {
+                validators: self.sound.clone(),
+            },
+        });
         script
     }
 
     /// A harm and its cure.
     fn draw(&mut self, trouble: Trouble, untouched: &mut Vec<usize>) -> Option<(Action, Action)> {
         // Mostly a minority, so that most of a run has a quorum to put to the test.
-        let most = if self.rng.random_ratio(2, 3) { self.spare.max(1) } else { self.sound.len() };
+        let most = if self.rng.random_ratio(2, 3) {
+            self.spare.max(1)
+        } else {
+            self.sound.len()
+        };
         let mut victims = |rng: &mut ChaCha8Rng, most: usize| {
-            let count = rng.random_range(1..=most.max(1)).min(most).min(untouched.len());
+            let count = rng
+                .random_range(1..=most.max(1))
+                .min(most)
+                .min(untouched.len());
             (count > 0).then(|| untouched.split_off(untouched.len() - count))
         };
         Some(match trouble {
             Trouble::Crash => {
                 let validators = victims(&mut self.rng, most)?;
-                (Action::Kill { validators: validators.clone() }, Action::Restart { validators })
+                (
+                    Action::Kill {
+                        validators: validators.clone(),
+                    },
+                    Action::Restart { validators },
+                )
             }
             Trouble::Pause => {
                 let validators = victims(&mut self.rng, most)?;
-                (Action::Pause { validators: validators.clone() }, Action::Resume { validators })
+                (
+                    Action::Pause {
+                        validators: validators.clone(),
+                    },
+                    Action::Resume { validators },
+                )
             }
             Trouble::LostDisks => {
                 let validators = victims(&mut self.rng, self.spare)?;
-                let kill = Action::Kill { validators: validators.clone() };
+                let kill = Action::Kill {
+                    validators: validators.clone(),
+                };
                 match self.rng.random_range(0..3) {
                     0 => (kill, Action::Wipe { validators }),
                     1 => (kill, Action::Rollback { validators }),
@@ -107,7 +152,12 @@ impl Chaos {
                 let count = self.rng.random_range(1..=most);
                 let cut_off: Vec<_> = self.sound.sample(&mut self.rng, count).copied().collect();
                 let sides = cut_off.chunks(self.rng.random_range(1..=count));
-                (Action::Partition { sides: sides.map(Vec::from).collect() }, Action::Heal)
+                (
+                    Action::Partition {
+                        sides: sides.map(Vec::from).collect(),
+                    },
+                    Action::Heal,
+                )
             }
             Trouble::Anchor if self.rng.random_ratio(1, 4) => {
                 (Action::KillAnchor, Action::WipeAnchor)
@@ -140,15 +190,27 @@ mod tests {
             _ => 0,
         };
         let episodes = episodes(&[0, 1, 2]);
-        assert_eq!(episodes.iter().map(|episode| episode.iter().map(lost).sum()).max(), Some(5));
-        let mut touched = episodes.iter().flatten().flat_map(|fault| nodes(&fault.action));
+        assert_eq!(
+            episodes
+                .iter()
+                .map(|episode| episode.iter().map(lost).sum())
+                .max(),
+            Some(5)
+        );
+        let mut touched = episodes
+            .iter()
+            .flatten()
+            .flat_map(|fault| nodes(&fault.action));
         assert!(!touched.any(|node| matches!(node, Node::Validator(0..=2))));
     }
 
     #[test]
     fn every_action_is_drawn() {
         let faults = episodes(&[]).concat();
-        let kinds: HashSet<_> = faults.iter().map(|fault| discriminant(&fault.action)).collect();
+        let kinds: HashSet<_> = faults
+            .iter()
+            .map(|fault| discriminant(&fault.action))
+            .collect();
         assert_eq!(kinds.len(), 13);
     }
 }

@@ -53,15 +53,27 @@ impl Faulty {
     /// the same ones for every way.
     pub fn choose(self, size: usize, named: &[usize], seed: u64) -> Result<Culprits> {
         let Self { count, how } = self;
-        ensure!(count <= size, "{count} of {size} validators can't be faulty");
+        ensure!(
+            count <= size,
+            "{count} of {size} validators can't be faulty"
+        );
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(STREAM);
         let drawn = rand::seq::index::sample(&mut rng, size, count).into_vec();
         let chosen = if named.is_empty() { &drawn } else { named };
-        let delay = |&index| (index, Duration::from_millis(rng.random_range(1..=SLOWEST_MS)));
+        let delay = |&index| {
+            (
+                index,
+                Duration::from_millis(rng.random_range(1..=SLOWEST_MS)),
+            )
+        };
         let delays: BTreeMap<_, _> = chosen.iter().map(delay).collect();
         let fit = delays.len() == count && delays.keys().all(|&index| index < size);
-        ensure!(fit, "name {count} different validators, from 0 to {}", size - 1);
+        ensure!(
+            fit,
+            "name {count} different validators, from 0 to {}",
+            size - 1
+        );
         Ok(Culprits { how, delays })
     }
 }
@@ -80,7 +92,10 @@ impl FromStr for Faulty {
         let usage = "expected a count and one of crashed, frozen, slow or lying, as in 8:crashed";
         let (count, how) = text.split_once(':').context(usage)?;
         let how = How::from_str(how, false).map_err(|_| anyhow!(usage))?;
-        Ok(Self { count: count.parse().context(usage)?, how })
+        Ok(Self {
+            count: count.parse().context(usage)?,
+            how,
+        })
     }
 }
 

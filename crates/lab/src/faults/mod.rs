@@ -48,7 +48,11 @@ type Backups = BTreeMap<(usize, usize), JoinHandle<std::io::Result<Disk>>>;
 impl<'a> Player<'a> {
     /// The seed says where disks are damaged.
     pub fn new(mesh: &'a Mesh, seed: u64) -> Self {
-        Self { mesh, seed, played: Mutex::default() }
+        Self {
+            mesh,
+            seed,
+            played: Mutex::default(),
+        }
     }
 
     /// The faults so far, in Unix time. A harm is timed when it is complete and a cure when it is
@@ -95,7 +99,10 @@ impl<'a> Player<'a> {
             _ => begun_ms,
         };
         eprintln!("fault: {}", serde_json::to_string(action)?);
-        self.played.lock().push(Fault { at_ms, action: action.clone() });
+        self.played.lock().push(Fault {
+            at_ms,
+            action: action.clone(),
+        });
         Ok(())
     }
 
@@ -112,11 +119,15 @@ impl<'a> Player<'a> {
             Action::Damage { .. } => {
                 let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
                 rng.set_stream(self.played.lock().len() as u64);
-                self.restart(&nodes, move |disk| disk.damage(&mut rng)).await?;
+                self.restart(&nodes, move |disk| disk.damage(&mut rng))
+                    .await?;
             }
             Action::Rollback { validators } => {
                 for &validator in validators {
-                    let backup = backups.remove(&(line, validator)).context("no backup")?.await??;
+                    let backup = backups
+                        .remove(&(line, validator))
+                        .context("no backup")?
+                        .await??;
                     let restore = move |disk: Disk| disk.restore(&backup);
                     self.restart(&[Node::Validator(validator)], restore).await?;
                 }
@@ -124,17 +135,23 @@ impl<'a> Player<'a> {
             Action::AwaitWhole { .. } => {
                 let epoch = Duration::from_millis(self.epoch_ms().into());
                 for node in nodes {
-                    self.mesh.until_ready(node, epoch * RECOVERY_EPOCHS + RECOVERY_SLACK).await?;
+                    self.mesh
+                        .until_ready(node, epoch * RECOVERY_EPOCHS + RECOVERY_SLACK)
+                        .await?;
                 }
             }
             Action::Replace { validators } => self.mesh.replace(validators).await?,
             Action::Pause { .. } | Action::Resume { .. } => {
                 let paused = matches!(action, Action::Pause { .. });
-                nodes.into_iter().try_for_each(|node| self.mesh.set_paused(node, paused))?;
+                nodes
+                    .into_iter()
+                    .try_for_each(|node| self.mesh.set_paused(node, paused))?;
             }
             Action::Partition { sides } => self.change_links(|now| now.sides = sides.clone())?,
             Action::StepClock { by_ms, .. } => {
-                nodes.into_iter().try_for_each(|node| self.mesh.step_clock(node, *by_ms))?;
+                nodes
+                    .into_iter()
+                    .try_for_each(|node| self.mesh.step_clock(node, *by_ms))?;
             }
             Action::Stretch { by_ms } => {
                 self.change_links(|now| now.stretch = Duration::from_millis(*by_ms))?;
@@ -157,7 +174,11 @@ impl<'a> Player<'a> {
     }
 
     fn change_links(&self, change: impl FnOnce(&mut Conditions)) -> Result<()> {
-        self.mesh.links.as_ref().context("this mesh was started without links")?.change(change);
+        self.mesh
+            .links
+            .as_ref()
+            .context("this mesh was started without links")?
+            .change(change);
         Ok(())
     }
 
@@ -178,12 +199,16 @@ pub fn read_script(path: &Path) -> Result<Vec<Fault>> {
 /// Whether playing this script takes links between the validators.
 pub fn needs_links(script: &[Fault]) -> bool {
     use Action::{Heal, Partition, Stretch};
-    script.iter().any(|fault| matches!(fault.action, Partition { .. } | Heal | Stretch { .. }))
+    script
+        .iter()
+        .any(|fault| matches!(fault.action, Partition { .. } | Heal | Stretch { .. }))
 }
 
 /// Whether playing this script takes a wall clock for each process.
 pub fn needs_clocks(script: &[Fault]) -> bool {
-    script.iter().any(|fault| matches!(fault.action, Action::StepClock { .. }))
+    script
+        .iter()
+        .any(|fault| matches!(fault.action, Action::StepClock { .. }))
 }
 
 /// The place of each newcomer that playing this script takes, in order.
@@ -220,7 +245,9 @@ fn cues(script: &[Fault], epoch_ms: u64) -> Vec<(i64, usize, Cue<'_>)> {
     let mut cues = Vec::new();
     for (line, fault) in script.iter().enumerate() {
         cues.push((fault.at_ms as i64, line, Cue::Act(&fault.action)));
-        let Action::Rollback { validators } = &fault.action else { continue };
+        let Action::Rollback { validators } = &fault.action else {
+            continue;
+        };
         for &validator in validators {
             let kills = |earlier: &&Fault| matches!(&earlier.action, Action::Kill { validators } if validators.contains(&validator));
             let killed_ms = script[..line].iter().rfind(kills).unwrap_or(fault).at_ms;
@@ -239,8 +266,18 @@ mod tests {
     #[test]
     fn a_rollback_restores_a_backup_from_over_an_epoch_before_the_kill() {
         let script = [
-            Fault { at_ms: 30_000, action: Action::Kill { validators: vec![1, 2] } },
-            Fault { at_ms: 90_000, action: Action::Rollback { validators: vec![2] } },
+            Fault {
+                at_ms: 30_000,
+                action: Action::Kill {
+                    validators: vec![1, 2],
+                },
+            },
+            Fault {
+                at_ms: 90_000,
+                action: Action::Rollback {
+                    validators: vec![2],
+                },
+            },
         ];
         assert_eq!(cues(&script, 12_000)[0], (17_500, 1, Cue::BackUp(2)));
     }

@@ -47,7 +47,9 @@ impl Conditions {
     }
 
     pub(super) fn is_cut(&self, from: Place, to: Place) -> bool {
-        let (Place::Validator(from), Place::Validator(to)) = (from, to) else { return false };
+        let (Place::Validator(from), Place::Validator(to)) = (from, to) else {
+            return false;
+        };
         let side = |validator| self.sides.iter().position(|side| side.contains(&validator));
         side(from) != side(to)
     }
@@ -61,7 +63,10 @@ mod tests {
     #[test]
     fn a_slow_validator_sends_late_to_everyone_and_hears_on_time() {
         let late = Duration::from_millis(300);
-        let conditions = Conditions { slow: [(1, late)].into(), ..Default::default() };
+        let conditions = Conditions {
+            slow: [(1, late)].into(),
+            ..Default::default()
+        };
         for other in [Validator(0), Clients(0), Anchor] {
             assert_eq!(conditions.delay(Validator(1), other), late);
             assert_eq!(conditions.delay(other, Validator(1)), Duration::ZERO);
@@ -70,7 +75,10 @@ mod tests {
 
     #[test]
     fn a_partition_parts_validators_only() {
-        let conditions = Conditions { sides: vec![vec![0, 1], vec![2]], ..Default::default() };
+        let conditions = Conditions {
+            sides: vec![vec![0, 1], vec![2]],
+            ..Default::default()
+        };
         let cut = |from, to| conditions.is_cut(Validator(from), Validator(to));
         assert!(cut(0, 2) && cut(2, 1) && cut(3, 0));
         assert!(!cut(0, 1) && !cut(3, 4));

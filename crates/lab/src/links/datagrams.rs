@@ -36,7 +36,11 @@ impl End {
         let socket = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), UNDER_WAY)?;
-        Ok(Self { socket: UdpSocket::from_std(socket)?, state, neighbour: neighbour.into() })
+        Ok(Self {
+            socket: UdpSocket::from_std(socket)?,
+            state,
+            neighbour: neighbour.into(),
+        })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -45,18 +49,38 @@ impl End {
 
     async fn receive(&self, buffer: &mut [u8]) -> io::Result<Run> {
         let mut about = [RecvMeta::default()];
-        let read =
-            || self.state.recv((&self.socket).into(), &mut [IoSliceMut::new(buffer)], &mut about);
+        let read = || {
+            self.state.recv(
+                (&self.socket).into(),
+                &mut [IoSliceMut::new(buffer)],
+                &mut about,
+            )
+        };
         self.socket.async_io(Interest::READABLE, read).await?;
-        let [RecvMeta { addr, len, stride, .. }] = about;
+        let [
+            RecvMeta {
+                addr, len, stride, ..
+            },
+        ] = about;
         *self.neighbour.lock() = Some(addr);
-        Ok(Run { bytes: buffer[..len].to_vec(), size: stride })
+        Ok(Run {
+            bytes: buffer[..len].to_vec(),
+            size: stride,
+        })
     }
 
     fn send(&self, Run { bytes, size }: &Run) {
-        let Some(destination) = *self.neighbour.lock() else { return };
+        let Some(destination) = *self.neighbour.lock() else {
+            return;
+        };
         let segment_size = (*size < bytes.len()).then_some(*size);
-        let run = Transmit { destination, ecn: None, contents: bytes, segment_size, src_ip: None };
+        let run = Transmit {
+            destination,
+            ecn: None,
+            contents: bytes,
+            segment_size,
+            src_ip: None,
+        };
         let _lost = self.state.try_send((&self.socket).into(), &run);
     }
 }
@@ -106,7 +130,11 @@ mod tests {
     async fn packets_are_late_both_ways_and_a_cut_loses_them() {
         let bind = || UdpSocket::bind("127.0.0.1:0");
         let (caller, echo) = (bind().await.unwrap(), bind().await.unwrap());
-        let links = Links::start(Conditions { stretch: DELAY, ..Default::default() }).unwrap();
+        let links = Links::start(Conditions {
+            stretch: DELAY,
+            ..Default::default()
+        })
+        .unwrap();
         let address = links.route_peers(0, 1, echo.local_addr().unwrap()).unwrap();
         tokio::spawn(async move {
             let mut byte = [0];
@@ -117,7 +145,10 @@ mod tests {
         let ask = async |question, patience| {
             let (start, mut answer) = (Instant::now(), [0]);
             caller.send_to(&[question], address).await.unwrap();
-            timeout(patience, caller.recv(&mut answer)).await.ok()?.unwrap();
+            timeout(patience, caller.recv(&mut answer))
+                .await
+                .ok()?
+                .unwrap();
             assert!(start.elapsed() >= 2 * DELAY);
             Some(answer[0])
         };

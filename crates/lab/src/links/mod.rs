@@ -31,8 +31,14 @@ impl Links {
     /// Starts the threads that will carry the traffic.
     pub fn start(conditions: Conditions) -> io::Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let shards = (0..cores.div_ceil(8)).map(|_| Shard::start()).collect::<io::Result<_>>()?;
-        Ok(Self { conditions: watch::Sender::new(conditions), shards, routes: AtomicUsize::new(0) })
+        let shards = (0..cores.div_ceil(8))
+            .map(|_| Shard::start())
+            .collect::<io::Result<_>>()?;
+        Ok(Self {
+            conditions: watch::Sender::new(conditions),
+            shards,
+            routes: AtomicUsize::new(0),
+        })
     }
 
     /// Opens a TCP link, and returns the address at which `from` reaches `to`, who listens on `target`.
@@ -43,7 +49,11 @@ impl Links {
         socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
         let listener = socket.listen(1024)?;
         let address = listener.local_addr()?;
-        let link = relay::Link { from, to, conditions: self.conditions.subscribe() };
+        let link = relay::Link {
+            from,
+            to,
+            conditions: self.conditions.subscribe(),
+        };
         shard.runtime.spawn(relay::serve(listener, target, link));
         Ok(address)
     }
@@ -57,10 +67,17 @@ impl Links {
     ) -> io::Result<SocketAddr> {
         let shard = self.next_shard();
         let _inside = shard.runtime.enter();
-        let (near, far) = (datagrams::End::open(None)?, datagrams::End::open(Some(target))?);
+        let (near, far) = (
+            datagrams::End::open(None)?,
+            datagrams::End::open(Some(target))?,
+        );
         let address = near.address()?;
         let (from, to) = (Place::Validator(from), Place::Validator(to));
-        let link = relay::Link { from, to, conditions: self.conditions.subscribe() };
+        let link = relay::Link {
+            from,
+            to,
+            conditions: self.conditions.subscribe(),
+        };
         shard.runtime.spawn(datagrams::serve(near, far, link));
         Ok(address)
     }
@@ -86,7 +103,10 @@ impl Shard {
     fn start() -> io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (stop, stopped) = oneshot::channel();
-        let shard = Self { runtime: runtime.handle().clone(), _stop_on_drop: stop };
+        let shard = Self {
+            runtime: runtime.handle().clone(),
+            _stop_on_drop: stop,
+        };
         std::thread::Builder::new()
             .name("links".into())
             .spawn(move || runtime.block_on(stopped))?;

@@ -28,7 +28,11 @@ pub(super) struct Link {
 
 impl Link {
     pub fn reversed(&self) -> Self {
-        Self { from: self.to, to: self.from, conditions: self.conditions.clone() }
+        Self {
+            from: self.to,
+            to: self.from,
+            conditions: self.conditions.clone(),
+        }
     }
 
     pub fn delay(&self) -> Duration {
@@ -99,7 +103,10 @@ async fn carry(
         loop {
             buffer.clear();
             let count = source.read_buf(&mut buffer).await.unwrap_or(0);
-            let room = window.acquire_many(count as u32).await.map_err(io::Error::other)?;
+            let room = window
+                .acquire_many(count as u32)
+                .await
+                .map_err(io::Error::other)?;
             let under_way = (Instant::now() + link.delay(), buffer.clone(), room);
             if departures.send(under_way).await.is_err() || count == 0 {
                 return Ok(());
@@ -133,13 +140,20 @@ mod tests {
     const AGES: Duration = Duration::from_secs(3600);
 
     fn distant() -> Conditions {
-        Conditions { stretch: DELAY, ..Default::default() }
+        Conditions {
+            stretch: DELAY,
+            ..Default::default()
+        }
     }
 
     /// The two ends of one direction, in memory so that tests can run on a paused clock.
     fn one_way() -> (DuplexStream, DuplexStream, watch::Sender<Conditions>) {
         let (control, conditions) = watch::channel(distant());
-        let link = Link { from: Place::Validator(0), to: Place::Validator(1), conditions };
+        let link = Link {
+            from: Place::Validator(0),
+            to: Place::Validator(1),
+            conditions,
+        };
         let ((near, source), (sink, far)) = (duplex(READ_BYTES), duplex(READ_BYTES));
         tokio::spawn(async move { carry(source, sink, &link).await });
         (near, far, control)
@@ -153,14 +167,25 @@ mod tests {
         sleep(apart).await;
         near.write_u8(2).await.unwrap();
         assert_eq!((far.read_u8().await.unwrap(), start.elapsed()), (1, DELAY));
-        assert_eq!((far.read_u8().await.unwrap(), start.elapsed()), (2, apart + DELAY));
+        assert_eq!(
+            (far.read_u8().await.unwrap(), start.elapsed()),
+            (2, apart + DELAY)
+        );
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_reader_that_stalls_holds_the_sender_back() {
         let (mut near, _far, _control) = one_way();
-        assert!(timeout(AGES, near.write_all(&vec![0; WINDOW_BYTES])).await.is_ok());
-        assert!(timeout(AGES, near.write_all(&vec![0; WINDOW_BYTES / 8])).await.is_err());
+        assert!(
+            timeout(AGES, near.write_all(&vec![0; WINDOW_BYTES]))
+                .await
+                .is_ok()
+        );
+        assert!(
+            timeout(AGES, near.write_all(&vec![0; WINDOW_BYTES / 8]))
+                .await
+                .is_err()
+        );
     }
 
     #[tokio::test]
@@ -180,7 +205,10 @@ mod tests {
         let (mut from, mut to) = TcpStream::connect(address).await.unwrap().into_split();
         tokio::try_join!(to.write_all(&sent), from.read_exact(&mut received)).unwrap();
         assert!(sent == received);
-        assert!(start.elapsed() >= 4 * DELAY, "a round trip to connect and one for the echo");
+        assert!(
+            start.elapsed() >= 4 * DELAY,
+            "a round trip to connect and one for the echo"
+        );
         drop(to);
         assert_eq!(from.read(&mut [0]).await.unwrap(), 0);
     }

@@ -45,10 +45,14 @@ impl FromStr for RoundTrips {
                 .with_context(|| format!("{cell:?} is not a time in milliseconds"))
         };
         let lines = text.lines().skip(1).filter(|line| !line.trim().is_empty());
-        let rows: Vec<Vec<_>> =
-            lines.map(|line| line.split(',').skip(1).map(cell).collect()).collect::<Result<_>>()?;
+        let rows: Vec<Vec<_>> = lines
+            .map(|line| line.split(',').skip(1).map(cell).collect())
+            .collect::<Result<_>>()?;
         let square = !rows.is_empty() && rows.iter().all(|row| row.len() == rows.len());
-        ensure!(square, "the table needs one row and one column for each region");
+        ensure!(
+            square,
+            "the table needs one row and one column for each region"
+        );
         Ok(Self(rows))
     }
 }
@@ -59,7 +63,9 @@ mod tests {
 
     #[test]
     fn the_ninth_validator_shares_the_first_region_of_the_world() {
-        let world: RoundTrips = include_str!("../../../../data/world-rtt.csv").parse().unwrap();
+        let world: RoundTrips = include_str!("../../../../data/world-rtt.csv")
+            .parse()
+            .unwrap();
         assert_eq!(world.one_way(8, 1), Duration::from_millis(32));
     }
 

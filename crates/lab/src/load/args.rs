@@ -24,7 +24,12 @@ const HEAD_START_MS: u64 = 2_000;
 #[command(group = clap::ArgGroup::new("traffic").required(true))]
 pub struct Args {
     /// The mesh's directory.
-    #[arg(long, value_name = "FILE", env = "TIDEMARK_MESH", default_value = "mesh.json")]
+    #[arg(
+        long,
+        value_name = "FILE",
+        env = "TIDEMARK_MESH",
+        default_value = "mesh.json"
+    )]
     mesh: PathBuf,
     /// A named workload, with the mesh's own validators and epoch length.
     #[arg(long, value_name = "NAME", group = "traffic")]
@@ -36,7 +41,12 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     epochs: Option<u64>,
     /// The share of the workload's submitters and projects to use.
-    #[arg(long, value_name = "SHARE", default_value_t = 1.0, conflicts_with = "trace")]
+    #[arg(
+        long,
+        value_name = "SHARE",
+        default_value_t = 1.0,
+        conflicts_with = "trace"
+    )]
     scale: f64,
     /// The share of the submitters that send in each epoch, as in 0.2,1,1,0.2. The last one holds
     /// to the end.
@@ -88,7 +98,11 @@ impl Args {
         } else {
             rlimit::increase_nofile_limit(u64::MAX)?;
             let mut plan = self.plan()?;
-            let _links = self.rtt.as_deref().map(|table| delay(&mut plan, table)).transpose()?;
+            let _links = self
+                .rtt
+                .as_deref()
+                .map(|table| delay(&mut plan, table))
+                .transpose()?;
             tokio::runtime::Runtime::new()?.block_on(play(plan))?;
             let (out, mesh) = (self.out.display(), self.mesh.display());
             eprintln!("Done. To check the record: tidemark audit {out} --mesh {mesh}");
@@ -109,13 +123,17 @@ impl Args {
             trace.spec.epochs = trace.spec.epochs.min(self.epochs.unwrap_or(u64::MAX));
             return Ok(trace);
         };
-        let mut spec = workload.spec(25, self.epochs.unwrap_or(25)).scaled(self.scale);
+        let mut spec = workload
+            .spec(25, self.epochs.unwrap_or(25))
+            .scaled(self.scale);
         if let Some(genesis) = genesis {
             spec.validators = genesis.committee().size();
             spec.epoch_ms = genesis.charter().epoch_ms.into();
         }
         let trace = Trace::generate(workload, spec, self.seed);
-        Ok(genesis.iter().fold(trace, |trace, genesis| trace.assigned_by(genesis.charter())))
+        Ok(genesis
+            .iter()
+            .fold(trace, |trace, genesis| trace.assigned_by(genesis.charter())))
     }
 
     fn plan(&self) -> Result<Plan> {
@@ -124,11 +142,17 @@ impl Args {
         let trace = self.trace(Some(&genesis))?;
         let next = genesis.epoch_at(unix_ms() + HEAD_START_MS).next();
         let first_epoch = self.first_epoch.unwrap_or(next);
-        ensure!(genesis.start_ms(first_epoch) > unix_ms(), "epoch {first_epoch} has begun already");
+        ensure!(
+            genesis.start_ms(first_epoch) > unix_ms(),
+            "epoch {first_epoch} has begun already"
+        );
         let plan = Plan::new(genesis, vec![directory], trace, self.seed, first_epoch);
         Ok(Plan {
             record: Some(self.out.clone()),
-            shard: Shard { by_validator: self.by_validator, ..self.shard.unwrap_or(plan.shard) },
+            shard: Shard {
+                by_validator: self.by_validator,
+                ..self.shard.unwrap_or(plan.shard)
+            },
             connections: self.connections,
             patience: Duration::from_millis(self.patience_ms),
             cores: super::all_cores(),
@@ -141,17 +165,33 @@ impl Args {
 fn delay(plan: &mut Plan, table: &Path) -> Result<Links> {
     let round_trips = RoundTrips::read(table)?;
     let regions = round_trips.regions();
-    let links = Links::start(Conditions { round_trips, ..Default::default() })?;
+    let links = Links::start(Conditions {
+        round_trips,
+        ..Default::default()
+    })?;
     plan.directories = seen_from_regions(&plan.directories[0], &links, regions)?;
     Ok(links)
 }
 
 async fn play(plan: Plan) -> Result<()> {
-    let wait_ms = plan.genesis.start_ms(plan.first_epoch).saturating_sub(unix_ms());
-    eprintln!("Starting with epoch {}, in {} s.", plan.first_epoch, wait_ms.div_ceil(1000));
+    let wait_ms = plan
+        .genesis
+        .start_ms(plan.first_epoch)
+        .saturating_sub(unix_ms());
+    eprintln!(
+        "Starting with epoch {}, in {} s.",
+        plan.first_epoch,
+        wait_ms.div_ceil(1000)
+    );
     let (progress, mut news) = mpsc::channel(64);
     let show = async {
-        while let Some(Progress { batch, lag_ms, sent, receipted }) = news.recv().await {
+        while let Some(Progress {
+            batch,
+            lag_ms,
+            sent,
+            receipted,
+        }) = news.recv().await
+        {
             let epoch = batch.epoch;
             eprintln!("epoch {epoch} anchored after {lag_ms} ms; {receipted} of {sent} receipted");
         }

@@ -141,7 +141,10 @@ impl Plan {
             spec.epoch_ms,
             charter.epoch_ms
         );
-        ensure!(spec.projects <= charter.projects, "the trace has more projects than the mesh");
+        ensure!(
+            spec.projects <= charter.projects,
+            "the trace has more projects than the mesh"
+        );
         let registered = |index| {
             self.genesis.registry().key(SubmitterId(index))
                 == Some(&submitter_key(self.seed, index).public())
@@ -180,7 +183,11 @@ fn all_cores() -> usize {
 impl Shard {
     /// Shard 0 of `count`, which share the submitters evenly.
     pub fn first_of(count: u32) -> Self {
-        Self { index: 0, count, by_validator: false }
+        Self {
+            index: 0,
+            count,
+            by_validator: false,
+        }
     }
 
     /// How far apart its submitters are. One validator's clients may be any of them, or all.
@@ -193,7 +200,11 @@ impl Shard {
     }
 
     fn plays(self, submitter: SubmitterId, first: ValidatorId) -> bool {
-        let key = if self.by_validator { first.0.into() } else { submitter.0 };
+        let key = if self.by_validator {
+            first.0.into()
+        } else {
+            submitter.0
+        };
         key % self.count == self.index
     }
 }
@@ -202,9 +213,18 @@ impl FromStr for Shard {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let (index, count) = text.split_once('/').context("write a shard as I/K, such as 0/4")?;
-        let shard = Self { index: index.parse()?, count: count.parse()?, by_validator: false };
-        ensure!(shard.index < shard.count, "shards are numbered from 0 to K-1");
+        let (index, count) = text
+            .split_once('/')
+            .context("write a shard as I/K, such as 0/4")?;
+        let shard = Self {
+            index: index.parse()?,
+            count: count.parse()?,
+            by_validator: false,
+        };
+        ensure!(
+            shard.index < shard.count,
+            "shards are numbered from 0 to K-1"
+        );
         Ok(shard)
     }
 }
@@ -214,16 +234,23 @@ impl FromStr for Shard {
 pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
     plan.check()?;
     let plan = Arc::new(plan);
-    let connections = plan.connections.div_ceil(plan.senders() * plan.genesis.committee().size());
+    let connections = plan
+        .connections
+        .div_ceil(plan.senders() * plan.genesis.committee().size());
     let connections = NonZeroUsize::new(connections).unwrap_or(NonZeroUsize::MIN);
-    let options = Options { patience: plan.patience, connections };
+    let options = Options {
+        patience: plan.patience,
+        connections,
+    };
     let client = Client::new(plan.genesis.clone(), &plan.directories[0], options)?;
 
     let tally = Arc::new(Tally::default());
     let reader = Reader::new(&plan, &client);
     let load = async {
         let outcome_waits = send_all(&plan, &client, &tally).await?;
-        reader.wait_until(tally.owed_until().max(plan.measured().end)).await;
+        reader
+            .wait_until(tally.owed_until().max(plan.measured().end))
+            .await;
         anyhow::Ok(outcome_waits)
     };
     let outcome_waits = tokio::select! {
@@ -232,8 +259,14 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
         never = reader.run(&tally, &progress) => match never {},
     };
 
-    let Some(folder) = &plan.record else { return Ok(()) };
-    let Seen { anchored, reports, recoveries } = reader.into_seen();
+    let Some(folder) = &plan.record else {
+        return Ok(());
+    };
+    let Seen {
+        anchored,
+        reports,
+        recoveries,
+    } = reader.into_seen();
     let manifest = Manifest {
         genesis: plan.genesis.hash(),
         shards: plan.shard.count,
@@ -266,7 +299,10 @@ async fn send_all(
     client: &Client,
     tally: &Arc<Tally>,
 ) -> Result<Vec<OutcomeWait>> {
-    let log = plan.record.as_ref().map(|folder| SendLog::create(folder, plan.shard.index));
+    let log = plan
+        .record
+        .as_ref()
+        .map(|folder| SendLog::create(folder, plan.shard.index));
     let (log, tally) = (log.transpose()?, tally.clone());
     let (to_recorder, finished) = mpsc::channel(recorder::BACKLOG);
     // The senders stop when this is dropped, and each other thread when its neighbours have.

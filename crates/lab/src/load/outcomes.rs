@@ -33,14 +33,18 @@ pub(super) async fn wait(client: &Client, sends: &[Sent]) -> Option<OutcomeWait>
     };
     let give_up_ms = genesis.cutoff_ms(last.max(&genesis.epoch_at(at_ms)).plus(PATIENCE_EPOCHS));
     let patience = Duration::from_millis(give_up_ms.saturating_sub(unix_ms()));
-    let Ok(fates) = timeout(patience, insist).await else { return Some(OutcomeWait::GaveUp) };
+    let Ok(fates) = timeout(patience, insist).await else {
+        return Some(OutcomeWait::GaveUp);
+    };
 
     let cutoff_ms = |i: usize| {
         genesis.cutoff_ms(earliest_listing(genesis, &claims[i], &fates[i], at_ms).min(deadlines[i]))
     };
     // A retry may be sent after the batch that lists it, and can't have been waiting before that.
     let from_ms = (0..claims.len()).map(cutoff_ms).fold(at_ms, u64::max);
-    Some(OutcomeWait::Held { after_ms: unix_ms() as i64 - from_ms as i64 })
+    Some(OutcomeWait::Held {
+        after_ms: unix_ms() as i64 - from_ms as i64,
+    })
 }
 
 /// The first batch that can have given this fate to a claim that was sent at `at_ms`.

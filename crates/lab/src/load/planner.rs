@@ -54,7 +54,12 @@ impl Dealer<'_> {
             let submissions = requests.iter().map(|request| request.claims.len()).sum();
             hands[self.sender_for(&own[0], submissions)].extend(requests);
         }
-        for (sender, hand) in self.senders.iter().zip(hands).filter(|(_, hand)| !hand.is_empty()) {
+        for (sender, hand) in self
+            .senders
+            .iter()
+            .zip(hands)
+            .filter(|(_, hand)| !hand.is_empty())
+        {
             sender.blocking_send(hand)?;
         }
         Ok(())
@@ -83,11 +88,20 @@ impl Dealer<'_> {
 /// Deals out the whole trace. The second half of the senders gets the submitters that flood.
 pub(super) fn run(plan: &Plan, senders: &[Queue]) -> Result<()> {
     let (sent, flooders) = Default::default();
-    let mut dealer = Dealer { plan, senders, epoch: 0, sent, flooders };
+    let mut dealer = Dealer {
+        plan,
+        senders,
+        epoch: 0,
+        sent,
+        flooders,
+    };
     let mut slice: Vec<Row> = Vec::new();
     for row in plan.trace.rows()? {
         let row = row?;
-        if slice.first().is_some_and(|first| row.at_ms - first.at_ms >= SLICE_MS) {
+        if slice
+            .first()
+            .is_some_and(|first| row.at_ms - first.at_ms >= SLICE_MS)
+        {
             dealer.deal(mem::take(&mut slice))?;
         }
         slice.push(row);
@@ -103,7 +117,10 @@ fn requests(plan: &Plan, rows: &[Row]) -> Vec<Request> {
     let mut places = HashMap::<Row, usize>::default();
     for row in rows {
         let validator = ValidatorId((row.validator % size) as u8);
-        let row = Row { validator: 0, ..*row };
+        let row = Row {
+            validator: 0,
+            ..*row
+        };
         let place = *places.entry(row).or_insert_with(|| {
             submissions.push((row, validator, ValidatorSet::EMPTY));
             submissions.len() - 1
@@ -114,16 +131,38 @@ fn requests(plan: &Plan, rows: &[Row]) -> Vec<Request> {
     let mut requests: Vec<Request> = Vec::new();
     for (row, first, validators) in submissions {
         // An epoch from before the genesis has no number, so nobody could name it.
-        let Some(epoch) = plan.first_epoch.0.checked_add_signed(row.epoch) else { continue };
+        let Some(epoch) = plan.first_epoch.0.checked_add_signed(row.epoch) else {
+            continue;
+        };
         let (project, epoch) = (ProjectId(row.project), Epoch(epoch));
         let submitter = SubmitterId(row.submitter);
         let hash = content_hash(project, epoch, row.variant);
-        let claim = (Claim { project, epoch, submitter, hash }, row.forged != 0);
-        match requests.iter_mut().find(|request| request.validators == validators) {
+        let claim = (
+            Claim {
+                project,
+                epoch,
+                submitter,
+                hash,
+            },
+            row.forged != 0,
+        );
+        match requests
+            .iter_mut()
+            .find(|request| request.validators == validators)
+        {
             Some(request) => request.claims.push(claim),
             None => {
-                let at_ms = plan.genesis.start_ms(plan.first_epoch).saturating_add(row.at_ms);
-                requests.push(Request { at_ms, submitter, first, validators, claims: vec![claim] });
+                let at_ms = plan
+                    .genesis
+                    .start_ms(plan.first_epoch)
+                    .saturating_add(row.at_ms);
+                requests.push(Request {
+                    at_ms,
+                    submitter,
+                    first,
+                    validators,
+                    claims: vec![claim],
+                });
             }
         }
     }
@@ -137,36 +176,75 @@ mod tests {
     use crate::mesh::Network;
     use crate::workload::{Trace, Workload};
 
-    const ROW: Row =
-        Row { at_ms: 5, submitter: 0, project: 0, epoch: 0, variant: 0, validator: 2, forged: 0 };
+    const ROW: Row = Row {
+        at_ms: 5,
+        submitter: 0,
+        project: 0,
+        epoch: 0,
+        variant: 0,
+        validator: 2,
+        forged: 0,
+    };
 
     fn plan(workload: Workload) -> Plan {
         let folder = tempfile::tempdir().unwrap();
         let spec = workload.spec(4, 2).scaled(0.005);
         let network = Network::found(folder.path(), &spec, 1, || 1_000).unwrap();
-        Plan::new(network.genesis, Vec::new(), Trace::generate(workload, spec, 1), 1, Epoch(1))
+        Plan::new(
+            network.genesis,
+            Vec::new(),
+            Trace::generate(workload, spec, 1),
+            1,
+            Epoch(1),
+        )
     }
 
     /// Each request's first validator, how many it goes to, and its projects.
     fn outline(rows: &[Row]) -> Vec<(u8, usize, Vec<u32>)> {
         let outline = |request: Request| {
             assert_eq!(request.at_ms, 13_005);
-            let projects = request.claims.iter().map(|(claim, _)| claim.project.0).collect();
+            let projects = request
+                .claims
+                .iter()
+                .map(|(claim, _)| claim.project.0)
+                .collect();
             (request.first.0, request.validators.len(), projects)
         };
-        requests(&plan(Workload::Quarry), rows).into_iter().map(outline).collect()
+        requests(&plan(Workload::Quarry), rows)
+            .into_iter()
+            .map(outline)
+            .collect()
     }
 
     #[test]
     fn rows_for_the_same_validators_share_a_request_and_equal_rows_fan_out() {
-        let row = |project, validator| Row { project, validator, ..ROW };
-        let rows = [row(0, 2), row(1, 2), row(2, 3), row(2, 1), row(3, 1), row(3, 3), row(4, 0)];
-        assert_eq!(outline(&rows), [(2, 1, vec![0, 1]), (3, 2, vec![2, 3]), (0, 1, vec![4])]);
+        let row = |project, validator| Row {
+            project,
+            validator,
+            ..ROW
+        };
+        let rows = [
+            row(0, 2),
+            row(1, 2),
+            row(2, 3),
+            row(2, 1),
+            row(3, 1),
+            row(3, 3),
+            row(4, 0),
+        ];
+        assert_eq!(
+            outline(&rows),
+            [(2, 1, vec![0, 1]), (3, 2, vec![2, 3]), (0, 1, vec![4])]
+        );
     }
 
     #[test]
     fn a_row_may_name_any_epoch_since_the_genesis() {
-        let rows = [-2, -1, 900].map(|epoch| Row { epoch, project: (epoch + 2) as u32, ..ROW });
+        let rows = [-2, -1, 900].map(|epoch| Row {
+            epoch,
+            project: (epoch + 2) as u32,
+            ..ROW
+        });
         assert_eq!(outline(&rows), [(2, 1, vec![1, 902])]);
     }
 
@@ -175,11 +253,25 @@ mod tests {
         let plan = plan(Workload::Quarry);
         let (senders, mut hands): (Vec<_>, Vec<_>) = (0..4).map(|_| mpsc::channel(9)).unzip();
         let (sent, flooders) = Default::default();
-        let mut dealer = Dealer { plan: &plan, senders: &senders, epoch: 0, sent, flooders };
+        let mut dealer = Dealer {
+            plan: &plan,
+            senders: &senders,
+            epoch: 0,
+            sent,
+            flooders,
+        };
         let mut send = |at_ms, submitter, count| {
-            let row = |variant| Row { at_ms, submitter, variant, ..ROW };
+            let row = |variant| Row {
+                at_ms,
+                submitter,
+                variant,
+                ..ROW
+            };
             dealer.deal((0..count).map(row).collect()).unwrap();
-            hands.iter_mut().position(|hand| hand.try_recv().is_ok()).unwrap()
+            hands
+                .iter_mut()
+                .position(|hand| hand.try_recv().is_ok())
+                .unwrap()
         };
         assert_eq!([send(0, 0, 40), send(0, 2, 40), send(1, 0, 40)], [0, 0, 2]);
         assert_eq!(send(2, 4, 100_000), 3);
@@ -191,8 +283,19 @@ mod tests {
         let whole = plan(Workload::Fanout);
         let dealt = |index, count, by_validator| {
             let (sender, mut hands) = mpsc::channel(1 << 16);
-            let shard = Shard { index, count, by_validator };
-            run(&Plan { shard, ..whole.clone() }, &[sender.clone(), sender]).unwrap();
+            let shard = Shard {
+                index,
+                count,
+                by_validator,
+            };
+            run(
+                &Plan {
+                    shard,
+                    ..whole.clone()
+                },
+                &[sender.clone(), sender],
+            )
+            .unwrap();
             std::iter::from_fn(move || hands.try_recv().ok()).flatten()
         };
         let sorted = |mut requests: Vec<Request>| {
@@ -200,7 +303,11 @@ mod tests {
             requests
         };
         for by_validator in [false, true] {
-            let merged = sorted((0..3).flat_map(|index| dealt(index, 3, by_validator)).collect());
+            let merged = sorted(
+                (0..3)
+                    .flat_map(|index| dealt(index, 3, by_validator))
+                    .collect(),
+            );
             assert!(merged.len() > 300);
             assert_eq!(merged, sorted(dealt(0, 1, false).collect()));
         }

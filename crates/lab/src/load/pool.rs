@@ -20,12 +20,19 @@ impl Pool {
     /// A pool of up to `most_clients` siblings of `client`, which go by this directory.
     pub(super) fn new(client: &Client, directory: &Directory, most_clients: usize) -> Result<Self> {
         let clients = vec![Arc::new(client.sibling(directory)?)];
-        Ok(Self { directory: directory.clone(), clients, most_clients })
+        Ok(Self {
+            directory: directory.clone(),
+            clients,
+            most_clients,
+        })
     }
 
     /// The least busy client, or a new one if all are busy and the pool may grow.
     pub(super) fn client(&mut self) -> Arc<Client> {
-        let idlest = self.clients.iter().min_by_key(|client| Arc::strong_count(client));
+        let idlest = self
+            .clients
+            .iter()
+            .min_by_key(|client| Arc::strong_count(client));
         let idlest = idlest.expect("a pool is never empty");
         if Arc::strong_count(idlest) <= REQUESTS_PER_CLIENT
             || self.clients.len() >= self.most_clients
@@ -40,7 +47,9 @@ impl Pool {
     /// A client whose connections the pool gives to nobody else.
     pub(super) fn private_client(&self) -> Arc<Client> {
         Arc::new(
-            self.clients[0].sibling(&self.directory).expect("this directory has served before"),
+            self.clients[0]
+                .sibling(&self.directory)
+                .expect("this directory has served before"),
         )
     }
 }
@@ -55,7 +64,9 @@ mod tests {
     fn a_pool_grows_with_the_unanswered_requests_up_to_its_limit() {
         let (folder, spec) = (tempfile::tempdir().unwrap(), Workload::Quarry.spec(4, 1));
         let network = Network::found(folder.path(), &spec.scaled(0.001), 1, || 0).unwrap();
-        let directory = network.publish(&vec!["validator:1".into(); 4], "anchor:1").unwrap();
+        let directory = network
+            .publish(&vec!["validator:1".into(); 4], "anchor:1")
+            .unwrap();
         let mut pool = Pool::new(&Client::open(&directory).unwrap(), &directory, 3).unwrap();
 
         (0..10 * REQUESTS_PER_CLIENT).for_each(|_| drop(pool.client()));

@@ -37,7 +37,12 @@ pub(super) struct Seen {
 
 impl<'a> Reader<'a> {
     pub(super) fn new(plan: &'a Plan, client: &'a Client) -> Self {
-        Self { plan, client, next: watch::Sender::new(plan.first_epoch), seen: Mutex::default() }
+        Self {
+            plan,
+            client,
+            next: watch::Sender::new(plan.first_epoch),
+            seen: Mutex::default(),
+        }
     }
 
     pub(super) async fn run(&self, tally: &Tally, progress: &mpsc::Sender<Progress>) -> Infallible {
@@ -48,8 +53,18 @@ impl<'a> Reader<'a> {
                 sleep(RECONNECT).await;
             }
         };
-        let polled = self.plan.genesis.committee().members().filter(|_| self.keeps_notes());
-        join(follow, join_all(polled.map(|validator| self.poll(validator)))).await.0
+        let polled = self
+            .plan
+            .genesis
+            .committee()
+            .members()
+            .filter(|_| self.keeps_notes());
+        join(
+            follow,
+            join_all(polled.map(|validator| self.poll(validator))),
+        )
+        .await
+        .0
     }
 
     /// Waits until every epoch before `end` is anchored, or one is so late that the audit can
@@ -60,7 +75,9 @@ impl<'a> Reader<'a> {
         let calm_ms = genesis.start_ms(self.plan.first_epoch) + last_fault_ms;
         let mut next = self.next.subscribe();
         while *next.borrow_and_update() < end {
-            let due_ms = calm_ms.max(genesis.cutoff_ms(*next.borrow())).saturating_sub(unix_ms());
+            let due_ms = calm_ms
+                .max(genesis.cutoff_ms(*next.borrow()))
+                .saturating_sub(unix_ms());
             let allowed = Duration::from_millis(due_ms + 3 * spec.epoch_ms) + self.plan.patience;
             if timeout(allowed, next.changed()).await.is_err() {
                 return;
@@ -97,7 +114,10 @@ impl<'a> Reader<'a> {
                 .first()
                 .is_some_and(|it| it.era() > genesis.newest().number())
             {
-                self.client.anchor().handovers(genesis.newest().number()).await?;
+                self.client
+                    .anchor()
+                    .handovers(genesis.newest().number())
+                    .await?;
                 genesis = Genesis::clone(&self.client.eras());
             }
             let seen = Sighting::of(&genesis, &batch, at_ms);
@@ -108,7 +128,14 @@ impl<'a> Reader<'a> {
             }
             let lag_ms = seen.lag_ms(&genesis);
             let (sent, receipted) = (tally.sent.load(Relaxed), tally.receipted.load(Relaxed));
-            progress.try_send(Progress { batch, lag_ms, sent, receipted }).ok();
+            progress
+                .try_send(Progress {
+                    batch,
+                    lag_ms,
+                    sent,
+                    receipted,
+                })
+                .ok();
             self.next.send_replace(seen.epoch.next());
         }
     }
@@ -117,14 +144,24 @@ impl<'a> Reader<'a> {
         let mut last_hash = None;
         loop {
             let (server, at_ms) = (self.client.validator(validator), unix_ms());
-            if server.status().await.is_ok_and(|status| status.state == State::Ready) {
-                self.seen.lock().recoveries.push(Recovery { validator, at_ms });
+            if server
+                .status()
+                .await
+                .is_ok_and(|status| status.state == State::Ready)
+            {
+                self.seen
+                    .lock()
+                    .recoveries
+                    .push(Recovery { validator, at_ms });
             }
             if let Ok(Some(latest)) = server.latest_header().await
                 && last_hash.replace(latest.batch.header.hash()) != last_hash
             {
                 let seen = Sighting::of(&self.client.eras(), &latest, unix_ms());
-                self.seen.lock().reports.push(Report::Final(validator, seen));
+                self.seen
+                    .lock()
+                    .reports
+                    .push(Report::Final(validator, seen));
             }
             sleep(POLL).await;
         }

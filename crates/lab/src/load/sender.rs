@@ -44,7 +44,9 @@ impl Sender {
         slices: mpsc::Receiver<Vec<Request>>,
         mut stopped: watch::Receiver<()>,
     ) -> Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
         runtime.spawn(self.send_on_schedule(slices));
         let thread = thread::Builder::new().name("sender".to_owned());
         thread.spawn(move || runtime.block_on(stopped.changed()))?;
@@ -83,7 +85,11 @@ impl Sender {
         let (suspects, recorder) = (submitter.suspects.clone(), self.recorder.clone());
         tokio::spawn(async move {
             let sends = send(&client, &request, &submissions, &suspects, due).await;
-            let awaited = if await_outcomes { sends.clone() } else { Vec::new() };
+            let awaited = if await_outcomes {
+                sends.clone()
+            } else {
+                Vec::new()
+            };
             recorder.send(Finished::Sends(sends)).await.ok()?;
             if await_outcomes {
                 // Boxed, or every request of every load would have room for this wait.
@@ -104,9 +110,14 @@ async fn send(
 ) -> Vec<Sent> {
     let micros = |at: Instant| (at - due).as_micros().try_into().unwrap_or(u32::MAX);
     let lateness_us = micros(Instant::now());
-    let signer =
-        client.genesis().registry().key(request.submitter).map(|key| (request.submitter, *key));
-    let answers = client.submit_as(signer, submissions, request.validators, suspects).await;
+    let signer = client
+        .genesis()
+        .registry()
+        .key(request.submitter)
+        .map(|key| (request.submitter, *key));
+    let answers = client
+        .submit_as(signer, submissions, request.validators, suspects)
+        .await;
     let wait_us = micros(Instant::now());
     let sent = |((claim, forged), answer): (_, Result<Receipt, _>)| Sent {
         claim,
@@ -115,12 +126,21 @@ async fn send(
         at_ms: request.at_ms,
         lateness_us,
         outcome: match answer {
-            Ok(receipt) => Outcome::Receipt { wait_us, deadline: receipt.deadline() },
+            Ok(receipt) => Outcome::Receipt {
+                wait_us,
+                deadline: receipt.deadline(),
+            },
             Err(Failure::Refused(refusal)) => Outcome::Refused(refusal.code),
             Err(Failure::Unanswered) => Outcome::Unanswered,
         },
     };
-    request.claims.iter().copied().zip(answers).map(sent).collect()
+    request
+        .claims
+        .iter()
+        .copied()
+        .zip(answers)
+        .map(sent)
+        .collect()
 }
 
 /// The monotonic clock's name for a Unix time, past or future.

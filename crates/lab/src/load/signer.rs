@@ -37,7 +37,11 @@ impl Signer {
             (nonce, EdwardsPoint::mul_base(&nonce))
         };
         let tables = array::from_fn(|table| (0..TABLE).map(|place| entry(table, place)).collect());
-        Self { genesis, seed, tables }
+        Self {
+            genesis,
+            seed,
+            tables,
+        }
     }
 
     /// Signs each claim, or forges its signature if the flag beside it says so. Many at once cost
@@ -47,8 +51,18 @@ impl Signer {
         let points = EdwardsPoint::compress_batch_alloc(&points);
         let sign = |(place, &(claim, forged)): (usize, &(Claim, bool))| {
             // A real signature on something else costs a validator a whole check to reject.
-            let signed = if forged { Claim { hash: Hash::ZERO, ..claim } } else { claim };
-            Submission { claim, signature: self.signature(&signed, nonces[place], points[place].0) }
+            let signed = if forged {
+                Claim {
+                    hash: Hash::ZERO,
+                    ..claim
+                }
+            } else {
+                claim
+            };
+            Submission {
+                claim,
+                signature: self.signature(&signed, nonces[place], points[place].0),
+            }
         };
         claims.iter().enumerate().map(sign).collect()
     }
@@ -67,7 +81,11 @@ impl Signer {
         let expanded = Sha512::digest(submitter_seed(self.seed, claim.submitter.0));
         let secret = Scalar::from_bytes_mod_order(clamp_integer(array::from_fn(|i| expanded[i])));
         // A submitter that is not registered is refused, whatever its signature.
-        let public = self.genesis.registry().key(claim.submitter).map_or([0; 32], |key| key.0);
+        let public = self
+            .genesis
+            .registry()
+            .key(claim.submitter)
+            .map_or([0; 32], |key| key.0);
         let tag = Domain::Submission.tag();
         let challenge = Sha512::new()
             .chain_update(point)
@@ -95,11 +113,18 @@ mod tests {
     #[test]
     fn signatures_verify_unless_forged_and_only_a_retry_repeats_a_point() {
         let (folder, spec) = (tempfile::tempdir().unwrap(), Workload::Quarry.spec(4, 1));
-        let genesis = Network::found(folder.path(), &spec.scaled(0.001), 7, || 0).unwrap().genesis;
+        let genesis = Network::found(folder.path(), &spec.scaled(0.001), 7, || 0)
+            .unwrap()
+            .genesis;
         let claim = |nth: u32| {
             let (project, submitter) = (ProjectId(nth / 40), SubmitterId(nth % 40));
             (
-                Claim { project, epoch: Epoch(3), submitter, hash: genesis.hash() },
+                Claim {
+                    project,
+                    epoch: Epoch(3),
+                    submitter,
+                    hash: genesis.hash(),
+                },
                 nth.is_multiple_of(7),
             )
         };
@@ -109,7 +134,10 @@ mod tests {
 
         for (Submission { claim, signature }, (_, forged)) in signed.iter().zip(&claims) {
             let key = genesis.registry().key(claim.submitter).unwrap();
-            assert_eq!(key.verify(&genesis, Domain::Submission, claim, signature), !forged);
+            assert_eq!(
+                key.verify(&genesis, Domain::Submission, claim, signature),
+                !forged
+            );
         }
         let points: HashSet<_> = signed.iter().map(|it| &it.signature.0[..32]).collect();
         assert_eq!(points.len(), claims.len());

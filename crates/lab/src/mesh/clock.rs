@@ -24,7 +24,10 @@ impl Clocks {
         fs::create_dir_all(folder)?;
         fs::write(&source, include_str!("clock.c"))?;
         let mut compile = Command::new("cc");
-        compile.args(["-shared", "-fPIC", "-O2"]).arg(source).arg("-ldl");
+        compile
+            .args(["-shared", "-fPIC", "-O2"])
+            .arg(source)
+            .arg("-ldl");
         let built = compile.arg("-o").arg(folder.join(LIBRARY)).status();
         let advice = "stepping clocks needs a working C compiler, named `cc`";
         ensure!(built.context(advice)?.success(), advice);
@@ -36,12 +39,17 @@ impl Clocks {
 
     /// Makes a process that is about to start go by its own clock.
     pub(super) fn attach(&self, node: Node, command: &mut Command) {
-        command.env("LD_PRELOAD", self.0.join(LIBRARY)).env("CLOCK_OFFSET", self.offset_file(node));
+        command
+            .env("LD_PRELOAD", self.0.join(LIBRARY))
+            .env("CLOCK_OFFSET", self.offset_file(node));
     }
 
     /// Moves a process's wall clock at once: forward, or back if `by_ms` is negative.
     pub(super) fn step(&self, node: Node, by_ms: i64) -> Result<()> {
-        let file = File::options().read(true).write(true).open(self.offset_file(node))?;
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .open(self.offset_file(node))?;
         let mut offset = [0; 8];
         file.read_exact_at(&mut offset, 0)?;
         let offset_ms = i64::from_ne_bytes(offset).saturating_add(by_ms);
@@ -69,7 +77,11 @@ mod tests {
         let mut shell = Command::new("bash");
         shell.args(["-c", "while read -r; do echo ${EPOCHREALTIME//[.,]/}; done"]);
         clocks.attach(nodes[0], &mut shell);
-        let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut shell = shell
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
         let mut readings = BufReader::new(shell.stdout.take().unwrap()).lines();
 
         for (node, by_ms, ahead_ms) in [(0, 2_999, 2_999), (1, 60_000, 2_999), (0, -9_998, -6_999)]

@@ -26,7 +26,9 @@ impl Mesh {
         let newcomers = newcomers.collect::<Result<Vec<_>>>()?;
         self.amend(&leavers, &newcomers, |_| {}).await?;
         self.kill(&leavers);
-        self.holders.lock().extend(places.iter().copied().zip(newcomers));
+        self.holders
+            .lock()
+            .extend(places.iter().copied().zip(newcomers));
         Ok(())
     }
 
@@ -35,8 +37,9 @@ impl Mesh {
         let mut started = self.started_newcomers.lock();
         let planned = (self.network.size()..).zip(&self.setup.newcomers);
         let mut planned = planned.filter(|(_, planned)| **planned == place);
-        let (index, _) =
-            planned.find(|(index, _)| started.insert(*index)).context("no newcomer")?;
+        let (index, _) = planned
+            .find(|(index, _)| started.insert(*index))
+            .context("no newcomer")?;
         Ok(Node::Validator(index))
     }
 
@@ -61,9 +64,17 @@ impl Mesh {
         next.contacts.retain(|contact| stays(&contact.name));
         for &node in newcomers {
             let (name, key) = (node.to_string(), self.key_of(&node.to_string())?);
-            let Node::Validator(index) = node else { unreachable!("a newcomer is a validator") };
-            let (peer, api) = (self.ports.peer(index).to_string(), url(self.ports.api(index)));
-            next.validators.push(Member { name: name.clone(), key: key.public() });
+            let Node::Validator(index) = node else {
+                unreachable!("a newcomer is a validator")
+            };
+            let (peer, api) = (
+                self.ports.peer(index).to_string(),
+                url(self.ports.api(index)),
+            );
+            next.validators.push(Member {
+                name: name.clone(),
+                key: key.public(),
+            });
             next.contacts.push(Contact { name, peer, api });
             keys.push(key);
         }
@@ -77,7 +88,13 @@ impl Mesh {
         }
 
         let expires = client.current_epoch().plus(PATIENCE_EPOCHS);
-        client.amend(&present.draft(Change::Committee(next), expires).sign(present, &keys)).await?;
+        client
+            .amend(
+                &present
+                    .draft(Change::Committee(next), expires)
+                    .sign(present, &keys),
+            )
+            .await?;
         loop {
             let latest = client.anchor().latest_header().await.ok().flatten();
             if latest
@@ -85,7 +102,10 @@ impl Mesh {
             {
                 return Ok(());
             }
-            ensure!(client.current_epoch() <= expires, "the new committee has signed no batch");
+            ensure!(
+                client.current_epoch() <= expires,
+                "the new committee has signed no batch"
+            );
             sleep(POLL).await;
         }
     }
@@ -120,10 +140,20 @@ impl Mesh {
     }
 
     fn keys_of(&self, council: &Council) -> Result<Vec<SecretKey>> {
-        council.validators.iter().map(|member| self.key_of(&member.name)).collect()
+        council
+            .validators
+            .iter()
+            .map(|member| self.key_of(&member.name))
+            .collect()
     }
 
     fn key_of(&self, name: &str) -> Result<SecretKey> {
-        Ok(read_key(&self.network.folder.join(name).join(tidemark_node::Config::default().key))?)
+        Ok(read_key(
+            &self
+                .network
+                .folder
+                .join(name)
+                .join(tidemark_node::Config::default().key),
+        )?)
     }
 }

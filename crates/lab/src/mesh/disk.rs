@@ -15,7 +15,11 @@ pub struct Disk(pub(super) PathBuf);
 impl Disk {
     /// The space that it takes.
     pub fn bytes(&self) -> u64 {
-        self.files().iter().filter_map(|file| file.metadata().ok()).map(|m| m.blocks() * 512).sum()
+        self.files()
+            .iter()
+            .filter_map(|file| file.metadata().ok())
+            .map(|m| m.blocks() * 512)
+            .sum()
     }
 
     /// Empties it.
@@ -56,13 +60,25 @@ impl Disk {
 
     /// The owner may be deleting files meanwhile, so what can't be listed is passed over.
     fn files(&self) -> Vec<PathBuf> {
-        let entries = walkdir::WalkDir::new(&self.0).sort_by_file_name().into_iter().flatten();
-        entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
+        let entries = walkdir::WalkDir::new(&self.0)
+            .sort_by_file_name()
+            .into_iter()
+            .flatten();
+        entries
+            .filter(|entry| entry.file_type().is_file())
+            .map(|entry| entry.into_path())
+            .collect()
     }
 }
 
 fn unless_gone(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    result.or_else(|error| {
+        if error.kind() == ErrorKind::NotFound {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })
 }
 
 #[cfg(test)]

@@ -44,11 +44,18 @@ impl Liars {
 
     /// The command that starts this process, if it is one of the liars.
     pub(super) fn command(&self, node: Node) -> Option<Command> {
-        self.validators.iter().find(|&&index| Node::Validator(index) == node)?;
+        self.validators
+            .iter()
+            .find(|&&index| Node::Validator(index) == node)?;
         let accomplices: Vec<_> = self.validators.iter().map(usize::to_string).collect();
         let mut command = Command::new(&self.program);
         command.args(["--accomplices", &accomplices.join(",")]);
-        command.args(["--from-epoch", &self.from.to_string(), "--seed", &self.seed.to_string()]);
+        command.args([
+            "--from-epoch",
+            &self.from.to_string(),
+            "--seed",
+            &self.seed.to_string(),
+        ]);
         command.args(self.plan.iter().flat_map(|plan| ["--plan", plan]));
         Some(command)
     }
@@ -58,5 +65,8 @@ impl Liars {
 fn is_stale(program: &Path) -> bool {
     let changed = |path: &Path| path.metadata().and_then(|about| about.modified()).ok();
     let sources = fs::read_to_string(program.with_extension("d")).unwrap_or_default();
-    sources.split_whitespace().skip(1).any(|source| changed(source.as_ref()) > changed(program))
+    sources
+        .split_whitespace()
+        .skip(1)
+        .any(|source| changed(source.as_ref()) > changed(program))
 }

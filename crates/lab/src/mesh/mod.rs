@@ -103,12 +103,23 @@ impl Mesh {
         let _ = rlimit::increase_nofile_limit(1 << 20);
         fs::create_dir_all(&setup.logs)?;
         let ports = Ports::claim()?;
-        let newcomers = (network.size()..).take(setup.newcomers.len()).map(Node::Validator);
-        newcomers.clone().try_for_each(|node| network.make_newcomer(node))?;
-        let wiring::Wiring { directory, regions, links } =
-            wiring::wire(&network, &ports, setup.conditions.clone(), &setup.newcomers)?;
-        let build_clocks =
-            || Clocks::build(&network.folder.join("clocks"), network.nodes().chain(newcomers));
+        let newcomers = (network.size()..)
+            .take(setup.newcomers.len())
+            .map(Node::Validator);
+        newcomers
+            .clone()
+            .try_for_each(|node| network.make_newcomer(node))?;
+        let wiring::Wiring {
+            directory,
+            regions,
+            links,
+        } = wiring::wire(&network, &ports, setup.conditions.clone(), &setup.newcomers)?;
+        let build_clocks = || {
+            Clocks::build(
+                &network.folder.join("clocks"),
+                network.nodes().chain(newcomers),
+            )
+        };
         let clocks = setup.own_clocks.then(build_clocks).transpose()?;
         let mesh = Self {
             network,
@@ -117,7 +128,10 @@ impl Mesh {
             links,
             setup,
             clocks,
-            http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?,
+            http: reqwest::Client::builder()
+                .no_proxy()
+                .timeout(Duration::from_secs(1))
+                .build()?,
             running: Mutex::default(),
             holders: Mutex::default(),
             started_newcomers: Mutex::default(),
@@ -125,8 +139,11 @@ impl Mesh {
             tether: Tether::new().context("can't start a shell to watch over the processes")?,
             ports,
         };
-        mesh.init((0..mesh.network.size()).map(Node::Validator)).await?;
-        mesh.network.nodes().try_for_each(|node| mesh.launch(node))?;
+        mesh.init((0..mesh.network.size()).map(Node::Validator))
+            .await?;
+        mesh.network
+            .nodes()
+            .try_for_each(|node| mesh.launch(node))?;
         for node in mesh.network.nodes() {
             mesh.until_ready(node, LONGEST_START).await?;
         }
@@ -163,17 +180,30 @@ impl Mesh {
 
     /// The same for a load generator that takes this much longer to start.
     pub fn next_whole_epoch_after(&self, delay: Duration) -> Epoch {
-        self.network.genesis.epoch_at(unix_ms() + NOTICE_MS + delay.as_millis() as u64).next()
+        self.network
+            .genesis
+            .epoch_at(unix_ms() + NOTICE_MS + delay.as_millis() as u64)
+            .next()
     }
 
     /// A client that no link delays.
     pub fn client(&self) -> Result<Client> {
-        Ok(Client::new(self.network.genesis.clone(), &self.directory, Options::default())?)
+        Ok(Client::new(
+            self.network.genesis.clone(),
+            &self.directory,
+            Options::default(),
+        )?)
     }
 
     /// A plan to send this trace, with each region's clients going by their own links.
     pub fn plan(&self, trace: Trace, seed: u64, first: Epoch) -> Plan {
-        Plan::new(self.network.genesis.clone(), self.regions.clone(), trace, seed, first)
+        Plan::new(
+            self.network.genesis.clone(),
+            self.regions.clone(),
+            trace,
+            seed,
+            first,
+        )
     }
 
     /// Starts a process on whatever its disk holds. It must not be running.
@@ -184,7 +214,11 @@ impl Mesh {
     /// The same, with these added to its environment.
     pub fn launch_with(&self, node: Node, variables: &[(&str, &OsStr)]) -> Result<()> {
         let node = self.holder(node);
-        let lying = self.setup.liars.as_ref().and_then(|liars| liars.command(node));
+        let lying = self
+            .setup
+            .liars
+            .as_ref()
+            .and_then(|liars| liars.command(node));
         let mut command = lying.unwrap_or_else(|| self.tidemark(node.role()));
         if let Some(clocks) = &self.clocks {
             clocks.attach(node, &mut command);
@@ -197,7 +231,9 @@ impl Mesh {
 
     /// The process that a node stands for: itself, unless it has been [replaced](Self::replace).
     fn holder(&self, node: Node) -> Node {
-        let Node::Validator(place) = node else { return node };
+        let Node::Validator(place) = node else {
+            return node;
+        };
         self.holders.lock().get(&place).copied().unwrap_or(node)
     }
 
@@ -221,15 +257,19 @@ impl Mesh {
 
     /// Starts some other program, with a log of this name, that ends when the mesh does at the latest.
     pub(crate) fn run_beside(&self, name: &str, command: &mut Command) -> Result<Process> {
-        self.tether.spawn(command, &self.log(name)).with_context(|| format!("can't start {name}"))
+        self.tether
+            .spawn(command, &self.log(name))
+            .with_context(|| format!("can't start {name}"))
     }
 
     /// Ends these processes together and without warning, if they are running.
     pub fn kill(&self, nodes: &[Node]) {
         self.notice_deaths();
         let mut running = self.running.lock();
-        let mut doomed: Vec<_> =
-            nodes.iter().filter_map(|node| running.remove(&self.holder(*node))).collect();
+        let mut doomed: Vec<_> = nodes
+            .iter()
+            .filter_map(|node| running.remove(&self.holder(*node)))
+            .collect();
         doomed.iter_mut().for_each(Process::kill);
     }
 
@@ -244,7 +284,10 @@ impl Mesh {
 
     /// Moves a process's wall clock: forward, or back if `by_ms` is negative.
     pub fn step_clock(&self, node: Node, by_ms: i64) -> Result<()> {
-        let clocks = self.clocks.as_ref().context("this mesh's processes share one clock")?;
+        let clocks = self
+            .clocks
+            .as_ref()
+            .context("this mesh's processes share one clock")?;
         clocks.step(self.holder(node), by_ms)
     }
 
@@ -266,7 +309,9 @@ impl Mesh {
 
     fn notice_deaths(&self) {
         self.running.lock().retain(|&node, process| {
-            let Some(status) = process.ended() else { return true };
+            let Some(status) = process.ended() else {
+                return true;
+            };
             let death = format!("{node} ended unasked ({status}): {}", self.last_words(node));
             self.deaths.lock().push(death);
             false
@@ -281,7 +326,10 @@ impl Mesh {
             if self.process_id(node).is_none() {
                 bail!("{node} is not running: {}", self.last_words(node));
             }
-            ensure!(Instant::now() < deadline, "{node} is not ready after {patience:?}");
+            ensure!(
+                Instant::now() < deadline,
+                "{node} is not ready after {patience:?}"
+            );
             sleep(POLL).await;
         }
         Ok(())

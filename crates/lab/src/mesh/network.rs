@@ -111,8 +111,9 @@ impl Network {
         start_ms: impl FnOnce() -> u64,
     ) -> Result<Self> {
         Committee::new(spec.validators).ok_or(GenesisError::Size(spec.validators))?;
-        let mut keys: Vec<_> =
-            (0..spec.validators).map(|_| SecretKey::generate(&mut rand::rng())).collect();
+        let mut keys: Vec<_> = (0..spec.validators)
+            .map(|_| SecretKey::generate(&mut rand::rng()))
+            .collect();
         keys.sort_by_key(SecretKey::public);
         let coin = tidemark_ceremony::in_memory(&keys);
         let submitters = workload::registry(seed, spec.submitters + SPARE_SUBMITTERS);
@@ -120,8 +121,9 @@ impl Network {
             name: Node::Validator(index).to_string(),
             key: key.public(),
         };
-        let (described, assignments) =
-            assignments.map(|it| restricted(spec, &it)).unwrap_or_default();
+        let (described, assignments) = assignments
+            .map(|it| restricted(spec, &it))
+            .unwrap_or_default();
         let registrar = SecretKey::generate(&mut rand::rng());
         let genesis = Genesis::new(Charter {
             epoch_ms: spec.epoch_ms.try_into().context("the epoch is too long")?,
@@ -136,7 +138,10 @@ impl Network {
             start_ms: start_ms(),
         })?;
 
-        let network = Self { folder: std::path::absolute(folder)?, genesis: Arc::new(genesis) };
+        let network = Self {
+            folder: std::path::absolute(folder)?,
+            genesis: Arc::new(genesis),
+        };
         for node in network.nodes() {
             let home = network.home(node);
             fs::create_dir_all(&home).with_context(|| format!("can't make {}", home.display()))?;
@@ -166,7 +171,9 @@ impl Network {
 
     /// The anchor log, then the validators.
     pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
-        [Node::Anchor].into_iter().chain((0..self.size()).map(Node::Validator))
+        [Node::Anchor]
+            .into_iter()
+            .chain((0..self.size()).map(Node::Validator))
     }
 
     /// A process's configuration file.
@@ -194,7 +201,10 @@ impl Network {
         let named = |(peer, address)| (Node::Validator(peer).to_string(), address);
         let config = tidemark_node::Config {
             genesis: Path::new("..").join(GENESIS_FILE),
-            newcomer: addresses.peers.iter().any(|(peer, _)| index.max(*peer) >= self.size()),
+            newcomer: addresses
+                .peers
+                .iter()
+                .any(|(peer, _)| index.max(*peer) >= self.size()),
             peer_listen: addresses.peer_listen,
             api_listen: addresses.api_listen,
             anchor: url(&addresses.anchor),
@@ -202,14 +212,24 @@ impl Network {
             peers: addresses.peers.into_iter().map(named).collect(),
             ..Default::default()
         };
-        Ok(fs::write(self.config(Node::Validator(index)), toml::to_string(&config)?)?)
+        Ok(fs::write(
+            self.config(Node::Validator(index)),
+            toml::to_string(&config)?,
+        )?)
     }
 
     /// Writes the anchor log's configuration.
     pub fn configure_anchor(&self, listen: SocketAddr) -> Result<()> {
         let genesis = Path::new("..").join(GENESIS_FILE);
-        let config = tidemark_anchor::Config { genesis, listen, data_dir: "data".into() };
-        Ok(fs::write(self.config(Node::Anchor), toml::to_string(&config)?)?)
+        let config = tidemark_anchor::Config {
+            genesis,
+            listen,
+            data_dir: "data".into(),
+        };
+        Ok(fs::write(
+            self.config(Node::Anchor),
+            toml::to_string(&config)?,
+        )?)
     }
 
     /// Writes the directory file, given each `host:port`, and returns it as clients read it.
@@ -237,7 +257,10 @@ fn restricted(spec: &Spec, workload: &Assignments) -> (Vec<Project>, Vec<Arc<[Pr
         access: Access::Restricted,
     };
     let spare = std::iter::repeat_n(all.clone(), SPARE_SUBMITTERS as usize);
-    (all.iter().map(describe).collect(), workload.iter().cloned().chain(spare).collect())
+    (
+        all.iter().map(describe).collect(),
+        workload.iter().cloned().chain(spare).collect(),
+    )
 }
 
 pub(super) fn url(address: impl std::fmt::Display) -> String {

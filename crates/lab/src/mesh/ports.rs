@@ -26,11 +26,18 @@ impl Ports {
             let is_free =
                 |port| bind(port).is_ok() && UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
             let free = (first + 1..first + BLOCK).all(is_free);
-            free.then_some(Self { first, _claim: claim })
+            free.then_some(Self {
+                first,
+                _claim: claim,
+            })
         };
-        (0..BLOCKS).find_map(|block| claim(FIRST + block * BLOCK)).with_context(|| {
-            format!("no {BLOCK} ports in a row are free from {FIRST} on; stop some other meshes")
-        })
+        (0..BLOCKS)
+            .find_map(|block| claim(FIRST + block * BLOCK))
+            .with_context(|| {
+                format!(
+                    "no {BLOCK} ports in a row are free from {FIRST} on; stop some other meshes"
+                )
+            })
     }
 
     /// Where the anchor log listens.
@@ -49,7 +56,10 @@ impl Ports {
     }
 
     fn at(&self, offset: usize) -> SocketAddr {
-        assert!(offset < usize::from(BLOCK), "too many validators for a block of ports");
+        assert!(
+            offset < usize::from(BLOCK),
+            "too many validators for a block of ports"
+        );
         (Ipv4Addr::LOCALHOST, self.first + offset as u16).into()
     }
 }

@@ -19,14 +19,24 @@ impl Tether {
         let script = "trap '' HUP; read -r _; kill -s KILL 0";
         let mut shell = Command::new("sh");
         shell.args(["-c", script]).process_group(0);
-        shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Self)
+        shell
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .map(Self)
     }
 
     /// Starts `command` in the group, with its output appended to `log`.
     pub fn spawn(&self, command: &mut Command, log: &Path) -> io::Result<Process> {
         let log = File::options().create(true).append(true).open(log)?;
         command.process_group(Pid::from_child(&self.0).as_raw_nonzero().get());
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn().map(Process)
+        command
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .map(Process)
     }
 }
 
@@ -84,10 +94,14 @@ mod tests {
     #[test]
     fn closing_the_pipe_kills_even_a_paused_child() {
         let tether = Tether::new().unwrap();
-        let mut child =
-            tether.spawn(Command::new("sleep").arg("60"), "/dev/null".as_ref()).unwrap();
+        let mut child = tether
+            .spawn(Command::new("sleep").arg("60"), "/dev/null".as_ref())
+            .unwrap();
         child.set_paused(true).unwrap();
         drop(tether);
-        assert_eq!(child.0.wait().unwrap().signal(), Some(Signal::KILL.as_raw()));
+        assert_eq!(
+            child.0.wait().unwrap().signal(),
+            Some(Signal::KILL.as_raw())
+        );
     }
 }

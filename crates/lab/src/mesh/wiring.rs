@@ -24,21 +24,34 @@ pub(super) fn wire(
     conditions: Option<Conditions>,
     newcomers: &[usize],
 ) -> Result<Wiring> {
-    let regions = conditions.as_ref().map_or(1, |conditions| conditions.round_trips.regions());
+    let regions = conditions
+        .as_ref()
+        .map_or(1, |conditions| conditions.round_trips.regions());
     let links = conditions.map(Links::start).transpose()?;
     let opened = |address: io::Result<SocketAddr>| -> Result<String> {
         Ok(address.context(NO_LINK)?.to_string())
     };
     let route = |from, to, target| {
-        opened(links.as_ref().map_or(Ok(target), |links| links.route(from, to, target)))
+        opened(
+            links
+                .as_ref()
+                .map_or(Ok(target), |links| links.route(from, to, target)),
+        )
     };
     let route_peers = |from, to, target| {
-        opened(links.as_ref().map_or(Ok(target), |links| links.route_peers(from, to, target)))
+        opened(
+            links
+                .as_ref()
+                .map_or(Ok(target), |links| links.route_peers(from, to, target)),
+        )
     };
     let validators = 0..network.size();
 
     network.configure_anchor(ports.anchor())?;
-    let places: Vec<_> = validators.clone().chain(newcomers.iter().copied()).collect();
+    let places: Vec<_> = validators
+        .clone()
+        .chain(newcomers.iter().copied())
+        .collect();
     for (index, &place) in places.iter().enumerate() {
         let here = Place::Validator(place);
         let reach = |peer: usize| Ok((peer, route_peers(place, places[peer], ports.peer(peer))?));
@@ -53,13 +66,20 @@ pub(super) fn wire(
         network.configure_validator(index, addresses)?;
     }
 
-    let apis: Vec<_> = validators.clone().map(|index| ports.api(index).to_string()).collect();
+    let apis: Vec<_> = validators
+        .clone()
+        .map(|index| ports.api(index).to_string())
+        .collect();
     let directory = network.publish(&apis, &ports.anchor().to_string())?;
     let regions = match &links {
         Some(links) => seen_from_regions(&directory, links, regions)?,
         None => vec![directory.clone()],
     };
-    Ok(Wiring { directory, regions, links })
+    Ok(Wiring {
+        directory,
+        regions,
+        links,
+    })
 }
 
 /// Opens a link from each region's clients to each validator, and gives each region's way in. The
@@ -71,13 +91,18 @@ pub(crate) fn seen_from_regions(
 ) -> Result<Vec<Directory>> {
     let seen_from = |region| {
         let reach = |(index, base): (usize, &String)| {
-            let target = base.strip_prefix("http://").and_then(|address| address.parse().ok());
+            let target = base
+                .strip_prefix("http://")
+                .and_then(|address| address.parse().ok());
             let target = target.with_context(|| format!("a link can't lead to {base}"))?;
             let near_end = links.route(Place::Clients(region), Place::Validator(index), target);
             Ok(url(near_end.context(NO_LINK)?))
         };
         let validators = directory.validators.iter().enumerate().map(reach);
-        Ok(Directory { validators: validators.collect::<Result<_>>()?, ..directory.clone() })
+        Ok(Directory {
+            validators: validators.collect::<Result<_>>()?,
+            ..directory.clone()
+        })
     };
     (0..regions).map(seen_from).collect()
 }

@@ -23,17 +23,26 @@ const POLL: Duration = Duration::from_millis(200);
 /// Adds the anchored batches, their entries and every validator's reports to the record in `folder`.
 pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
     let manifest = Manifest::open(&[folder.to_owned()], 0)?;
-    ensure!(manifest.genesis == client.genesis().hash(), "the record is of another mesh");
+    ensure!(
+        manifest.genesis == client.genesis().hash(),
+        "the record is of another mesh"
+    );
     client.refresh().await;
     let seen = manifest.anchored.last().map(|seen| seen.epoch.next());
     // A validator whose clock is behind may pack the first submissions into the epoch before.
-    let until = |end: Epoch| (manifest.measured.start.minus(1).0..end.0).map(Epoch).collect();
+    let until = |end: Epoch| {
+        (manifest.measured.start.minus(1).0..end.0)
+            .map(Epoch)
+            .collect()
+    };
     let ask_everyone = async |epochs: Vec<Epoch>, earlier: &[Report]| {
         let ask = |validator| {
             let header = async move |epoch| header_at(client, validator, epoch).await;
             read_back(validator, header, &epochs, earlier)
         };
-        join_all(client.genesis().committee().members().map(ask)).await.concat()
+        join_all(client.genesis().committee().members().map(ask))
+            .await
+            .concat()
     };
     let anchor = client.anchor();
     let known = anchor.anchor_status().await.ok().map(|status| status.next);
@@ -52,7 +61,10 @@ pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
         .collect();
     sources.sort_unstable();
     sources.dedup();
-    let mut sources = sources.into_iter().map(|validator| client.validator(validator)).collect();
+    let mut sources = sources
+        .into_iter()
+        .map(|validator| client.validator(validator))
+        .collect();
 
     let mut batches = Vec::new();
     for epoch in epochs {
@@ -109,12 +121,16 @@ async fn read_back(
     });
     let mut highest = reported.max();
     let report = |epoch, seen: Option<Sighting>| {
-        seen.map_or(Report::NotFinal(validator, epoch), |seen| Report::Final(validator, seen))
+        seen.map_or(Report::NotFinal(validator, epoch), |seen| {
+            Report::Final(validator, seen)
+        })
     };
     let (mut reports, mut unfinished) = (Vec::new(), Vec::new());
     let ahead_of_the_anchor_log = highest.filter(|_| highest.as_ref() > epochs.last());
     for epoch in epochs.iter().copied().chain(ahead_of_the_anchor_log).rev() {
-        let Ok(seen) = header(epoch).await else { return reports };
+        let Ok(seen) = header(epoch).await else {
+            return reports;
+        };
         highest = highest.max(seen.map(|_| epoch));
         if Some(epoch) > highest {
             unfinished.push(epoch);
@@ -123,7 +139,9 @@ async fn read_back(
         }
     }
 
-    let Some(&last) = unfinished.first() else { return reports };
+    let Some(&last) = unfinished.first() else {
+        return reports;
+    };
     let give_up_at = Instant::now() + STRAGGLE;
     while matches!(header(last).await, Ok(None)) && Instant::now() < give_up_at {
         sleep(POLL).await;
@@ -166,7 +184,12 @@ mod tests {
     /// The epochs denied by a validator that lacks these of epochs 0 to 5 for its first second.
     async fn denied(lacks: &[u64], reported: u64) -> Vec<u64> {
         let (validator, mended_at) = (ValidatorId(0), Instant::now() + Duration::from_secs(1));
-        let seen = |epoch| Sighting { at_ms: 0, epoch, hash: Hash::ZERO, signed: true };
+        let seen = |epoch| Sighting {
+            at_ms: 0,
+            epoch,
+            hash: Hash::ZERO,
+            signed: true,
+        };
         let header = async |epoch: Epoch| {
             Ok((Instant::now() >= mended_at || !lacks.contains(&epoch.0)).then(|| seen(epoch)))
         };

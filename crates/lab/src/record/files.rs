@@ -61,7 +61,10 @@ impl SendLog {
         let path = folder.join(format!("sends-{shard}.zst"));
         let file =
             File::create(&path).with_context(|| format!("can't write {}", path.display()))?;
-        Ok(Self(BufWriter::new(zstd::Encoder::new(file, zstd::DEFAULT_COMPRESSION_LEVEL)?)))
+        Ok(Self(BufWriter::new(zstd::Encoder::new(
+            file,
+            zstd::DEFAULT_COMPRESSION_LEVEL,
+        )?)))
     }
 
     pub(crate) fn append(&mut self, sent: &Sent) -> Result<()> {
@@ -69,7 +72,10 @@ impl SendLog {
     }
 
     pub(crate) fn finish(self) -> Result<()> {
-        self.0.into_inner().map_err(|error| error.into_error())?.finish()?;
+        self.0
+            .into_inner()
+            .map_err(|error| error.into_error())?
+            .finish()?;
         Ok(())
     }
 
@@ -94,9 +100,15 @@ pub(super) fn save_collected(
     reports: &[Report],
 ) -> Result<()> {
     write_json(&folder.join(GENESIS), genesis.charter())?;
-    write_json(&folder.join(HANDOVERS), &genesis.handovers_after(0).collect::<Vec<_>>())?;
+    write_json(
+        &folder.join(HANDOVERS),
+        &genesis.handovers_after(0).collect::<Vec<_>>(),
+    )?;
     write_json(&folder.join(REPORTS), &reports)?;
-    Ok(fs::write(folder.join(BATCHES), tidemark_types::encode(&batches))?)
+    Ok(fs::write(
+        folder.join(BATCHES),
+        tidemark_types::encode(&batches),
+    )?)
 }
 
 impl Conditions {
@@ -122,10 +134,15 @@ impl Record {
         let genesis_path = find(folders, GENESIS).context("the batches have not been collected")?;
         let mut genesis = files::read_genesis(&genesis_path)?;
         for handover in read_json::<Vec<_>>(&find(folders, HANDOVERS)?)? {
-            genesis.follow(&handover).context("the collected handovers are damaged")?;
+            genesis
+                .follow(&handover)
+                .context("the collected handovers are damaged")?;
         }
         let genesis = Arc::new(genesis);
-        ensure!(genesis.hash() == hash, "the batches were collected from another mesh");
+        ensure!(
+            genesis.hash() == hash,
+            "the batches were collected from another mesh"
+        );
 
         let (mut sends, mut outcome_waits) = (Vec::new(), Vec::new());
         for shard in 0..shards {
@@ -143,7 +160,10 @@ impl Record {
             .map(|bytes| Ok(Batch::from(&FinalBatch::from_untrusted(&genesis, bytes)?)))
             .collect::<Result<_>>()
             .context("the collected batches are damaged")?;
-        let conditions = find(folders, CONDITIONS).ok().map(|path| read_json(&path)).transpose()?;
+        let conditions = find(folders, CONDITIONS)
+            .ok()
+            .map(|path| read_json(&path))
+            .transpose()?;
         Ok(Self {
             genesis,
             measured,
@@ -161,7 +181,9 @@ impl Record {
 
 fn find(folders: &[PathBuf], name: &str) -> Result<PathBuf> {
     let mut paths = folders.iter().map(|folder| folder.join(name));
-    paths.find(|path| path.exists()).with_context(|| format!("the record has no {name}"))
+    paths
+        .find(|path| path.exists())
+        .with_context(|| format!("the record has no {name}"))
 }
 
 fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -110,12 +110,19 @@ impl Sighting {
     pub fn of(genesis: &Genesis, reply: &BatchReply, at_ms: u64) -> Self {
         let header = &reply.batch.header;
         let signed = reply.verify(genesis).is_ok();
-        Self { at_ms, epoch: header.epoch, hash: header.hash(), signed }
+        Self {
+            at_ms,
+            epoch: header.epoch,
+            hash: header.hash(),
+            signed,
+        }
     }
 
     /// How long after its epoch's cutoff it arrived. It is negative if the batch came early.
     pub fn lag_ms(&self, genesis: &Genesis) -> i64 {
-        self.at_ms.wrapping_sub(genesis.cutoff_ms(self.epoch)).cast_signed()
+        self.at_ms
+            .wrapping_sub(genesis.cutoff_ms(self.epoch))
+            .cast_signed()
     }
 }
 

@@ -54,14 +54,23 @@ pub(super) struct Generator {
 
 impl Generator {
     pub(super) fn new(workload: Workload, spec: Spec, seed: u64, assignments: Assignments) -> Self {
-        Self { workload, spec, assignments, rng: ChaCha8Rng::seed_from_u64(seed) }
+        Self {
+            workload,
+            spec,
+            assignments,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        }
     }
 
     /// The projects that each submitter sends for.
     pub(super) fn assignments(mut self) -> Assignments {
         let sorted = |mut habits: Habits| {
             habits.projects.sort_unstable();
-            habits.projects.into_iter().map(|project| ProjectId(project as u32)).collect()
+            habits
+                .projects
+                .into_iter()
+                .map(|project| ProjectId(project as u32))
+                .collect()
         };
         self.habits().into_iter().map(sorted).collect()
     }
@@ -83,7 +92,11 @@ impl Generator {
     fn habits(&mut self) -> Vec<Habits> {
         let projects = Zipf::over(self.spec.projects as usize);
         let validators = Zipf::over(self.spec.validators);
-        let fanout = if self.workload == Workload::Fanout { FANOUT } else { 1 };
+        let fanout = if self.workload == Workload::Fanout {
+            FANOUT
+        } else {
+            1
+        };
         let rng = &mut self.rng;
         let mut all: Vec<_> = (0..self.spec.submitters)
             .map(|_| Habits {
@@ -94,8 +107,11 @@ impl Generator {
         for (habits, assigned) in all.iter_mut().zip(self.assignments.iter()) {
             let is_assigned = |project: &usize| assigned.contains(&ProjectId(*project as u32));
             if !assigned.is_empty() && !habits.projects.iter().all(is_assigned) {
-                habits.projects =
-                    assigned.iter().take(MOST_PROJECTS).map(|it| it.0 as usize).collect();
+                habits.projects = assigned
+                    .iter()
+                    .take(MOST_PROJECTS)
+                    .map(|it| it.0 as usize)
+                    .collect();
             }
         }
         all
@@ -107,18 +123,34 @@ impl Generator {
         let mut tie_sides = HashMap::new();
         for (submitter, habits) in (0..).zip(habits) {
             let at_ms = epoch * epoch_ms + self.offset_ms(burst_ms);
-            let retry_ms = self.rng.random_bool(RETRY).then(|| at_ms + self.delay_ms(epoch_ms / 6));
+            let retry_ms = self
+                .rng
+                .random_bool(RETRY)
+                .then(|| at_ms + self.delay_ms(epoch_ms / 6));
             for &project in &habits.projects {
                 let mut send = |at_ms, variant, forged| {
                     let (project, epoch) = (project as u32, epoch as i64);
-                    let row =
-                        Row { at_ms, submitter, project, epoch, variant, validator: 0, forged };
+                    let row = Row {
+                        at_ms,
+                        submitter,
+                        project,
+                        epoch,
+                        variant,
+                        validator: 0,
+                        forged,
+                    };
                     rows.extend(
-                        habits.validators.iter().map(|&validator| Row { validator, ..row }),
+                        habits
+                            .validators
+                            .iter()
+                            .map(|&validator| Row { validator, ..row }),
                     );
                 };
                 let variant = if (project as u64 + epoch) % TIE_EVERY == TIE_EVERY - 1 {
-                    *tie_sides.entry(project).and_modify(|side| *side ^= 1).or_insert(1)
+                    *tie_sides
+                        .entry(project)
+                        .and_modify(|side| *side ^= 1)
+                        .or_insert(1)
                 } else if self.rng.random_bool(DISSENT) {
                     self.rng.random_range(DISSENTING_VARIANTS)
                 } else {
@@ -150,7 +182,11 @@ impl Generator {
         let last_moment_ms = LAST_MOMENT_MS.min(epoch_ms / 2);
         let draw: f64 = self.rng.random();
         let rush = self.workload == Workload::Cutoff;
-        let last_moment = if rush { LAST_MOMENT_IN_A_RUSH } else { LAST_MOMENT };
+        let last_moment = if rush {
+            LAST_MOMENT_IN_A_RUSH
+        } else {
+            LAST_MOMENT
+        };
         if draw < last_moment {
             epoch_ms - self.delay_ms(last_moment_ms)
         } else if draw < last_moment + LATE {
@@ -180,7 +216,10 @@ struct Zipf {
 impl Zipf {
     fn over(count: usize) -> Self {
         let weights = WeightedIndex::new((1..=count).map(|rank| 1.0 / rank as f64));
-        Self { count, weights: weights.expect("a checked spec has at least one of everything") }
+        Self {
+            count,
+            weights: weights.expect("a checked spec has at least one of everything"),
+        }
     }
 
     fn distinct(&self, wanted: usize, rng: &mut ChaCha8Rng) -> Vec<usize> {

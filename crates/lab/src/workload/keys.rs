@@ -18,7 +18,10 @@ pub(crate) fn submitter_seed(seed: u64, index: u32) -> [u8; 32] {
 
 /// The public keys of the first `count` submitters, for a genesis.
 pub fn registry(seed: u64, count: u32) -> Vec<PublicKey> {
-    (0..count).into_par_iter().map(|index| submitter_key(seed, index).public()).collect()
+    (0..count)
+        .into_par_iter()
+        .map(|index| submitter_key(seed, index).public())
+        .collect()
 }
 
 /// The content hash that a row's variant stands for.

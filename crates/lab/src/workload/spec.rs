@@ -72,7 +72,11 @@ impl Spec {
     #[must_use]
     pub fn scaled(self, share: f64) -> Self {
         let scale = |count: u32| ((f64::from(count) * share).round() as u32).max(1);
-        Self { submitters: scale(self.submitters), projects: scale(self.projects), ..self }
+        Self {
+            submitters: scale(self.submitters),
+            projects: scale(self.projects),
+            ..self
+        }
     }
 
     /// The time from the start of the first epoch to the cutoff of the last.

@@ -22,29 +22,53 @@ fn quarry_has_the_size_and_the_mix_that_the_contract_states() {
     rows.retain(|row| row.epoch == 0);
 
     let genuine = rows.iter().filter(|row| row.forged == 0);
-    let distinct: HashSet<_> =
-        genuine.clone().map(|row| (row.submitter, row.project, row.variant)).collect();
-    let voters: HashSet<_> = genuine.clone().map(|row| (row.submitter, row.project)).collect();
-    assert!((118_000..123_000).contains(&distinct.len()), "{}", distinct.len());
+    let distinct: HashSet<_> = genuine
+        .clone()
+        .map(|row| (row.submitter, row.project, row.variant))
+        .collect();
+    let voters: HashSet<_> = genuine
+        .clone()
+        .map(|row| (row.submitter, row.project))
+        .collect();
+    assert!(
+        (118_000..123_000).contains(&distinct.len()),
+        "{}",
+        distinct.len()
+    );
     assert!(genuine.count() > distinct.len() + 1_000, "some are retries");
     assert!(distinct.len() > voters.len() + 100, "some conflict");
     assert!((0.045..0.055).contains(&share(&rows, |row| (11_800..12_000).contains(&row.at_ms))));
-    assert!((0.005..0.03).contains(&share(&rows, |row| row.at_ms >= 12_000)), "some are late");
+    assert!(
+        (0.005..0.03).contains(&share(&rows, |row| row.at_ms >= 12_000)),
+        "some are late"
+    );
     assert!((0.002..0.01).contains(&share(&rows, |row| row.forged == 1)));
     assert!(
         share(&rows, |row| row.validator == 0) > 20.0 * share(&rows, |row| row.validator == 24)
     );
     assert!(share(&rows, |row| row.project == 0) > 20.0 * share(&rows, |row| row.project == 99));
 
-    let backers = |variant| distinct.iter().filter(|d| (d.1, d.2) == (49, variant)).count();
-    assert!(backers(0) > 50 && backers(0).abs_diff(backers(1)) <= 1, "project 49 ties");
+    let backers = |variant| {
+        distinct
+            .iter()
+            .filter(|d| (d.1, d.2) == (49, variant))
+            .count()
+    };
+    assert!(
+        backers(0) > 50 && backers(0).abs_diff(backers(1)) <= 1,
+        "project 49 ties"
+    );
 }
 
 #[test]
 fn burst_sends_half_of_each_epoch_in_one_second_at_a_different_point() {
     let rows = rows_of(&generated(Workload::Burst, 3, 0.1, 1));
     let busiest_second = |epoch| {
-        let times: Vec<_> = rows.iter().filter(|r| r.epoch == epoch).map(|r| r.at_ms).collect();
+        let times: Vec<_> = rows
+            .iter()
+            .filter(|r| r.epoch == epoch)
+            .map(|r| r.at_ms)
+            .collect();
         let within = |i: usize| times.partition_point(|&at| at < times[i] + 1_000) - i;
         let first = (0..times.len()).max_by_key(|&i| within(i)).unwrap();
         assert!(within(first) * 2 > times.len());
@@ -73,7 +97,10 @@ fn shares_make_the_load_rise_and_fall_and_the_last_one_holds() {
 fn in_fanout_each_submitter_keeps_its_own_nine_validators() {
     let mut validators: HashMap<u32, BTreeSet<usize>> = HashMap::new();
     for row in rows_of(&generated(Workload::Fanout, 3, 0.01, 1)) {
-        validators.entry(row.submitter).or_default().insert(row.validator);
+        validators
+            .entry(row.submitter)
+            .or_default()
+            .insert(row.validator);
     }
     assert!(validators.values().all(|set| set.len() == 9));
     assert!(validators.values().collect::<BTreeSet<_>>().len() > validators.len() / 2);
@@ -98,7 +125,10 @@ fn a_saved_trace_replays_the_same_rows_and_can_be_cut_short() {
     assert_eq!(opened.spec, trace.spec);
     assert_eq!(rows_of(&opened), rows_of(&trace));
     opened.spec.epochs = 2;
-    assert_eq!(rows_of(&opened), rows_of(&generated(Workload::Quarry, 2, 0.01, 1)));
+    assert_eq!(
+        rows_of(&opened),
+        rows_of(&generated(Workload::Quarry, 2, 0.01, 1))
+    );
 }
 
 fn written_by_hand(rows: &str) -> (tempfile::TempDir, Trace) {
@@ -117,9 +147,28 @@ fn written_by_hand(rows: &str) -> (tempfile::TempDir, Trace) {
 #[test]
 fn a_trace_may_have_extra_fields_earlier_epochs_and_stragglers() {
     let (_folder, trace) = written_by_hand("0, 1, 0, -1, 0, 3, 0\r\n900,0,0,7,0,0,1\r\n");
-    let actions: Vec<_> = trace.spec.faults.iter().map(|fault| fault.action.clone()).collect();
-    assert_eq!(actions, [Action::Partition { sides: vec![vec![0], vec![1, 2, 3]] }, Action::Heal]);
-    assert_eq!(rows_of(&trace).iter().map(|row| row.epoch).collect::<Vec<_>>(), [-1, 7]);
+    let actions: Vec<_> = trace
+        .spec
+        .faults
+        .iter()
+        .map(|fault| fault.action.clone())
+        .collect();
+    assert_eq!(
+        actions,
+        [
+            Action::Partition {
+                sides: vec![vec![0], vec![1, 2, 3]]
+            },
+            Action::Heal
+        ]
+    );
+    assert_eq!(
+        rows_of(&trace)
+            .iter()
+            .map(|row| row.epoch)
+            .collect::<Vec<_>>(),
+        [-1, 7]
+    );
 }
 
 #[test]

@@ -45,8 +45,15 @@ pub struct Trace {
 
 #[derive(Clone, Debug)]
 enum Source {
-    Generated { workload: Workload, seed: u64, assignments: Assignments },
-    File { path: PathBuf, epochs: u64 },
+    Generated {
+        workload: Workload,
+        seed: u64,
+        assignments: Assignments,
+    },
+    File {
+        path: PathBuf,
+        epochs: u64,
+    },
 }
 
 impl Trace {
@@ -55,7 +62,11 @@ impl Trace {
         Self {
             spec,
             shares: Vec::new(),
-            source: Source::Generated { workload, seed, assignments: [].into() },
+            source: Source::Generated {
+                workload,
+                seed,
+                assignments: [].into(),
+            },
         }
     }
 
@@ -72,7 +83,12 @@ impl Trace {
     /// The projects that each submitter sends for. A trace from a folder does not say.
     pub fn assignments(&self) -> Result<Option<Assignments>> {
         self.spec.check()?;
-        let Source::Generated { workload, seed, assignments } = &self.source else {
+        let Source::Generated {
+            workload,
+            seed,
+            assignments,
+        } = &self.source
+        else {
             return Ok(None);
         };
         Ok(Some(
@@ -90,8 +106,15 @@ impl Trace {
             Ok(spec)
         };
         let spec = read_spec().with_context(|| format!("can't read {}", spec_path.display()))?;
-        let source = Source::File { path: folder.join(ROWS_FILE), epochs: spec.epochs };
-        let trace = Self { spec, shares: Vec::new(), source };
+        let source = Source::File {
+            path: folder.join(ROWS_FILE),
+            epochs: spec.epochs,
+        };
+        let trace = Self {
+            spec,
+            shares: Vec::new(),
+            source,
+        };
         // A missing file or a wrong header should be reported before a mesh is started for it.
         trace.rows()?.next().transpose()?;
         Ok(trace)
@@ -100,7 +123,10 @@ impl Trace {
     /// Writes the trace to `folder`, for [`Trace::open`].
     pub fn save(&self, folder: &Path) -> Result<()> {
         fs::create_dir_all(folder)?;
-        fs::write(folder.join(SPEC_FILE), serde_json::to_vec_pretty(&self.spec)?)?;
+        fs::write(
+            folder.join(SPEC_FILE),
+            serde_json::to_vec_pretty(&self.spec)?,
+        )?;
         let mut file = csv::Writer::from_path(folder.join(ROWS_FILE))?;
         for row in self.rows()? {
             file.serialize(row?)?;
@@ -114,15 +140,23 @@ impl Trace {
         ensure!(sound, "a share of the submitters must be from 0 to 1");
         let (shares, spec) = (self.shares.clone(), self.spec.clone());
         let is_sent = move |row: &Row| {
-            let share = shares.get((row.at_ms / spec.epoch_ms) as usize).or(shares.last());
+            let share = shares
+                .get((row.at_ms / spec.epoch_ms) as usize)
+                .or(shares.last());
             share.is_none_or(|share| f64::from(row.submitter) < share * f64::from(spec.submitters))
         };
-        Ok(self.all_rows()?.filter(move |row| row.as_ref().map_or(true, &is_sent)))
+        Ok(self
+            .all_rows()?
+            .filter(move |row| row.as_ref().map_or(true, &is_sent)))
     }
 
     fn all_rows(&self) -> Result<Box<dyn Iterator<Item = Result<Row>> + Send>> {
         match &self.source {
-            Source::Generated { workload, seed, assignments } => {
+            Source::Generated {
+                workload,
+                seed,
+                assignments,
+            } => {
                 self.spec.check()?;
                 Ok(Box::new(
                     Generator::new(*workload, self.spec.clone(), *seed, assignments.clone())
@@ -135,7 +169,9 @@ impl Trace {
                 let end_ms = (self.spec.epochs < *epochs).then(|| self.spec.duration_ms());
                 let past_end = move |row: &Row| end_ms.is_some_and(|end| row.at_ms >= end);
                 let rows = read_rows(path.clone())?;
-                Ok(Box::new(rows.take_while(move |row| !row.as_ref().is_ok_and(past_end))))
+                Ok(Box::new(
+                    rows.take_while(move |row| !row.as_ref().is_ok_and(past_end)),
+                ))
             }
         }
     }
@@ -149,7 +185,11 @@ fn read_rows(path: PathBuf) -> Result<impl Iterator<Item = Result<Row>>> {
     let mut previous_ms = 0;
     Ok(file.into_deserialize().zip(2u64..).map(move |(row, line)| {
         let row: Row = row.with_context(|| format!("can't read {}", path.display()))?;
-        ensure!(row.at_ms >= previous_ms, "line {line} of {} goes back in time", path.display());
+        ensure!(
+            row.at_ms >= previous_ms,
+            "line {line} of {} goes back in time",
+            path.display()
+        );
         previous_ms = row.at_ms;
         Ok(row)
     }))

@@ -43,7 +43,9 @@ pub(super) async fn amend(
     let mut stored = api.validator.library().watch();
     api.validator.inbox.amendment(signed);
     let waited = timeout(PATIENCE, stored.wait_for(|log| log.get(&hash).is_some())).await;
-    waited.map_err(|_| BusyReason::QueueFull.retry_after(1000))?.expect("we hold the library");
+    waited
+        .map_err(|_| BusyReason::QueueFull.retry_after(1000))?
+        .expect("we hold the library");
     Ok(Json::of(&AmendmentReply { hash }))
 }
 
@@ -53,7 +55,9 @@ impl Api {
         let (library, hash) = (self.validator.library(), signed.amendment.hash());
         // If every copy of an applied amendment has been lost, this is how one comes back.
         let editions = self.reader.schedule()?.newest().editions;
-        if library.membership(editions).is_err_and(|it| it.are_met_by(std::slice::from_ref(signed)))
+        if library
+            .membership(editions)
+            .is_err_and(|it| it.are_met_by(std::slice::from_ref(signed)))
         {
             return Ok(hash);
         }

@@ -44,7 +44,13 @@ pub(super) struct Inside<'a> {
 impl Door {
     /// Fails if the gate has no room, as far as is known.
     pub fn check(&self, is_stale: bool) -> Result<(), Refusal> {
-        let Crowd { waiting, full: Some(full) } = *self.0.lock() else { return Ok(()) };
+        let Crowd {
+            waiting,
+            full: Some(full),
+        } = *self.0.lock()
+        else {
+            return Ok(());
+        };
         if is_stale && waiting >= full.waiting / 2 {
             Err(BusyReason::StaleRequest.retry_after(full.retry_after_ms))
         } else if waiting >= full.waiting && full.at.elapsed() < TRUST {
@@ -65,7 +71,10 @@ impl Inside<'_> {
     pub fn leave(self, answers: &[Result<Receipt, Refusal>]) {
         let mut refusals = answers.iter().filter_map(|answer| answer.as_ref().err());
         let full = refusals.find(|refusal| {
-            matches!(refusal.busy, Some(BusyReason::TooManyWaiting | BusyReason::QueueFull))
+            matches!(
+                refusal.busy,
+                Some(BusyReason::TooManyWaiting | BusyReason::QueueFull)
+            )
         });
         if let Some(refusal) = full {
             let mut crowd = self.door.0.lock();
@@ -97,7 +106,8 @@ mod tests {
         let door = Door::default();
         let (first_half, _second_half) = (door.enter(500), door.enter(500));
         assert_eq!(reason(&door, true), None);
-        door.enter(1).leave(&[Err(BusyReason::TooManyWaiting.retry_after(400))]);
+        door.enter(1)
+            .leave(&[Err(BusyReason::TooManyWaiting.retry_after(400))]);
         assert_eq!(reason(&door, false), Some(BusyReason::AtTheDoor));
 
         tokio::time::advance(TRUST).await;

@@ -56,7 +56,12 @@ pub async fn serve(
     threads: usize,
     stop: impl Future<Output = ()>,
 ) {
-    let router = router(Reader::new(validator.clone()), validator.clone(), addresses, threads);
+    let router = router(
+        Reader::new(validator.clone()),
+        validator.clone(),
+        addresses,
+        threads,
+    );
     let count_busy = move |reason| validator.count_busy(reason);
     tidemark_http::serve(listener, router, Limits::default(), count_busy, stop).await;
 }
@@ -73,7 +78,8 @@ fn router(
         let many = OpenApiRouter::new().routes(routes!(submit::submit_many));
         (
             "Tidemark validator",
-            many.routes(routes!(submit::submit_one)).routes(routes!(amend::amend)),
+            many.routes(routes!(submit::submit_one))
+                .routes(routes!(amend::amend)),
         )
     };
     let api = Api {

@@ -19,7 +19,11 @@ use super::Api;
 ))]
 pub(super) async fn directory(State(api): State<Arc<Api>>) -> Result<Json> {
     let advice = "This validator publishes no directory; try another, or use a mesh.json.";
-    Ok(Json::of(api.addresses.as_ref().ok_or(Problem::new(RequestCode::NotFound, advice))?))
+    Ok(Json::of(
+        api.addresses
+            .as_ref()
+            .ok_or(Problem::new(RequestCode::NotFound, advice))?,
+    ))
 }
 
 impl Api {
@@ -80,5 +84,8 @@ pub(super) async fn metrics(
 ) -> Result<impl IntoResponse> {
     let _turn = api.turn_to_report(&account).await?;
     let format = "text/plain; version=0.0.4; charset=utf-8";
-    Ok(([(CONTENT_TYPE, format)], api.validator.metrics().into_boxed_str()))
+    Ok((
+        [(CONTENT_TYPE, format)],
+        api.validator.metrics().into_boxed_str(),
+    ))
 }

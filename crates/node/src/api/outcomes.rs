@@ -61,7 +61,10 @@ pub(super) async fn outcomes(
 
 /// Goes through the batches from `first` up to `end`, until each claim is listed or one is unreadable.
 fn prove(claims: &[Claim], first: Epoch, end: Epoch, batches: Batches) -> OutcomesReply {
-    let mut reply = OutcomesReply { batches: Vec::new(), proofs: vec![Vec::new(); claims.len()] };
+    let mut reply = OutcomesReply {
+        batches: Vec::new(),
+        proofs: vec![Vec::new(); claims.len()],
+    };
     let mut unlisted: Vec<_> = (0..claims.len()).collect();
     let mut epoch = first;
     while epoch < end

@@ -101,7 +101,12 @@ pub(super) async fn fate(
         Ok(number) => number,
         Err(_) => api.reader.project_number(&account, project).await?,
     };
-    let claim = Claim { project, epoch, submitter, hash };
+    let claim = Claim {
+        project,
+        epoch,
+        submitter,
+        hash,
+    };
     if let Some(NotHeld::KeptOnlyFrom(_)) = api.validator.history.not_held(claim.epoch) {
         api.validator.require_kept(claim.epoch)?;
     }
@@ -118,10 +123,16 @@ pub(super) async fn fate(
                 break Fate::Absent;
             }
             if epoch >= next {
-                break if current { Fate::Pending } else { Fate::Unknown };
+                break if current {
+                    Fate::Pending
+                } else {
+                    Fate::Unknown
+                };
             }
             let proof = batches(epoch).and_then(|batch| FateProof::new(&batch, &claim));
-            let Some(proof) = proof else { break Fate::Unknown };
+            let Some(proof) = proof else {
+                break Fate::Unknown;
+            };
             let listed = proof.read(&claim).expect("our own proofs hold");
             proofs.push(proof);
             match listed {
@@ -129,7 +140,12 @@ pub(super) async fn fate(
                 None => epoch = epoch.next(),
             }
         };
-        Ok(FateReply { claim, fate, held: false, proofs })
+        Ok(FateReply {
+            claim,
+            fate,
+            held: false,
+            proofs,
+        })
     };
     let mut reply = api.shelf.prove(&account, claim.epoch, 1, write).await?;
     reply.held = reply.fate == Fate::Pending && api.validator.holds(claim).await == Ok(true);
@@ -170,9 +186,15 @@ pub(super) async fn entries(
             let advice = "That batch's entries were lost; only its header and results can be read.";
             return Err(Problem::new(RequestCode::EntriesLost, advice).into());
         }
-        let entries = batch.entries.range(offset as usize..offset as usize + limit as usize);
+        let entries = batch
+            .entries
+            .range(offset as usize..offset as usize + limit as usize);
         let total = batch.header().entries.count;
-        Ok(Json::of(&EntriesReply { total, offset, entries: entries.collect() }))
+        Ok(Json::of(&EntriesReply {
+            total,
+            offset,
+            entries: entries.collect(),
+        }))
     };
     api.shelf.read(&account, write).await
 }
@@ -189,5 +211,10 @@ pub(super) async fn binary(
 ) -> Result<Vec<u8>> {
     let epoch = api.reader.find(epoch)?;
     let validator = api.validator.clone();
-    api.reader.pool.run(&account, move || validator.bytes(epoch).ok_or_else(unreadable)).await
+    api.reader
+        .pool
+        .run(&account, move || {
+            validator.bytes(epoch).ok_or_else(unreadable)
+        })
+        .await
 }

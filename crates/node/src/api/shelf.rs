@@ -31,7 +31,12 @@ pub(super) struct Shelf {
 
 impl Shelf {
     pub fn new(validator: Handle, reader: Arc<Reader>) -> Self {
-        Self { validator, reader, expanded: Arc::default(), provers: Line::new(MAX_CLAIMS as u32) }
+        Self {
+            validator,
+            reader,
+            expanded: Arc::default(),
+            provers: Line::new(MAX_CLAIMS as u32),
+        }
     }
 
     /// Lends the batches from `first` on, to prove something about this many claims.
@@ -65,7 +70,13 @@ impl Shelf {
     ) -> Result<T> {
         let (validator, expanded) = (self.validator.clone(), self.expanded.clone());
         let batch = move |epoch| {
-            let kept = || expanded.lock().iter().find(|batch| batch.epoch() == epoch).cloned();
+            let kept = || {
+                expanded
+                    .lock()
+                    .iter()
+                    .find(|batch| batch.epoch() == epoch)
+                    .cloned()
+            };
             validator.recent(epoch).or_else(kept).or_else(|| {
                 let batch = validator.batch(epoch)?;
                 let mut expanded = expanded.lock();

@@ -45,7 +45,12 @@ impl Api {
 
     /// The header that spares a refused client from trying the other validators, if there is one.
     fn jam_header(&self) -> Option<[(&'static str, HeaderValue); 1]> {
-        self.validator.report.jam.lock().clone().map(|proof| [(JAM_HEADER, proof)])
+        self.validator
+            .report
+            .jam
+            .lock()
+            .clone()
+            .map(|proof| [(JAM_HEADER, proof)])
     }
 
     /// Lets a request of about this many submissions in, or says why it is `busy`.
@@ -67,10 +72,16 @@ impl Api {
         sole: bool,
     ) -> Vec<std::result::Result<Receipt, Refusal>> {
         let inside = self.door.enter(sound.len());
-        let answers =
-            if sound.is_empty() { Vec::new() } else { self.validator.submit(sound, sole).await };
+        let answers = if sound.is_empty() {
+            Vec::new()
+        } else {
+            self.validator.submit(sound, sole).await
+        };
         inside.leave(&answers);
-        let worths: Vec<_> = answers.iter().map(|answer| self.receipted.judge(answer)).collect();
+        let worths: Vec<_> = answers
+            .iter()
+            .map(|answer| self.receipted.judge(answer))
+            .collect();
         let count = |worth| worths.iter().filter(|&&it| it == worth).count();
         let (items, useful) = (items.max(1), count(Worth::Useful));
         deposit.settle(items, useful, items - useful - count(Worth::Neither));
@@ -127,15 +138,23 @@ async fn submit_json(api: &Api, account: &Account, body: Bytes) -> Result<Json> 
         return Err(api.refuse(too_many()).into());
     }
     let deposit = deposit.map_err(|busy| api.refuse(busy))?;
-    let parsed: Vec<serde_json::Result<Submission>> =
-        submissions.into_iter().map(|item| serde_json::from_str(item.get())).collect();
+    let parsed: Vec<serde_json::Result<Submission>> = submissions
+        .into_iter()
+        .map(|item| serde_json::from_str(item.get()))
+        .collect();
 
     let sound: Vec<_> = parsed.iter().flatten().copied().collect();
-    let mut answers = api.submit(deposit, parsed.len(), sound, sole).await.into_iter();
+    let mut answers = api
+        .submit(deposit, parsed.len(), sound, sole)
+        .await
+        .into_iter();
     let mut reply = SubmitReply::default();
     for item in parsed {
         reply.push(match item {
-            Ok(_) => answers.next().expect("an answer for each").map_err(Problem::from),
+            Ok(_) => answers
+                .next()
+                .expect("an answer for each")
+                .map_err(Problem::from),
             Err(why) => Err(api.refuse(malformed(why))),
         });
     }

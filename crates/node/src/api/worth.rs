@@ -27,14 +27,20 @@ pub(super) struct Receipted {
 
 impl Receipted {
     pub fn new() -> Self {
-        Self { hasher: RandomState::new(), slots: (0..SLOTS).map(|_| 0.into()).collect() }
+        Self {
+            hasher: RandomState::new(),
+            slots: (0..SLOTS).map(|_| 0.into()).collect(),
+        }
     }
 
     pub fn judge(&self, answer: &Result<Receipt, Refusal>) -> Worth {
         use RefusalCode::{Busy, NoQuorum, Recovering};
         match answer {
             Ok(receipt @ Receipt::Acked { .. }) if self.is_new(receipt.claim()) => Worth::Useful,
-            Err(Refusal { code: Busy | NoQuorum | Recovering, .. }) => Worth::Neither,
+            Err(Refusal {
+                code: Busy | NoQuorum | Recovering,
+                ..
+            }) => Worth::Neither,
             Ok(_) | Err(_) => Worth::Wasted,
         }
     }

@@ -17,9 +17,14 @@ struct Network {
 impl Network {
     /// A network with a `late_window` of 4, whose clock has reached this epoch.
     fn at(epoch: u64) -> Self {
-        let mut keys: Vec<_> = (0..4).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+        let mut keys: Vec<_> = (0..4)
+            .map(|seed| SecretKey::from_seed([seed; 32]))
+            .collect();
         keys.sort_by_key(SecretKey::public);
-        let member = |key: &SecretKey| Member { name: key.public().to_string(), key: key.public() };
+        let member = |key: &SecretKey| Member {
+            name: key.public().to_string(),
+            key: key.public(),
+        };
         let charter = Charter {
             start_ms: unix_ms() - epoch * 60_000,
             epoch_ms: 60_000,
@@ -32,7 +37,10 @@ impl Network {
             assignments: Vec::new(),
             registrar: None,
         };
-        Self { genesis: Genesis::new(charter).unwrap(), keys }
+        Self {
+            genesis: Genesis::new(charter).unwrap(),
+            keys,
+        }
     }
 
     fn signed(&self, epoch: u64) -> BatchReply {
@@ -47,11 +55,21 @@ impl Network {
             handover: None,
         };
         let (genesis, hash) = (&self.genesis, header.hash());
-        let signatures = self.keys.iter().map(|key| key.sign(genesis, Domain::Batch, &hash));
+        let signatures = self
+            .keys
+            .iter()
+            .map(|key| key.sign(genesis, Domain::Batch, &hash));
         let signatures = genesis.committee().members().zip(signatures).collect();
-        let batch =
-            SignedHeader { header, signatures: Quorum::gather(genesis, &signatures).unwrap() };
-        BatchReply { epoch: Epoch(epoch), hash, batch, results: None }
+        let batch = SignedHeader {
+            header,
+            signatures: Quorum::gather(genesis, &signatures).unwrap(),
+        };
+        BatchReply {
+            epoch: Epoch(epoch),
+            hash,
+            batch,
+            results: None,
+        }
     }
 
     /// What the follower makes of a server that gives `header` for any epoch, and `latest` as its last.
@@ -71,14 +89,25 @@ impl Network {
 #[tokio::test]
 async fn a_liar_cannot_make_a_newcomer_skip_by_giving_a_later_batch_than_was_asked_for() {
     let network = Network::at(12);
-    assert_eq!(network.advice(network.signed(10), network.signed(11)).await, Some(NEXT));
-    assert_eq!(network.advice(network.signed(11), network.signed(11)).await, None);
+    assert_eq!(
+        network.advice(network.signed(10), network.signed(11)).await,
+        Some(NEXT)
+    );
+    assert_eq!(
+        network.advice(network.signed(11), network.signed(11)).await,
+        None
+    );
 }
 
 #[tokio::test]
 async fn a_skip_lands_a_late_window_before_a_batch_that_a_quorum_has_signed() {
     let network = Network::at(200);
-    assert_eq!(network.advice(network.signed(10), network.signed(199)).await, Some(Epoch(196)));
+    assert_eq!(
+        network
+            .advice(network.signed(10), network.signed(199))
+            .await,
+        Some(Epoch(196))
+    );
 
     let mut invented = network.signed(202);
     invented.batch.signatures = network.signed(199).batch.signatures;

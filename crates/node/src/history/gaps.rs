@@ -48,7 +48,9 @@ impl History {
     /// The first epoch to keep: the oldest that the operator wants, or that is not known to have been
     /// anchored. It moves a volume at a time.
     fn kept_from(&self) -> Epoch {
-        let oldest = self.keep_epochs.map_or(0, |keep| self.next().0.saturating_sub(keep));
+        let oldest = self
+            .keep_epochs
+            .map_or(0, |keep| self.next().0.saturating_sub(keep));
         let oldest = oldest.min(self.anchored_until.load(Ordering::Relaxed));
         Epoch(oldest - oldest % volume_epochs(self.keep_epochs))
     }
@@ -78,7 +80,10 @@ impl History {
             let starts = (gap.start / longest..gap.end.div_ceil(longest)).rev();
             starts.map(move |it| gap.start.max(it * longest)..gap.end.min((it + 1) * longest))
         };
-        let damaged = self.damaged_epochs().into_iter().map(|epoch| epoch.0..epoch.0 + 1);
+        let damaged = self
+            .damaged_epochs()
+            .into_iter()
+            .map(|epoch| epoch.0..epoch.0 + 1);
         damaged.chain(self.gaps().flat_map(pieces)).collect()
     }
 
@@ -89,11 +94,20 @@ impl History {
 
     pub fn status(&self) -> HistoryStatus {
         // In this order, a batch that is found damaged meanwhile is counted as one or the other.
-        let unchecked = self.unchecked.lock().as_ref().map_or(0, |it| it.end - it.start);
+        let unchecked = self
+            .unchecked
+            .lock()
+            .as_ref()
+            .map_or(0, |it| it.end - it.start);
         let damaged = self.damaged_epochs().len() as u64;
         let missing = damaged + self.gaps().map(|gap| gap.end - gap.start).sum::<u64>();
         let complete = missing == 0 && unchecked == 0;
-        HistoryStatus { complete, kept_from: self.kept_from(), missing, unchecked }
+        HistoryStatus {
+            complete,
+            kept_from: self.kept_from(),
+            missing,
+            unchecked,
+        }
     }
 
     /// Keeps as many of these consecutive, verified batches as fill a gap or replace damaged ones,
@@ -119,21 +133,26 @@ impl History {
         is_real: impl Fn(&BatchHeader) -> bool,
     ) -> Result<usize, Error> {
         let _restoring = self.restoring.lock();
-        let Some(first) = run.first().map(OldBatch::epoch) else { return Ok(0) };
+        let Some(first) = run.first().map(OldBatch::epoch) else {
+            return Ok(0);
+        };
         let is_chain = run.windows(2).all(|pair| pair[1].follows(&pair[0]));
         let gap = self.gaps().find(|gap| gap.contains(&first.0));
         let length = match &gap {
             Some(gap) => run.len().min((gap.end - first.0) as usize),
-            None => run.iter().take_while(|batch| self.is_damaged(batch.epoch())).count(),
+            None => run
+                .iter()
+                .take_while(|batch| self.is_damaged(batch.epoch()))
+                .count(),
         };
         let run = &run[..length];
         if !is_chain || !run.last().is_some_and(|last| is_real(&last.signed.header)) {
             return Ok(0);
         }
         match gap {
-            Some(_) => {
-                self.archive.write(first.0, &Vec::from_iter(run.iter().map(|it| &it.bytes)))?
-            }
+            Some(_) => self
+                .archive
+                .write(first.0, &Vec::from_iter(run.iter().map(|it| &it.bytes)))?,
             None => run.iter().try_for_each(|batch| self.patch(batch))?,
         }
         Ok(length)
@@ -162,8 +181,10 @@ impl History {
     /// kept. It deletes no batch that the log lacks.
     pub fn drop_unwanted(&self, anchor_next: Epoch) -> Result<(), Error> {
         let _restoring = self.restoring.lock();
-        self.anchored_until.fetch_max(anchor_next.0, Ordering::Relaxed);
-        self.archive.drop_before(self.kept_from().min(anchor_next).0)
+        self.anchored_until
+            .fetch_max(anchor_next.0, Ordering::Relaxed);
+        self.archive
+            .drop_before(self.kept_from().min(anchor_next).0)
     }
 
     /// Notes that this disk has turned out old or damaged. The history then counts as complete only
@@ -174,7 +195,9 @@ impl History {
 
     /// Reads back the next few [distrusted](Self::distrust) batches. One thread calls this.
     pub fn check_some(&self) {
-        let Some(unchecked) = self.unchecked.lock().clone() else { return };
+        let Some(unchecked) = self.unchecked.lock().clone() else {
+            return;
+        };
         let held = unchecked.clone().filter(|epoch| self.archive.holds(*epoch));
         let (mut bytes, mut rest) = (0, unchecked.end..unchecked.end);
         for (count, epoch) in held.enumerate() {
@@ -191,7 +214,11 @@ impl History {
     pub fn entries_given_up_before(&self) -> Epoch {
         let last = self.given_up.count().checked_sub(1);
         let bytes = last.and_then(|last| self.given_up.read(last).ok()?);
-        Epoch(bytes.and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes))
+        Epoch(
+            bytes
+                .and_then(|bytes| bytes.try_into().ok())
+                .map_or(0, u64::from_le_bytes),
+        )
     }
 
     pub fn give_up_entries_before(&self, epoch: Epoch) -> Result<(), Error> {

@@ -94,7 +94,10 @@ impl History {
             let next = self.archive.end();
             let after_last_gap = self.archive.gaps().last().map_or(0, |gap| gap.end);
             let last = next.saturating_sub(self.window as u64).max(after_last_gap)..next;
-            match last.map(|epoch| self.batch(Epoch(epoch)).ok_or(epoch)).collect() {
+            match last
+                .map(|epoch| self.batch(Epoch(epoch)).ok_or(epoch))
+                .collect()
+            {
                 Ok(batches) => {
                     *self.recent.write() = batches;
                     self.next.send_replace(Epoch(next));
@@ -118,7 +121,10 @@ impl History {
         let (first, next) = (run[0].epoch(), self.next());
         assert!(first >= next, "batches become final in order");
         run.iter().try_for_each(|batch| self.learn(&batch.signed))?;
-        self.archive.write(first.0, &Vec::from_iter(run.iter().map(|batch| batch.to_bytes())))?;
+        self.archive.write(
+            first.0,
+            &Vec::from_iter(run.iter().map(|batch| batch.to_bytes())),
+        )?;
 
         let mut recent = self.recent.write();
         recent.extend(run.iter().cloned());
@@ -165,23 +171,34 @@ impl History {
 
     /// One of the last few batches. It never blocks.
     pub fn recent(&self, epoch: Epoch) -> Option<Arc<FinalBatch>> {
-        self.recent.read().iter().find(|batch| batch.epoch() == epoch).cloned()
+        self.recent
+            .read()
+            .iter()
+            .find(|batch| batch.epoch() == epoch)
+            .cloned()
     }
 
     pub fn batch(&self, epoch: Epoch) -> Option<Arc<FinalBatch>> {
         self.recent(epoch).or_else(|| {
             let batch = FinalBatch::from_bytes(&self.bytes(epoch)?);
-            batch.map(Arc::new).map_err(|error| self.note_damage(epoch, &error)).ok()
+            batch
+                .map(Arc::new)
+                .map_err(|error| self.note_damage(epoch, &error))
+                .ok()
         })
     }
 
     /// A batch's header and results, without the cost of expanding its entries.
     pub fn outline(&self, epoch: Epoch) -> Option<Offer> {
-        self.recent(epoch).map(|batch| Offer::from(&*batch)).or_else(|| {
-            let outline = FinalBatch::outline(&self.bytes(epoch)?);
-            let (batch, results) = outline.map_err(|error| self.note_damage(epoch, &error)).ok()?;
-            Some(Offer { batch, results })
-        })
+        self.recent(epoch)
+            .map(|batch| Offer::from(&*batch))
+            .or_else(|| {
+                let outline = FinalBatch::outline(&self.bytes(epoch)?);
+                let (batch, results) = outline
+                    .map_err(|error| self.note_damage(epoch, &error))
+                    .ok()?;
+                Some(Offer { batch, results })
+            })
     }
 
     /// A batch in its compact form.
@@ -191,7 +208,9 @@ impl History {
             None => Err(error),
         };
         let bytes = self.archive.read(epoch.0).or_else(patch);
-        bytes.map_err(|error| self.note_damage(epoch, &error)).ok()?
+        bytes
+            .map_err(|error| self.note_damage(epoch, &error))
+            .ok()?
     }
 
     fn note_damage(&self, epoch: Epoch, error: &dyn std::error::Error) {

@@ -33,7 +33,10 @@ impl ControllerFactory for Factory {
 /// How many of our bytes the peer has acknowledged. Only the controller is told this.
 pub fn delivered(connection: &Connection) -> u64 {
     let controller = connection.congestion_state().into_any();
-    controller.downcast::<LossTolerant>().expect("every connection has this controller").delivered
+    controller
+        .downcast::<LossTolerant>()
+        .expect("every connection has this controller")
+        .delivered
 }
 
 struct LossTolerant {
@@ -48,11 +51,18 @@ impl LossTolerant {
     fn new(now: Instant, mtu: u16) -> Self {
         let mut config = CubicConfig::default();
         config.initial_window(INITIAL_WINDOW);
-        Self { cubic: Arc::new(config).build(now, mtu), mtu, unforgiven: 0, delivered: 0 }
+        Self {
+            cubic: Arc::new(config).build(now, mtu),
+            mtu,
+            unforgiven: 0,
+            delivered: 0,
+        }
     }
 
     fn forgive(&mut self, delivered: u64) {
-        self.unforgiven = self.unforgiven.saturating_sub(delivered / DELIVERED_PER_LOST);
+        self.unforgiven = self
+            .unforgiven
+            .saturating_sub(delivered / DELIVERED_PER_LOST);
     }
 }
 
@@ -69,7 +79,10 @@ impl Controller for LossTolerant {
         let marked = lost == 0;
         if outage {
             // An outage says nothing of how much the path carries, so start as a new connection would.
-            *self = Self { delivered: self.delivered, ..Self::new(now, self.mtu) };
+            *self = Self {
+                delivered: self.delivered,
+                ..Self::new(now, self.mtu)
+            };
         } else if marked || self.unforgiven > CHANCE {
             self.unforgiven = 0;
             self.cubic.on_congestion_event(now, sent, false, lost);
@@ -90,7 +103,10 @@ impl Controller for LossTolerant {
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self { cubic: self.cubic.clone_box(), ..*self })
+        Box::new(Self {
+            cubic: self.cubic.clone_box(),
+            ..*self
+        })
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {

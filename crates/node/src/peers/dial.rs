@@ -77,7 +77,9 @@ impl Dialer {
     async fn call(&self, attempt: usize, patience: Duration) -> io::Result<Connection> {
         let has_ipv6 = self.port.endpoint.local_addr()?.is_ipv6();
         let found = lookup_host(&self.address).await?;
-        let found: Vec<_> = found.filter(|address| has_ipv6 || address.is_ipv4()).collect();
+        let found: Vec<_> = found
+            .filter(|address| has_ipv6 || address.is_ipv4())
+            .collect();
         let turn = attempt.checked_rem(found.len()).ok_or(io::Error::new(
             io::ErrorKind::InvalidData,
             "it has only IPv6 addresses, and `peer_listen` is an IPv4 one",

@@ -40,12 +40,18 @@ pub struct Reports {
 impl Reports {
     pub fn new(metrics: &Metrics, peer: &str) -> Self {
         let count = labelled(&metrics.duplicate_key_reports, "peer", peer);
-        Self { peer: peer.to_owned(), count, warned: Mutex::default() }
+        Self {
+            peer: peer.to_owned(),
+            count,
+            warned: Mutex::default(),
+        }
     }
 
     /// Counts and logs the peer's report, if it closed this connection with one.
     pub fn read(&self, lost: &Connection) {
-        let Some(ConnectionError::ApplicationClosed(close)) = lost.close_reason() else { return };
+        let Some(ConnectionError::ApplicationClosed(close)) = lost.close_reason() else {
+            return;
+        };
         if close.error_code != REPLACED_FROM_ELSEWHERE {
             return;
         }

@@ -27,13 +27,18 @@ impl Port {
     pub fn new(genesis: &Genesis) -> Self {
         let traffic = Metrics::default().traffic("bulk");
         let oversize = Arc::new(Oversize::new(genesis));
-        Self { pipe: Pipe::new(ValidatorId(0), Channel::Bulk, oversize.clone(), traffic), oversize }
+        Self {
+            pipe: Pipe::new(ValidatorId(0), Channel::Bulk, oversize.clone(), traffic),
+            oversize,
+        }
     }
 
     /// The bytes that a validator sends for these messages, on a new connection.
     pub fn frames(messages: &[Message]) -> Vec<u8> {
         let (mut encoder, mut bytes) = (Encoder::default(), Vec::new());
-        messages.iter().for_each(|message| encoder.push(&None, message, &mut bytes));
+        messages
+            .iter()
+            .for_each(|message| encoder.push(&None, message, &mut bytes));
         bytes
     }
 
@@ -130,7 +135,11 @@ fn hear(connection: &mut Connection, mut bytes: &[u8]) -> Result<Vec<u8>, Error>
         let length = 4 + u32::from_be_bytes([0, a, b, c]) as usize;
         let (message, rest) = bytes.split_at(length.min(bytes.len()));
         // The two hellos are kinds 1 and 2, and are all that comes before the keys.
-        let space = if kind <= 2 { Space::Initial } else { Space::Handshake };
+        let space = if kind <= 2 {
+            Space::Initial
+        } else {
+            Space::Handshake
+        };
         connection.read_hs_in_space(message, space)?;
         reply.extend(speak(connection));
         bytes = rest;

@@ -35,7 +35,9 @@ pub struct HalfSpeed {
 
 impl HalfSpeed {
     pub fn new() -> Self {
-        Self { start: TokioRuntime.now() }
+        Self {
+            start: TokioRuntime.now(),
+        }
     }
 
     /// When this clock will really show a time.
@@ -50,7 +52,10 @@ impl Runtime for HalfSpeed {
     }
 
     fn new_timer(&self, at: Instant) -> Pin<Box<dyn AsyncTimer>> {
-        Box::pin(Timer { clock: *self, real: TokioRuntime.new_timer(self.when(at)) })
+        Box::pin(Timer {
+            clock: *self,
+            real: TokioRuntime.new_timer(self.when(at)),
+        })
     }
 
     fn spawn(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>) {

@@ -88,8 +88,12 @@ impl<'a> Health<'a> {
 
         let backlog = queued + self.unsent;
         self.gauges.backlog.set(backlog as i64);
-        self.gauges.sent_packets.inc_by(grew(|stats| stats.path.sent_packets));
-        self.gauges.lost_packets.inc_by(grew(|stats| stats.path.lost_packets));
+        self.gauges
+            .sent_packets
+            .inc_by(grew(|stats| stats.path.sent_packets));
+        self.gauges
+            .lost_packets
+            .inc_by(grew(|stats| stats.path.lost_packets));
         // A silent peer is not slow but unreachable, which is reported elsewhere.
         if backlog < SMALL_BACKLOG || self.is_silent() {
             self.kept_up = now;

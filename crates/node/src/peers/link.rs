@@ -127,13 +127,24 @@ impl Link {
             let stats = connection.stats();
             if std::mem::replace(&mut frames_sent, stats.frame_tx.stream) == frames_sent {
                 // Unlike a stream, a datagram gets through to a peer that is too busy to read.
-                connection.send_datagram(Bytes::from_static(&[0])).map_err(io::Error::other)?;
+                connection
+                    .send_datagram(Bytes::from_static(&[0]))
+                    .map_err(io::Error::other)?;
             }
             let written = self.pipes.iter().map(Pipe::take_written).sum();
-            let queued = self.pipes.iter().map(|pipe| pipe.queue.bytes() as u64).sum();
+            let queued = self
+                .pipes
+                .iter()
+                .map(|pipe| pipe.queue.bytes() as u64)
+                .sum();
             health.observe(stats, congestion::delivered(connection), written, queued);
-            let state = if health.is_silent() { State::Silent } else { State::Live };
-            self.state.send_if_modified(|old| std::mem::replace(old, state) != state);
+            let state = if health.is_silent() {
+                State::Silent
+            } else {
+                State::Live
+            };
+            self.state
+                .send_if_modified(|old| std::mem::replace(old, state) != state);
         }
     }
 }

@@ -52,9 +52,13 @@ pub async fn listen(switchboard: Arc<Switchboard>) {
 /// Ends the oldest call from the address that has the most.
 fn evict(unproven: &mut VecDeque<(IpAddr, AbortHandle)>) {
     let mut calls = HashMap::<IpAddr, usize>::new();
-    unproven.iter().for_each(|(address, _)| *calls.entry(*address).or_default() += 1);
+    unproven
+        .iter()
+        .for_each(|(address, _)| *calls.entry(*address).or_default() += 1);
     let most = calls.values().max();
-    let oldest = unproven.iter().position(|(address, _)| calls.get(address) == most);
+    let oldest = unproven
+        .iter()
+        .position(|(address, _)| calls.get(address) == most);
     if let Some((_, task)) = oldest.and_then(|index| unproven.remove(index)) {
         task.abort();
     }
@@ -64,5 +68,6 @@ async fn admit(call: Connecting, switchboard: &Switchboard) -> io::Result<()> {
     let connection = call.await?;
     let link = switchboard.link_for(&connection)?;
     let session = Session::accept(connection).await?;
-    link.try_send(session).map_err(|_| io::Error::other("it calls too often"))
+    link.try_send(session)
+        .map_err(|_| io::Error::other("it calls too often"))
 }

@@ -111,14 +111,24 @@ impl Peers {
         for (&peer, address) in addresses {
             let source = if me < peer {
                 let (port, address) = (port.clone(), address.clone());
-                Source::Dial(Dialer { port, address, peer, warned: false.into() })
+                Source::Dial(Dialer {
+                    port,
+                    address,
+                    peer,
+                    warned: false.into(),
+                })
             } else {
                 let (sender, calls) = mpsc::channel(1);
                 callers.insert(peer, sender);
                 Source::Accept(calls)
             };
             let pipe = |channel| {
-                Pipe::new(peer, channel, oversize.clone(), metrics.traffic(name(channel)))
+                Pipe::new(
+                    peer,
+                    channel,
+                    oversize.clone(),
+                    metrics.traffic(name(channel)),
+                )
             };
             let peer_name = &genesis.council().validators[peer.index()].name;
             let link = Arc::new(Link {
@@ -158,7 +168,8 @@ impl Peers {
 
     /// Whether the peer is connected, and has read most of what it was sent.
     pub fn has_room_for_batches(&self, to: ValidatorId) -> bool {
-        self.pipe(to, Channel::Bulk).is_some_and(|pipe| pipe.queue.bytes() < ROOM_FOR_BATCHES)
+        self.pipe(to, Channel::Bulk)
+            .is_some_and(|pipe| pipe.queue.bytes() < ROOM_FOR_BATCHES)
     }
 
     fn pipe(&self, to: ValidatorId, channel: Channel) -> Option<&Pipe> {

@@ -19,7 +19,10 @@ pub struct Oversize {
 
 impl Oversize {
     pub fn new(genesis: &Genesis) -> Self {
-        Self { genesis: genesis.clone(), turns: Semaphore::new(genesis.committee().faults() + 1) }
+        Self {
+            genesis: genesis.clone(),
+            turns: Semaphore::new(genesis.committee().faults() + 1),
+        }
     }
 
     /// Waits for a turn to read the rest of a packet that begins with `start`, if it may be so long.
@@ -28,7 +31,9 @@ impl Oversize {
             signed.verify(&self.genesis).is_ok() && length <= offset + signed.most_bytes()
         });
         if !vouched {
-            return Err(io::Error::other("it sent a larger packet than its batch can fill"));
+            return Err(io::Error::other(
+                "it sent a larger packet than its batch can fill",
+            ));
         }
         self.turns.acquire().await.map_err(io::Error::other)
     }
@@ -44,5 +49,8 @@ fn last_batch(start: &[u8]) -> Option<(usize, SignedHeader)> {
         rest.split_off(..length)?;
     }
     number(rest)?;
-    Some((start.len() - rest.len(), SignedHeader::deserialize(rest).ok()?))
+    Some((
+        start.len() - rest.len(),
+        SignedHeader::deserialize(rest).ok()?,
+    ))
 }

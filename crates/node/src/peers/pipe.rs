@@ -90,7 +90,8 @@ impl Pipe {
             {
                 encoder.push(&position, &message, &mut bytes);
             }
-            self.written.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            self.written
+                .fetch_add(bytes.len() as u64, Ordering::Relaxed);
             writer.write_all(&bytes).await?;
             self.traffic.sent.inc_by(bytes.len() as u64);
             if bytes.len() >= TURN {
@@ -122,7 +123,10 @@ impl Pipe {
             match kind {
                 POSITION => decoder.set_position(body)?,
                 PLAIN => self.hand_over(body, &decoder, deliver).await,
-                PACKED => self.hand_over(&decoder.unpack(body)?, &decoder, deliver).await,
+                PACKED => {
+                    self.hand_over(&decoder.unpack(body)?, &decoder, deliver)
+                        .await
+                }
                 _ => return Err(Malformed.into()),
             }
             buffer.advance(length);
@@ -138,10 +142,17 @@ impl Pipe {
     }
 
     async fn hand_over(&self, bytes: &[u8], decoder: &Decoder, deliver: &Deliver) {
-        let cost = bytes.len().clamp(self.full_credit / MESSAGES, self.full_credit) as u32;
+        let cost = bytes
+            .len()
+            .clamp(self.full_credit / MESSAGES, self.full_credit) as u32;
         let credit = self.credit.clone().acquire_many_owned(cost).await;
         let credit = credit.expect("credit is never closed");
-        deliver(Arrival::Packet { from: self.peer, position: decoder.position(), bytes, credit });
+        deliver(Arrival::Packet {
+            from: self.peer,
+            position: decoder.position(),
+            bytes,
+            credit,
+        });
     }
 }
 

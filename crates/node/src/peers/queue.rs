@@ -36,7 +36,11 @@ struct State {
 impl Queue {
     /// A queue that is full at `limit` bytes.
     pub fn new(limit: usize) -> Self {
-        Self { limit, state: Mutex::default(), filled: Notify::new() }
+        Self {
+            limit,
+            state: Mutex::default(),
+            filled: Notify::new(),
+        }
     }
 
     /// About how much is waiting.
@@ -84,7 +88,10 @@ impl Queue {
 fn weight(message: &Message) -> usize {
     let bytes = match message.parcels() {
         [] => borsh::object_length(message).expect("no message comes near the largest number"),
-        parcels => parcels.iter().map(|it| OVERHEAD + it.submissions.len() * SUBMISSION).sum(),
+        parcels => parcels
+            .iter()
+            .map(|it| OVERHEAD + it.submissions.len() * SUBMISSION)
+            .sum(),
     };
     OVERHEAD + bytes.min(MAX_PACKET)
 }

@@ -53,7 +53,12 @@ pub struct Session {
 pub(super) fn endpoint(socket: UdpSocket) -> io::Result<Endpoint> {
     let _ = SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER);
     let _ = SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER);
-    Endpoint::new(EndpointConfig::default(), None, socket, Arc::new(HalfSpeed::new()))
+    Endpoint::new(
+        EndpointConfig::default(),
+        None,
+        socket,
+        Arc::new(HalfSpeed::new()),
+    )
 }
 
 /// Has an endpoint answer the calls for these ports' eras, and no others.
@@ -63,7 +68,9 @@ pub(super) fn answer_for(endpoint: &Endpoint, ports: &[&Port]) {
         let crypto = QuicServerConfig::try_from(tls).expect("it is TLS 1.3");
         let mut server = ServerConfig::with_crypto(Arc::new(crypto));
         server.transport_config(transport(2)).migration(false);
-        server.max_incoming(WAITING_CALLS).incoming_buffer_size(WAITING_BYTES);
+        server
+            .max_incoming(WAITING_CALLS)
+            .incoming_buffer_size(WAITING_BYTES);
         server
     });
     endpoint.set_server_config(server);
@@ -83,13 +90,19 @@ impl Port {
         let crypto = QuicClientConfig::try_from(tls.client()).expect("it is TLS 1.3");
         let mut client = ClientConfig::new(Arc::new(crypto));
         client.transport_config(transport(0));
-        Self { endpoint, tls, client }
+        Self {
+            endpoint,
+            tls,
+            client,
+        }
     }
 
     /// Shakes hands as the side that calls, and insists that it is `peer` who answers. The error is
     /// `InvalidData` if something answered that has another key, genesis or version.
     pub async fn call(&self, address: SocketAddr, peer: ValidatorId) -> io::Result<Connection> {
-        let call = self.endpoint.connect_with(self.client.clone(), address, "tidemark");
+        let call = self
+            .endpoint
+            .connect_with(self.client.clone(), address, "tidemark");
         let call = call.map_err(io::Error::other)?;
         let mismatch = |error| io::Error::new(io::ErrorKind::InvalidData, error);
         let connection = call.await.map_err(|error| match error {
@@ -104,8 +117,9 @@ impl Port {
 
     /// Whether a call that has been answered is for this port's era.
     pub(super) fn is_meant_by(&self, call: &Connection) -> bool {
-        let handshake =
-            call.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok());
+        let handshake = call
+            .handshake_data()
+            .and_then(|data| data.downcast::<HandshakeData>().ok());
         handshake.is_some_and(|it| it.protocol.as_ref() == Some(&self.tls.protocol))
     }
 
@@ -141,14 +155,18 @@ impl Session {
         let [(control, _), _] = &streams;
         // Votes take their place in the next packet, however many parcels are waiting.
         control.set_priority(1)?;
-        Ok(Self { connection, streams })
+        Ok(Self {
+            connection,
+            streams,
+        })
     }
 }
 
 /// The settings of a connection on which the other side may open this many streams.
 fn transport(streams: u8) -> Arc<TransportConfig> {
     let mut acks = AckFrequencyConfig::default();
-    acks.ack_eliciting_threshold(ACK_AFTER_PACKETS.into()).max_ack_delay(Some(to_quic(ACK_AFTER)));
+    acks.ack_eliciting_threshold(ACK_AFTER_PACKETS.into())
+        .max_ack_delay(Some(to_quic(ACK_AFTER)));
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(Arc::new(congestion::Factory))

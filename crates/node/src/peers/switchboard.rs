@@ -35,7 +35,11 @@ impl Switchboard {
     /// Starts to serve `socket` on the current runtime, and ends with it.
     pub fn start(key: &SecretKey, socket: UdpSocket) -> io::Result<Arc<Self>> {
         let (endpoint, key) = (quic::endpoint(socket)?, key.clone());
-        let switchboard = Arc::new(Self { endpoint, key, eras: RwLock::default() });
+        let switchboard = Arc::new(Self {
+            endpoint,
+            key,
+            eras: RwLock::default(),
+        });
         tokio::spawn(listen(switchboard.clone()));
         Ok(switchboard)
     }
@@ -48,12 +52,19 @@ impl Switchboard {
         deliver: &Deliver,
         metrics: &Metrics,
     ) -> Arc<Peers> {
-        let me = genesis.validator_with(&self.key.public()).expect("we have a seat in this era");
+        let me = genesis
+            .validator_with(&self.key.public())
+            .expect("we have a seat in this era");
         let port = Arc::new(Port::on(self.endpoint.clone(), genesis, &self.key));
         let (peers, callers, _tasks) =
             Peers::start(genesis, me, addresses, &port, deliver, metrics);
         let peers = Arc::new(peers);
-        let lines = Lines { port, callers, peers: peers.clone(), _tasks };
+        let lines = Lines {
+            port,
+            callers,
+            peers: peers.clone(),
+            _tasks,
+        };
         self.change(|eras| drop(eras.insert(genesis.era().number(), lines)));
         peers
     }
@@ -74,7 +85,8 @@ impl Switchboard {
         let lines = eras.values().find(|lines| lines.port.is_meant_by(call));
         let lines = lines.ok_or(io::Error::other("our seat in its era has ended"))?;
         let link = lines.callers.get(&lines.port.other_side(call)?);
-        link.cloned().ok_or(io::Error::other("it is for us to call"))
+        link.cloned()
+            .ok_or(io::Error::other("it is for us to call"))
     }
 
     fn change(&self, change: impl FnOnce(&mut BTreeMap<u64, Lines>)) {

@@ -25,13 +25,18 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const IDS: [ValidatorId; 3] = [ValidatorId(0), ValidatorId(1), ValidatorId(2)];
 
 fn keys() -> Vec<SecretKey> {
-    let mut keys: Vec<_> = (1..=4).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+    let mut keys: Vec<_> = (1..=4)
+        .map(|seed| SecretKey::from_seed([seed; 32]))
+        .collect();
     keys.sort_by_key(SecretKey::public);
     keys
 }
 
 fn genesis(start_ms: u64) -> Genesis {
-    let member = |key: &SecretKey| Member { name: key.public().to_string(), key: key.public() };
+    let member = |key: &SecretKey| Member {
+        name: key.public().to_string(),
+        key: key.public(),
+    };
     let charter = Charter {
         start_ms,
         epoch_ms: 1000,
@@ -55,7 +60,12 @@ struct Node {
     peers: Arc<Peers>,
     address: SocketAddr,
     metrics: Metrics,
-    packets: mpsc::Receiver<(ValidatorId, Option<SignedPosition>, Message, OwnedSemaphorePermit)>,
+    packets: mpsc::Receiver<(
+        ValidatorId,
+        Option<SignedPosition>,
+        Message,
+        OwnedSemaphorePermit,
+    )>,
     connections: Arc<AtomicU64>,
 }
 
@@ -64,22 +74,37 @@ impl Node {
     async fn start(me: ValidatorId, higher: &[SocketAddr]) -> Self {
         let socket = socket();
         let address = socket.local_addr().unwrap();
-        let higher = higher.iter().map(|address| format!("localhost:{}", address.port()));
+        let higher = higher
+            .iter()
+            .map(|address| format!("localhost:{}", address.port()));
         let lower = (0..me.0).map(|peer| (ValidatorId(peer), String::new()));
-        let addresses = lower.chain((me.0 + 1..).map(ValidatorId).zip(higher)).collect();
+        let addresses = lower
+            .chain((me.0 + 1..).map(ValidatorId).zip(higher))
+            .collect();
         let (sender, packets) = mpsc::channel(10_000);
         let (connections, metrics) = (Arc::new(AtomicU64::new(0)), Metrics::default());
         let count = connections.clone();
         let deliver: Deliver = Arc::new(move |arrival| match arrival {
             Arrival::Connected(_) => _ = count.fetch_add(1, Ordering::Relaxed),
-            Arrival::Packet { from, position, bytes, credit } => {
+            Arrival::Packet {
+                from,
+                position,
+                bytes,
+                credit,
+            } => {
                 _ = sender.try_send((from, position, decode(bytes).unwrap(), credit));
             }
         });
         let key = &keys()[me.index()];
         let switchboard = Switchboard::start(key, socket).unwrap();
         let peers = switchboard.connect(&genesis(0), &addresses, &deliver, &metrics);
-        Self { peers, address, metrics, packets, connections }
+        Self {
+            peers,
+            address,
+            metrics,
+            packets,
+            connections,
+        }
     }
 
     fn connections(&self) -> u64 {
@@ -92,11 +117,16 @@ impl Node {
                 sleep(Duration::from_millis(5)).await;
             }
         };
-        timeout(PATIENCE, wait).await.expect("the links should come up");
+        timeout(PATIENCE, wait)
+            .await
+            .expect("the links should come up");
     }
 
     async fn receive(&mut self) -> (ValidatorId, Message) {
-        let (from, _, message, _) = timeout(PATIENCE, self.packets.recv()).await.unwrap().unwrap();
+        let (from, _, message, _) = timeout(PATIENCE, self.packets.recv())
+            .await
+            .unwrap()
+            .unwrap();
         (from, message)
     }
 
@@ -112,15 +142,24 @@ fn header(entries: u32) -> SignedHeader {
         handover: None,
         epoch: Epoch(0),
         previous: genesis.hash(),
-        results: Commitment { count: 0, root: Hash::ZERO },
-        entries: Commitment { count: entries, root: Hash::ZERO },
+        results: Commitment {
+            count: 0,
+            root: Hash::ZERO,
+        },
+        entries: Commitment {
+            count: entries,
+            root: Hash::ZERO,
+        },
         totals: Totals::default(),
         digests: ValidatorSet::EMPTY,
         schedule: Schedule::at_genesis(&genesis),
     };
     let sign = |(id, key): (_, SecretKey)| (id, key.sign(&genesis, Domain::Batch, &header.hash()));
     let signatures = IDS.into_iter().zip(keys()).map(sign).collect();
-    SignedHeader { header, signatures: Quorum::gather(&genesis, &signatures).unwrap() }
+    SignedHeader {
+        header,
+        signatures: Quorum::gather(&genesis, &signatures).unwrap(),
+    }
 }
 
 /// An answer with a small batch, and then one that has this header and this size.
@@ -148,7 +187,11 @@ pub fn parcel(submissions: Vec<Submission>) -> Message {
     };
     let signed = header.sign(&genesis(0), &keys()[0]);
     Message::Parcel(
-        Arc::new(Parcel { signed, shown: None, submissions }),
+        Arc::new(Parcel {
+            signed,
+            shown: None,
+            submissions,
+        }),
         tidemark_protocol::Push::default(),
     )
 }
@@ -160,8 +203,13 @@ async fn call(to: SocketAddr, genesis: &Genesis, key: &SecretKey) -> io::Result<
 
 /// Calls as `key` would, and says whether a heartbeat comes back.
 async fn is_heard(address: SocketAddr, genesis: &Genesis, key: &SecretKey) -> bool {
-    let Ok(session) = call(address, genesis, key).await else { return false };
-    timeout(PATIENCE, session.connection.read_datagram()).await.unwrap().is_ok()
+    let Ok(session) = call(address, genesis, key).await else {
+        return false;
+    };
+    timeout(PATIENCE, session.connection.read_datagram())
+        .await
+        .unwrap()
+        .is_ok()
 }
 
 /// Begins a frame on the bulk channel of a new connection, and waits for the connection to be ended.
@@ -180,7 +228,10 @@ struct Weather {
     loss: f64,
 }
 
-const CUT: Weather = Weather { delay: Duration::ZERO, loss: 1.0 };
+const CUT: Weather = Weather {
+    delay: Duration::ZERO,
+    loss: 1.0,
+};
 
 /// Two validators, and the path between them.
 struct Pair {
@@ -194,7 +245,9 @@ impl Pair {
         let high = Node::start(IDS[1], &[]).await;
         let (weather, to) = (Arc::new(Mutex::new(weather)), high.address);
         let path = socket();
-        socket2::SockRef::from(&path).set_recv_buffer_size(4 << 20).unwrap();
+        socket2::SockRef::from(&path)
+            .set_recv_buffer_size(4 << 20)
+            .unwrap();
         path.set_nonblocking(true).unwrap();
         let path = Arc::new(tokio::net::UdpSocket::from_std(path).unwrap());
         let low = Node::start(IDS[0], &[path.local_addr().unwrap()]).await;
@@ -239,11 +292,24 @@ async fn messages_of_any_size_cross_both_ways_in_order() {
     tokio::join!(low.connected(1), high.connected(1));
     high.peers.expect_batches(IDS[0]);
     let (project, submitter) = (ProjectId(3), SubmitterId(4));
-    let claim = Claim { project, epoch: Epoch(5), submitter, hash: Hash([6; 32]) };
-    let parcel = parcel(vec![Submission { claim, signature: Signature([7; 64]) }; 1000]);
+    let claim = Claim {
+        project,
+        epoch: Epoch(5),
+        submitter,
+        hash: Hash([6; 32]),
+    };
+    let parcel = parcel(vec![
+        Submission {
+            claim,
+            signature: Signature([7; 64])
+        };
+        1000
+    ]);
     let mut messages = Vec::from([1, 16_380, 3, 16_385, 5].map(bulk));
     messages.extend([parcel.clone(), answer(&header(1 << 20), 20 << 20), parcel]);
-    messages.iter().for_each(|message| low.send(IDS[1], message.clone()));
+    messages
+        .iter()
+        .for_each(|message| low.send(IDS[1], message.clone()));
     high.send(IDS[0], Message::Recall(1));
     for message in messages {
         assert!(high.receive().await == (IDS[0], message));
@@ -255,11 +321,18 @@ async fn messages_of_any_size_cross_both_ways_in_order() {
 async fn each_message_arrives_with_the_position_that_it_was_sent_with() {
     let Pair { low, mut high, .. } = Pair::connect(Weather::default()).await;
     let at = |step| {
-        let position = Position { incarnation: 1, step };
-        Some(SignedPosition { position, signature: Signature([step as u8; 64]) })
+        let position = Position {
+            incarnation: 1,
+            step,
+        };
+        Some(SignedPosition {
+            position,
+            signature: Signature([step as u8; 64]),
+        })
     };
     for position in [None, at(1), at(1), at(2), None] {
-        low.peers.send(IDS[1], Channel::Control, position, Message::Recall(0));
+        low.peers
+            .send(IDS[1], Channel::Control, position, Message::Recall(0));
         assert_eq!(high.packets.recv().await.unwrap().1, position);
     }
 }
@@ -275,9 +348,15 @@ async fn only_a_validator_of_the_same_genesis_is_heard() {
 
 #[tokio::test]
 async fn a_call_answered_by_another_validator_or_network_is_known_for_a_mistake() {
-    let (other, right) = (Node::start(IDS[1], &[]).await, Node::start(IDS[2], &[]).await);
+    let (other, right) = (
+        Node::start(IDS[1], &[]).await,
+        Node::start(IDS[2], &[]).await,
+    );
     for (node, genesis) in [(other, genesis(0)), (right, genesis(1))] {
-        let error = call(node.address, &genesis, &keys()[0]).await.err().unwrap();
+        let error = call(node.address, &genesis, &keys()[0])
+            .await
+            .err()
+            .unwrap();
         assert_eq!(error.kind(), io::ErrorKind::InvalidData);
     }
 }
@@ -293,7 +372,9 @@ async fn strangers_that_hold_every_slot_do_not_keep_a_peer_out() {
     }
     let _sound = Node::start(IDS[1], &[node.address]).await;
     node.connected(1).await;
-    timeout(Duration::from_secs(1), calls[0].closed()).await.unwrap();
+    timeout(Duration::from_secs(1), calls[0].closed())
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
@@ -310,14 +391,25 @@ async fn calls_from_forged_addresses_hold_only_half_the_slots() {
     let stranger = Port::new(&genesis(0), &SecretKey::from_seed([9; 32]), socket()).unwrap();
     let (forger, mut packet, mut calls) = (socket(), [0; 2048], Vec::new());
     for _ in 0..listen::SLOTS {
-        calls.push(stranger.endpoint.connect(ear.local_addr().unwrap(), "tidemark").unwrap());
+        calls.push(
+            stranger
+                .endpoint
+                .connect(ear.local_addr().unwrap(), "tidemark")
+                .unwrap(),
+        );
         sleep(Duration::from_millis(1)).await;
         while let Ok(length) = ear.recv(&mut packet) {
-            forger.send_to(&packet[..length], port.endpoint.local_addr().unwrap()).unwrap();
+            forger
+                .send_to(&packet[..length], port.endpoint.local_addr().unwrap())
+                .unwrap();
         }
     }
     assert_eq!(port.endpoint.open_connections(), listen::SLOTS / 2);
-    assert!(call(port.endpoint.local_addr().unwrap(), &genesis(0), &keys()[0]).await.is_ok());
+    assert!(
+        call(port.endpoint.local_addr().unwrap(), &genesis(0), &keys()[0])
+            .await
+            .is_ok()
+    );
 }
 
 #[tokio::test]
@@ -334,8 +426,11 @@ async fn a_peer_that_was_asked_may_send_no_more_than_a_signed_header_accounts_fo
     let (real, mut forged) = (header(200_000), header(200_000));
     forged.header.entries.count = u32::MAX;
     let size = real.most_bytes();
-    for packet in [vec![0; size], encode(&answer(&forged, size)), encode(&answer(&real, size + 1))]
-    {
+    for packet in [
+        vec![0; size],
+        encode(&answer(&forged, size)),
+        encode(&answer(&real, size + 1)),
+    ] {
         let node = Node::start(IDS[2], &[]).await;
         node.peers.expect_batches(IDS[0]);
         assert!(is_ended_by(&node, PLAIN, packet.len(), &packet[..MAX_PACKET]).await);
@@ -344,9 +439,20 @@ async fn a_peer_that_was_asked_may_send_no_more_than_a_signed_header_accounts_fo
 
 #[tokio::test]
 async fn only_one_more_huge_packet_is_read_at_once_than_there_can_be_liars() {
-    let (oversize, packet) = (Oversize::new(&genesis(0)), encode(&answer(&header(1 << 20), 1000)));
-    let admit = || timeout(Duration::from_millis(100), oversize.admit(&packet, 20 << 20));
-    let turns = [admit().await.unwrap().unwrap(), admit().await.unwrap().unwrap()];
+    let (oversize, packet) = (
+        Oversize::new(&genesis(0)),
+        encode(&answer(&header(1 << 20), 1000)),
+    );
+    let admit = || {
+        timeout(
+            Duration::from_millis(100),
+            oversize.admit(&packet, 20 << 20),
+        )
+    };
+    let turns = [
+        admit().await.unwrap().unwrap(),
+        admit().await.unwrap().unwrap(),
+    ];
     assert!(admit().await.is_err());
     drop(turns);
     assert!(admit().await.unwrap().is_ok());
@@ -359,12 +465,17 @@ async fn a_peer_that_never_reads_loses_only_its_own_connection() {
     let mut sound = Node::start(IDS[1], &[node.address]).await;
     tokio::join!(node.connected(2), sound.connected(1));
     for _ in 0..100 {
-        IDS[..2].iter().for_each(|&peer| node.send(peer, bulk(1 << 20)));
+        IDS[..2]
+            .iter()
+            .for_each(|&peer| node.send(peer, bulk(1 << 20)));
         assert!(sound.receive().await.1 == bulk(1 << 20));
     }
     timeout(PATIENCE, deaf.connection.closed()).await.unwrap();
     let name = keys()[0].public().to_string();
-    assert_eq!(labelled(&node.metrics.peer_overflows, "peer", &name).get(), 1);
+    assert_eq!(
+        labelled(&node.metrics.peer_overflows, "peer", &name).get(),
+        1
+    );
     sound.send(IDS[2], bulk(1));
     assert_eq!(node.receive().await, (IDS[1], bulk(1)));
     assert_eq!(sound.connections(), 1);
@@ -464,11 +575,19 @@ async fn a_link_whose_round_trip_jumps_to_six_seconds_is_kept_and_loses_nothing(
 /// CUBIC alone would carry about 60 kB a second here, and take a minute.
 #[tokio::test]
 async fn a_long_path_that_loses_one_packet_in_fifty_carries_a_rush_in_a_few_round_trips() {
-    let mut pair = Pair::connect(Weather { delay: Duration::from_millis(100), loss: 0.02 }).await;
+    let mut pair = Pair::connect(Weather {
+        delay: Duration::from_millis(100),
+        loss: 0.02,
+    })
+    .await;
     let start = Instant::now();
     (0..40).for_each(|_| pair.low.send(IDS[1], bulk(100_000)));
     for _ in 0..40 {
         pair.high.receive().await;
     }
-    assert!(start.elapsed() < Duration::from_secs(8), "it took {:?}", start.elapsed());
+    assert!(
+        start.elapsed() < Duration::from_secs(8),
+        "it took {:?}",
+        start.elapsed()
+    );
 }

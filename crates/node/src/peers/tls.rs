@@ -48,7 +48,11 @@ impl Tls {
         let members = Arc::new(Members(keys.collect()));
         let protocol =
             format!("tidemark/{FORMAT}/{}", genesis.editions().committee.hash).into_bytes();
-        Self { members, identity, protocol }
+        Self {
+            members,
+            identity,
+            protocol,
+        }
     }
 
     /// The side that is called, for all the eras in which one validator has a seat, if it has any.
@@ -96,7 +100,9 @@ struct Members(Vec<Vec<u8>>);
 impl Members {
     fn find(&self, key: &CertificateDer) -> Result<ValidatorId, Error> {
         let index = self.0.iter().position(|member| member == key.as_ref());
-        Ok(ValidatorId(index.ok_or(CertificateError::UnknownIssuer)? as u8))
+        Ok(ValidatorId(
+            index.ok_or(CertificateError::UnknownIssuer)? as u8
+        ))
     }
 }
 

@@ -51,7 +51,8 @@ impl Memory {
     fn hash_of(&mut self, project: ProjectId) -> &mut Hash {
         let place = project.0 as usize % PROJECTS;
         if place >= self.hashes.len() {
-            self.hashes.resize((place + 1).next_power_of_two(), Hash::ZERO);
+            self.hashes
+                .resize((place + 1).next_power_of_two(), Hash::ZERO);
         }
         &mut self.hashes[place]
     }
@@ -166,7 +167,15 @@ impl Decoder {
             *self.0.hash_of(project) = take(body)?;
         }
         let (epoch, hash) = (self.0.epoch, *self.0.hash_of(project));
-        Ok(Submission { claim: Claim { project, epoch, submitter, hash }, signature: take(body)? })
+        Ok(Submission {
+            claim: Claim {
+                project,
+                epoch,
+                submitter,
+                hash,
+            },
+            signature: take(body)?,
+        })
     }
 }
 
@@ -208,8 +217,16 @@ mod tests {
 
     fn submission(project: u32, epoch: u64, submitter: u32, hash: Hash) -> Submission {
         let (project, submitter) = (ProjectId(project), SubmitterId(submitter));
-        let claim = Claim { project, epoch: Epoch(epoch), submitter, hash };
-        Submission { claim, signature: Signature([submitter.0 as u8; 64]) }
+        let claim = Claim {
+            project,
+            epoch: Epoch(epoch),
+            submitter,
+            hash,
+        };
+        Submission {
+            claim,
+            signature: Signature([submitter.0 as u8; 64]),
+        }
     }
 
     /// Sends messages through one channel, checks that each arrives unchanged, and counts the bytes.
@@ -230,7 +247,12 @@ mod tests {
         let hashes: Vec<_> = (0..2000).map(|_| Hash(random.random())).collect();
         let mut draw = |_| {
             let project = random.random_range(0..hashes.len());
-            submission(project as u32, 1_000_000, random.random_range(0..40_000), hashes[project])
+            submission(
+                project as u32,
+                1_000_000,
+                random.random_range(0..40_000),
+                hashes[project],
+            )
         };
         let epoch: Vec<_> = (0..30_000).map(&mut draw).collect();
         assert_eq!(encode(&epoch[0]).len(), SUBMISSION);
@@ -253,15 +275,24 @@ mod tests {
 
     #[test]
     fn a_position_is_sent_only_when_it_changes() {
-        let position = Position { incarnation: 1, step: 2 };
-        let signed = Some(SignedPosition { position, signature: Signature([1; 64]) });
+        let position = Position {
+            incarnation: 1,
+            step: 2,
+        };
+        let signed = Some(SignedPosition {
+            position,
+            signature: Signature([1; 64]),
+        });
         let mut encoder = Encoder::default();
         let mut first_kind = |position| {
             let mut frames = Vec::new();
             encoder.push(&position, &Message::Recall(1), &mut frames);
             frames[HEAD - 1]
         };
-        assert_eq!([signed, signed, None].map(&mut first_kind), [POSITION, PLAIN, POSITION]);
+        assert_eq!(
+            [signed, signed, None].map(&mut first_kind),
+            [POSITION, PLAIN, POSITION]
+        );
     }
 
     #[test]

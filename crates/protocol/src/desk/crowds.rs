@@ -47,9 +47,16 @@ impl Crowds {
         for (submitter, lanes) in overlaps {
             let crowd = self.by_submitter.entry(submitter).or_default();
             // A new overlap means that the old crowd no longer prevents them.
-            crowd.lanes = if epoch > crowd.seen { lanes } else { crowd.lanes | lanes };
-            crowd.widest =
-                if epoch > crowd.seen { lanes.len() } else { crowd.widest.max(lanes.len()) };
+            crowd.lanes = if epoch > crowd.seen {
+                lanes
+            } else {
+                crowd.lanes | lanes
+            };
+            crowd.widest = if epoch > crowd.seen {
+                lanes.len()
+            } else {
+                crowd.widest.max(lanes.len())
+            };
             crowd.seen = epoch.max(crowd.seen);
         }
     }
@@ -68,7 +75,9 @@ impl Crowds {
             (mixed ^ mixed >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
         };
         let crowd = self.by_submitter.get(&submitter)?;
-        ((crowd.lanes & present) - crowd.passed_over).iter().min_by_key(rank)
+        ((crowd.lanes & present) - crowd.passed_over)
+            .iter()
+            .min_by_key(rank)
     }
 
     /// Notes that so many more submissions have come. The budget never saves up more than a trial for
@@ -82,7 +91,11 @@ impl Crowds {
     pub fn may_wait(&mut self, cx: &Context, submitter: SubmitterId) -> bool {
         let is_real = |crowd: &Crowd| crowd.proven || crowd.widest > cx.committee().faults() + 1;
         self.by_submitter.get(&submitter).is_some_and(is_real)
-            || self.budget.checked_sub(TRIAL_COST).map(|left| self.budget = left).is_some()
+            || self
+                .budget
+                .checked_sub(TRIAL_COST)
+                .map(|left| self.budget = left)
+                .is_some()
     }
 
     /// Notes that a submission waited, and another lane's copy came. A trial that succeeds pays for
@@ -90,7 +103,11 @@ impl Crowds {
     pub fn prove(&mut self, submitter: SubmitterId) {
         let crowd = self.by_submitter.entry(submitter).or_default();
         if !mem::replace(&mut crowd.proven, true) {
-            let trials = if mem::replace(&mut crowd.rewarded, true) { 1 } else { 2 };
+            let trials = if mem::replace(&mut crowd.rewarded, true) {
+                1
+            } else {
+                2
+            };
             self.earn(trials * TRIAL_COST);
         }
     }
@@ -98,7 +115,11 @@ impl Crowds {
     /// Notes that a lane did not pack for a submitter in time. If more than f have not, some of them
     /// were only slow, so the list starts again.
     pub fn pass_over(&mut self, cx: &Context, submitter: SubmitterId, lane: ValidatorId) {
-        let Crowd { passed_over, proven, .. } = self.by_submitter.entry(submitter).or_default();
+        let Crowd {
+            passed_over,
+            proven,
+            ..
+        } = self.by_submitter.entry(submitter).or_default();
         *proven = false;
         if passed_over.insert(lane) && passed_over.len() > cx.committee().faults() {
             *passed_over = ValidatorSet::of(lane);
@@ -114,12 +135,18 @@ mod tests {
     /// A thousand submitters, each with a crowd of so many lanes.
     fn crowds_of(lanes: u32) -> Crowds {
         let (mut crowds, lanes) = (Crowds::default(), ValidatorSet((1 << lanes) - 1));
-        crowds.observe(Epoch(0), (0..1000).map(|id| (SubmitterId(id), lanes)).collect());
+        crowds.observe(
+            Epoch(0),
+            (0..1000).map(|id| (SubmitterId(id), lanes)).collect(),
+        );
         crowds
     }
 
     fn waiting(crowds: &mut Crowds, cx: &Context) -> Vec<SubmitterId> {
-        (0..1000).map(SubmitterId).filter(|submitter| crowds.may_wait(cx, *submitter)).collect()
+        (0..1000)
+            .map(SubmitterId)
+            .filter(|submitter| crowds.may_wait(cx, *submitter))
+            .collect()
     }
 
     #[test]
@@ -135,7 +162,9 @@ mod tests {
         let (cx, mut crowds) = (&Network::of(25).context(), crowds_of(3));
         crowds.earn(TRIAL_COST);
         for _ in 0..10 {
-            waiting(&mut crowds, cx).into_iter().for_each(|submitter| crowds.prove(submitter));
+            waiting(&mut crowds, cx)
+                .into_iter()
+                .for_each(|submitter| crowds.prove(submitter));
         }
         assert_eq!(waiting(&mut crowds, cx).len(), 1000);
     }

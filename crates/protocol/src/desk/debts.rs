@@ -24,9 +24,15 @@ impl Overspending {
             }
         }
         let least = limits.least_allowance();
-        let busy = (0..).map(SubmitterId).zip(entries).filter(|(_, count)| *count > least);
+        let busy = (0..)
+            .map(SubmitterId)
+            .zip(entries)
+            .filter(|(_, count)| *count > least);
         let spent = busy.map(|(who, count)| (who, count.div_ceil(registry.allowance(who, limits))));
-        Self { epoch: batch.epoch(), submitters: spent.filter(|(_, epochs)| *epochs > 1).collect() }
+        Self {
+            epoch: batch.epoch(),
+            submitters: spent.filter(|(_, epochs)| *epochs > 1).collect(),
+        }
     }
 }
 
@@ -64,7 +70,11 @@ mod tests {
         let (mut debts, limits, key) =
             (Debts::default(), Limits::for_submitters(0), SubmitterId(0));
         let mut spend = |epoch| {
-            let taken = if debts.refused_until(key, epoch, &limits).is_none() { greed } else { 0 };
+            let taken = if debts.refused_until(key, epoch, &limits).is_none() {
+                greed
+            } else {
+                0
+            };
             debts.add(Overspending {
                 epoch,
                 submitters: Vec::from_iter((taken > 1).then_some((key, taken))),
@@ -86,8 +96,10 @@ mod tests {
     fn a_late_window_sent_at_once_after_an_outage_is_not_punished() {
         let (mut debts, limits, key) =
             (Debts::default(), Limits::for_submitters(0), SubmitterId(0));
-        debts
-            .add(Overspending { epoch: Epoch(9), submitters: vec![(key, limits.late_window + 1)] });
+        debts.add(Overspending {
+            epoch: Epoch(9),
+            submitters: vec![(key, limits.late_window + 1)],
+        });
         assert_eq!(debts.refused_until(key, Epoch(10), &limits), None);
     }
 }

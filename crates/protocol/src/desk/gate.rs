@@ -68,7 +68,10 @@ struct SlowSpell {
 impl Gate {
     /// Whether there is room for one more request.
     pub fn admits(&mut self, cx: &Context, waiting: usize) -> bool {
-        let limit = self.limit(cx).unwrap_or(u64::MAX).clamp(NARROWEST, widest(cx));
+        let limit = self
+            .limit(cx)
+            .unwrap_or(u64::MAX)
+            .clamp(NARROWEST, widest(cx));
         let admits = (waiting as u64) < limit;
         self.refused |= !admits;
         admits
@@ -114,11 +117,17 @@ impl Gate {
         });
 
         // Refusals alone show no jam, since a few forgeries can bring them about at a quiet desk.
-        self.slow_at = (sample.wait_ms > goal_ms * 7 / 8).then_some(cx.now).or(self.slow_at);
+        self.slow_at = (sample.wait_ms > goal_ms * 7 / 8)
+            .then_some(cx.now)
+            .or(self.slow_at);
         let was_slow = self.slow_at.is_some_and(|at| cx.now < at + BURST_MS);
         let is_full = std::mem::take(&mut self.refused) && was_slow;
         if is_full || is_standing || is_slow && was_jammed {
-            self.jammed_since = if was_jammed { self.jammed_since } else { cx.now };
+            self.jammed_since = if was_jammed {
+                self.jammed_since
+            } else {
+                cx.now
+            };
             self.jammed_at = Some(cx.now);
         }
     }
@@ -148,7 +157,8 @@ impl Gate {
 
     /// A jam is over once two waits have passed with no refusal and no slow receipt.
     fn is_jammed(&self, cx: &Context) -> bool {
-        self.jammed_at.is_some_and(|at| cx.now < at + 2 * self.goal_ms(cx).max(self.wait_ms()))
+        self.jammed_at
+            .is_some_and(|at| cx.now < at + 2 * self.goal_ms(cx).max(self.wait_ms()))
     }
 
     /// A wait that is no cause for refusing, however quick the mesh can be.
@@ -186,17 +196,33 @@ mod tests {
         fn new(distance_ms: u64, per_second: u64) -> Self {
             let mut cx = Network::new().context();
             let limits = Limits::for_submitters(40_000);
-            cx.genesis =
-                Genesis::new(Charter { limits, epoch_ms: 12_000, ..cx.genesis.charter().clone() })
-                    .unwrap()
-                    .into();
+            cx.genesis = Genesis::new(Charter {
+                limits,
+                epoch_ms: 12_000,
+                ..cx.genesis.charter().clone()
+            })
+            .unwrap()
+            .into();
             let (gate, parcels) = Default::default();
-            Self { cx, gate, distance_ms, per_second, parcels, free_at: 0 }
+            Self {
+                cx,
+                gate,
+                distance_ms,
+                per_second,
+                parcels,
+                free_at: 0,
+            }
         }
 
         /// Offers a load for a while. Gives how much was taken each second, and the longest wait.
         fn offer(&mut self, per_second: u64, seconds: u64) -> (u64, u64) {
-            let Self { cx, gate, parcels, free_at, .. } = self;
+            let Self {
+                cx,
+                gate,
+                parcels,
+                free_at,
+                ..
+            } = self;
             let (mut taken, mut longest) = (0, 0);
             for _ in 0..seconds * 25 {
                 cx.now += 40;
@@ -206,7 +232,10 @@ mod tests {
                 {
                     let wait_ms = cx.now - packed;
                     for place in 1..=size {
-                        let sample = Sample { waiting: ahead + place, wait_ms };
+                        let sample = Sample {
+                            waiting: ahead + place,
+                            wait_ms,
+                        };
                         gate.on_receipt(cx, sample, waiting as u64, self.distance_ms);
                     }
                     waiting -= size as usize;
@@ -245,7 +274,10 @@ mod tests {
         model.offer(500, 2);
         model.offer(2700, 10);
         let (taken, longest_ms) = model.offer(2700, 60);
-        assert!(taken > 1900 && longest_ms <= 600, "{taken} a second, in up to {longest_ms} ms");
+        assert!(
+            taken > 1900 && longest_ms <= 600,
+            "{taken} a second, in up to {longest_ms} ms"
+        );
     }
 
     #[test]
@@ -260,10 +292,20 @@ mod tests {
 
     #[test]
     fn a_flood_that_gets_no_receipts_does_not_keep_the_gate_shut_once_receipts_are_quick() {
-        let Model { mut cx, mut gate, .. } = Model::new(0, 0);
+        let Model {
+            mut cx, mut gate, ..
+        } = Model::new(0, 0);
         let mut round = |wait_ms| {
             cx.now += 1000;
-            gate.on_receipt(&cx, Sample { waiting: 2000, wait_ms }, 2000, 0);
+            gate.on_receipt(
+                &cx,
+                Sample {
+                    waiting: 2000,
+                    wait_ms,
+                },
+                2000,
+                0,
+            );
             gate.admits(&cx, 2000)
         };
         assert_eq!([40, 900, 900].map(&mut round), [true, true, false]);
@@ -334,18 +376,31 @@ mod tests {
             model.offer(3 * capacity, 8);
             for second in 0..60 {
                 model.offer(3 * capacity, 1);
-                assert!(model.gate.has_long_been_jammed(&model.cx), "{capacity}, at {second} s");
+                assert!(
+                    model.gate.has_long_been_jammed(&model.cx),
+                    "{capacity}, at {second} s"
+                );
             }
         }
     }
 
     #[test]
     fn bursts_of_forgeries_that_delay_no_receipt_are_no_long_jam() {
-        let Model { mut cx, mut gate, .. } = Model::new(0, 0);
+        let Model {
+            mut cx, mut gate, ..
+        } = Model::new(0, 0);
         assert!(!gate.admits(&cx, usize::MAX));
         for _ in 0..50 {
             cx.now += 400;
-            gate.on_receipt(&cx, Sample { waiting: 80, wait_ms: 200 }, 80, 200);
+            gate.on_receipt(
+                &cx,
+                Sample {
+                    waiting: 80,
+                    wait_ms: 200,
+                },
+                80,
+                200,
+            );
             gate.admits(&cx, 2 * NARROWEST as usize);
             assert!(!gate.has_long_been_jammed(&cx));
         }
@@ -353,12 +408,30 @@ mod tests {
 
     #[test]
     fn forgeries_cannot_make_one_slow_receipt_a_lasting_jam() {
-        let Model { mut cx, mut gate, .. } = Model::new(0, 0);
-        gate.on_receipt(&cx, Sample { waiting: 80, wait_ms: 200 }, 80, 200);
+        let Model {
+            mut cx, mut gate, ..
+        } = Model::new(0, 0);
+        gate.on_receipt(
+            &cx,
+            Sample {
+                waiting: 80,
+                wait_ms: 200,
+            },
+            80,
+            200,
+        );
         for beat in 0..50 {
             let wait_ms = if beat == 20 { 1500 } else { 200 };
             cx.now += 200;
-            gate.on_receipt(&cx, Sample { waiting: 80, wait_ms }, 80, 200);
+            gate.on_receipt(
+                &cx,
+                Sample {
+                    waiting: 80,
+                    wait_ms,
+                },
+                80,
+                200,
+            );
             let admits = gate.admits(&cx, 2 * NARROWEST as usize);
             assert!(!gate.has_long_been_jammed(&cx) && (admits || (20..36).contains(&beat)));
         }

@@ -21,7 +21,11 @@ impl Jams {
     /// Says that we are jammed, unless we have already in this second.
     pub fn announce(&mut self, cx: &mut Context) {
         let second = cx.unix_ms / 1000;
-        if !self.signatures.get(&second).is_some_and(|signers| signers.contains_key(&cx.me)) {
+        if !self
+            .signatures
+            .get(&second)
+            .is_some_and(|signers| signers.contains_key(&cx.me))
+        {
             let signature = cx.sign(Domain::Jam, &JamProof::hash(second));
             self.keep(cx, cx.me, second, signature);
             cx.broadcast(Message::Jammed(second, signature));
@@ -36,7 +40,12 @@ impl Jams {
         signature: Signature,
     ) {
         let key = cx.genesis.validator_key(from).expect("it is a peer");
-        if key.verify(&cx.genesis, Domain::Jam, &JamProof::hash(second), &signature) {
+        if key.verify(
+            &cx.genesis,
+            Domain::Jam,
+            &JamProof::hash(second),
+            &signature,
+        ) {
             self.keep(cx, from, second, signature);
         } else {
             cx.blame(from, Fault::BadJamSignature);
@@ -45,15 +54,24 @@ impl Jams {
 
     /// The latest proof, if the mesh was jammed in this second or the last.
     pub fn proof(&self, cx: &Context) -> Option<JamProof> {
-        let recent = self.signatures.range((cx.unix_ms / 1000).saturating_sub(1)..);
+        let recent = self
+            .signatures
+            .range((cx.unix_ms / 1000).saturating_sub(1)..);
         recent.rev().find_map(|(&second, signatures)| {
-            Some(JamProof { second, signatures: Quorum::gather(&cx.genesis, signatures)? })
+            Some(JamProof {
+                second,
+                signatures: Quorum::gather(&cx.genesis, signatures)?,
+            })
         })
     }
 
     fn keep(&mut self, cx: &Context, signer: ValidatorId, second: u64, signature: Signature) {
-        self.signatures.entry(second).or_default().insert(signer, signature);
-        self.signatures.retain(|second, _| second.abs_diff(cx.unix_ms / 1000) <= 1);
+        self.signatures
+            .entry(second)
+            .or_default()
+            .insert(signer, signature);
+        self.signatures
+            .retain(|second, _| second.abs_diff(cx.unix_ms / 1000) <= 1);
     }
 }
 

@@ -126,9 +126,17 @@ impl Desk {
         let full = refusal.is_none() && !self.gate.admits(cx, self.requests.unanswered());
         let refusal =
             refusal.or(full.then(|| BusyReason::TooManyWaiting.retry_after(self.retry_ms(cx))));
-        let slots = self.requests.open(cx, request.ticket, request.submissions.len());
-        let closing_next = cx.genesis.epoch_at(cx.unix_ms.saturating_sub(closing_ms(cx)));
-        if refusal.is_none() && request.submissions.iter().any(|it| it.claim.epoch == closing_next)
+        let slots = self
+            .requests
+            .open(cx, request.ticket, request.submissions.len());
+        let closing_next = cx
+            .genesis
+            .epoch_at(cx.unix_ms.saturating_sub(closing_ms(cx)));
+        if refusal.is_none()
+            && request
+                .submissions
+                .iter()
+                .any(|it| it.claim.epoch == closing_next)
         {
             self.admitted_at = cx.now;
         }
@@ -161,7 +169,10 @@ impl Desk {
         claim: &Claim,
     ) -> Result<PublicKey, Refusal> {
         let now = cx.genesis.epoch_at(cx.unix_ms);
-        let likely = epochs.range(claim.epoch.max(now)..).next().or(epochs.last_key_value());
+        let likely = epochs
+            .range(claim.epoch.max(now)..)
+            .next()
+            .or(epochs.last_key_value());
         let (_, open) = likely.ok_or(RefusalCode::NoQuorum.retry_after(cx.tuning.silence_ms))?;
         let key = *open.lanes.registry.signer(claim)?;
         let until = |cx: &Context, epoch| cx.genesis.start_ms(epoch).saturating_sub(cx.unix_ms);
@@ -177,12 +188,19 @@ impl Desk {
     }
 
     pub fn on_checked(&mut self, cx: &mut Context, job: u64, genuine: Vec<bool>) {
-        for (waiter, genuine) in self.checking.remove(&job).into_iter().flatten().zip(genuine) {
+        for (waiter, genuine) in self
+            .checking
+            .remove(&job)
+            .into_iter()
+            .flatten()
+            .zip(genuine)
+        {
             if genuine {
                 self.crowds.earn(1);
                 self.queue.push(waiter);
             } else {
-                self.requests.answer(cx, waiter.slot, Err(RefusalCode::BadSignature.into()));
+                self.requests
+                    .answer(cx, waiter.slot, Err(RefusalCode::BadSignature.into()));
             }
         }
     }
@@ -250,7 +268,11 @@ impl Desk {
         let cutoff_ms = cx.genesis.cutoff_ms(ended);
         let pause_ms = (space.peers.distance_ms() / 6).min(self.waiting() as u64);
         // Anyone can keep a rush going, and liars that withhold their lanes leave less lag to spare.
-        let longest_ms = if space.tardy.is_empty() { closing_ms(cx) } else { closing_ms(cx) / 2 };
+        let longest_ms = if space.tardy.is_empty() {
+            closing_ms(cx)
+        } else {
+            closing_ms(cx) / 2
+        };
         self.closing.is_none_or(|(noticed, _)| noticed != ended)
             && cx.unix_ms >= cutoff_ms
             && !cx.due_by_clock(cutoff_ms + longest_ms)
@@ -260,8 +282,10 @@ impl Desk {
     fn check(&mut self, cx: &mut Context) {
         for waiters in std::mem::take(&mut self.unchecked).chunks(JOB_SUBMISSIONS) {
             self.jobs += 1;
-            let submissions =
-                waiters.iter().map(|waiter| (waiter.submission, waiter.key)).collect();
+            let submissions = waiters
+                .iter()
+                .map(|waiter| (waiter.submission, waiter.key))
+                .collect();
             cx.start(Work::CheckSubmissions(self.jobs, submissions));
             self.checking.insert(self.jobs, waiters.to_vec());
         }
@@ -294,11 +318,17 @@ impl Desk {
                     if !open.has_ended(cx) {
                         space.peers.suspect(cx, lane);
                     }
-                    self.hedge(party, |waiter| Waiter { own_lane_only: true, ..waiter });
+                    self.hedge(party, |waiter| Waiter {
+                        own_lane_only: true,
+                        ..waiter
+                    });
                 }
             } else if is_doubtful(cx, space.peers, open, height, party.since) {
                 cx.mark(Mark::Repacked);
-                self.hedge(party, |waiter| Waiter { not_before: epoch.next(), ..waiter });
+                self.hedge(party, |waiter| Waiter {
+                    not_before: epoch.next(),
+                    ..waiter
+                });
             }
             true
         });
@@ -309,8 +339,12 @@ impl Desk {
     fn measure(&mut self, cx: &Context, waiters: &[(Waiter, u32)], distance_ms: u64) {
         for (waiter, _) in waiters {
             if waiter.undelayed && self.requests.awaits(waiter.slot) {
-                let sample = Sample { waiting: waiter.waiting, wait_ms: cx.now - waiter.since };
-                self.gate.on_receipt(cx, sample, self.waiting() as u64, distance_ms);
+                let sample = Sample {
+                    waiting: waiter.waiting,
+                    wait_ms: cx.now - waiter.since,
+                };
+                self.gate
+                    .on_receipt(cx, sample, self.waiting() as u64, distance_ms);
             }
         }
     }
@@ -323,7 +357,8 @@ impl Desk {
     ) {
         for (waiter, index) in waiters {
             if self.requests.awaits(waiter.slot) {
-                self.requests.answer(cx, waiter.slot, Ok(certified.receipt(*index)));
+                self.requests
+                    .answer(cx, waiter.slot, Ok(certified.receipt(*index)));
             }
         }
     }
@@ -332,7 +367,10 @@ impl Desk {
     fn hedge(&mut self, party: &mut Party, change: impl Fn(Waiter) -> Waiter) {
         if !std::mem::replace(&mut party.hedged, true) {
             let waiters = party.waiters.iter().map(|(waiter, _)| change(*waiter));
-            self.queue.extend(waiters.map(|waiter| Waiter { undelayed: false, ..waiter }));
+            self.queue.extend(waiters.map(|waiter| Waiter {
+                undelayed: false,
+                ..waiter
+            }));
         }
     }
 
@@ -340,10 +378,15 @@ impl Desk {
     /// no other validator was sent relies on another lane only if that copy is known to be certified.
     fn stop_borrowing(&mut self, cx: &Context, space: &Workspace, ended: Epoch) {
         for (&(epoch, lane, height), party) in &mut self.parties {
-            let Some(open) = space.epochs.get(&epoch).filter(|_| epoch <= ended) else { continue };
+            let Some(open) = space.epochs.get(&epoch).filter(|_| epoch <= ended) else {
+                continue;
+            };
             if lane != cx.me && !party.hedged && height >= open.lanes[lane].certified_height() {
                 let sole = party.waiters.iter().filter(|(it, _)| it.sole);
-                self.queue.extend(sole.map(|(it, _)| Waiter { own_lane_only: true, ..*it }));
+                self.queue.extend(sole.map(|(it, _)| Waiter {
+                    own_lane_only: true,
+                    ..*it
+                }));
             }
         }
     }
@@ -378,13 +421,21 @@ fn is_doubtful(
 impl Workspace<'_> {
     /// The open epochs in which our lane can take more.
     fn packing(&self, cx: &Context) -> impl DoubleEndedIterator<Item = &OpenEpoch> {
-        self.epochs.range(self.silent_before..).map(|(_, open)| open).filter(|it| it.is_packing(cx))
+        self.epochs
+            .range(self.silent_before..)
+            .map(|(_, open)| open)
+            .filter(|it| it.is_packing(cx))
     }
 
     /// The last epoch that has ended with our lane still open.
     fn ended(&self, cx: &mut Context) -> Option<Epoch> {
-        let open = self.epochs.range(self.silent_before..).map(|(_, open)| open);
-        open.rev().find(|open| open.is_packing(cx) && open.has_ended(cx)).map(|open| open.epoch)
+        let open = self
+            .epochs
+            .range(self.silent_before..)
+            .map(|(_, open)| open);
+        open.rev()
+            .find(|open| open.is_packing(cx) && open.has_ended(cx))
+            .map(|open| open.epoch)
     }
 }
 
@@ -397,7 +448,10 @@ fn closing_ms(cx: &Context) -> u64 {
 /// however slow the links are, those of one round trip use only half of its lead.
 fn beat_ms(cx: &Context, peers: &Peers) -> u64 {
     let limits = cx.limits();
-    let usual = cx.tuning.fill_ms.max(2 * cx.epoch_ms() / u64::from(limits.lane_parcels));
+    let usual = cx
+        .tuning
+        .fill_ms
+        .max(2 * cx.epoch_ms() / u64::from(limits.lane_parcels));
     let needed = 2 * peers.distance_ms() / u64::from(limits.lead_parcels);
     usual * needed.div_ceil(usual).next_power_of_two()
 }

@@ -44,12 +44,20 @@ impl Requests {
         self.arrivals += 1;
         self.unanswered += size;
         if size == 0 {
-            cx.out.replies.push(Reply { ticket, answers: Vec::new() });
+            cx.out.replies.push(Reply {
+                ticket,
+                answers: Vec::new(),
+            });
         } else {
             let deadline = cx.now + cx.tuning.request_ms;
             self.open.insert(
                 request,
-                Pending { ticket, answers: vec![None; size], unanswered: size, deadline },
+                Pending {
+                    ticket,
+                    answers: vec![None; size],
+                    unanswered: size,
+                    deadline,
+                },
             );
         }
         (0..size).map(move |index| Slot { request, index })
@@ -57,25 +65,39 @@ impl Requests {
 
     /// Whether anyone still waits for this answer.
     pub fn awaits(&self, slot: Slot) -> bool {
-        self.open.get(&slot.request).is_some_and(|pending| pending.answers[slot.index].is_none())
+        self.open
+            .get(&slot.request)
+            .is_some_and(|pending| pending.answers[slot.index].is_none())
     }
 
     /// Gives a submission its answer, unless it has one.
     pub fn answer(&mut self, cx: &mut Context, slot: Slot, answer: Result<Receipt, Refusal>) {
-        let Some(pending) = self.open.get_mut(&slot.request) else { return };
-        let place @ None = &mut pending.answers[slot.index] else { return };
+        let Some(pending) = self.open.get_mut(&slot.request) else {
+            return;
+        };
+        let place @ None = &mut pending.answers[slot.index] else {
+            return;
+        };
         *place = Some(answer);
         pending.unanswered -= 1;
         self.unanswered -= 1;
         if pending.unanswered == 0 {
-            let Pending { ticket, answers, .. } =
-                self.open.remove(&slot.request).expect("it was just there");
-            cx.out.replies.push(Reply { ticket, answers: answers.into_iter().flatten().collect() });
+            let Pending {
+                ticket, answers, ..
+            } = self.open.remove(&slot.request).expect("it was just there");
+            cx.out.replies.push(Reply {
+                ticket,
+                answers: answers.into_iter().flatten().collect(),
+            });
         }
     }
 
     pub fn expire(&mut self, cx: &mut Context, retry_ms: u64) {
-        while self.open.first_key_value().is_some_and(|(_, oldest)| cx.due(oldest.deadline)) {
+        while self
+            .open
+            .first_key_value()
+            .is_some_and(|(_, oldest)| cx.due(oldest.deadline))
+        {
             self.refuse_oldest(cx, BusyReason::WaitedTooLong.retry_after(retry_ms));
         }
     }
@@ -87,10 +109,21 @@ impl Requests {
     }
 
     fn refuse_oldest(&mut self, cx: &mut Context, refusal: Refusal) {
-        if let Some((_, Pending { ticket, answers, unanswered, .. })) = self.open.pop_first() {
+        if let Some((
+            _,
+            Pending {
+                ticket,
+                answers,
+                unanswered,
+                ..
+            },
+        )) = self.open.pop_first()
+        {
             self.unanswered -= unanswered;
-            let answers =
-                answers.into_iter().map(|answer| answer.unwrap_or(Err(refusal))).collect();
+            let answers = answers
+                .into_iter()
+                .map(|answer| answer.unwrap_or(Err(refusal)))
+                .collect();
             cx.out.replies.push(Reply { ticket, answers });
         }
     }

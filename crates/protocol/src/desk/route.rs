@@ -90,11 +90,16 @@ impl Desk {
                 // What reached us before the cutoff is counted, whatever the other lane has done.
                 Route::Defer(epoch, _) if !closes(epoch) && cx.now < waiter.since + patience_ms => {
                     cx.mark(Mark::Deferred);
-                    self.queue.push(Waiter { undelayed: false, deferred: true, ..waiter });
+                    self.queue.push(Waiter {
+                        undelayed: false,
+                        deferred: true,
+                        ..waiter
+                    });
                 }
                 Route::Defer(epoch, first) => {
                     if !closes(epoch) {
-                        self.crowds.pass_over(cx, waiter.submission.claim.submitter, first);
+                        self.crowds
+                            .pass_over(cx, waiter.submission.claim.submitter, first);
                     }
                     to_pack.entry(epoch).or_default().push(waiter);
                 }
@@ -102,8 +107,13 @@ impl Desk {
             }
         }
         for (epoch, waiters) in to_pack {
-            let open = space.epochs.get_mut(&epoch).expect("only open epochs are packed");
-            let allowance = space.tails.allowance(cx, epoch, cx.me, space.peers.distance_ms());
+            let open = space
+                .epochs
+                .get_mut(&epoch)
+                .expect("only open epochs are packed");
+            let allowance = space
+                .tails
+                .allowance(cx, epoch, cx.me, space.peers.distance_ms());
             let spare = open.spare_room(cx, allowance / 2);
             let (mut going, mut greedy) = self.set_aside_the_greedy(cx, open, waiters, spare);
             // At the close no room need be kept. The greedy go last, where they hold up nobody's acks.
@@ -166,11 +176,18 @@ impl Desk {
         }
         let earliest = claim.epoch.max(waiter.not_before);
         let last = *claim.window(&cx.genesis).end();
-        let target = beat.packing.iter().copied().find(|&epoch| epoch >= earliest);
+        let target = beat
+            .packing
+            .iter()
+            .copied()
+            .find(|&epoch| epoch >= earliest);
 
         // A client that comes to us alone, with what a slow lane holds, has given up on that lane.
         let lenders = match waiter {
-            Waiter { own_lane_only: true, .. } => ValidatorSet::EMPTY,
+            Waiter {
+                own_lane_only: true,
+                ..
+            } => ValidatorSet::EMPTY,
             Waiter { sole: true, .. } => beat.trusted - space.tardy,
             _ => beat.trusted,
         };
@@ -219,22 +236,44 @@ impl Desk {
 
     /// Has a submission wait for the certificate of the parcel that holds it.
     fn join(&mut self, cx: &mut Context, open: &mut OpenEpoch, place: Place, waiter: Waiter) {
-        let Place { lane, height, index } = place;
+        let Place {
+            lane,
+            height,
+            index,
+        } = place;
         if lane != cx.me {
             cx.mark(Mark::Borrowed);
         }
-        let waiter = Waiter { undelayed: false, ..waiter };
+        let waiter = Waiter {
+            undelayed: false,
+            ..waiter
+        };
         if let Some(certified) = open.certified(lane, height) {
             return self.give_receipts(cx, certified, &[(waiter, index)]);
         }
         open.seek_certificate(cx, lane, height);
-        let new = Party { since: cx.now, waiters: Vec::new(), hedged: false };
-        let party = self.parties.entry((open.epoch, lane, height)).or_insert(new);
+        let new = Party {
+            since: cx.now,
+            waiters: Vec::new(),
+            hedged: false,
+        };
+        let party = self
+            .parties
+            .entry((open.epoch, lane, height))
+            .or_insert(new);
         party.waiters.push((waiter, index));
         // The others have given up on this parcel already.
         if party.hedged {
-            let not_before = if lane == cx.me { open.epoch.next() } else { waiter.not_before };
-            self.queue.push(Waiter { own_lane_only: true, not_before, ..waiter });
+            let not_before = if lane == cx.me {
+                open.epoch.next()
+            } else {
+                waiter.not_before
+            };
+            self.queue.push(Waiter {
+                own_lane_only: true,
+                not_before,
+                ..waiter
+            });
         }
     }
 
@@ -249,7 +288,10 @@ impl Desk {
                 room = open.room(cx);
             }
             let (claim, lane) = (waiter.submission.claim, &open.lanes[cx.me]);
-            let ours = open.lanes.find(&waiter.submission).filter(|place| place.lane == cx.me);
+            let ours = open
+                .lanes
+                .find(&waiter.submission)
+                .filter(|place| place.lane == cx.me);
             let used = draft.usage.get(&claim.submitter).copied().unwrap_or(0);
             let has_its_share = draft.has_its_share(lane, claim.submitter);
             if let Some(&index) = draft.places.get(&claim) {
@@ -276,7 +318,11 @@ impl Desk {
     fn finish(&mut self, cx: &mut Context, open: &mut OpenEpoch, draft: Draft, closes: bool) {
         let height = open.pack(cx, draft.submissions, closes);
         if !draft.waiters.is_empty() {
-            let party = Party { since: cx.now, waiters: draft.waiters, hedged: false };
+            let party = Party {
+                since: cx.now,
+                waiters: draft.waiters,
+                hedged: false,
+            };
             self.parties.insert((open.epoch, cx.me, height), party);
         }
     }
@@ -313,8 +359,21 @@ mod tests {
     fn a_small_allowance_is_not_taken_for_a_large_quota_that_is_nearly_spent() {
         let (submitter, projects) = (SubmitterId(0), [ProjectId(0)].into());
         let mut registry = Registry::clone(Network::new().genesis.registry());
-        registry.put_submitter(Registration { submitter, key: None, projects }).unwrap();
-        let lane = Lane::new(Limits { submitter_quota: 64, ..LIMITS }, false, Arc::new(registry));
+        registry
+            .put_submitter(Registration {
+                submitter,
+                key: None,
+                projects,
+            })
+            .unwrap();
+        let lane = Lane::new(
+            Limits {
+                submitter_quota: 64,
+                ..LIMITS
+            },
+            false,
+            Arc::new(registry),
+        );
         assert!(!Draft::default().has_its_share(&lane, submitter));
     }
 }

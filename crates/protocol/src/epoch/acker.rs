@@ -37,7 +37,11 @@ struct Given {
 
 impl Acker {
     pub fn new(cx: &Context, epoch: Epoch) -> Self {
-        Self { epoch, stage: Stage::Open, given: vec![Given::default(); cx.committee().size()] }
+        Self {
+            epoch,
+            stage: Stage::Open,
+            given: vec![Given::default(); cx.committee().size()],
+        }
     }
 
     /// After a restart, any parcel on the disk may have been acked.
@@ -55,15 +59,21 @@ impl Acker {
         // A parcel under a certificate seldom needs our ack, and its owner will ask if it does.
         let valid = given.valid.max(lane.certified_height()).0..limit.valid.0;
         let stored = given.any.max(limit.valid).0..limit.any.0;
-        valid.chain(stored).for_each(|height| self.ack(cx, owner, lane, Height(height)));
-        self.given[owner.index()] = Given { any: given.any.max(limit.any), valid: limit.valid };
+        valid
+            .chain(stored)
+            .for_each(|height| self.ack(cx, owner, lane, Height(height)));
+        self.given[owner.index()] = Given {
+            any: given.any.max(limit.any),
+            valid: limit.valid,
+        };
     }
 
     /// Acks one parcel, as strongly as we can.
     pub fn ack(&mut self, cx: &mut Context, owner: ValidatorId, lane: &Lane, height: Height) {
         let limit = self.limit(owner, lane);
-        if let Some(parcel) =
-            lane.at(height).filter(|it| height < limit.any && it.header().count > 0)
+        if let Some(parcel) = lane
+            .at(height)
+            .filter(|it| height < limit.any && it.header().count > 0)
         {
             let given = &mut self.given[owner.index()].any;
             *given = Height(given.0.max(height.0 + 1));
@@ -74,7 +84,9 @@ impl Acker {
 
     /// How far a lane has been acked, and would be again.
     pub fn acked(&self, owner: ValidatorId, lane: &Lane) -> Height {
-        self.given[owner.index()].any.min(self.limit(owner, lane).any)
+        self.given[owner.index()]
+            .any
+            .min(self.limit(owner, lane).any)
     }
 
     /// Stops acking unchecked parcels, and says whether all that were acked have been judged.
@@ -107,11 +119,17 @@ impl Acker {
     fn limit(&self, owner: ValidatorId, lane: &Lane) -> Given {
         let valid = lane.valid_height();
         match &self.stage {
-            Stage::Open => Given { any: Height(lane.undecided().end).max(valid), valid },
+            Stage::Open => Given {
+                any: Height(lane.undecided().end).max(valid),
+                valid,
+            },
             Stage::Sealing => Given { any: valid, valid },
             Stage::Sealed(signed) => {
                 let listed = signed.digest.height(owner);
-                Given { any: listed, valid: listed }
+                Given {
+                    any: listed,
+                    valid: listed,
+                }
             }
         }
     }

@@ -27,14 +27,20 @@ impl Answers {
     /// keep the uplink busy, so after half an epoch the parcels count as lost in any case.
     pub fn is_queued(&mut self, cx: &Context, peer: ValidatorId, parcels: &[Arc<Parcel>]) -> bool {
         let is_draining = cx.now < self.drained_at;
-        self.sent.retain(|_, (_, at)| is_draining && cx.now < *at + cx.epoch_ms() / 2);
+        self.sent
+            .retain(|_, (_, at)| is_draining && cx.now < *at + cx.epoch_ms() / 2);
         ends(parcels).is_some_and(|(first, last)| {
-            self.sent.get(&(peer, last)).is_some_and(|(from, _)| *from <= first)
+            self.sent
+                .get(&(peer, last))
+                .is_some_and(|(from, _)| *from <= first)
         })
     }
 
     pub fn note(&mut self, cx: &Context, peer: ValidatorId, parcels: &[Arc<Parcel>]) {
-        let submissions: u64 = parcels.iter().map(|parcel| u64::from(parcel.header().count)).sum();
+        let submissions: u64 = parcels
+            .iter()
+            .map(|parcel| u64::from(parcel.header().count))
+            .sum();
         if let Some((first, last)) = ends(parcels).filter(|_| submissions >= SUBMISSIONS_PER_MS) {
             self.drained_at = self.drained_at.max(cx.now) + submissions / SUBMISSIONS_PER_MS;
             self.sent.insert((peer, last), (first, cx.now));
@@ -43,7 +49,10 @@ impl Answers {
 }
 
 fn ends(parcels: &[Arc<Parcel>]) -> Option<(Height, Hash)> {
-    Some((parcels.first()?.header().height, parcels.last()?.header().hash()))
+    Some((
+        parcels.first()?.header().height,
+        parcels.last()?.header().hash(),
+    ))
 }
 
 #[cfg(test)]

@@ -68,7 +68,14 @@ impl Certified {
 impl Certifier {
     pub fn new(epoch: Epoch) -> Self {
         let (checkers, gathering, borrowing, certified) = Default::default();
-        Self { epoch, checkers, checkers_failed: false, gathering, borrowing, certified }
+        Self {
+            epoch,
+            checkers,
+            checkers_failed: false,
+            gathering,
+            borrowing,
+            certified,
+        }
     }
 
     pub fn certified(&self, lane: ValidatorId, height: Height) -> Option<&Certified> {
@@ -77,9 +84,14 @@ impl Certifier {
 
     /// The certificate of the highest parcel of our lane that has one, and that parcel's height.
     pub fn latest(&self, me: ValidatorId) -> Option<(Height, Certificate)> {
-        let (_, Certified { parcel, acked, .. }) =
-            self.certified.range((me, Height(0))..=(me, Height(u32::MAX))).next_back()?;
-        let certificate = Certificate { parcel: parcel.hash(), acks: acked.acks.clone() };
+        let (_, Certified { parcel, acked, .. }) = self
+            .certified
+            .range((me, Height(0))..=(me, Height(u32::MAX)))
+            .next_back()?;
+        let certificate = Certificate {
+            parcel: parcel.hash(),
+            acks: acked.acks.clone(),
+        };
         Some((parcel.header().height, certificate))
     }
 
@@ -118,7 +130,10 @@ impl Certifier {
             return;
         }
         if lane == cx.me {
-            let ours = Ack { valid: true, signature: parcel.signed.signature };
+            let ours = Ack {
+                valid: true,
+                signature: parcel.signed.signature,
+            };
             self.gathering.entry(height).or_insert_with(|| Gathering {
                 acks: BTreeMap::from([(lane, ours)]),
                 askers: ValidatorSet::EMPTY,
@@ -133,14 +148,21 @@ impl Certifier {
     /// Counts an ack for one of our own parcels.
     pub fn on_ack(&mut self, cx: &mut Context, from: ValidatorId, parcel: &Authentic, ack: Ack) {
         let height = parcel.header().height;
-        let Some(Gathering { acks, askers, .. }) = self.gathering.get_mut(&height) else { return };
-        if acks.get(&from).is_some_and(|earlier| earlier.valid || !ack.valid) {
+        let Some(Gathering { acks, askers, .. }) = self.gathering.get_mut(&height) else {
+            return;
+        };
+        if acks
+            .get(&from)
+            .is_some_and(|earlier| earlier.valid || !ack.valid)
+        {
             return;
         }
         acks.insert(from, ack);
         while let Some(quorum) = Acks::gather(&cx.genesis, acks) {
             let mut checks = Checks::new(&cx.genesis);
-            quorum.check(&cx.genesis, parcel.hash(), &mut checks).expect("there are enough");
+            quorum
+                .check(&cx.genesis, parcel.hash(), &mut checks)
+                .expect("there are enough");
             let verdicts = quorum.signers.iter().zip(checks.verdicts());
             let forgers: ValidatorSet = verdicts.filter(|it| !it.1).map(|it| it.0).collect();
             if forgers.is_empty() {
@@ -149,18 +171,26 @@ impl Certifier {
                 return self.certify(parcel, quorum);
             }
             acks.retain(|signer, _| !forgers.contains(*signer));
-            forgers.iter().for_each(|forger| cx.blame(forger, Fault::BadAck));
+            forgers
+                .iter()
+                .for_each(|forger| cx.blame(forger, Fault::BadAck));
         }
     }
 
     /// Drops a muted peer's acks, so that they can spoil no further check.
     pub fn forget_acks(&mut self, peer: ValidatorId) {
-        self.gathering.values_mut().for_each(|gathering| _ = gathering.acks.remove(&peer));
+        self.gathering
+            .values_mut()
+            .for_each(|gathering| _ = gathering.acks.remove(&peer));
     }
 
     /// Asks again for the acks that a peer says it has sent, and that have not come.
     pub fn on_holding(&self, cx: &mut Context, from: ValidatorId, holding: &Holding) {
-        let valid = holding.valid.get(cx.me.index()).copied().unwrap_or_default();
+        let valid = holding
+            .valid
+            .get(cx.me.index())
+            .copied()
+            .unwrap_or_default();
         for (&height, gathering) in self.gathering.range(..holding.acked) {
             let is_outdated = |ack: &Ack| gathering.widened && !ack.valid && height < valid;
             if gathering.acks.get(&from).is_none_or(is_outdated) {
@@ -172,7 +202,16 @@ impl Certifier {
     /// If a parcel is slow for want of checkers alone, asks everyone to check: that parcel, and all
     /// the rest of this epoch's.
     pub fn replace_slow_checkers(&mut self, cx: &mut Context, peers: &mut Peers) {
-        for (&height, Gathering { acks, since, widened, .. }) in &mut self.gathering {
+        for (
+            &height,
+            Gathering {
+                acks,
+                since,
+                widened,
+                ..
+            },
+        ) in &mut self.gathering
+        {
             let everyone = self.checkers == cx.peers();
             if *widened
                 || acks.len() < cx.committee().quorum()
@@ -180,8 +219,11 @@ impl Certifier {
             {
                 continue;
             }
-            let vouchers =
-                acks.iter().filter(|(_, ack)| ack.valid).map(|(peer, _)| *peer).collect();
+            let vouchers = acks
+                .iter()
+                .filter(|(_, ack)| ack.valid)
+                .map(|(peer, _)| *peer)
+                .collect();
             if !everyone {
                 cx.mark(Mark::CheckersFailed);
                 (self.checkers - vouchers)
@@ -197,7 +239,10 @@ impl Certifier {
         let height = parcel.header().height;
         self.seek(cx, parcel);
         if let Some(Certified { acked, .. }) = self.certified(cx.me, height) {
-            cx.send(from, Message::Quorum(self.epoch, height, acked.acks.clone()));
+            cx.send(
+                from,
+                Message::Quorum(self.epoch, height, acked.acks.clone()),
+            );
         } else if let Some(gathering) = self.gathering.get_mut(&height) {
             gathering.askers.insert(from);
         }
@@ -211,7 +256,10 @@ impl Certifier {
         height: Height,
         acks: Acks,
     ) {
-        if let Some(parcel) = lane.at(height).filter(|_| self.borrowing.remove(&(owner, height))) {
+        if let Some(parcel) = lane
+            .at(height)
+            .filter(|_| self.borrowing.remove(&(owner, height)))
+        {
             match acks.verify(&cx.genesis, parcel.hash()) {
                 Ok(()) => self.certify(parcel, acks),
                 Err(_) => cx.blame(owner, Fault::BadAck),
@@ -222,7 +270,12 @@ impl Certifier {
     fn certify(&mut self, parcel: &Authentic, acks: Acks) {
         let header = *parcel.header();
         let acked = Arc::new(AckedParcel { header, acks });
-        let certified = Certified { parcel: parcel.clone(), acked, tree: parcel.tree() };
-        self.certified.insert((header.lane, header.height), certified);
+        let certified = Certified {
+            parcel: parcel.clone(),
+            acked,
+            tree: parcel.tree(),
+        };
+        self.certified
+            .insert((header.lane, header.height), certified);
     }
 }

@@ -57,7 +57,9 @@ impl Cutoff {
 
     /// Whether it is time to seal. `distance_ms` is the round trip to a quorum.
     pub fn is_due(&mut self, cx: &mut Context, lanes: &Closings, distance_ms: u64) -> bool {
-        let Some(closed_at) = self.closed_at else { return false };
+        let Some(closed_at) = self.closed_at else {
+            return false;
+        };
         if lanes.held.len() < cx.committee().quorum() {
             // Sealing early is always safe, and after a rescue a quorum of lanes may never close.
             let alone = cx.due(closed_at + cx.epoch_ms() / 2);

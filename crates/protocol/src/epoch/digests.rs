@@ -60,7 +60,9 @@ impl Digests {
 
     /// How many peers have sealed their digests without this parcel.
     pub fn lacking(&self, lane: ValidatorId, height: Height) -> usize {
-        self.heard().filter(|signed| signed.digest.height(lane) <= height).count()
+        self.heard()
+            .filter(|signed| signed.digest.height(lane) <= height)
+            .count()
     }
 
     /// An owner may sign any number of digests. We keep its first, those that we asked for, and as
@@ -106,18 +108,33 @@ impl Digests {
 
     pub fn add(&mut self, source: ValidatorId, signed: Arc<SignedDigest>) {
         let hash = signed.digest.hash();
-        let new = Known { signed, sources: ValidatorSet::EMPTY, state: State::New };
+        let new = Known {
+            signed,
+            sources: ValidatorSet::EMPTY,
+            state: State::New,
+        };
         self.known.entry(hash).or_insert(new).sources.insert(source);
     }
 
     pub fn restore(&mut self, signed: Arc<SignedDigest>) {
         let sources = ValidatorSet::of(signed.digest.owner);
-        self.known.insert(signed.digest.hash(), Known { signed, sources, state: State::Restored });
+        self.known.insert(
+            signed.digest.hash(),
+            Known {
+                signed,
+                sources,
+                state: State::Restored,
+            },
+        );
     }
 
     /// Writes down and offers each digest of which all that it lists is now held.
     pub fn offer(&mut self, cx: &mut Context, lanes: &Lanes, subset: &mut Subset) {
-        for (hash, known) in self.known.iter_mut().filter(|(_, it)| it.state != State::Offered) {
+        for (hash, known) in self
+            .known
+            .iter_mut()
+            .filter(|(_, it)| it.state != State::Offered)
+        {
             let digest = &known.signed.digest;
             if digest.listed().all(|(lane, tip)| lanes[lane].holds(tip)) {
                 if known.state == State::New {
@@ -137,7 +154,10 @@ impl Digests {
         epoch: Epoch,
         wanted: &BTreeMap<Hash, ValidatorSet>,
     ) {
-        for (&hash, &holders) in wanted.iter().filter(|(hash, _)| !self.known.contains_key(hash)) {
+        for (&hash, &holders) in wanted
+            .iter()
+            .filter(|(hash, _)| !self.known.contains_key(hash))
+        {
             let ask = self.fetcher.want(cx, peers, hash, holders, Urgency::Urgent);
             cx.multicast(ask, Message::AskDigest(epoch, hash));
         }
@@ -151,9 +171,16 @@ impl Digests {
     pub(super) fn missing(&self, lanes: &Lanes, wanted: &BTreeMap<Hash, ValidatorSet>) -> Missing {
         let mut missing = Missing::new();
         let mut owed = BTreeMap::<ValidatorId, usize>::new();
-        for (hash, known) in self.known.iter().filter(|(_, it)| it.state != State::Offered) {
+        for (hash, known) in self
+            .known
+            .iter()
+            .filter(|(_, it)| it.state != State::Offered)
+        {
             let digest = &known.signed.digest;
-            let is_first_hand = self.heard.get(&digest.owner).is_some_and(|it| *it == known.signed);
+            let is_first_hand = self
+                .heard
+                .get(&digest.owner)
+                .is_some_and(|it| *it == known.signed);
             let has_credit =
                 |holder: &ValidatorId| is_first_hand || owed.get(holder) < Some(&digest.tips.len());
             let vouchers = known.sources | wanted.get(hash).copied().unwrap_or_default();
@@ -161,7 +188,10 @@ impl Digests {
             if holders.is_empty() {
                 continue;
             }
-            for (lane, tip) in digest.listed().filter(|(lane, tip)| !lanes[*lane].has(&tip.hash)) {
+            for (lane, tip) in digest
+                .listed()
+                .filter(|(lane, tip)| !lanes[*lane].has(&tip.hash))
+            {
                 let all = missing.entry(lane).or_default().entry(tip).or_default();
                 if !is_first_hand {
                     (holders - *all)

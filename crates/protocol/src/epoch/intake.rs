@@ -42,12 +42,19 @@ struct Inflow {
 impl Intake {
     pub fn new(cx: &Context, epoch: Epoch) -> Self {
         let inflows = vec![Inflow::default(); cx.committee().size()];
-        Self { epoch, inflows, closing: ValidatorSet::EMPTY, noted_at: 0 }
+        Self {
+            epoch,
+            inflows,
+            closing: ValidatorSet::EMPTY,
+            noted_at: 0,
+        }
     }
 
     /// The height of the first parcel of a lane that has not come.
     pub fn received(&self, lanes: &Lanes, lane: ValidatorId) -> Height {
-        self.inflows[lane.index()].queued.max(lanes[lane].next_height())
+        self.inflows[lane.index()]
+            .queued
+            .max(lanes[lane].next_height())
     }
 
     /// The lanes whose closing parcel has come.
@@ -68,11 +75,17 @@ impl Intake {
         let header = *parcel.header();
         let (from, expected) = (header.lane, self.received(lanes, header.lane));
         if header.height > expected {
-            let cursor = Cursor { epoch: self.epoch, rewinds, height: header.height };
+            let cursor = Cursor {
+                epoch: self.epoch,
+                rewinds,
+                height: header.height,
+            };
             return self.on_pushed(cx, lanes, from, cursor);
         }
         // Another parcel for a place that is taken is evidence, once its signature is checked.
-        let is_rival = lanes[from].at(header.height).is_some_and(|held| *held.header() != header);
+        let is_rival = lanes[from]
+            .at(header.height)
+            .is_some_and(|held| *held.header() != header);
         if header.height < expected && !is_rival || !queue.has_room(cx, from) {
             return;
         }
@@ -91,10 +104,22 @@ impl Intake {
         let parcel = if in_full {
             lanes.to_check(parcel)
         } else {
-            Unchecked { parcel, signatures: Vec::new(), registry: lanes.registry.clone() }
+            Unchecked {
+                parcel,
+                signatures: Vec::new(),
+                registry: lanes.registry.clone(),
+            }
         };
         let purpose = Purpose::Push { in_full };
-        queue.push(cx, Task { from, epoch: self.epoch, purpose, parcels: vec![parcel] });
+        queue.push(
+            cx,
+            Task {
+                from,
+                epoch: self.epoch,
+                purpose,
+                parcels: vec![parcel],
+            },
+        );
     }
 
     /// Has the owner's stream rewound if it has got further than what has come.
@@ -117,7 +142,9 @@ impl Intake {
         let (lane, height) = (parcel.header().lane, parcel.header().height);
         match lanes.examine(cx, evidence, &parcel) {
             Fit::Held => Ok(()),
-            Fit::Extends => lanes.hold(cx, parcel, in_full).map_err(|_| Fault::InvalidParcel),
+            Fit::Extends => lanes
+                .hold(cx, parcel, in_full)
+                .map_err(|_| Fault::InvalidParcel),
             // Those before it were dropped from the queue, and will be pushed again.
             Fit::Orphan if height > lanes[lane].next_height() => Ok(()),
             // Its owner has signed two different chains.
@@ -165,7 +192,11 @@ impl Intake {
     ) {
         for from in cx.peers().iter() {
             let (inflow, undecided) = (&mut self.inflows[from.index()], lanes[from].undecided());
-            let end = if urgent.contains(from) { u32::MAX } else { inflow.to_audit.0 };
+            let end = if urgent.contains(from) {
+                u32::MAX
+            } else {
+                inflow.to_audit.0
+            };
             for height in undecided.start.max(inflow.audited.0)..undecided.end.min(end) {
                 inflow.audited = Height(height + 1);
                 // Each has a task of its own, so that a failure names the first forged parcel.
@@ -173,7 +204,12 @@ impl Intake {
                     let parcels = vec![lanes.to_check(parcel.shared())];
                     queue.push(
                         cx,
-                        Task { from, epoch: self.epoch, purpose: Purpose::Audit, parcels },
+                        Task {
+                            from,
+                            epoch: self.epoch,
+                            purpose: Purpose::Audit,
+                            parcels,
+                        },
                     );
                 }
             }

@@ -99,7 +99,8 @@ impl Lanes {
         // Ancestors are missing only if the journal was pruned and the archive then damaged. The
         // validator sits such an epoch out, so whatever does not fit can be dropped.
         if matches!(self[lane].fit(&parcel), Fit::Extends | Fit::Forks) {
-            self.add(parcel, lane == cx.me).expect("the journal's parcels kept the rules");
+            self.add(parcel, lane == cx.me)
+                .expect("the journal's parcels kept the rules");
             // Any of it may have been acked.
             self.accept(lane, Height(0), u64::MAX);
         }
@@ -125,7 +126,10 @@ impl Lanes {
             |(place, copy): &(Place, &Submission)| *copy == submission || self.is_valid(*place);
         // A liar's copy must not hide a certified one, or every lane would pack the submission again.
         let is_certified = |place: &Place| place.height < self[place.lane].certified_height();
-        let places = self.copies_of(&submission.claim).filter(serves).map(|(place, _)| place);
+        let places = self
+            .copies_of(&submission.claim)
+            .filter(serves)
+            .map(|(place, _)| place);
         places.min_by_key(|place| (place.lane != self.me, !is_certified(place)))
     }
 
@@ -135,9 +139,15 @@ impl Lanes {
             let mut copies = self.copies_of(&submission.claim);
             copies.any(|(place, copy)| copy == submission && self.is_valid(place))
         };
-        let unknown = (0..).zip(&parcel.submissions).filter(|(_, it)| !is_known(it));
+        let unknown = (0..)
+            .zip(&parcel.submissions)
+            .filter(|(_, it)| !is_known(it));
         let signatures = unknown.map(|(index, _)| index).collect();
-        Unchecked { signatures, parcel, registry: self.registry.clone() }
+        Unchecked {
+            signatures,
+            parcel,
+            registry: self.registry.clone(),
+        }
     }
 
     pub fn take_overlaps(&mut self) -> Vec<(SubmitterId, ValidatorSet)> {
@@ -168,7 +178,10 @@ impl Lanes {
     fn copies_of(&self, claim: &Claim) -> impl Iterator<Item = (Place, &Submission)> {
         let fingerprint = self.fingerprint(claim);
         let first = self.places.get(&fingerprint);
-        let more = first.and_then(|_| self.more_places.get(&fingerprint)).into_iter().flatten();
+        let more = first
+            .and_then(|_| self.more_places.get(&fingerprint))
+            .into_iter()
+            .flatten();
         first.into_iter().chain(more).filter_map(move |&place| {
             let copy = &self[place.lane].at(place.height)?.submissions[place.index as usize];
             (copy.claim == *claim).then_some((place, copy))
@@ -176,7 +189,13 @@ impl Lanes {
     }
 
     fn add(&mut self, parcel: Authentic, checked: bool) -> Result<(), Breach> {
-        let ParcelHeader { epoch, lane, height, closes, .. } = *parcel.header();
+        let ParcelHeader {
+            epoch,
+            lane,
+            height,
+            closes,
+            ..
+        } = *parcel.header();
         self.lanes[lane.index()].add(parcel.clone(), checked)?;
         if self[lane].previous() != parcel.hash() {
             return Ok(());
@@ -185,7 +204,11 @@ impl Lanes {
             self.closed.insert(lane);
         }
         for (index, Submission { claim, .. }) in (0..).zip(&parcel.submissions) {
-            let place = Place { lane, height, index };
+            let place = Place {
+                lane,
+                height,
+                index,
+            };
             let fingerprint = self.fingerprint(claim);
             let first = *self.places.entry(fingerprint).or_insert(place);
             if first.lane != lane {

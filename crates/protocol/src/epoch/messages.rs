@@ -13,12 +13,22 @@ impl OpenEpoch {
     pub fn on_message(
         &mut self,
         cx: &mut Context,
-        Shared { peers, queue, evidence, tails, .. }: &mut Shared,
+        Shared {
+            peers,
+            queue,
+            evidence,
+            tails,
+            ..
+        }: &mut Shared,
         from: ValidatorId,
         message: Message,
     ) -> Result<(), Fault> {
         let most = cx.limits().parcel_submissions as usize;
-        if message.parcels().iter().any(|parcel| parcel.submissions.len() > most) {
+        if message
+            .parcels()
+            .iter()
+            .any(|parcel| parcel.submissions.len() > most)
+        {
             return Err(Fault::InvalidParcel);
         }
         let shunned = evidence.shunned(cx, self.epoch).contains(from);
@@ -30,7 +40,8 @@ impl OpenEpoch {
             }
             Message::Parcel(parcel, push) => {
                 let tail = tails.allowance(cx, self.epoch, from, peers.distance_ms());
-                self.intake.on_push(cx, &self.lanes, queue, parcel, push, tail);
+                self.intake
+                    .on_push(cx, &self.lanes, queue, parcel, push, tail);
             }
             Message::Pushed(cursor) => self.intake.on_pushed(cx, &self.lanes, from, cursor),
             Message::Rewind(cursor) => self.outflow.on_rewind(cx, peers, own, from, cursor),
@@ -49,7 +60,8 @@ impl OpenEpoch {
                 }
             }
             Message::AskAck(_, height) => {
-                self.intake.audit_below(from, Height(height.0.saturating_add(1)));
+                self.intake
+                    .audit_below(from, Height(height.0.saturating_add(1)));
                 self.acker.ack(cx, from, theirs, height);
             }
             Message::AskQuorum(_, height) => {
@@ -61,7 +73,8 @@ impl OpenEpoch {
                 self.certifier.on_quorum(cx, (from, theirs), height, acks)
             }
             Message::Digest(signed) => {
-                self.digests.on_digest(cx, from, signed, self.subset.favourite())
+                self.digests
+                    .on_digest(cx, from, signed, self.subset.favourite())
             }
             Message::AskDigest(_, hash) => {
                 if let Some(signed) = self.digests.get(&hash)
@@ -87,13 +100,17 @@ impl OpenEpoch {
         // The answer's size is known only once it has been put together, which is work as well.
         if cx.committee().contains(pull.lane) && peers.charge(cx, from, Cost::Submissions(64)) {
             let parcels = self.lanes[pull.lane].answer(&pull);
-            let size = parcels.iter().map(|parcel| 2 + u64::from(parcel.header().count)).sum();
+            let size = parcels
+                .iter()
+                .map(|parcel| 2 + u64::from(parcel.header().count))
+                .sum();
             if !parcels.is_empty()
                 && !self.answers.is_queued(cx, from, &parcels)
                 && peers.charge(cx, from, Cost::Submissions(size))
             {
                 self.answers.note(cx, from, &parcels);
-                self.spread.on_served(cx, tails, (self.epoch, pull.lane), (from, size));
+                self.spread
+                    .on_served(cx, tails, (self.epoch, pull.lane), (from, size));
                 cx.send(from, Message::Pulled(pull, parcels));
             }
         }
@@ -106,7 +123,8 @@ impl OpenEpoch {
         from: ValidatorId,
         mut holding: Holding,
     ) {
-        self.outflow.on_holding(cx, &self.lanes[cx.me], from, &holding);
+        self.outflow
+            .on_holding(cx, &self.lanes[cx.me], from, &holding);
         self.certifier.on_holding(cx, from, &holding);
         holding.valid.truncate(cx.committee().size());
         holding.stored.truncate(cx.committee().size());
@@ -126,10 +144,20 @@ impl OpenEpoch {
         shared: &mut Shared,
         Checked { task, passed }: Checked,
     ) -> Result<(), Fault> {
-        let (Task { from, purpose, parcels, .. }, evidence) = (task, &mut shared.evidence);
+        let (
+            Task {
+                from,
+                purpose,
+                parcels,
+                ..
+            },
+            evidence,
+        ) = (task, &mut shared.evidence);
         let (owner, outcome) = match (purpose, passed) {
             (Purpose::Audit, passed) => {
-                parcels.iter().for_each(|it| self.lanes.judge(it.header(), passed.is_some()));
+                parcels
+                    .iter()
+                    .for_each(|it| self.lanes.judge(it.header(), passed.is_some()));
                 if passed.is_none() {
                     cx.mark(Mark::ForgeryFound);
                 }
@@ -137,17 +165,25 @@ impl OpenEpoch {
             }
             (_, None) => return Err(Fault::ForgedParcel),
             (Purpose::Push { in_full }, Some(passed)) => {
-                let add = |it| self.intake.on_checked(cx, &mut self.lanes, evidence, it, in_full);
+                let add = |it| {
+                    self.intake
+                        .on_checked(cx, &mut self.lanes, evidence, it, in_full)
+                };
                 (from, passed.into_iter().try_for_each(add))
             }
             (Purpose::Pull(pull), Some(passed)) => {
                 // Heartbeats are too old to say who lacks a lane's last parcels, and digests do.
-                let first = passed.first().map_or(pull.from, |parcel| parcel.header().height);
+                let first = passed
+                    .first()
+                    .map_or(pull.from, |parcel| parcel.header().height);
                 let lacking = match self.acker.sealed() {
                     Some(_) => self.digests.lacking(pull.lane, first),
                     None => self.spread.lacking(pull.lane, first),
                 };
-                let count = passed.iter().map(|parcel| u64::from(parcel.header().count)).sum();
+                let count = passed
+                    .iter()
+                    .map(|parcel| u64::from(parcel.header().count))
+                    .sum();
                 self.spread.on_pulled(
                     cx,
                     &mut shared.tails,
@@ -155,7 +191,10 @@ impl OpenEpoch {
                     (count, lacking),
                 );
                 let lanes = (&mut self.lanes, evidence);
-                (pull.lane, self.repair.on_checked(cx, lanes, from, pull, passed))
+                (
+                    pull.lane,
+                    self.repair.on_checked(cx, lanes, from, pull, passed),
+                )
             }
         };
         self.accept_and_ack(cx, shared, owner);
@@ -163,11 +202,17 @@ impl OpenEpoch {
     }
 
     fn accept_and_ack(&mut self, cx: &mut Context, shared: &Shared, owner: ValidatorId) {
-        let Shared { peers, evidence, tails, .. } = shared;
+        let Shared {
+            peers,
+            evidence,
+            tails,
+            ..
+        } = shared;
         let tail = tails.allowance(cx, self.epoch, owner, peers.distance_ms());
         self.lanes.accept(owner, Height(0), tail);
         if self.lanes[owner].is_held_back() {
-            self.lanes.accept(owner, self.spread.confirmed(cx, self.epoch, owner), tail);
+            self.lanes
+                .accept(owner, self.spread.confirmed(cx, self.epoch, owner), tail);
             cx.mark(Mark::TailHeldBack);
         }
         if owner != cx.me && !evidence.shunned(cx, self.epoch).contains(owner) {

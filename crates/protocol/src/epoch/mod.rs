@@ -172,7 +172,10 @@ impl OpenEpoch {
     /// How far we stand by our own lane. After a rescue it may go on, with parcels that we packed on a
     /// disk since lost, and have pulled for a peer's digest.
     fn packed(&self, cx: &Context) -> Height {
-        let listed = self.acker.sealed().map(|signed| signed.digest.height(cx.me));
+        let listed = self
+            .acker
+            .sealed()
+            .map(|signed| signed.digest.height(cx.me));
         listed.unwrap_or(self.lanes[cx.me].next_height())
     }
 
@@ -184,7 +187,9 @@ impl OpenEpoch {
     /// How many more submissions our lane can take before its [tail](tails) is `limit` long.
     pub fn spare_room(&self, cx: &Context, limit: u64) -> u64 {
         let lane = &self.lanes[cx.me];
-        let shown = self.to_show(cx, WORTH_SHOWING).and(self.certifier.latest(cx.me));
+        let shown = self
+            .to_show(cx, WORTH_SHOWING)
+            .and(self.certifier.latest(cx.me));
         let start = shown.map_or(lane.certified_height(), |(height, _)| Height(height.0 + 1));
         // A shorter limit would stop the lane before any certificate was worth showing.
         let limit = limit.max(WORTH_SHOWING.into());
@@ -193,7 +198,14 @@ impl OpenEpoch {
 
     /// Packs the next parcel of this validator's lane, under the rules that its peers will apply.
     pub fn pack(&mut self, cx: &mut Context, submissions: Vec<Submission>, closes: bool) -> Height {
-        let shown = self.to_show(cx, if closes { WORTH_SHOWING_AT_CLOSE } else { WORTH_SHOWING });
+        let shown = self.to_show(
+            cx,
+            if closes {
+                WORTH_SHOWING_AT_CLOSE
+            } else {
+                WORTH_SHOWING
+            },
+        );
         let header = ParcelHeader {
             epoch: self.epoch,
             lane: cx.me,
@@ -205,9 +217,15 @@ impl OpenEpoch {
             closes,
         };
         let signed = header.sign(&cx.genesis, &cx.key);
-        let parcel = Authentic::own(Arc::new(Parcel { signed, shown, submissions }));
+        let parcel = Authentic::own(Arc::new(Parcel {
+            signed,
+            shown,
+            submissions,
+        }));
         self.certifier.seek(cx, &parcel);
-        self.lanes.hold(cx, parcel, true).expect("the packer keeps the lane's rules");
+        self.lanes
+            .hold(cx, parcel, true)
+            .expect("the packer keeps the lane's rules");
         self.lanes.accept(cx.me, Height(0), u64::MAX);
         header.height
     }
@@ -239,7 +257,8 @@ impl OpenEpoch {
                 self.certifier.choose_checkers(cx, &shared.peers);
             }
             self.certifier.replace_slow_checkers(cx, &mut shared.peers);
-            self.outflow.push(cx, &self.lanes[cx.me], packed, self.certifier.checkers());
+            self.outflow
+                .push(cx, &self.lanes[cx.me], packed, self.certifier.checkers());
         }
         // Our digest is sealed, so accepting more promises nothing, and only lets us offer others'.
         // A tail far beyond our allowance is a liar's, and a pick is quicker without its digest.
@@ -248,13 +267,19 @@ impl OpenEpoch {
             let is_overdue = cx.due(closed_at + 2 * peers.patience_ms(cx));
             for lane in cx.committee().members() {
                 let tail = 2 * tails.allowance(cx, self.epoch, lane, peers.distance_ms());
-                self.lanes.accept(lane, Height(0), if is_overdue { u64::MAX } else { tail });
+                self.lanes
+                    .accept(lane, Height(0), if is_overdue { u64::MAX } else { tail });
             }
         }
         // A closing parcel brings its lane's last certificate. The others are waited for only so long.
         let is_late = self.cutoff.is_in_grace() || self.acker.is_sealing();
-        let urgent = if is_late { cx.peers() } else { self.lanes.closed() };
-        self.intake.queue_audits(cx, &self.lanes, &mut shared.queue, urgent);
+        let urgent = if is_late {
+            cx.peers()
+        } else {
+            self.lanes.closed()
+        };
+        self.intake
+            .queue_audits(cx, &self.lanes, &mut shared.queue, urgent);
     }
 
     /// Seals our digest when its time has come. A `silent` lane counts as closed once the epoch ends.
@@ -273,10 +298,20 @@ impl OpenEpoch {
         if self.is_sealed() {
             return self.cutoff.note_arrivals(cx, arrived);
         }
-        let judged = held.iter().filter(|lane| self.lanes[*lane].undecided().is_empty()).collect();
+        let judged = held
+            .iter()
+            .filter(|lane| self.lanes[*lane].undecided().is_empty())
+            .collect();
         let expected = shared.peers.reachable(cx) - lessons.tardy;
-        let closings = Closings { expected, arrived, held, judged };
-        if !self.cutoff.is_due(cx, &closings, shared.peers.distance_ms())
+        let closings = Closings {
+            expected,
+            arrived,
+            held,
+            judged,
+        };
+        if !self
+            .cutoff
+            .is_due(cx, &closings, shared.peers.distance_ms())
             || !self.acker.prepare_to_seal(cx, &self.lanes)
         {
             return;
@@ -286,10 +321,14 @@ impl OpenEpoch {
         let digest = Digest {
             epoch: self.epoch,
             owner: cx.me,
-            tips: lanes.map(|lane| lane.tip_below(lane.valid_height())).collect(),
+            tips: lanes
+                .map(|lane| lane.tip_below(lane.valid_height()))
+                .collect(),
             clock: cx.genesis.epoch_at(cx.unix_ms),
             hint: lessons.hint,
-            evidence: shared.evidence.unpunished(self.epoch, ledger.schedule(), &cx.limits()),
+            evidence: shared
+                .evidence
+                .unpunished(self.epoch, ledger.schedule(), &cx.limits()),
             proposal,
             handover: proposal.and_then(|proposal| shared.amendments.handover(proposal)),
         };
@@ -312,14 +351,19 @@ impl OpenEpoch {
         });
         self.digests.offer(cx, &self.lanes, &mut self.subset);
         let step = self.subset.step();
-        step.notes.into_iter().for_each(|note| cx.write(Record::Note(self.epoch, note)));
+        step.notes
+            .into_iter()
+            .for_each(|note| cx.write(Record::Note(self.epoch, note)));
         step.marks.into_iter().for_each(|mark| cx.mark(mark));
-        step.faults.into_iter().for_each(|(peer, fault)| cx.blame(peer, fault));
+        step.faults
+            .into_iter()
+            .for_each(|(peer, fault)| cx.blame(peer, fault));
         if let Some(ballot) = step.ballot {
             if let Some(pick) = ballot.picks.get(&cx.me)
                 && self.subset.favourite() == Some(cx.me)
             {
-                self.digests.pass_on(cx, pick, self.acker.sealed().map(|own| &own.digest));
+                self.digests
+                    .pass_on(cx, pick, self.acker.sealed().map(|own| &own.digest));
             }
             cx.broadcast(Message::Ballot(self.epoch, Box::new(ballot)));
         }
@@ -332,7 +376,8 @@ impl OpenEpoch {
         let wanted = self.subset.wanted();
         self.digests.fetch(cx, peers, self.epoch, &wanted);
         for (lane, tips) in self.digests.missing(&self.lanes, &wanted) {
-            self.repair.pull_listed(cx, peers, (&self.lanes, &self.intake), lane, tips);
+            self.repair
+                .pull_listed(cx, peers, (&self.lanes, &self.intake), lane, tips);
         }
         if cx.due(self.spoke_at + peers.silence_ms(cx)) {
             self.spoke_at = cx.now;
@@ -351,7 +396,13 @@ impl OpenEpoch {
     }
 
     /// Once a heartbeat: looks for whatever has been lost or is overdue.
-    pub fn tick(&mut self, cx: &mut Context, Shared { peers, evidence, .. }: &mut Shared) {
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        Shared {
+            peers, evidence, ..
+        }: &mut Shared,
+    ) {
         let own = &self.lanes[cx.me];
         if let Some(tip) = own.tip_below(own.next_height()) {
             self.certifier.choose_checkers(cx, peers);
@@ -362,12 +413,16 @@ impl OpenEpoch {
         let wait_ms = peers.silence_ms(cx) + 2 * peers.patience_ms(cx);
         self.intake.audit_overdue(cx, &self.lanes, wait_ms);
         let wanted = cx.peers() - self.lanes.closed() - evidence.shunned(cx, self.epoch);
-        self.repair.pull_overdue(cx, peers, (&self.lanes, &self.intake), wanted);
+        self.repair
+            .pull_overdue(cx, peers, (&self.lanes, &self.intake), wanted);
     }
 
     /// Sorts the claims that have been certified, unless the reduction is too near for that to pay.
     pub fn presort(&mut self, cx: &mut Context) {
-        let lanes = cx.committee().members().map(|owner| (owner, &self.lanes[owner]));
+        let lanes = cx
+            .committee()
+            .members()
+            .map(|owner| (owner, &self.lanes[owner]));
         if self.cutoff.closed_at().is_none()
             && let Some(merge) = self.presorter.next_merge(lanes)
         {
@@ -378,8 +433,14 @@ impl OpenEpoch {
     /// What to tell each peer of this epoch in a heartbeat, if anything is held.
     pub fn holdings(&self, cx: &Context) -> Option<Vec<Holding>> {
         let members = cx.committee().members();
-        let valid: Vec<_> = members.clone().map(|lane| self.lanes[lane].valid_height()).collect();
-        let stored: Vec<_> = members.clone().map(|lane| self.lanes[lane].next_height()).collect();
+        let valid: Vec<_> = members
+            .clone()
+            .map(|lane| self.lanes[lane].valid_height())
+            .collect();
+        let stored: Vec<_> = members
+            .clone()
+            .map(|lane| self.lanes[lane].next_height())
+            .collect();
         let holding = |peer| Holding {
             epoch: self.epoch,
             valid: valid.clone(),
@@ -387,20 +448,32 @@ impl OpenEpoch {
             acked: self.acker.acked(peer, &self.lanes[peer]),
             paused: self.repair.stand_in(cx, peer).is_some(),
         };
-        stored.iter().any(|height| *height > Height(0)).then(|| members.map(holding).collect())
+        stored
+            .iter()
+            .any(|height| *height > Height(0))
+            .then(|| members.map(holding).collect())
     }
 
     /// Adds what this epoch knows of a peer's streams.
     pub fn describe(&self, cx: &Context, peer: &mut PeerStatus) {
         peer.backlog += self.outflow.backlog(&self.lanes[cx.me], peer.validator);
-        peer.lane_source = self.repair.stand_in(cx, peer.validator).unwrap_or(peer.lane_source);
+        peer.lane_source = self
+            .repair
+            .stand_in(cx, peer.validator)
+            .unwrap_or(peer.lane_source);
     }
 
     /// What there is to learn from the epoch, now that it has become final.
     pub fn conclude(&self, cx: &Context, Shared { peers, tails, .. }: &mut Shared) -> Lessons {
         tails.conclude(cx, &self.lanes);
         self.repair.conclude(cx, peers);
-        let lag_ms = self.cutoff.closed_at().map_or(0, |closed_at| cx.now - closed_at);
-        Lessons { tardy: self.cutoff.tardy(), hint: self.subset.hint(lag_ms, peers.distance_ms()) }
+        let lag_ms = self
+            .cutoff
+            .closed_at()
+            .map_or(0, |closed_at| cx.now - closed_at);
+        Lessons {
+            tardy: self.cutoff.tardy(),
+            hint: self.subset.hint(lag_ms, peers.distance_ms()),
+        }
     }
 }

@@ -34,7 +34,10 @@ struct Stream {
 
 impl Outflow {
     pub fn new(cx: &Context, epoch: Epoch) -> Self {
-        Self { epoch, streams: vec![Stream::default(); cx.committee().size()] }
+        Self {
+            epoch,
+            streams: vec![Stream::default(); cx.committee().size()],
+        }
     }
 
     /// After a restart, takes all below `end` as pushed. Each peer will say what it lacks.
@@ -53,7 +56,10 @@ impl Outflow {
                 && lane.submissions_between(stream.held, stream.next) <= limits.lead_submissions
                 && let Some(parcel) = lane.at(stream.next)
             {
-                let push = Push { rewinds: stream.rewinds, check: checkers.contains(peer) };
+                let push = Push {
+                    rewinds: stream.rewinds,
+                    check: checkers.contains(peer),
+                };
                 cx.send(peer, Message::Parcel(parcel.shared(), push));
                 stream.next.0 += 1;
                 stream.flowing = true;
@@ -66,15 +72,30 @@ impl Outflow {
         for peer in reachable.iter() {
             let stream = &mut self.streams[peer.index()];
             if !std::mem::take(&mut stream.flowing) && stream.held < stream.next {
-                let Stream { rewinds, next: height, .. } = *stream;
-                cx.send(peer, Message::Pushed(Cursor { epoch: self.epoch, rewinds, height }));
+                let Stream {
+                    rewinds,
+                    next: height,
+                    ..
+                } = *stream;
+                cx.send(
+                    peer,
+                    Message::Pushed(Cursor {
+                        epoch: self.epoch,
+                        rewinds,
+                        height,
+                    }),
+                );
             }
         }
     }
 
     pub fn on_holding(&mut self, cx: &Context, lane: &Lane, from: ValidatorId, holding: &Holding) {
         let stream = &mut self.streams[from.index()];
-        let stored = holding.stored.get(cx.me.index()).copied().unwrap_or_default();
+        let stored = holding
+            .stored
+            .get(cx.me.index())
+            .copied()
+            .unwrap_or_default();
         stream.held = stored.min(lane.next_height());
         stream.next = stream.next.max(stream.held);
         stream.paused = holding.paused;
@@ -95,7 +116,9 @@ impl Outflow {
         peers: &mut Peers,
         lane: &Lane,
         from: ValidatorId,
-        Cursor { rewinds, height, .. }: Cursor,
+        Cursor {
+            rewinds, height, ..
+        }: Cursor,
     ) {
         let stream = &mut self.streams[from.index()];
         if rewinds != stream.rewinds || height >= stream.next {

@@ -98,7 +98,10 @@ impl Repair {
 
     /// The peer from which a lane is being pulled while its owner's stream is paused.
     pub fn stand_in(&self, cx: &Context, lane: ValidatorId) -> Option<ValidatorId> {
-        self.pauses.get(&lane).filter(|pause| cx.now < pause.until)?.source
+        self.pauses
+            .get(&lane)
+            .filter(|pause| cx.now < pause.until)?
+            .source
     }
 
     /// Once a heartbeat: pulls those of the `wanted` lanes in which peers have stayed ahead of us.
@@ -117,7 +120,9 @@ impl Repair {
         let ahead = |reports: &Reports, lane: ValidatorId| -> ValidatorSet {
             let received = intake.received(lanes, lane);
             let is_ahead = |held: &Vec<Height>| held.get(lane.index()) > Some(&received);
-            let ahead = reports.iter().filter(|(peer, held)| **peer != lane && is_ahead(held));
+            let ahead = reports
+                .iter()
+                .filter(|(peer, held)| **peer != lane && is_ahead(held));
             ahead.map(|(peer, _)| *peer).collect()
         };
         // It takes an honest peer's word to find an owner's stream slow.
@@ -126,7 +131,11 @@ impl Repair {
         let slow: ValidatorSet = (wanted & reachable).iter().filter(is_slow).collect();
         self.is_link_full = slow.len() > faults;
         // Copies would only fill it further.
-        let wanted = if self.is_link_full { wanted - reachable } else { wanted };
+        let wanted = if self.is_link_full {
+            wanted - reachable
+        } else {
+            wanted
+        };
 
         for lane in wanted.iter() {
             let pause = self.pauses.entry(lane).or_default();
@@ -135,12 +144,21 @@ impl Repair {
                 pause.count = (pause.count + 1).min(4);
                 pause.until = cx.now + (patience_ms << pause.count).min(cx.epoch_ms());
             }
-            let holders = ahead(if cx.now < pause.until { &self.latest } else { &self.aged }, lane);
+            let holders = ahead(
+                if cx.now < pause.until {
+                    &self.latest
+                } else {
+                    &self.aged
+                },
+                lane,
+            );
             if holders.is_empty() {
                 self.fetcher.restart(&(lane, None));
                 continue;
             }
-            let ask = self.fetcher.want(cx, peers, (lane, None), holders, Urgency::Background);
+            let ask = self
+                .fetcher
+                .want(cx, peers, (lane, None), holders, Urgency::Background);
             pause.source = ask.iter().next().or(pause.source);
             self.ask(cx, &lanes[lane], (lane, None), ask);
         }
@@ -158,7 +176,9 @@ impl Repair {
         // An honest owner is pushing them already, and a lying one need not be asked.
         let others = |holders: ValidatorSet| holders - ValidatorSet::of(lane);
         let (held, suspects) = (&lanes[lane], peers.suspects());
-        let best = tips.iter().filter(|(_, holders)| !others(**holders).is_empty());
+        let best = tips
+            .iter()
+            .filter(|(_, holders)| !others(**holders).is_empty());
         let best =
             best.max_by_key(|(tip, holders)| (!others(**holders).is_subset(suspects), **tip));
         let best = best.map(|(tip, _)| *tip);
@@ -181,7 +201,9 @@ impl Repair {
             if is_queued {
                 peers.suspect(cx, lane);
             }
-            let ask = self.fetcher.want(cx, peers, target, others(holders), Urgency::Urgent);
+            let ask = self
+                .fetcher
+                .want(cx, peers, target, others(holders), Urgency::Urgent);
             self.ask(cx, held, target, ask);
         }
     }
@@ -191,10 +213,16 @@ impl Repair {
         for holder in holders.iter() {
             let transfer = self.transfers.entry((target, holder)).or_default();
             if !transfer.went_back {
-                transfer.from =
-                    held.next_height().min(tip.map_or(Height(u32::MAX), |it| it.height));
+                transfer.from = held
+                    .next_height()
+                    .min(tip.map_or(Height(u32::MAX), |it| it.height));
             }
-            let pull = Pull { epoch: self.epoch, lane, tip, from: transfer.from };
+            let pull = Pull {
+                epoch: self.epoch,
+                lane,
+                tip,
+                from: transfer.from,
+            };
             cx.send(holder, Message::Pull(Box::new(pull)));
         }
     }
@@ -215,9 +243,17 @@ impl Repair {
         }
         let end = Height(pull.from.0.saturating_add(parcels.len() as u32));
         parcels.retain(|parcel| !lanes[pull.lane].has(&parcel.header().hash()));
-        let parcels = parcels.into_iter().map(|parcel| lanes.to_check(parcel)).collect();
+        let parcels = parcels
+            .into_iter()
+            .map(|parcel| lanes.to_check(parcel))
+            .collect();
         let purpose = Purpose::Pull(Pull { from: end, ..pull });
-        Ok(Some(Task { from, epoch: self.epoch, purpose, parcels }))
+        Ok(Some(Task {
+            from,
+            epoch: self.epoch,
+            purpose,
+            parcels,
+        }))
     }
 
     /// Adds the parcels of an answer that has passed its checks, and asks for the rest of the target.
@@ -234,8 +270,11 @@ impl Repair {
         let mut next = Some(pull.from).filter(|end| *end > transfer.from && pull.tip.is_some());
         for parcel in parcels {
             let header = *parcel.header();
-            let follows =
-                |end| lanes[pull.lane].ancestry(header.previous).any(|it| it.hash() == end);
+            let follows = |end| {
+                lanes[pull.lane]
+                    .ancestry(header.previous)
+                    .any(|it| it.hash() == end)
+            };
             match lanes.examine(cx, evidence, &parcel) {
                 Fit::Held => continue,
                 Fit::Extends => cx.mark(Mark::Pulled),
@@ -251,7 +290,9 @@ impl Repair {
                 }
                 Fit::Forks | Fit::Orphan => return Ok(()),
             }
-            lanes.hold(cx, parcel, true).map_err(|_| Fault::InvalidParcel)?;
+            lanes
+                .hold(cx, parcel, true)
+                .map_err(|_| Fault::InvalidParcel)?;
         }
 
         let is_done = pull.tip.is_some_and(|tip| lanes[pull.lane].has(&tip.hash));

@@ -61,7 +61,11 @@ pub(super) struct Spread {
 impl Tails {
     pub fn new(cx: &Context) -> Self {
         let records = vec![LaneRecord::default(); cx.committee().size()];
-        Self { records, total: 0, excused_until: Epoch(0) }
+        Self {
+            records,
+            total: 0,
+            excused_until: Epoch(0),
+        }
     }
 
     /// How many submissions a lane's tail may have. `distance_ms` is the round trip to a quorum.
@@ -73,7 +77,11 @@ impl Tails {
         distance_ms: u64,
     ) -> u64 {
         let (record, limits) = (self.records[lane.index()], cx.limits());
-        let volume = if epoch < record.penalized_until { 0 } else { record.before + record.open };
+        let volume = if epoch < record.penalized_until {
+            0
+        } else {
+            record.before + record.open
+        };
         // In a quiet mesh a share is reckoned against the rated load, or it would be had for little.
         let total = self.total.max(limits.lane_submissions.into());
         let share = u64::from(limits.lead_submissions) * SHARED_PERCENT / 100 * volume / total;
@@ -86,7 +94,11 @@ impl Tails {
         for (lane, record) in cx.committee().members().zip(&mut self.records) {
             record.open = open.clone().map(|lanes| certified(lanes, lane)).sum();
         }
-        self.total = self.records.iter().map(|record| record.before + record.open).sum();
+        self.total = self
+            .records
+            .iter()
+            .map(|record| record.before + record.open)
+            .sum();
     }
 
     /// Takes stock of an epoch that has become final.
@@ -106,7 +118,9 @@ impl Tails {
             return;
         }
         let record = &mut self.records[lane.index()];
-        let warned_in = record.warned_in.filter(|it| epoch < it.plus(PENALTY_EPOCHS));
+        let warned_in = record
+            .warned_in
+            .filter(|it| epoch < it.plus(PENALTY_EPOCHS));
         if cx.unix_ms < cx.genesis.cutoff_ms(epoch) && warned_in.is_none_or(|it| it == epoch) {
             record.warned_in = Some(epoch);
         } else {
@@ -126,15 +140,23 @@ impl Spread {
         if near_cutoff {
             return Height(0);
         }
-        let mut heights: Vec<_> =
-            self.stored.values().filter_map(|it| it.get(lane.index())).collect();
+        let mut heights: Vec<_> = self
+            .stored
+            .values()
+            .filter_map(|it| it.get(lane.index()))
+            .collect();
         heights.sort_unstable_by(|a, b| b.cmp(a));
-        heights.get(cx.committee().quorum() - 2).map_or(Height(0), |height| **height)
+        heights
+            .get(cx.committee().quorum() - 2)
+            .map_or(Height(0), |height| **height)
     }
 
     /// How many peers say that they have not stored a parcel.
     pub fn lacking(&self, lane: ValidatorId, height: Height) -> usize {
-        self.stored.values().filter(|stored| stored.get(lane.index()) <= Some(&height)).count()
+        self.stored
+            .values()
+            .filter(|stored| stored.get(lane.index()) <= Some(&height))
+            .count()
     }
 
     /// Notes that we had to pull so many submissions of a lane, which so many peers lacked too. One
@@ -147,7 +169,11 @@ impl Spread {
         (count, lacking): (u64, usize),
     ) {
         let (pulled, _) = self.pulled.entry(lane).or_default();
-        *pulled += if lacking > cx.committee().faults() { count } else { 0 };
+        *pulled += if lacking > cx.committee().faults() {
+            count
+        } else {
+            0
+        };
         if *pulled > 2 * least(cx) {
             tails.note_offence(cx, epoch, lane);
         }
@@ -176,7 +202,9 @@ fn least(cx: &Context) -> u64 {
 }
 
 fn certified(lanes: &Lanes, lane: ValidatorId) -> u64 {
-    lanes[lane].submissions_between(Height(0), lanes[lane].certified_height()).into()
+    lanes[lane]
+        .submissions_between(Height(0), lanes[lane].certified_height())
+        .into()
 }
 
 #[cfg(test)]

@@ -34,14 +34,22 @@ impl Scene {
         let mut cx = network.context();
         cx.tuning.silence_ms = u32::MAX.into();
         let coin = CoinKey::new(&cx.genesis, cx.me, &network.coin_shares[cx.me.index()]).unwrap();
-        let terms =
-            Terms { epoch: Epoch(0), barred: ValidatorSet::EMPTY, editions: cx.genesis.editions() };
+        let terms = Terms {
+            epoch: Epoch(0),
+            barred: ValidatorSet::EMPTY,
+            editions: cx.genesis.editions(),
+        };
         let epochs = BTreeMap::from([(
             Epoch(0),
             OpenEpoch::new(&cx, terms, cx.genesis.registry().clone(), Arc::new(coin)),
         )]);
         let mut peers = Peers::new(&cx, 0);
-        exchange_heartbeats(&mut cx, &mut peers, &Vec::from_iter(10..10 + u64::from(size)), 20);
+        exchange_heartbeats(
+            &mut cx,
+            &mut peers,
+            &Vec::from_iter(10..10 + u64::from(size)),
+            20,
+        );
         let shared = Shared {
             peers,
             queue: CheckQueue::new(&cx, 2),
@@ -50,7 +58,14 @@ impl Scene {
             amendments: Amendments::new(Membership::clone(&cx.genesis), Default::default()),
         };
         let ledger = Ledger::new(&cx.genesis);
-        Self { network, cx, shared, epochs, desk: Desk::default(), ledger }
+        Self {
+            network,
+            cx,
+            shared,
+            epochs,
+            desk: Desk::default(),
+            ledger,
+        }
     }
 
     fn open(&mut self) -> &mut OpenEpoch {
@@ -59,12 +74,29 @@ impl Scene {
 
     /// Lets time pass, and then steps until every job is done.
     fn run(&mut self, ms: u64) {
-        let Self { cx, shared, epochs, desk, ledger, .. } = self;
+        let Self {
+            cx,
+            shared,
+            epochs,
+            desk,
+            ledger,
+            ..
+        } = self;
         cx.now += ms;
         loop {
             let (tardy, silent_before) = (ValidatorSet::EMPTY, Epoch(0));
             let (peers, tails) = (&mut shared.peers, &shared.tails);
-            desk.advance(cx, &mut Workspace { epochs, ledger, peers, tails, tardy, silent_before });
+            desk.advance(
+                cx,
+                &mut Workspace {
+                    epochs,
+                    ledger,
+                    peers,
+                    tails,
+                    tardy,
+                    silent_before,
+                },
+            );
             let open = epochs.get_mut(&Epoch(0)).unwrap();
             open.seal_if_due(cx, shared, (ledger, Lessons::default()), false);
             open.carry(cx, shared);
@@ -94,7 +126,10 @@ impl Scene {
 
     fn tick(&mut self, ms: u64) {
         self.cx.now += ms;
-        self.epochs.get_mut(&Epoch(0)).unwrap().tick(&mut self.cx, &mut self.shared);
+        self.epochs
+            .get_mut(&Epoch(0))
+            .unwrap()
+            .tick(&mut self.cx, &mut self.shared);
         self.run(0);
     }
 
@@ -108,65 +143,105 @@ impl Scene {
 
     /// What has been sent since the last look, of one kind, with each receiver.
     fn sent<T: Clone>(&mut self, kind: impl Fn(Message) -> Option<T>) -> Vec<(ValidatorId, T)> {
-        let sent = self.cx.out.messages.drain(..).filter_map(|(to, it)| Some((to, kind(it)?)));
-        sent.flat_map(|(to, it)| to.iter().map(move |peer| (peer, it.clone()))).collect()
+        let sent = self
+            .cx
+            .out
+            .messages
+            .drain(..)
+            .filter_map(|(to, it)| Some((to, kind(it)?)));
+        sent.flat_map(|(to, it)| to.iter().map(move |peer| (peer, it.clone())))
+            .collect()
     }
 
     fn pulls(&mut self) -> BTreeMap<ValidatorId, Pull> {
-        let pulls = self.sent(|it| if let Message::Pull(pull) = it { Some(*pull) } else { None });
+        let pulls = self.sent(|it| {
+            if let Message::Pull(pull) = it {
+                Some(*pull)
+            } else {
+                None
+            }
+        });
         pulls.into_iter().collect()
     }
 
     /// Each ack's height, and whether it says "valid".
     fn acks(&mut self) -> Vec<(u32, bool)> {
-        let ack =
-            |it| if let Message::Ack(_, at, ack) = it { Some((at.0, ack.valid)) } else { None };
+        let ack = |it| {
+            if let Message::Ack(_, at, ack) = it {
+                Some((at.0, ack.valid))
+            } else {
+                None
+            }
+        };
         self.sent(ack).into_iter().map(|(_, ack)| ack).collect()
     }
 
     /// The heights of the parcels that were pushed to one peer.
     fn pushes(&mut self, to: ValidatorId) -> Vec<u32> {
         let pushes = self.sent(|it| it.parcels().first().map(|parcel| parcel.header().height.0));
-        pushes.into_iter().filter(|(peer, _)| *peer == to).map(|(_, height)| height).collect()
+        pushes
+            .into_iter()
+            .filter(|(peer, _)| *peer == to)
+            .map(|(_, height)| height)
+            .collect()
     }
 
     /// Three parcels of lane 0. Each `content` gives another fork.
     fn chain(&self, content: u8) -> [Authentic; 3] {
         let mut last = None;
         [0, 1, 2].map(|submitter| {
-            let parcel = self.network.parcel(last.as_ref(), &[claim(submitter, 0, content)]);
+            let parcel = self
+                .network
+                .parcel(last.as_ref(), &[claim(submitter, 0, content)]);
             last.insert(parcel).clone()
         })
     }
 
     fn push(&mut self, parcel: &Authentic, check: bool) {
-        self.hear(LANE, Message::Parcel(parcel.shared(), Push { rewinds: 0, check }));
+        self.hear(
+            LANE,
+            Message::Parcel(parcel.shared(), Push { rewinds: 0, check }),
+        );
         self.run(20);
     }
 
     /// Packs the submissions of some parcels into our own lane.
     fn pack(&mut self, parcels: &[Authentic]) {
         let open = self.epochs.get_mut(&Epoch(0)).unwrap();
-        parcels.iter().for_each(|it| _ = open.pack(&mut self.cx, it.submissions.clone(), false));
+        parcels
+            .iter()
+            .for_each(|it| _ = open.pack(&mut self.cx, it.submissions.clone(), false));
         self.run(0);
     }
 
     fn ack(&mut self, from: ValidatorId, height: u32, valid: bool) {
         let me = self.cx.me;
         let hash = self.open().lanes[me].at(Height(height)).unwrap().hash();
-        let ack = Ack::sign(&self.cx.genesis, &self.network.validators[from.index()], hash, valid);
+        let ack = Ack::sign(
+            &self.cx.genesis,
+            &self.network.validators[from.index()],
+            hash,
+            valid,
+        );
         self.hear(from, Message::Ack(Epoch(0), Height(height), ack));
     }
 
     fn submit(&mut self, parcel: &Authentic, sole: bool) {
-        let request = Request { ticket: Ticket(0), submissions: parcel.submissions.clone(), sole };
+        let request = Request {
+            ticket: Ticket(0),
+            submissions: parcel.submissions.clone(),
+            sole,
+        };
         self.desk.admit(&mut self.cx, &self.epochs, request, None);
     }
 
     /// A peer's digest, which lists a parcel of lane 0 as being at this height.
     fn digest(&self, owner: ValidatorId, height: u32, parcel: &Authentic) -> Arc<SignedDigest> {
         let mut tips = vec![None; self.cx.committee().size()];
-        tips[LANE.index()] = Some(Tip { height: Height(height), hash: parcel.hash() });
+        tips[LANE.index()] = Some(Tip {
+            height: Height(height),
+            hash: parcel.hash(),
+        });
         let (epoch, hint) = (Epoch(0), Default::default());
         let digest = Digest {
             epoch,
@@ -187,30 +262,52 @@ impl Scene {
 
     /// Has a peer say that it holds so many parcels of every lane but ours.
     fn hear_holding(&mut self, from: ValidatorId, parcels: u32) {
-        let (epoch, valid) = (Epoch(0), vec![Height(parcels); self.cx.committee().size() - 1]);
-        let holding = Holding { epoch, valid, stored: Vec::new(), acked: Height(0), paused: false };
-        self.epochs.get_mut(&epoch).unwrap().on_holding(&mut self.cx, &self.shared, from, holding);
+        let (epoch, valid) = (
+            Epoch(0),
+            vec![Height(parcels); self.cx.committee().size() - 1],
+        );
+        let holding = Holding {
+            epoch,
+            valid,
+            stored: Vec::new(),
+            acked: Height(0),
+            paused: false,
+        };
+        self.epochs
+            .get_mut(&epoch)
+            .unwrap()
+            .on_holding(&mut self.cx, &self.shared, from, holding);
     }
 
     /// The pull that goes to each peer, now or after one timeout.
     fn pulls_within_a_timeout(&mut self) -> BTreeMap<ValidatorId, Pull> {
         self.run(0);
-        self.run(self.shared.peers.timeout_ms(&self.cx, ValidatorId(self.cx.me.0 - 1)));
+        self.run(
+            self.shared
+                .peers
+                .timeout_ms(&self.cx, ValidatorId(self.cx.me.0 - 1)),
+        );
         self.pulls()
     }
 
     /// Answers a pull with one parcel, as if no more would fit.
     fn answer(&mut self, holder: ValidatorId, pull: Pull, parcel: &Authentic) {
-        let pull = Box::new(Pull { from: parcel.header().height, ..pull });
+        let pull = Box::new(Pull {
+            from: parcel.header().height,
+            ..pull
+        });
         self.hear(holder, Message::Pulled(pull, vec![parcel.shared()]));
         self.run(0);
     }
 
     fn forged_after(&self, parent: &Authentic) -> Authentic {
-        self.network.edit(&self.network.parcel(Some(parent), &[claim(9, 0, 0)]), |parcel| {
-            parcel.submissions[0].claim.hash.0[0] ^= 1;
-            parcel.signed.header.root = parcel.tree().root();
-        })
+        self.network.edit(
+            &self.network.parcel(Some(parent), &[claim(9, 0, 0)]),
+            |parcel| {
+                parcel.submissions[0].claim.hash.0[0] ^= 1;
+                parcel.signed.header.root = parcel.tree().root();
+            },
+        )
     }
 
     fn has_marked(&self, mark: Mark) -> bool {
@@ -236,7 +333,11 @@ fn one_loss_rewinds_a_stream_once_however_many_parcels_show_it() {
     for _ in 0..3 {
         scene.hear(
             HONEST,
-            Message::Rewind(Cursor { epoch: Epoch(0), rewinds: 0, height: Height(1) }),
+            Message::Rewind(Cursor {
+                epoch: Epoch(0),
+                rewinds: 0,
+                height: Height(1),
+            }),
         );
         scene.run(0);
     }
@@ -251,8 +352,13 @@ fn a_parcel_that_comes_out_of_turn_is_not_checked_and_has_the_stream_rewound() {
     scene.cx.now += 100;
     scene.shared.queue.dispatch(&mut scene.cx, 0);
     assert!(scene.cx.out.jobs.is_empty());
-    let rewinds =
-        scene.sent(|it| if let Message::Rewind(to) = it { Some(to.height) } else { None });
+    let rewinds = scene.sent(|it| {
+        if let Message::Rewind(to) = it {
+            Some(to.height)
+        } else {
+            None
+        }
+    });
     assert_eq!(rewinds, [(LANE, Height(0))]);
 }
 
@@ -269,7 +375,13 @@ fn a_liar_that_claims_to_be_ahead_moves_no_stream_and_has_nobody_else_asked() {
 fn a_stream_that_stays_behind_honest_peers_is_paused_while_its_lane_is_pulled() {
     let mut scene = Scene::new(4);
     let (epoch, valid) = (Epoch(0), vec![Height(3)]);
-    let holding = Holding { epoch, valid, stored: Vec::new(), acked: Height(0), paused: false };
+    let holding = Holding {
+        epoch,
+        valid,
+        stored: Vec::new(),
+        acked: Height(0),
+        paused: false,
+    };
     let open = scene.epochs.get_mut(&epoch).unwrap();
     [LIAR, HONEST]
         .into_iter()
@@ -283,7 +395,11 @@ fn a_stream_that_stays_behind_honest_peers_is_paused_while_its_lane_is_pulled() 
 #[test]
 fn a_validator_that_is_behind_on_every_stream_asks_for_no_copies() {
     let mut scene = Scene::new(4);
-    scene.cx.peers().iter().for_each(|peer| scene.hear_holding(peer, 100));
+    scene
+        .cx
+        .peers()
+        .iter()
+        .for_each(|peer| scene.hear_holding(peer, 100));
     (0..40).for_each(|_| scene.tick(250));
     assert!(scene.pulls().is_empty());
 }
@@ -306,15 +422,31 @@ fn a_forged_parcel_that_was_stored_is_never_vouched_for_relayed_or_listed() {
     let [first, ..] = scene.chain(0);
     let forged = scene.forged_after(&first);
     let after = scene.network.parcel(Some(&forged), &[claim(3, 0, 0)]);
-    [&first, &forged, &after].into_iter().for_each(|parcel| scene.push(parcel, false));
-    let pull = Box::new(Pull { epoch: Epoch(0), lane: LANE, tip: None, from: Height(0) });
+    [&first, &forged, &after]
+        .into_iter()
+        .for_each(|parcel| scene.push(parcel, false));
+    let pull = Box::new(Pull {
+        epoch: Epoch(0),
+        lane: LANE,
+        tip: None,
+        from: Height(0),
+    });
     scene.hear(HONEST, Message::Pull(pull));
     assert!(scene.pushes(HONEST).is_empty());
 
     scene.seal();
     assert_eq!(scene.acks(), [(0, true)]);
-    assert_eq!(scene.open().acker.sealed().unwrap().digest.height(LANE), Height(1));
-    assert!(scene.cx.out.events.contains(&Event::Fault(LANE, Fault::ForgedParcel)));
+    assert_eq!(
+        scene.open().acker.sealed().unwrap().digest.height(LANE),
+        Height(1)
+    );
+    assert!(
+        scene
+            .cx
+            .out
+            .events
+            .contains(&Event::Fault(LANE, Fault::ForgedParcel))
+    );
 }
 
 #[test]
@@ -336,12 +468,23 @@ fn a_quorum_that_has_only_stored_a_parcel_is_no_certificate_and_is_asked_to_chec
     let mut scene = Scene::new(7);
     scene.pack(&scene.chain(0)[..1]);
     let me = scene.cx.me;
-    scene.cx.peers().iter().for_each(|peer| scene.ack(peer, 0, false));
+    scene
+        .cx
+        .peers()
+        .iter()
+        .for_each(|peer| scene.ack(peer, 0, false));
     scene.run(1000);
     assert!(scene.open().certified(me, Height(0)).is_none());
-    assert_eq!(scene.sent(|it| matches!(it, Message::AskAck(..)).then_some(())).len(), 6);
+    assert_eq!(
+        scene
+            .sent(|it| matches!(it, Message::AskAck(..)).then_some(()))
+            .len(),
+        6
+    );
 
-    [LIAR, HONEST].into_iter().for_each(|peer| scene.ack(peer, 0, true));
+    [LIAR, HONEST]
+        .into_iter()
+        .for_each(|peer| scene.ack(peer, 0, true));
     assert!(scene.open().certified(me, Height(0)).is_some());
 }
 
@@ -351,7 +494,11 @@ fn everyone_is_asked_to_check_until_enough_peers_have_done_so() {
     scene.pack(&scene.chain(0)[..1]);
     assert_eq!(scene.open().certifier.checkers(), scene.cx.peers());
     let working = ValidatorSet(0b1_1111_0000);
-    scene.cx.peers().iter().for_each(|peer| scene.ack(peer, 0, working.contains(peer)));
+    scene
+        .cx
+        .peers()
+        .iter()
+        .for_each(|peer| scene.ack(peer, 0, working.contains(peer)));
     scene.tick(250);
     assert_eq!(scene.open().certifier.checkers(), working);
 }
@@ -360,9 +507,17 @@ fn everyone_is_asked_to_check_until_enough_peers_have_done_so() {
 fn a_forged_ack_is_blamed_on_its_sender_and_spoils_no_other() {
     let mut scene = Scene::new(4);
     scene.pack(&scene.chain(0)[..1]);
-    let (me, forged) = (scene.cx.me, Ack { valid: true, signature: Signature([1; 64]) });
+    let (me, forged) = (
+        scene.cx.me,
+        Ack {
+            valid: true,
+            signature: Signature([1; 64]),
+        },
+    );
     scene.hear(LIAR, Message::Ack(Epoch(0), Height(0), forged));
-    [HONEST, LANE].into_iter().for_each(|peer| scene.ack(peer, 0, true));
+    [HONEST, LANE]
+        .into_iter()
+        .for_each(|peer| scene.ack(peer, 0, true));
     assert_eq!(scene.cx.out.events, [Event::Fault(LIAR, Fault::BadAck)]);
     assert!(scene.open().certified(me, Height(0)).is_some());
 }
@@ -428,7 +583,10 @@ fn liars_that_list_a_parcel_and_withhold_it_cost_one_timeout_between_them() {
     scene.seal();
     (0..9).for_each(|owner| scene.hear_digest(ValidatorId(owner), 2, &tip));
     // The nearest is asked, and then f + 1 more.
-    assert_eq!(scene.pulls_within_a_timeout().len(), 1 + scene.cx.committee().faults() + 1);
+    assert_eq!(
+        scene.pulls_within_a_timeout().len(),
+        1 + scene.cx.committee().faults() + 1
+    );
 }
 
 #[test]
@@ -445,13 +603,20 @@ fn a_large_gap_is_pulled_once_and_not_for_every_digest() {
 fn a_validator_that_is_far_behind_does_not_fetch_the_same_gap_for_every_digest() {
     let mut scene = Scene::new(10);
     let [.., tip] = scene.chain(0);
-    scene.cx.peers().iter().for_each(|peer| scene.hear_holding(peer, 100));
+    scene
+        .cx
+        .peers()
+        .iter()
+        .for_each(|peer| scene.hear_holding(peer, 100));
     (0..4).for_each(|_| scene.tick(250));
     scene.seal();
     (1..9).for_each(|owner| scene.hear_digest(ValidatorId(owner), 50 + u32::from(owner), &tip));
     assert_eq!(scene.pulls_within_a_timeout().len(), 1);
     // A holder that stays silent is still replaced, by one other at a time.
-    assert_eq!(Vec::from_iter(scene.pulls_within_a_timeout().into_keys()), [ValidatorId(7)]);
+    assert_eq!(
+        Vec::from_iter(scene.pulls_within_a_timeout().into_keys()),
+        [ValidatorId(7)]
+    );
 }
 
 #[test]
@@ -483,7 +648,10 @@ fn a_few_digests_are_taken_unasked_from_the_favourite_and_none_from_anyone_else(
         scene.open().digests.get(&signed.digest.hash()).is_some()
     };
     assert!(!is_taken(LANE, 0));
-    assert_eq!((0..10).filter(|height| is_taken(HONEST, *height)).count(), 4);
+    assert_eq!(
+        (0..10).filter(|height| is_taken(HONEST, *height)).count(),
+        4
+    );
 }
 
 #[test]
@@ -495,18 +663,30 @@ fn liars_picks_cannot_make_us_pull_thousands_of_made_up_tips() {
         let make_up = |number: u8| {
             let mut digest = scene.digest(liar, 0, &parcel).digest.clone();
             let hash = Hash::tagged("made up", &(liar, number));
-            digest.tips.fill(Some(Tip { height: Height(0), hash }));
+            digest.tips.fill(Some(Tip {
+                height: Height(0),
+                hash,
+            }));
             Arc::new(digest.sign(&scene.cx.genesis, &scene.network.validators[liar.index()]))
         };
         let digests = Vec::from_iter((0..25).map(make_up));
-        let pick = (0..).map(ValidatorId).zip(digests.iter().map(|signed| signed.digest.hash()));
-        let ballot = Ballot { picks: [(liar, Pick(pick.collect()))].into(), ..Ballot::default() };
+        let pick = (0..)
+            .map(ValidatorId)
+            .zip(digests.iter().map(|signed| signed.digest.hash()));
+        let ballot = Ballot {
+            picks: [(liar, Pick(pick.collect()))].into(),
+            ..Ballot::default()
+        };
         scene.hear(liar, Message::Ballot(Epoch(0), Box::new(ballot)));
         scene.run(0);
-        digests.into_iter().for_each(|signed| scene.hear(liar, Message::Digest(signed)));
+        digests
+            .into_iter()
+            .for_each(|signed| scene.hear(liar, Message::Digest(signed)));
     }
     scene.run(0);
-    let pulls = scene.sent(|it| matches!(it, Message::Pull(_)).then_some(())).len();
+    let pulls = scene
+        .sent(|it| matches!(it, Message::Pull(_)).then_some(()))
+        .len();
     assert!((1..=8 * 3 * 25).contains(&pulls), "{pulls} pulls");
 }
 
@@ -516,7 +696,9 @@ fn liars_picks_cannot_make_us_pull_thousands_of_made_up_tips() {
 fn a_liars_copy_of_a_submission_does_not_hide_a_certified_one() {
     let mut scene = Scene::new(4);
     let [first, ..] = scene.chain(0);
-    let copy = scene.network.edit(&first, |parcel| parcel.signed.header.lane = LIAR);
+    let copy = scene
+        .network
+        .edit(&first, |parcel| parcel.signed.header.lane = LIAR);
     let next = scene.network.parcel(Some(&first), &[claim(1, 0, 0)]);
     let (showing, lanes) = (scene.network.showing(&next, &first), &mut scene.epochs);
     let lanes = &mut lanes.get_mut(&Epoch(0)).unwrap().lanes;
@@ -548,7 +730,11 @@ fn a_lane_that_lends_bad_certificates_cannot_make_us_pack_off_the_beat() {
     scene.run(0);
     for height in 0..3 {
         let (signers, signatures, checkers) = Default::default();
-        let acks = Acks { signers, signatures, checkers };
+        let acks = Acks {
+            signers,
+            signatures,
+            checkers,
+        };
         scene.hear(LANE, Message::Quorum(Epoch(0), Height(height), acks));
         scene.shared.peers.mute(&scene.cx, LANE);
         scene.run(1);
@@ -571,7 +757,10 @@ fn a_submission_that_waits_on_another_lane_at_the_cutoff_goes_into_our_closing_p
     scene.cx.unix_ms = 1000;
     scene.run(100);
     let me = scene.cx.me;
-    assert_eq!(scene.open().lanes[me].at(Height(0)).unwrap().submissions, parcel.submissions);
+    assert_eq!(
+        scene.open().lanes[me].at(Height(0)).unwrap().submissions,
+        parcel.submissions
+    );
 }
 
 /// Sends a request every other millisecond from shortly before the cutoff until `rush_ms` after it.
@@ -591,7 +780,10 @@ fn rush_past_the_cutoff(rush_ms: u64) -> (bool, u64) {
         }
         scene.run(2);
     }
-    (scene.open().lanes.carries(&last.submissions[0].claim), scene.cx.unix_ms - cutoff_ms)
+    (
+        scene.open().lanes.carries(&last.submissions[0].claim),
+        scene.cx.unix_ms - cutoff_ms,
+    )
 }
 
 #[test]
@@ -608,8 +800,16 @@ fn a_rush_that_never_ends_keeps_a_lane_open_for_two_graces() {
 #[test]
 fn the_wait_for_open_lanes_ends_when_a_false_distance_does() {
     let (cx, mut cutoff) = (&mut Network::new().context(), Cutoff::default());
-    let (expected, closed) = (cx.peers(), cx.committee().everyone() - ValidatorSet::of(LIAR));
-    let lanes = Closings { expected, arrived: closed, held: closed, judged: closed };
+    let (expected, closed) = (
+        cx.peers(),
+        cx.committee().everyone() - ValidatorSet::of(LIAR),
+    );
+    let lanes = Closings {
+        expected,
+        arrived: closed,
+        held: closed,
+        judged: closed,
+    };
     cutoff.close(cx, Epoch(0));
     // While one honest validator is out of reach, the round trip to a quorum is a liar's.
     assert!(!cutoff.is_due(cx, &lanes, 24 * 60 * 60 * 1000));
@@ -622,10 +822,20 @@ fn a_peer_pays_by_size_for_the_digests_that_it_asks_for() {
     let mut scene = Scene::new(25);
     let [parcel, ..] = scene.chain(0);
     let mut digest = scene.digest(LIAR, 0, &parcel).digest.clone();
-    digest.evidence = vec![Evidence { first: parcel.signed, second: parcel.signed }; 25];
+    digest.evidence = vec![
+        Evidence {
+            first: parcel.signed,
+            second: parcel.signed
+        };
+        25
+    ];
     let signed = Arc::new(digest.sign(&scene.cx.genesis, &scene.network.validators[LIAR.index()]));
     scene.hear(LIAR, Message::Digest(signed.clone()));
     (0..6000).for_each(|_| scene.hear(LIAR, Message::AskDigest(Epoch(0), signed.digest.hash())));
-    let bytes: usize = scene.sent(|it| Some(encode(&it).len())).iter().map(|it| it.1).sum();
+    let bytes: usize = scene
+        .sent(|it| Some(encode(&it).len()))
+        .iter()
+        .map(|it| it.1)
+        .sum();
     assert!((1..12_000_000).contains(&bytes), "{bytes} bytes");
 }

@@ -34,8 +34,14 @@ fn a_lane_stops_at_its_lead_in_parcels_until_it_shows_acks() {
 fn a_lane_stops_at_its_lead_in_submissions() {
     let net = Network::new();
     let (mut lane, [first]) = lane_of(&net, [0..4; 1]);
-    assert_eq!(lane.add(net.parcel(Some(&first), &claims(4..7)), true), Err(Breach::Room));
-    assert_eq!(lane.add(net.parcel(Some(&first), &claims(4..6)), true), Ok(()));
+    assert_eq!(
+        lane.add(net.parcel(Some(&first), &claims(4..7)), true),
+        Err(Breach::Room)
+    );
+    assert_eq!(
+        lane.add(net.parcel(Some(&first), &claims(4..6)), true),
+        Ok(())
+    );
 }
 
 #[test]
@@ -45,7 +51,10 @@ fn acks_for_the_other_side_of_a_fork_buy_no_lead() {
     let fork = net.parcel(None, &claims(1..2));
     lane.add(fork.clone(), true).unwrap();
     assert_eq!(
-        lane.add(net.showing(&net.parcel(Some(&fork), &claims(2..3)), &acked), true),
+        lane.add(
+            net.showing(&net.parcel(Some(&fork), &claims(2..3)), &acked),
+            true
+        ),
         Err(Breach::Shown)
     );
 }
@@ -56,9 +65,13 @@ fn a_fork_is_held_and_is_evidence_but_never_replaces_the_chain() {
     let (mut lane, [first, second]) = lane_of(&net, [0..1, 1..2]);
     let fork = net.parcel(Some(&first), &claims(2..3));
     assert_eq!(lane.fit(&fork), Fit::Forks);
-    assert_eq!(lane.contradiction(&fork).unwrap().verify(&net.genesis), Ok(()));
+    assert_eq!(
+        lane.contradiction(&fork).unwrap().verify(&net.genesis),
+        Ok(())
+    );
     lane.add(fork.clone(), true).unwrap();
-    lane.add(net.parcel(Some(&fork), &claims(3..4)), true).unwrap();
+    lane.add(net.parcel(Some(&fork), &claims(3..4)), true)
+        .unwrap();
     assert_eq!(lane.previous(), second.hash());
 }
 
@@ -66,22 +79,37 @@ fn a_fork_is_held_and_is_evidence_but_never_replaces_the_chain() {
 fn a_submitters_quota_is_counted_along_each_chain_apart() {
     let net = Network::new();
     let (mut lane, [first, second]) = lane_of(&net, [0..1, 0..1]);
-    assert_eq!(lane.add(net.parcel(Some(&second), &[claim(0, 0, 2)]), true), Err(Breach::Quota));
+    assert_eq!(
+        lane.add(net.parcel(Some(&second), &[claim(0, 0, 2)]), true),
+        Err(Breach::Quota)
+    );
     let fork = net.parcel(Some(&first), &[claim(0, 0, 2)]);
     assert_eq!(lane.add(fork.clone(), true), Ok(()));
-    assert_eq!(lane.add(net.parcel(Some(&fork), &[claim(0, 0, 3)]), true), Err(Breach::Quota));
+    assert_eq!(
+        lane.add(net.parcel(Some(&fork), &[claim(0, 0, 3)]), true),
+        Err(Breach::Quota)
+    );
 }
 
 #[test]
 fn a_barred_lane_can_only_close_and_nothing_follows_a_close() {
     let net = Network::new();
     let mut lane = Lane::new(LIMITS, true, Default::default());
-    assert_eq!(lane.add(net.parcel(None, &claims(0..1)), true), Err(Breach::Room));
-    let close =
-        |after| net.edit(&net.parcel(after, &[]), |parcel| parcel.signed.header.closes = true);
+    assert_eq!(
+        lane.add(net.parcel(None, &claims(0..1)), true),
+        Err(Breach::Room)
+    );
+    let close = |after| {
+        net.edit(&net.parcel(after, &[]), |parcel| {
+            parcel.signed.header.closes = true
+        })
+    };
     let closed = close(None);
     assert_eq!(lane.add(closed.clone(), true), Ok(()));
-    assert_eq!(lane.add(close(Some(&closed)), true), Err(Breach::AfterClose));
+    assert_eq!(
+        lane.add(close(Some(&closed)), true),
+        Err(Breach::AfterClose)
+    );
 }
 
 #[test]
@@ -90,14 +118,21 @@ fn a_certificate_makes_unchecked_parcels_valid_and_a_fork_is_only_as_valid_as_it
     let first = net.parcel(None, &claims(0..1));
     let second = net.parcel(Some(&first), &claims(1..2));
     let fork = net.parcel(Some(&first), &claims(2..3));
-    let tip = |parcel: &Authentic| Tip { height: parcel.header().height, hash: parcel.hash() };
+    let tip = |parcel: &Authentic| Tip {
+        height: parcel.header().height,
+        hash: parcel.hash(),
+    };
     lane.add(first.clone(), false).unwrap();
     lane.add(second.clone(), false).unwrap();
     lane.add(fork.clone(), true).unwrap();
     lane.accept(Height(0), u64::MAX);
     assert!(!lane.holds(tip(&first)) && !lane.holds(tip(&fork)));
 
-    lane.add(net.showing(&net.parcel(Some(&second), &claims(3..4)), &first), true).unwrap();
+    lane.add(
+        net.showing(&net.parcel(Some(&second), &claims(3..4)), &first),
+        true,
+    )
+    .unwrap();
     assert!(lane.holds(tip(&first)) && lane.holds(tip(&fork)) && !lane.holds(tip(&second)));
 }
 
@@ -106,7 +141,10 @@ fn a_fork_is_held_back_by_the_same_allowance_as_the_chain() {
     let net = Network::new();
     let (mut lane, _) = lane_of(&net, [0..1; 1]);
     let fork = net.parcel(None, &claims(1..5));
-    let tip = Tip { height: Height(0), hash: fork.hash() };
+    let tip = Tip {
+        height: Height(0),
+        hash: fork.hash(),
+    };
     lane.add(fork, true).unwrap();
     lane.accept(Height(0), 3);
     assert!(!lane.holds(tip));
@@ -120,7 +158,11 @@ fn a_tail_that_is_held_back_is_accepted_once_a_certificate_shortens_it() {
     let (mut lane, [first, second]) = lane_of(&net, [0..2, 2..4]);
     lane.accept(Height(0), 3);
     assert_eq!(lane.valid_height(), Height(1));
-    lane.add(net.showing(&net.parcel(Some(&second), &claims(4..5)), &first), true).unwrap();
+    lane.add(
+        net.showing(&net.parcel(Some(&second), &claims(4..5)), &first),
+        true,
+    )
+    .unwrap();
     lane.accept(Height(0), 3);
     assert_eq!(lane.valid_height(), Height(3));
 }
@@ -138,7 +180,13 @@ fn one_bad_parcel_spoils_no_other_in_its_batch() {
         net.edit(&good, |parcel| parcel.submissions.swap(0, 1)),
         net.edit(&good, |parcel| parcel.signed.header.epoch = Epoch(3)),
         net.parcel(None, &[claim(0, 1, 1)]),
-        net.parcel(None, &[Claim { project: ProjectId(2), ..claim(0, 0, 1) }]),
+        net.parcel(
+            None,
+            &[Claim {
+                project: ProjectId(2),
+                ..claim(0, 0, 1)
+            }],
+        ),
         net.showing(&net.parcel(Some(&good), &claims(3..4)), &good),
     ];
     for bad in bad {
@@ -153,7 +201,11 @@ fn one_bad_parcel_spoils_no_other_in_its_batch() {
             }],
         };
         let checked = check::run(&net.genesis, vec![deliver(&bad), deliver(&good)]);
-        assert!(checked[0].passed.is_none() && checked[1].passed.is_some(), "{:?}", *bad);
+        assert!(
+            checked[0].passed.is_none() && checked[1].passed.is_some(),
+            "{:?}",
+            *bad
+        );
     }
 }
 
@@ -163,7 +215,11 @@ fn a_lane_carries_four_submissions_of_a_submitter_with_one_assignment_and_more_o
     let (submitter, mut registry) = (SubmitterId(0), Registry::clone(net.genesis.registry()));
     let key = registry.key(submitter).copied();
     registry
-        .put_submitter(Registration { submitter, key, projects: [ProjectId(0)].into() })
+        .put_submitter(Registration {
+            submitter,
+            key,
+            projects: [ProjectId(0)].into(),
+        })
         .unwrap();
     let registry = Arc::new(registry);
     let add = |submitter, count| {
@@ -171,5 +227,8 @@ fn a_lane_carries_four_submissions_of_a_submitter_with_one_assignment_and_more_o
         Lane::new(Limits::for_submitters(0), false, registry.clone())
             .add(net.parcel(None, &claims), true)
     };
-    assert_eq!([add(0, 4), add(0, 5), add(1, 5)], [Ok(()), Err(Breach::Quota), Ok(())]);
+    assert_eq!(
+        [add(0, 4), add(0, 5), add(1, 5)],
+        [Ok(()), Err(Breach::Quota), Ok(())]
+    );
 }

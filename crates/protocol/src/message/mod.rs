@@ -34,7 +34,11 @@ pub struct Packet {
 impl Packet {
     /// How many copies of submissions it carries.
     pub fn deliveries(&self) -> usize {
-        self.messages.iter().flat_map(Message::parcels).map(|parcel| parcel.submissions.len()).sum()
+        self.messages
+            .iter()
+            .flat_map(Message::parcels)
+            .map(|parcel| parcel.submissions.len())
+            .sum()
     }
 }
 
@@ -287,9 +291,13 @@ impl Pull {
         let headers = parcels.iter().map(|parcel| parcel.header());
         let places = headers.map(|header| (header.epoch, header.lane, u64::from(header.height.0)));
         let asked = (u64::from(self.from.0)..).map(|height| (self.epoch, self.lane, height));
-        parcels.split_last().is_some_and(|(_, rest)| !Self::is_full(rest))
+        parcels
+            .split_last()
+            .is_some_and(|(_, rest)| !Self::is_full(rest))
             && places.eq(asked.take(parcels.len()))
-            && parcels.windows(2).all(|pair| pair[1].header().previous == pair[0].header().hash())
+            && parcels
+                .windows(2)
+                .all(|pair| pair[1].header().previous == pair[0].header().hash())
     }
 }
 

@@ -59,7 +59,11 @@ impl Message {
             // Batches. Their own signed headers bound their length. Here only their number is checked.
             [15, a, b, c, d, ..] => {
                 let count = u32::from_le_bytes([*a, *b, *c, *d]) as usize;
-                if count <= 1 + start.len() / LEAST_BATCH { usize::MAX } else { 0 }
+                if count <= 1 + start.len() / LEAST_BATCH {
+                    usize::MAX
+                } else {
+                    0
+                }
             }
             // Recalled: two positions, and a signed batch header, which may be any committee's handover.
             [17, ..] => (6 + window + Committee::SIZES.end()) * SMALL + Council::MOST_BYTES,
@@ -92,13 +96,27 @@ mod tests {
         let (epoch, height, hash, signature) =
             (Epoch(0), Height(0), Hash::ZERO, Signature([0; 64]));
         let signatures = vec![signature; size];
-        let acks = Acks { signers: everyone, signatures: signatures.clone(), checkers: everyone };
+        let acks = Acks {
+            signers: everyone,
+            signatures: signatures.clone(),
+            checkers: everyone,
+        };
         let one = network.parcel(None, &[claim(0, 0, 0)]);
-        let header = ParcelHeader { shown: Some(hash), ..*one.header() };
+        let header = ParcelHeader {
+            shown: Some(hash),
+            ..*one.header()
+        };
         let signed = SignedParcelHeader { header, signature };
         let parcel = |count| {
-            let shown = Some(Certificate { parcel: hash, acks: acks.clone() });
-            Arc::new(Parcel { signed, shown, submissions: vec![one.submissions[0]; count] })
+            let shown = Some(Certificate {
+                parcel: hash,
+                acks: acks.clone(),
+            });
+            Arc::new(Parcel {
+                signed,
+                shown,
+                submissions: vec![one.submissions[0]; count],
+            })
         };
         let full = parcel(limits.parcel_submissions as usize);
         let mut answer =
@@ -106,8 +124,17 @@ mod tests {
         answer.push(full.clone());
 
         let tip = Some(Tip { height, hash });
-        let pull = Box::new(Pull { epoch, lane: ValidatorId(0), tip, from: height });
-        let cursor = Cursor { epoch, rewinds: 0, height };
+        let pull = Box::new(Pull {
+            epoch,
+            lane: ValidatorId(0),
+            tip,
+            from: height,
+        });
+        let cursor = Cursor {
+            epoch,
+            rewinds: 0,
+            height,
+        };
         let holding = Holding {
             epoch,
             valid: vec![height; size],
@@ -119,34 +146,80 @@ mod tests {
             phase: Phase::Serving,
             version: 1,
             next_epoch: epoch,
-            ping: Ping { stamp: 0, unix_ms: 0, echo: Some(Echo { stamp: 0, held_ms: 0 }) },
+            ping: Ping {
+                stamp: 0,
+                unix_ms: 0,
+                echo: Some(Echo {
+                    stamp: 0,
+                    held_ms: 0,
+                }),
+            },
             holdings: vec![holding; limits.window as usize],
         };
-        let proposal = Proposal { from: genesis.editions(), to: genesis.editions() };
+        let proposal = Proposal {
+            from: genesis.editions(),
+            to: genesis.editions(),
+        };
         let amendment = genesis.draft(Change::Registry(Default::default()), epoch);
-        let approval = Approval { key: PublicKey([0; 32]), signature };
+        let approval = Approval {
+            key: PublicKey([0; 32]),
+            signature,
+        };
         let approvals = vec![approval; SignedAmendment::MOST_BYTES / 96 - 1];
-        let amendment = Arc::new(SignedAmendment { amendment, signatures: approvals });
+        let amendment = Arc::new(SignedAmendment {
+            amendment,
+            signatures: approvals,
+        });
         let mut council = genesis.council().clone();
-        council.coin.resize(council.coin.len() + Council::MOST_BYTES - encode(&council).len(), 0);
+        council.coin.resize(
+            council.coin.len() + Council::MOST_BYTES - encode(&council).len(),
+            0,
+        );
         let digest = Digest {
-            handover: Some(Arc::new(genesis.draft(Change::Committee(council.clone()), epoch))),
+            handover: Some(Arc::new(
+                genesis.draft(Change::Committee(council.clone()), epoch),
+            )),
             proposal: Some(proposal),
             epoch,
             owner: ValidatorId(0),
             tips: vec![tip; size],
             clock: epoch,
             hint: Default::default(),
-            evidence: vec![Evidence { first: signed, second: signed }; size],
+            evidence: vec![
+                Evidence {
+                    first: signed,
+                    second: signed
+                };
+                size
+            ],
         };
-        let bars = everyone.iter().map(|lane| Bar { lane, until: epoch }).collect();
-        let mut batch =
-            crate::reduce::gap(epoch, hash, Schedule { bars, ..Schedule::at_genesis(genesis) });
+        let bars = everyone
+            .iter()
+            .map(|lane| Bar { lane, until: epoch })
+            .collect();
+        let mut batch = crate::reduce::gap(
+            epoch,
+            hash,
+            Schedule {
+                bars,
+                ..Schedule::at_genesis(genesis)
+            },
+        );
         batch.header.handover = Some(Arc::new(council));
         let recalled = Recalled {
             nonce: 0,
-            positions: [Some(SignedPosition { position: Position::default(), signature }); 2],
-            latest: Some(batch.with_signatures(Quorum { signers: everyone, signatures }).signed),
+            positions: [Some(SignedPosition {
+                position: Position::default(),
+                signature,
+            }); 2],
+            latest: Some(
+                batch
+                    .with_signatures(Quorum {
+                        signers: everyone,
+                        signatures,
+                    })
+                    .signed,
+            ),
             forgotten: false,
         };
         vec![
@@ -156,7 +229,14 @@ mod tests {
             Message::Rewind(cursor),
             Message::Pull(pull.clone()),
             Message::Pulled(pull, answer),
-            Message::Ack(epoch, height, Ack { valid: true, signature }),
+            Message::Ack(
+                epoch,
+                height,
+                Ack {
+                    valid: true,
+                    signature,
+                },
+            ),
             Message::AskAck(epoch, height),
             Message::AskQuorum(epoch, height),
             Message::Quorum(epoch, height, acks),
@@ -165,7 +245,10 @@ mod tests {
             Message::BatchSignatures(vec![(hash, signature); Message::MOST_SIGNATURES].into()),
             Message::AskBatches(epoch),
             Message::Proposals(vec![proposal; 2]),
-            Message::AskAmendments(MissingAmendments { last: hash, after: 0 }),
+            Message::AskAmendments(MissingAmendments {
+                last: hash,
+                after: 0,
+            }),
             Message::Amendments(hash, vec![amendment]),
             Message::Jammed(0, signature),
             Message::NoBatches(epoch),
@@ -190,7 +273,11 @@ mod tests {
             for message in largest(&network) {
                 let bytes = encode(&message);
                 let most = Message::most_bytes(&network.genesis, &bytes);
-                assert!(most < PACKET && most <= 3 * bytes.len() + SMALL, "kind {}", bytes[0]);
+                assert!(
+                    most < PACKET && most <= 3 * bytes.len() + SMALL,
+                    "kind {}",
+                    bytes[0]
+                );
                 assert!(
                     Message::decode(&network.genesis, &bytes) == Ok(message),
                     "kind {}",
@@ -213,17 +300,34 @@ mod tests {
             acked: Height(0),
             paused: false,
         };
-        let ping = Ping { stamp: 0, unix_ms: 0, echo: None };
+        let ping = Ping {
+            stamp: 0,
+            unix_ms: 0,
+            echo: None,
+        };
         let holdings = vec![holding; 1000];
-        let heartbeat =
-            Heartbeat { phase: Phase::Serving, version: 1, next_epoch: Epoch(0), ping, holdings };
-        for message in
-            [Message::Heartbeat(Box::new(heartbeat)), Message::Batches(vec![Vec::new(); 1000])]
-        {
-            assert_eq!(Message::decode(&genesis, &encode(&message)), Err(Fault::Malformed));
+        let heartbeat = Heartbeat {
+            phase: Phase::Serving,
+            version: 1,
+            next_epoch: Epoch(0),
+            ping,
+            holdings,
+        };
+        for message in [
+            Message::Heartbeat(Box::new(heartbeat)),
+            Message::Batches(vec![Vec::new(); 1000]),
+        ] {
+            assert_eq!(
+                Message::decode(&genesis, &encode(&message)),
+                Err(Fault::Malformed)
+            );
         }
         assert!(
-            Message::decode(&genesis, &encode(&Message::Batches(vec![vec![0; 300]; 1000]))).is_ok()
+            Message::decode(
+                &genesis,
+                &encode(&Message::Batches(vec![vec![0; 300]; 1000]))
+            )
+            .is_ok()
         );
     }
 }

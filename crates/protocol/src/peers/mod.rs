@@ -77,7 +77,10 @@ impl Peers {
 
     /// The ping for our next heartbeat to a peer.
     pub fn ping(&self, cx: &Context, now: Now, peer: ValidatorId) -> Ping {
-        let echo = |last: LastHeartbeat| Echo { stamp: last.stamp, held_ms: cx.now - last.at };
+        let echo = |last: LastHeartbeat| Echo {
+            stamp: last.stamp,
+            held_ms: cx.now - last.at,
+        };
         Ping {
             stamp: self.stamp_base.wrapping_add(cx.now),
             unix_ms: now.unix_ms,
@@ -87,22 +90,40 @@ impl Peers {
 
     /// Notes a heartbeat, and says whether its sender has just begun to serve.
     pub fn on_heartbeat(&mut self, cx: &Context, from: ValidatorId, heartbeat: &Heartbeat) -> bool {
-        let Heartbeat { phase, version, next_epoch, ping, .. } = *heartbeat;
+        let Heartbeat {
+            phase,
+            version,
+            next_epoch,
+            ping,
+            ..
+        } = *heartbeat;
         let round_trip_ms = ping.echo.and_then(|echo| {
-            let elapsed = cx.now.checked_sub(echo.stamp.wrapping_sub(self.stamp_base))?;
+            let elapsed = cx
+                .now
+                .checked_sub(echo.stamp.wrapping_sub(self.stamp_base))?;
             Some(elapsed.saturating_sub(echo.held_ms))
         });
         // The peer read its clock before now, and no more than one round trip before.
         let least = difference(ping.unix_ms, cx.now);
-        let clock =
-            round_trip_ms.map(|ms| Reading { least, most: least.saturating_add_unsigned(ms) });
+        let clock = round_trip_ms.map(|ms| Reading {
+            least,
+            most: least.saturating_add_unsigned(ms),
+        });
 
         let peer = &mut self.peers[from.index()];
         if let Some(sample_ms) = round_trip_ms {
-            peer.round_trip.get_or_insert(RoundTrip::new(sample_ms)).update(sample_ms);
+            peer.round_trip
+                .get_or_insert(RoundTrip::new(sample_ms))
+                .update(sample_ms);
         }
-        let last =
-            LastHeartbeat { at: cx.now, stamp: ping.stamp, phase, version, next_epoch, clock };
+        let last = LastHeartbeat {
+            at: cx.now,
+            stamp: ping.stamp,
+            phase,
+            version,
+            next_epoch,
+            clock,
+        };
         let before = peer.last.replace(last);
         phase == Phase::Serving && before.is_none_or(|before| before.phase != Phase::Serving)
     }
@@ -112,7 +133,9 @@ impl Peers {
         let reachable = self.reachable(cx);
         // While the honest are reachable, liars can move this only between two of their round trips.
         let to_quorum = |measure: fn(RoundTrip) -> u64| {
-            let estimates = reachable.iter().filter_map(|peer| self.peers[peer.index()].round_trip);
+            let estimates = reachable
+                .iter()
+                .filter_map(|peer| self.peers[peer.index()].round_trip);
             let mut times: Vec<_> = estimates.map(measure).chain([0]).collect();
             times.sort_unstable();
             times.get(cx.committee().quorum() - 1).copied()
@@ -140,7 +163,9 @@ impl Peers {
 
     /// How long to wait for one peer. A liar chooses its own round trip, so a quorum's caps this.
     pub fn timeout_ms(&self, cx: &Context, peer: ValidatorId) -> u64 {
-        let own = self.peers[peer.index()].round_trip.map_or(u64::MAX, RoundTrip::longest_ms);
+        let own = self.peers[peer.index()]
+            .round_trip
+            .map_or(u64::MAX, RoundTrip::longest_ms);
         own.min(self.quorum_longest_ms * 3 / 2) + self.backlog_ms + cx.tuning.slack_ms
     }
 
@@ -200,7 +225,9 @@ impl Peers {
 
     /// The peers that we hear, that hear us, and that serve.
     pub fn reachable(&self, cx: &Context) -> ValidatorSet {
-        self.select(cx, |last| last.phase == Phase::Serving && last.clock.is_some())
+        self.select(cx, |last| {
+            last.phase == Phase::Serving && last.clock.is_some()
+        })
     }
 
     /// The reachable peers whose next heartbeat is not overdue. One that has just been frozen or cut
@@ -224,12 +251,18 @@ impl Peers {
         let heard = cx.peers().iter().filter_map(|peer| self.fresh(cx, peer));
         let mut epochs: Vec<_> = heard.map(|last| last.next_epoch).collect();
         epochs.sort_unstable_by(|a, b| b.cmp(a));
-        epochs.get(cx.committee().faults()).copied().unwrap_or_default()
+        epochs
+            .get(cx.committee().faults())
+            .copied()
+            .unwrap_or_default()
     }
 
     /// A fresh reading of each wall clock for which there is one.
     pub fn clocks(&self, cx: &Context) -> Vec<Reading> {
-        cx.peers().iter().filter_map(|peer| self.fresh(cx, peer)?.clock).collect()
+        cx.peers()
+            .iter()
+            .filter_map(|peer| self.fresh(cx, peer)?.clock)
+            .collect()
     }
 
     /// How a peer looks, apart from its lanes.
@@ -237,7 +270,9 @@ impl Peers {
         let last = self.peers[validator.index()].last;
         PeerStatus {
             validator,
-            reachable: self.fresh(cx, validator).is_some_and(|last| last.clock.is_some()),
+            reachable: self
+                .fresh(cx, validator)
+                .is_some_and(|last| last.clock.is_some()),
             muted: self.is_muted(cx, validator),
             round_trip_ms: self.round_trip_ms(validator),
             phase: last.map(|last| last.phase),
@@ -249,11 +284,16 @@ impl Peers {
     }
 
     fn select(&self, cx: &Context, wanted: impl Fn(LastHeartbeat) -> bool) -> ValidatorSet {
-        cx.peers().iter().filter(|peer| self.fresh(cx, *peer).is_some_and(&wanted)).collect()
+        cx.peers()
+            .iter()
+            .filter(|peer| self.fresh(cx, *peer).is_some_and(&wanted))
+            .collect()
     }
 
     fn fresh(&self, cx: &Context, peer: ValidatorId) -> Option<LastHeartbeat> {
-        self.peers[peer.index()].last.filter(|last| cx.now < last.at + self.silence_ms(cx))
+        self.peers[peer.index()]
+            .last
+            .filter(|last| cx.now < last.at + self.silence_ms(cx))
     }
 }
 

@@ -9,7 +9,10 @@ pub(super) struct RoundTrip {
 
 impl RoundTrip {
     pub fn new(sample_ms: u64) -> Self {
-        Self { smoothed: 8 * sample_ms, variation: sample_ms }
+        Self {
+            smoothed: 8 * sample_ms,
+            variation: sample_ms,
+        }
     }
 
     pub fn update(&mut self, sample_ms: u64) {

@@ -94,7 +94,11 @@ impl Recovery {
         rescued: bool,
         nonce: u64,
     ) -> Self {
-        let memory = if rescued { Memory::Rescued } else { Memory::of(standing, ledger) };
+        let memory = if rescued {
+            Memory::Rescued
+        } else {
+            Memory::of(standing, ledger)
+        };
         let mut standing = standing.unwrap_or_default();
         if rescued {
             (standing.sit_out, standing.silent) =
@@ -148,7 +152,10 @@ impl Recovery {
     pub fn silent_before(&self, ledger: &Ledger) -> Epoch {
         let schedule = ledger.schedule();
         let silent = self.standing.silent.saturating_sub(schedule.agreements);
-        schedule.open.get(silent as usize).map_or(Epoch(u64::MAX), |terms| terms.epoch)
+        schedule
+            .open
+            .get(silent as usize)
+            .map_or(Epoch(u64::MAX), |terms| terms.epoch)
     }
 
     /// Asks those of `peers` whose answer we still need.
@@ -174,12 +181,19 @@ impl Recovery {
         let key = cx.key.public();
         let mut shown = answer.positions.iter().flatten();
         if !shown.clone().all(|shown| {
-            key.verify(&cx.genesis, Domain::Position, &shown.position, &shown.signature)
+            key.verify(
+                &cx.genesis,
+                Domain::Position,
+                &shown.position,
+                &shown.signature,
+            )
         }) {
             return cx.blame(from, Fault::BadHistory);
         }
         self.answered.insert(from);
-        shown.clone().for_each(|shown| self.compare(cx, ledger, shown.position));
+        shown
+            .clone()
+            .for_each(|shown| self.compare(cx, ledger, shown.position));
         // A position that it showed may just have sent us back to the start, with a new nonce.
         if answer.forgotten || answer.nonce != self.nonce {
             return;
@@ -247,7 +261,10 @@ impl Recovery {
             self.standing.sit_out = beyond_reach(cx, reported.max(ledger.schedule().agreements));
         }
         self.highest_incarnation += 1;
-        self.standing.position = Position { incarnation: self.highest_incarnation, step: 0 };
+        self.standing.position = Position {
+            incarnation: self.highest_incarnation,
+            step: 0,
+        };
         self.stage = Stage::Announcing(Announcing::default());
         self.bind(cx, ledger);
         self.ask(cx, cx.peers());
@@ -261,8 +278,10 @@ impl Recovery {
             _ => Archived::Before(ledger.next_epoch()),
         };
         let position = self.standing.position;
-        self.signed =
-            Some(SignedPosition { position, signature: cx.sign(Domain::Position, &position) });
+        self.signed = Some(SignedPosition {
+            position,
+            signature: cx.sign(Domain::Position, &position),
+        });
         cx.write(Record::Standing(self.standing));
     }
 

@@ -14,7 +14,10 @@ struct Start {
 
 /// A disk that was last written at this position, before any batch was final.
 fn disk_at(incarnation: u64, step: u64) -> Option<Standing> {
-    Some(Standing { position: Position { incarnation, step }, ..Standing::default() })
+    Some(Standing {
+        position: Position { incarnation, step },
+        ..Standing::default()
+    })
 }
 
 impl Start {
@@ -22,21 +25,34 @@ impl Start {
         let network = Network::new();
         let (cx, ledger) = (network.context(), Ledger::new(&network.genesis));
         let recovery = Recovery::new(&cx, &ledger, standing, rescued, 0);
-        Self { network, cx, ledger, recovery }
+        Self {
+            network,
+            cx,
+            ledger,
+            recovery,
+        }
     }
 
     /// An answer that remembers this position of ours.
     fn remembering(&self, incarnation: u64, step: u64) -> Recalled {
         let position = Position { incarnation, step };
-        let signed =
-            SignedPosition { position, signature: self.cx.sign(Domain::Position, &position) };
+        let signed = SignedPosition {
+            position,
+            signature: self.cx.sign(Domain::Position, &position),
+        };
         let (nonce, positions) = (self.recovery.nonce, [None, Some(signed)]);
-        Recalled { nonce, positions, latest: None, forgotten: false }
+        Recalled {
+            nonce,
+            positions,
+            latest: None,
+            forgotten: false,
+        }
     }
 
     fn hear(&mut self, peers: &[u8], answer: &Recalled) {
         for &peer in peers {
-            self.recovery.on_recalled(&mut self.cx, &self.ledger, ValidatorId(peer), answer);
+            self.recovery
+                .on_recalled(&mut self.cx, &self.ledger, ValidatorId(peer), answer);
         }
     }
 
@@ -44,7 +60,10 @@ impl Start {
     fn complete(&mut self, answer: &Recalled) {
         self.hear(&[0, 1], answer);
         assert!(matches!(self.recovery.stage, Stage::Announcing(_)));
-        self.hear(&[0, 1], &self.remembering(self.recovery.highest_incarnation, 1));
+        self.hear(
+            &[0, 1],
+            &self.remembering(self.recovery.highest_incarnation, 1),
+        );
         assert!(self.recovery.has_started());
     }
 
@@ -56,7 +75,8 @@ impl Start {
     fn batches_until_serving(&mut self) -> u64 {
         let mut batches = self.network.batches(20).into_iter();
         while self.phase() != Phase::Serving {
-            self.ledger.push(Arc::new(batches.next().expect("it serves in the end")));
+            self.ledger
+                .push(Arc::new(batches.next().expect("it serves in the end")));
         }
         self.ledger.next_epoch().0
     }
@@ -75,8 +95,17 @@ fn an_intact_disk_serves_once_a_quorum_has_stored_its_new_incarnation() {
 
 #[test]
 fn a_disk_shows_by_itself_that_it_is_empty_or_that_its_archive_is_short() {
-    let with = |archived| Some(Standing { archived, ..Standing::default() });
-    for standing in [None, with(Archived::Before(Epoch(1))), with(Archived::Forgotten)] {
+    let with = |archived| {
+        Some(Standing {
+            archived,
+            ..Standing::default()
+        })
+    };
+    for standing in [
+        None,
+        with(Archived::Before(Epoch(1))),
+        with(Archived::Forgotten),
+    ] {
         assert_eq!(Start::on(standing, false).phase(), Phase::Recovering);
     }
 }
@@ -86,7 +115,10 @@ fn an_intact_disk_catches_up_and_an_old_one_also_sits_out_a_window_and_one_more(
     for (step, batches) in [(9, 5), (10, 5 + 3 + 1)] {
         let mut start = Start::on(disk_at(1, 9), false);
         let latest = start.network.batches(5).pop().map(|batch| batch.signed);
-        start.complete(&Recalled { latest, ..start.remembering(1, step) });
+        start.complete(&Recalled {
+            latest,
+            ..start.remembering(1, step)
+        });
         assert_eq!(start.batches_until_serving(), batches);
     }
 }
@@ -100,14 +132,29 @@ fn a_late_witness_sends_it_back_to_the_start_and_a_crash_does_not_undo_that() {
     start.hear(&[0, 1], &earlier);
     assert!(matches!(start.recovery.stage, Stage::Recalling(_)));
     assert_eq!(start.phase(), Phase::Recovering);
-    assert_eq!(Start::on(Some(start.recovery.standing), false).phase(), Phase::Recovering);
+    assert_eq!(
+        Start::on(Some(start.recovery.standing), false).phase(),
+        Phase::Recovering
+    );
 }
 
 #[test]
 fn peers_that_have_forgotten_and_answers_to_an_earlier_start_make_no_quorum() {
     let mut start = Start::on(disk_at(1, 9), false);
-    start.hear(&[0, 1, 2], &Recalled { forgotten: true, ..start.remembering(1, 9) });
-    start.hear(&[0, 1, 2], &Recalled { nonce: 1, ..start.remembering(1, 9) });
+    start.hear(
+        &[0, 1, 2],
+        &Recalled {
+            forgotten: true,
+            ..start.remembering(1, 9)
+        },
+    );
+    start.hear(
+        &[0, 1, 2],
+        &Recalled {
+            nonce: 1,
+            ..start.remembering(1, 9)
+        },
+    );
     assert!(matches!(start.recovery.stage, Stage::Recalling(_)));
 }
 

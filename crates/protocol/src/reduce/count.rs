@@ -27,13 +27,25 @@ pub(super) fn count(claims: &SortedClaims, ledger: &Ledger) -> Contents {
         if group.subject.epoch < ledger.next_epoch() {
             let late = group.votes.iter().map(|&vote| group.claim(vote));
             late.filter(|claim| !ledger.has_listed(claim))
-                .for_each(|claim| list(Entry { claim, listing: Listing::Late }));
+                .for_each(|claim| {
+                    list(Entry {
+                        claim,
+                        listing: Listing::Late,
+                    })
+                });
         } else {
             results.push(tally(group, &mut list));
         }
     }
-    totals.no_consensus = results.iter().filter(|result| result.hash.is_none()).count() as u32;
-    Contents { entries: entries.finish(), results, totals }
+    totals.no_consensus = results
+        .iter()
+        .filter(|result| result.hash.is_none())
+        .count() as u32;
+    Contents {
+        entries: entries.finish(),
+        results,
+        totals,
+    }
 }
 
 /// Lists a project's claims that are on time, and gives its result. A submitter that claims several
@@ -48,10 +60,23 @@ fn tally(group: Group, list: &mut impl FnMut(Entry)) -> ProjectResult {
         } else {
             Listing::Conflict
         };
-        votes.iter().for_each(|&vote| list(Entry { claim: group.claim(vote), listing }));
+        votes.iter().for_each(|&vote| {
+            list(Entry {
+                claim: group.claim(vote),
+                listing,
+            })
+        });
     }
-    let best = backing.into_iter().zip(group.hashes).max_by_key(|(backers, _)| *backers);
+    let best = backing
+        .into_iter()
+        .zip(group.hashes)
+        .max_by_key(|(backers, _)| *backers);
     let (backers, hash) = best.expect("a group has a claim");
     let hash = (backers > submitters / 2).then_some(*hash);
-    ProjectResult { project: group.subject.project, hash, backers, submitters }
+    ProjectResult {
+        project: group.subject.project,
+        hash,
+        backers,
+        submitters,
+    }
 }

@@ -39,7 +39,11 @@ impl Reduction {
     pub fn run(self, genesis: &Genesis) -> (Batch, bool) {
         let contents = count(&self.presorted.exactly(&self.parcels), &self.ledger);
         let forks = self.forks();
-        let owners = self.digests.iter().map(|signed| signed.digest.owner).collect();
+        let owners = self
+            .digests
+            .iter()
+            .map(|signed| signed.digest.owner)
+            .collect();
         let schedule = self.schedule(genesis, &forks);
         let (epoch, previous) = (self.ledger.next_epoch(), self.ledger.previous());
         let handover = self.handover(&schedule);
@@ -55,8 +59,14 @@ impl Reduction {
             return None;
         }
         // One of the digests that proposed the amendment is honest, and so carries it.
-        let mut carried = self.digests.iter().filter_map(|it| it.digest.handover.as_deref());
-        match &carried.find(|amendment| amendment.hash() == edition.hash)?.change {
+        let mut carried = self
+            .digests
+            .iter()
+            .filter_map(|it| it.digest.handover.as_deref());
+        match &carried
+            .find(|amendment| amendment.hash() == edition.hash)?
+            .change
+        {
             Change::Committee(council) => Some(Arc::new(council.clone())),
             Change::Registry(_) => None,
         }
@@ -66,7 +76,10 @@ impl Reduction {
         let mut places = BTreeMap::new();
         let clashes = self.parcels.iter().filter_map(|parcel| {
             let first = places.insert((parcel.header().lane, parcel.header().height), parcel)?;
-            Some(Evidence { first: first.signed, second: parcel.signed })
+            Some(Evidence {
+                first: first.signed,
+                second: parcel.signed,
+            })
         });
         clashes.collect()
     }
@@ -82,13 +95,21 @@ impl Reduction {
         let after_last = before.newest().epoch.next();
         let epoch = after_last.max(clocks[genesis.committee().faults()]);
 
-        let mut bars: BTreeMap<_, _> =
-            before.bars.iter().map(|bar| (bar.lane, bar.until)).collect();
-        for evidence in forks.iter().chain(digests().flat_map(|digest| &digest.evidence)) {
+        let mut bars: BTreeMap<_, _> = before
+            .bars
+            .iter()
+            .map(|bar| (bar.lane, bar.until))
+            .collect();
+        for evidence in forks
+            .iter()
+            .chain(digests().flat_map(|digest| &digest.evidence))
+        {
             let until = evidence.bar_until(genesis.limits());
             // A liar can sign two headers for any epoch, and its bar would be in every header until then.
             if evidence.epoch() < after_last
-                && bars.get(&evidence.lane()).is_none_or(|&served| until > served)
+                && bars
+                    .get(&evidence.lane())
+                    .is_none_or(|&served| until > served)
                 && evidence.verify(genesis).is_ok()
             {
                 bars.insert(evidence.lane(), until);
@@ -102,18 +123,28 @@ impl Reduction {
         if editions.committee != genesis.editions().committee {
             bars.clear();
         }
-        let barred =
-            bars.iter().filter(|(_, until)| **until > epoch).map(|(lane, _)| *lane).collect();
+        let barred = bars
+            .iter()
+            .filter(|(_, until)| **until > epoch)
+            .map(|(lane, _)| *lane)
+            .collect();
         Schedule {
             agreements: before.agreements + 1,
             open: before.open[1..]
                 .iter()
                 .copied()
-                .chain([Terms { epoch, barred, editions }])
+                .chain([Terms {
+                    epoch,
+                    barred,
+                    editions,
+                }])
                 .collect(),
             order: self.order.validators.clone(),
             handicaps_ms: self.order.handicaps_ms.clone(),
-            bars: bars.into_iter().map(|(lane, until)| Bar { lane, until }).collect(),
+            bars: bars
+                .into_iter()
+                .map(|(lane, until)| Bar { lane, until })
+                .collect(),
         }
     }
 }
@@ -121,13 +152,23 @@ impl Reduction {
 /// The empty batch for an epoch that was jumped over. No honest validator acked anything in it,
 /// so no receipt names it, and there is nothing to agree on.
 pub(crate) fn gap(epoch: Epoch, previous: Hash, schedule: Schedule) -> Batch {
-    assemble(epoch, previous, Contents::default(), ValidatorSet::EMPTY, schedule)
+    assemble(
+        epoch,
+        previous,
+        Contents::default(),
+        ValidatorSet::EMPTY,
+        schedule,
+    )
 }
 
 fn assemble(
     epoch: Epoch,
     previous: Hash,
-    Contents { entries, results, totals }: Contents,
+    Contents {
+        entries,
+        results,
+        totals,
+    }: Contents,
     digests: ValidatorSet,
     schedule: Schedule,
 ) -> Batch {
@@ -142,5 +183,9 @@ fn assemble(
         schedule,
         handover: None,
     };
-    Batch { header, results, entries }
+    Batch {
+        header,
+        results,
+        entries,
+    }
 }

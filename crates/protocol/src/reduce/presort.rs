@@ -55,10 +55,17 @@ impl Presorter {
         for (owner, lane) in lanes {
             let certified = lane.certified_height();
             let taken = self.taken.insert(owner, certified).unwrap_or_default();
-            parcels.extend((taken.0..certified.0).filter_map(|at| lane.at(Height(at))).cloned());
+            parcels.extend(
+                (taken.0..certified.0)
+                    .filter_map(|at| lane.at(Height(at)))
+                    .cloned(),
+            );
         }
         self.is_merging = true;
-        Some(Merge { sorted: self.sorted(), parcels })
+        Some(Merge {
+            sorted: self.sorted(),
+            parcels,
+        })
     }
 
     pub fn on_merged(&mut self, sorted: SortedClaims) {

@@ -61,11 +61,17 @@ impl SortedClaims {
     }
 
     pub(super) fn groups(&self) -> impl Iterator<Item = Group<'_>> {
-        self.groups.iter().map(|Extent { subject, hashes, votes }| Group {
-            subject: *subject,
-            hashes: &self.hashes[hashes.clone()],
-            votes: &self.votes[votes.clone()],
-        })
+        self.groups.iter().map(
+            |Extent {
+                 subject,
+                 hashes,
+                 votes,
+             }| Group {
+                subject: *subject,
+                hashes: &self.hashes[hashes.clone()],
+                votes: &self.votes[votes.clone()],
+            },
+        )
     }
 
     /// The claims of exactly these parcels. What is sorted here already is used, unless some of it
@@ -83,19 +89,34 @@ impl SortedClaims {
     pub fn with(&self, more: &[Authentic]) -> Self {
         let mut parcels = self.parcels.clone();
         let fresh = more.iter().filter(|parcel| parcels.insert(parcel.hash()));
-        let claims = sort(fresh.flat_map(|parcel| &parcel.submissions).map(|s| &s.claim));
+        let claims = sort(
+            fresh
+                .flat_map(|parcel| &parcel.submissions)
+                .map(|s| &s.claim),
+        );
 
         let votes = Vec::with_capacity(self.votes.len() + claims.len());
-        let mut merged = Self { parcels, votes, ..Self::default() };
+        let mut merged = Self {
+            parcels,
+            votes,
+            ..Self::default()
+        };
         let mut old = self.groups().peekable();
         for claims in claims.chunk_by(|a, b| Subject::of(a) == Subject::of(b)) {
             let subject = Subject::of(&claims[0]);
             while let Some(untouched) = old.next_if(|group| group.subject < subject) {
                 merged.push_group(untouched, &[]);
             }
-            let empty = Group { subject, hashes: &[], votes: &[] };
-            merged
-                .push_group(old.next_if(|group| group.subject == subject).unwrap_or(empty), claims);
+            let empty = Group {
+                subject,
+                hashes: &[],
+                votes: &[],
+            };
+            merged.push_group(
+                old.next_if(|group| group.subject == subject)
+                    .unwrap_or(empty),
+                claims,
+            );
         }
         old.for_each(|untouched| merged.push_group(untouched, &[]));
         merged
@@ -104,8 +125,11 @@ impl SortedClaims {
     /// Appends a group, with some more claims on its subject merged in. Those are in order.
     fn push_group(&mut self, old: Group, claims: &[Claim]) {
         let (first_hash, first_vote) = (self.hashes.len(), self.votes.len());
-        let mut unknown: Vec<_> =
-            claims.iter().map(|claim| claim.hash).filter(|hash| !old.has(hash)).collect();
+        let mut unknown: Vec<_> = claims
+            .iter()
+            .map(|claim| claim.hash)
+            .filter(|hash| !old.has(hash))
+            .collect();
         unknown.sort_unstable();
         unknown.dedup();
         self.hashes.extend(old.hashes.iter().chain(&unknown));
@@ -117,13 +141,19 @@ impl SortedClaims {
         if !unknown.is_empty() {
             hashes.sort_unstable();
             let places: Vec<_> = old.hashes.iter().map(|hash| place(hashes, hash)).collect();
-            let renumber = |vote: &Vote| Vote { hash: places[vote.hash as usize], ..*vote };
+            let renumber = |vote: &Vote| Vote {
+                hash: places[vote.hash as usize],
+                ..*vote
+            };
             renumbered = old.votes.iter().map(renumber).collect();
             old_votes = &renumbered;
         }
 
         for claim in claims {
-            let vote = Vote { submitter: claim.submitter, hash: place(hashes, &claim.hash) };
+            let vote = Vote {
+                submitter: claim.submitter,
+                hash: place(hashes, &claim.hash),
+            };
             while let [earlier, rest @ ..] = old_votes
                 && *earlier <= vote
             {
@@ -145,14 +175,22 @@ impl SortedClaims {
 
 impl Subject {
     fn of(claim: &Claim) -> Self {
-        Self { project: claim.project, epoch: claim.epoch }
+        Self {
+            project: claim.project,
+            epoch: claim.epoch,
+        }
     }
 }
 
 impl Group<'_> {
     pub fn claim(&self, vote: Vote) -> Claim {
         let Subject { project, epoch } = self.subject;
-        Claim { project, epoch, submitter: vote.submitter, hash: self.hashes[vote.hash as usize] }
+        Claim {
+            project,
+            epoch,
+            submitter: vote.submitter,
+            hash: self.hashes[vote.hash as usize],
+        }
     }
 
     fn has(&self, hash: &Hash) -> bool {
@@ -166,8 +204,13 @@ fn sort<'a>(claims: impl Iterator<Item = &'a Claim>) -> Vec<Claim> {
     let key = |(claim, place): (&&Claim, u64)| u64::from(claim.project.0) << 32 | place;
     let mut keys: Vec<_> = claims.iter().zip(0..).map(key).collect();
     keys.sort_unstable();
-    let mut claims: Vec<_> = keys.into_iter().map(|key| *claims[key as u32 as usize]).collect();
-    claims.chunk_by_mut(|a, b| a.project == b.project).for_each(<[_]>::sort_unstable);
+    let mut claims: Vec<_> = keys
+        .into_iter()
+        .map(|key| *claims[key as u32 as usize])
+        .collect();
+    claims
+        .chunk_by_mut(|a, b| a.project == b.project)
+        .for_each(<[_]>::sort_unstable);
     claims
 }
 

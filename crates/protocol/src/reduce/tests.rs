@@ -57,12 +57,21 @@ fn first_batch(lanes: &[&[Claim]]) -> Batch {
 
 fn result(batch: &Batch) -> (Option<u8>, u32, u32) {
     let result = batch.results[0];
-    (result.hash.map(|hash| hash.0[0]), result.backers, result.submitters)
+    (
+        result.hash.map(|hash| hash.0[0]),
+        result.backers,
+        result.submitters,
+    )
 }
 
 #[test]
 fn a_strict_majority_wins_and_a_half_does_not() {
-    let claims = [claim(0, 0, 1), claim(1, 0, 1), claim(2, 0, 2), claim(3, 0, 3)];
+    let claims = [
+        claim(0, 0, 1),
+        claim(1, 0, 1),
+        claim(2, 0, 2),
+        claim(3, 0, 3),
+    ];
     assert_eq!(result(&first_batch(&[&claims[..3]])), (Some(1), 2, 3));
     assert_eq!(result(&first_batch(&[&claims])), (None, 2, 4));
 }
@@ -77,7 +86,10 @@ fn a_submission_in_several_lanes_counts_once() {
 #[test]
 fn a_submitter_in_conflict_counts_once_and_backs_nothing() {
     let batch = first_batch(&[&[claim(0, 0, 1), claim(1, 0, 1)], &[claim(0, 0, 2)]]);
-    assert_eq!((batch.header.totals.conflict, result(&batch)), (2, (None, 1, 2)));
+    assert_eq!(
+        (batch.header.totals.conflict, result(&batch)),
+        (2, (None, 1, 2))
+    );
 }
 
 #[test]
@@ -87,9 +99,19 @@ fn a_late_submission_is_listed_once_and_changes_no_result() {
     let (on_time, late) = (claim(0, 0, 1), claim(1, 0, 1));
     reduce(&net, ledger, &[&[on_time]], [1; 3], &[]);
     let second = reduce(&net, ledger, &[&[on_time, late]], [2; 3], &[]);
-    assert_eq!(second.entries.to_vec(), [Entry { claim: late, listing: Listing::Late }]);
+    assert_eq!(
+        second.entries.to_vec(),
+        [Entry {
+            claim: late,
+            listing: Listing::Late
+        }]
+    );
     assert!(second.results.is_empty());
-    assert!(reduce(&net, ledger, &[&[on_time, late]], [3; 3], &[]).entries.is_empty());
+    assert!(
+        reduce(&net, ledger, &[&[on_time, late]], [3; 3], &[])
+            .entries
+            .is_empty()
+    );
 }
 
 #[test]
@@ -98,12 +120,19 @@ fn after_a_rescue_the_next_batch_is_the_same_with_or_without_the_last_entries() 
     let (mut whole, mut hollow) = (Ledger::new(&net.genesis), Ledger::new(&net.genesis));
     let (old, new) = (claim(0, 0, 1), claim(1, 1, 1));
     let first = reduce(&net, &mut whole, &[&[old]], [1; 3], &[]).with_signatures(no_signatures());
-    hollow.push(Arc::new(FinalBatch::hollow((*first.signed).clone(), first.results.to_vec())));
+    hollow.push(Arc::new(FinalBatch::hollow(
+        (*first.signed).clone(),
+        first.results.to_vec(),
+    )));
 
     let [whole, hollow] = [whole, hollow].map(|mut ledger| {
         ledger.note_rescue(1);
         let second = reduce(&net, &mut ledger, &[&[old, new]], [2; 3], &[]);
-        assert!(reduce(&net, &mut ledger, &[&[old, new]], [3; 3], &[]).entries.is_empty());
+        assert!(
+            reduce(&net, &mut ledger, &[&[old, new]], [3; 3], &[])
+                .entries
+                .is_empty()
+        );
         second
     });
     assert_eq!(whole, hollow);
@@ -113,7 +142,10 @@ fn after_a_rescue_the_next_batch_is_the_same_with_or_without_the_last_entries() 
 fn the_mesh_jumps_as_far_as_an_honest_clock_and_no_further() {
     let net = Network::new();
     let opened = |clocks| {
-        reduce(&net, &mut Ledger::new(&net.genesis), &[], clocks, &[]).header.schedule.open[2]
+        reduce(&net, &mut Ledger::new(&net.genesis), &[], clocks, &[])
+            .header
+            .schedule
+            .open[2]
             .epoch
             .0
     };
@@ -125,32 +157,67 @@ fn the_mesh_jumps_as_far_as_an_honest_clock_and_no_further() {
 fn a_fork_bars_its_lane_from_the_epoch_opened_next_and_false_evidence_does_not() {
     let net = Network::new();
     let barred = |batch: Batch| {
-        batch.header.schedule.open.iter().map(|terms| terms.barred.len()).collect::<Vec<_>>()
+        batch
+            .header
+            .schedule
+            .open
+            .iter()
+            .map(|terms| terms.barred.len())
+            .collect::<Vec<_>>()
     };
-    let carrying =
-        |evidence| reduce(&net, &mut Ledger::new(&net.genesis), &[], [1; 3], &[evidence]);
-    let (first, mut second) =
-        (net.parcel(None, &[claim(0, 0, 1)]).signed, net.parcel(None, &[claim(1, 0, 1)]).signed);
+    let carrying = |evidence| {
+        reduce(
+            &net,
+            &mut Ledger::new(&net.genesis),
+            &[],
+            [1; 3],
+            &[evidence],
+        )
+    };
+    let (first, mut second) = (
+        net.parcel(None, &[claim(0, 0, 1)]).signed,
+        net.parcel(None, &[claim(1, 0, 1)]).signed,
+    );
     assert_eq!(barred(carrying(Evidence { first, second })), [0, 0, 1]);
-    assert_eq!(barred(carrying(Evidence { first, second: first })), [0, 0, 0]);
+    assert_eq!(
+        barred(carrying(Evidence {
+            first,
+            second: first
+        })),
+        [0, 0, 0]
+    );
     second.signature = first.signature;
     assert_eq!(barred(carrying(Evidence { first, second })), [0, 0, 0]);
 
     // The fifth parcel is lane 0's again, at the same height.
     assert_eq!(
-        barred(first_batch(&[&[claim(0, 0, 1)], &[], &[], &[], &[claim(1, 0, 1)]])),
+        barred(first_batch(&[
+            &[claim(0, 0, 1)],
+            &[],
+            &[],
+            &[],
+            &[claim(1, 0, 1)]
+        ])),
         [0, 0, 1]
     );
 }
 
 /// The rules of the count as plainly as they can be written, with no thought for speed.
 fn plain_count(ledger: &Ledger, parcels: &[Authentic]) -> (Vec<Entry>, Vec<ProjectResult>, Totals) {
-    let claims: BTreeSet<_> =
-        parcels.iter().flat_map(|p| &p.submissions).map(|s| s.claim).collect();
+    let claims: BTreeSet<_> = parcels
+        .iter()
+        .flat_map(|p| &p.submissions)
+        .map(|s| s.claim)
+        .collect();
     let is_late = |claim: &Claim| claim.epoch < ledger.next_epoch();
     let entry = |&claim: &Claim| {
-        let rivals =
-            |other: &Claim| *other != claim && Claim { hash: claim.hash, ..*other } == claim;
+        let rivals = |other: &Claim| {
+            *other != claim
+                && Claim {
+                    hash: claim.hash,
+                    ..*other
+                } == claim
+        };
         let listing = match (is_late(&claim), claims.iter().any(rivals)) {
             (true, _) => Listing::Late,
             (false, true) => Listing::Conflict,
@@ -158,27 +225,53 @@ fn plain_count(ledger: &Ledger, parcels: &[Authentic]) -> (Vec<Entry>, Vec<Proje
         };
         Entry { claim, listing }
     };
-    let entries: Vec<_> = claims.iter().filter(|c| !ledger.has_listed(c)).map(entry).collect();
+    let entries: Vec<_> = claims
+        .iter()
+        .filter(|c| !ledger.has_listed(c))
+        .map(entry)
+        .collect();
 
     let result = |project| {
-        let on_time =
-            || entries.iter().filter(|e| e.claim.project == project && !is_late(&e.claim));
-        let submitters = on_time().map(|e| e.claim.submitter).collect::<BTreeSet<_>>().len() as u32;
-        let backers = |hash| {
-            on_time().filter(|e| e.listing == Listing::Counted && e.claim.hash == hash).count()
-                as u32
+        let on_time = || {
+            entries
+                .iter()
+                .filter(|e| e.claim.project == project && !is_late(&e.claim))
         };
-        let (backers, hash) = on_time().map(|e| (backers(e.claim.hash), e.claim.hash)).max()?;
+        let submitters = on_time()
+            .map(|e| e.claim.submitter)
+            .collect::<BTreeSet<_>>()
+            .len() as u32;
+        let backers = |hash| {
+            on_time()
+                .filter(|e| e.listing == Listing::Counted && e.claim.hash == hash)
+                .count() as u32
+        };
+        let (backers, hash) = on_time()
+            .map(|e| (backers(e.claim.hash), e.claim.hash))
+            .max()?;
         let hash = (2 * backers > submitters).then_some(hash);
-        Some(ProjectResult { project, hash, backers, submitters })
+        Some(ProjectResult {
+            project,
+            hash,
+            backers,
+            submitters,
+        })
     };
     let results: Vec<_> = (0..PROJECTS).map(ProjectId).filter_map(result).collect();
 
-    let listed = |listing| entries.iter().filter(|entry| entry.listing == listing).count() as u32;
+    let listed = |listing| {
+        entries
+            .iter()
+            .filter(|entry| entry.listing == listing)
+            .count() as u32
+    };
     let totals = Totals {
         late: listed(Listing::Late),
         conflict: listed(Listing::Conflict),
-        no_consensus: results.iter().filter(|result| result.hash.is_none()).count() as u32,
+        no_consensus: results
+            .iter()
+            .filter(|result| result.hash.is_none())
+            .count() as u32,
     };
     (entries, results, totals)
 }
@@ -189,10 +282,21 @@ const PROJECTS: u32 = 5;
 fn random_claims(rng: &mut ChaCha8Rng, epoch: u64) -> Vec<Claim> {
     let count = rng.random_range(0..12);
     let draw = |_| {
-        let epoch = if rng.random_bool(0.3) { rng.random_range(0..=epoch) } else { epoch };
-        let hash = if rng.random_bool(0.5) { rng.random_range(0..30) } else { 6 };
+        let epoch = if rng.random_bool(0.3) {
+            rng.random_range(0..=epoch)
+        } else {
+            epoch
+        };
+        let hash = if rng.random_bool(0.5) {
+            rng.random_range(0..30)
+        } else {
+            6
+        };
         let project = ProjectId(rng.random_range(0..PROJECTS));
-        Claim { project, ..claim(rng.random_range(0..10), epoch, hash) }
+        Claim {
+            project,
+            ..claim(rng.random_range(0..10), epoch, hash)
+        }
     };
     (0..count).map(draw).collect()
 }
@@ -205,8 +309,10 @@ fn whatever_was_sorted_beforehand_the_count_is_the_plain_one() {
         let ledger = &mut Ledger::new(&net.genesis);
         for epoch in 0..3 {
             let claims: Vec<_> = (0..12).map(|_| random_claims(rng, epoch)).collect();
-            let mut parcels: Vec<_> =
-                claims.iter().map(|claims| net.parcel(None, claims)).collect();
+            let mut parcels: Vec<_> = claims
+                .iter()
+                .map(|claims| net.parcel(None, claims))
+                .collect();
 
             // Parcels come in any order, some of them twice, and some are then left out of the batch.
             let mut sorted = SortedClaims::default();
@@ -215,7 +321,11 @@ fn whatever_was_sorted_beforehand_the_count_is_the_plain_one() {
                 sorted = sorted.with(&parcels[..rng.random_range(0..5)]);
             }
             for agreed in [&parcels[..], &parcels[1..], &parcels[6..]] {
-                let Contents { entries, results, totals } = count(&sorted.exactly(agreed), ledger);
+                let Contents {
+                    entries,
+                    results,
+                    totals,
+                } = count(&sorted.exactly(agreed), ledger);
                 let found = (entries.to_vec(), results, totals);
                 assert_eq!(found, plain_count(ledger, agreed), "seed {seed}");
             }
@@ -228,8 +338,10 @@ fn whatever_was_sorted_beforehand_the_count_is_the_plain_one() {
 #[test]
 fn only_certified_parcels_are_sorted_early_and_by_one_merge_at_a_time() {
     let net = Network::new();
-    let (mut lane, mut presorter) =
-        (Lane::new(LIMITS, false, Default::default()), Presorter::default());
+    let (mut lane, mut presorter) = (
+        Lane::new(LIMITS, false, Default::default()),
+        Presorter::default(),
+    );
     let next = |presorter: &mut Presorter, lane: &Lane| {
         presorter.next_merge([(ValidatorId(0), lane)].into_iter())
     };
@@ -240,7 +352,11 @@ fn only_certified_parcels_are_sorted_early_and_by_one_merge_at_a_time() {
     let second = net.showing(&net.parcel(Some(&first), &[claim(2, 0, 1)]), &first);
     lane.add(second.clone(), true).unwrap();
     let merge = next(&mut presorter, &lane).unwrap();
-    lane.add(net.showing(&net.parcel(Some(&second), &[claim(3, 0, 1)]), &second), true).unwrap();
+    lane.add(
+        net.showing(&net.parcel(Some(&second), &[claim(3, 0, 1)]), &second),
+        true,
+    )
+    .unwrap();
     assert!(next(&mut presorter, &lane).is_none());
 
     presorter.on_merged(merge.run());

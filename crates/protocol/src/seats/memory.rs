@@ -48,7 +48,10 @@ impl Memory {
         let mark = is_new.then(Record::first_start);
         let (own, amendments) = (self.untaken.remove(&era), self.amendments.iter().cloned());
         let shared = amendments.map(Record::Amendment);
-        mark.into_iter().chain(own.into_iter().flatten()).chain(shared).collect()
+        mark.into_iter()
+            .chain(own.into_iter().flatten())
+            .chain(shared)
+            .collect()
     }
 
     /// Whether a seat would count as forgotten, if a batch with this many agreements announced it.
@@ -88,19 +91,29 @@ mod tests {
     fn three_eras() -> Genesis {
         let mut genesis = Network::new().genesis;
         for era in 1..=2 {
-            let mut schedule = Schedule { agreements: 10 * era, ..Schedule::at_genesis(&genesis) };
-            schedule.open.iter_mut().for_each(|terms| terms.epoch.0 += 10 * era);
+            let mut schedule = Schedule {
+                agreements: 10 * era,
+                ..Schedule::at_genesis(&genesis)
+            };
+            schedule
+                .open
+                .iter_mut()
+                .for_each(|terms| terms.epoch.0 += 10 * era);
             schedule.open[2].editions.committee.number = era;
             let mut batch = gap(Epoch(10 * era - 1), genesis.hash(), schedule);
             batch.header.handover = Some(Arc::new(genesis.council().clone()));
-            genesis.follow_trusted(&batch.with_signatures(no_signatures()).signed).unwrap();
+            genesis
+                .follow_trusted(&batch.with_signatures(no_signatures()).signed)
+                .unwrap();
         }
         genesis
     }
 
     /// Whether a seat in each era would start with a standing, and so would not count as forgotten.
     fn starts_whole(journal: &[(u64, Standing)]) -> [bool; 3] {
-        let journal = journal.iter().map(|(era, it)| Record::Standing(*it).in_era(*era));
+        let journal = journal
+            .iter()
+            .map(|(era, it)| Record::Standing(*it).in_era(*era));
         let (genesis, mut memory) = (three_eras(), Memory::new(journal.collect()));
         [0, 1, 2].map(|era| !memory.take_records(&genesis, era).is_empty())
     }
@@ -113,12 +126,18 @@ mod tests {
 
     #[test]
     fn a_seat_is_new_only_if_the_last_had_sat_out_by_its_own_handover() {
-        let until = |sit_out| Standing { sit_out, ..Standing::default() };
+        let until = |sit_out| Standing {
+            sit_out,
+            ..Standing::default()
+        };
         assert_eq!(starts_whole(&[(0, until(10))])[1..], [true, true]);
         // The committee of era 0 need not know how far era 1 has got, so it vouches for no later era.
         assert_eq!(starts_whole(&[(0, until(11))])[1..], [false, false]);
         assert!(starts_whole(&[(0, until(11)), (1, until(20))])[2]);
-        let undecided = Standing { archived: Archived::Forgotten, ..Standing::default() };
+        let undecided = Standing {
+            archived: Archived::Forgotten,
+            ..Standing::default()
+        };
         assert!(!starts_whole(&[(0, Standing::default()), (1, undecided)])[2]);
     }
 }

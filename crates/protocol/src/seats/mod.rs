@@ -156,18 +156,27 @@ impl<M: Machine> Seats<M> {
 
     /// Takes in a client's request. It gets exactly one reply, from whichever seats can serve it.
     pub fn submit(&mut self, now: Now, request: Request) {
-        let Some((&newest, _)) =
-            self.seats.last_key_value().filter(|(era, _)| !self.is_over(**era))
+        let Some((&newest, _)) = self
+            .seats
+            .last_key_value()
+            .filter(|(era, _)| !self.is_over(**era))
         else {
             let answers = vec![Err(RefusalCode::HandedOver.into()); request.submissions.len()];
-            return self.replies.push(Reply { ticket: request.ticket, answers });
+            return self.replies.push(Reply {
+                ticket: request.ticket,
+                answers,
+            });
         };
         let is_still_packing = |(era, seat): &(&u64, &M)| {
             **era < newest
                 && !self.is_over(**era)
                 && self.genesis().at(seat.status(now).clock_epoch).number() <= **era
         };
-        let era = self.seats.iter().find(is_still_packing).map_or(newest, |(era, _)| *era);
+        let era = self
+            .seats
+            .iter()
+            .find(is_still_packing)
+            .map_or(newest, |(era, _)| *era);
         if era != newest {
             self.relay.remember(&request);
         }
@@ -176,7 +185,9 @@ impl<M: Machine> Seats<M> {
 
     /// Takes in an amendment from anywhere. Each seat judges it for itself.
     pub fn hand_in(&mut self, now: Now, signed: Arc<SignedAmendment>) {
-        self.seats.values_mut().for_each(|seat| seat.handle(now, Input::Amendment(signed.clone())));
+        self.seats
+            .values_mut()
+            .for_each(|seat| seat.handle(now, Input::Amendment(signed.clone())));
     }
 
     /// Takes in an input that concerns no era in particular. The newest seat gets it.
@@ -217,10 +228,20 @@ impl<M: Machine> Seats<M> {
         let mut steps = Vec::new();
         let mut has_news = false;
         for era in Vec::from_iter(self.eras()) {
-            let mut step = self.seats.get_mut(&era).expect("it was just listed").step(now);
+            let mut step = self
+                .seats
+                .get_mut(&era)
+                .expect("it was just listed")
+                .step(now);
             let (writes, output) = step.unsynced.parts();
-            let Writes { batches, records, prune_below } = mem::take(writes);
-            records.into_iter().for_each(|record| self.write(era, record));
+            let Writes {
+                batches,
+                records,
+                prune_below,
+            } = mem::take(writes);
+            records
+                .into_iter()
+                .for_each(|record| self.write(era, record));
             self.writes.prune_below = self.writes.prune_below.max(prune_below);
             has_news |= self.finalize(now, batches);
             has_news |= self.relay_replies(now, output);
@@ -240,7 +261,12 @@ impl<M: Machine> Seats<M> {
         }
         if steps.is_empty() {
             let unsynced = Unsynced::new(Writes::default(), Output::default());
-            let idle = Step { jobs: Vec::new(), events: Vec::new(), wake_at: u64::MAX, unsynced };
+            let idle = Step {
+                jobs: Vec::new(),
+                events: Vec::new(),
+                wake_at: u64::MAX,
+                unsynced,
+            };
             steps.push((newest, idle));
         }
         let (_, first) = &mut steps[0];
@@ -266,7 +292,9 @@ impl<M: Machine> Seats<M> {
         };
         ProcessStatus {
             wants_batches: !seat.as_ref().is_some_and(is_reliable),
-            has_forgotten: self.memory.has_forgotten(genesis, self.ledger.schedule().agreements),
+            has_forgotten: self
+                .memory
+                .has_forgotten(genesis, self.ledger.schedule().agreements),
             lack: self.lack,
             next_epoch,
             seat,
@@ -298,18 +326,25 @@ impl<M: Machine> Seats<M> {
             self.learn(now, &batch.signed);
             self.ledger.push(batch.clone());
         }
-        self.seats.values_mut().for_each(|seat| seat.handle(now, Input::Final(batches.clone())));
+        self.seats
+            .values_mut()
+            .for_each(|seat| seat.handle(now, Input::Final(batches.clone())));
         self.writes.batches.extend(batches);
         true
     }
 
     fn learn(&mut self, now: Now, header: &SignedHeader) {
         if self.genesis().is_news(header)
-            && Arc::make_mut(&mut self.setup.genesis).follow_trusted(header).is_ok()
+            && Arc::make_mut(&mut self.setup.genesis)
+                .follow_trusted(header)
+                .is_ok()
         {
             let genesis = &self.setup.genesis;
             for (era, seat) in &mut self.seats {
-                seat.handle(now, Input::Eras(Arc::new(genesis.in_era(era_of(genesis, *era)))));
+                seat.handle(
+                    now,
+                    Input::Eras(Arc::new(genesis.in_era(era_of(genesis, *era)))),
+                );
             }
         }
     }
@@ -344,7 +379,8 @@ impl<M: Machine> Seats<M> {
 
     fn leave_seats(&mut self, now: Now) {
         let oldest = self.oldest_at_work();
-        self.seats.retain(|era, seat| *era >= oldest || seat.status(now).waiting > 0);
+        self.seats
+            .retain(|era, seat| *era >= oldest || seat.status(now).waiting > 0);
     }
 
     fn take_seats(&mut self) {
@@ -369,14 +405,26 @@ impl<M: Machine> Seats<M> {
 
     /// What our seat in an era is given, if the era's committee has our key.
     fn setup_for(&self, era: &Era) -> Result<Option<Setup>, Lack> {
-        let ProcessSetup { genesis, key, shares, version, nonce, workers, tuning } = &self.setup;
-        let Some(me) = era.membership.validator_with(&key.public()) else { return Ok(None) };
+        let ProcessSetup {
+            genesis,
+            key,
+            shares,
+            version,
+            nonce,
+            workers,
+            tuning,
+        } = &self.setup;
+        let Some(me) = era.membership.validator_with(&key.public()) else {
+            return Ok(None);
+        };
         let spoken = era.membership.council().version;
         if spoken > *version {
             return Err(Lack::Version(spoken));
         }
         let genesis = Arc::new(genesis.in_era(era));
-        let coin = shares.iter().find_map(|share| CoinKey::new(&genesis, me, share).ok());
+        let coin = shares
+            .iter()
+            .find_map(|share| CoinKey::new(&genesis, me, share).ok());
         Ok(Some(Setup {
             genesis,
             key: key.clone(),

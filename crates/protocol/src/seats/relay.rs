@@ -32,13 +32,20 @@ impl Relay {
     pub fn on_reply(&mut self, Reply { ticket, answers }: Reply) -> Relayed {
         if let Some(mut first) = self.at_new_seat.remove(&ticket) {
             let places = first.iter_mut().filter(|answer| is_handed_over(answer));
-            places.zip(answers).for_each(|(place, answer)| *place = answer);
-            return Relayed::ToClient(Reply { ticket, answers: first });
+            places
+                .zip(answers)
+                .for_each(|(place, answer)| *place = answer);
+            return Relayed::ToClient(Reply {
+                ticket,
+                answers: first,
+            });
         }
         match self.at_old_seat.remove(&ticket) {
             Some(mut request) if answers.iter().any(is_handed_over) => {
                 let mut passed_on = answers.iter().map(is_handed_over);
-                request.submissions.retain(|_| passed_on.next() == Some(true));
+                request
+                    .submissions
+                    .retain(|_| passed_on.next() == Some(true));
                 self.at_new_seat.insert(ticket, answers);
                 Relayed::ToNewSeat(request)
             }
@@ -48,5 +55,11 @@ impl Relay {
 }
 
 fn is_handed_over(answer: &Answer) -> bool {
-    matches!(answer, Err(Refusal { code: RefusalCode::HandedOver, .. }))
+    matches!(
+        answer,
+        Err(Refusal {
+            code: RefusalCode::HandedOver,
+            ..
+        })
+    )
 }

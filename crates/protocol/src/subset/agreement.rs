@@ -74,8 +74,14 @@ struct RoundEnd {
 impl RoundEnd {
     fn new(view: View, coin: bool) -> Self {
         match view {
-            View::Only(value) => Self { estimate: value, is_win: value == coin },
-            View::Both => Self { estimate: coin, is_win: false },
+            View::Only(value) => Self {
+                estimate: value,
+                is_win: value == coin,
+            },
+            View::Both => Self {
+                estimate: coin,
+                is_win: false,
+            },
         }
     }
 }
@@ -126,7 +132,8 @@ impl Agreement {
             if round > usize::from(self.round) + ROUNDS_AHEAD {
                 return Ok(());
             }
-            self.rounds.resize_with(self.rounds.len().max(round + 1), Votes::default);
+            self.rounds
+                .resize_with(self.rounds.len().max(round + 1), Votes::default);
         }
         match vote {
             Vote::Bval(round, value) => {
@@ -168,7 +175,9 @@ impl Agreement {
             if self.is_resting {
                 return;
             }
-            let Some(RoundEnd { estimate, is_win }) = self.play_round(voice) else { return };
+            let Some(RoundEnd { estimate, is_win }) = self.play_round(voice) else {
+                return;
+            };
             if is_win {
                 self.decide(estimate, voice);
                 // Step 6.
@@ -193,7 +202,9 @@ impl Agreement {
             for value in [false, true] {
                 let backers = self.votes(round).bvals[usize::from(value)];
                 if backers.len() > voice.committee.faults() && !backers.contains(voice.me) {
-                    voice.marks.extend((round < self.round).then_some(Mark::LateBvalRelay));
+                    voice
+                        .marks
+                        .extend((round < self.round).then_some(Mark::LateBvalRelay));
                     self.say(Vote::Bval(round, value), voice);
                 }
             }
@@ -205,7 +216,10 @@ impl Agreement {
         let (round, me, quorum) = (self.round, voice.me, voice.committee.quorum());
         let accepted = [false, true].map(|value| self.is_accepted(round, value, quorum));
         if !self.votes(round).auxs.has(me) {
-            self.say(Vote::Aux(round, self.choice(accepted, voice.committee)?), voice);
+            self.say(
+                Vote::Aux(round, self.choice(accepted, voice.committee)?),
+                voice,
+            );
         }
         let view = view_of(&self.votes(round).auxs, accepted, quorum)?;
         if let Some(coin) = fixed_coin(round) {
@@ -218,7 +232,10 @@ impl Agreement {
         let view = view_of(&self.votes(round).confs, accepted, quorum)?;
         // Checking a coin takes milliseconds, and this one could only tell us what we know.
         if let (View::Only(estimate), Some(_)) = (view, self.decision) {
-            return Some(RoundEnd { estimate, is_win: false });
+            return Some(RoundEnd {
+                estimate,
+                is_win: false,
+            });
         }
         let toss = &mut self.rounds[usize::from(round)].toss;
         Some(RoundEnd::new(view, self.coin.reveal(round, toss, voice)?))
@@ -243,7 +260,9 @@ impl Agreement {
     }
 
     fn is_accepted(&self, round: Round, value: bool, quorum: usize) -> bool {
-        let Some(before) = round.checked_sub(1) else { return !value || self.admitted[1] };
+        let Some(before) = round.checked_sub(1) else {
+            return !value || self.admitted[1];
+        };
         self.rounds[usize::from(round)].bvals[usize::from(value)].len() >= quorum
             || (fixed_coin(before) == Some(value) && self.is_accepted(before, value, quorum))
     }

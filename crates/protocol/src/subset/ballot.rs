@@ -22,7 +22,10 @@ impl Pick {
     }
 
     pub(super) fn digests(&self) -> Vec<(ValidatorId, Hash)> {
-        self.0.iter().map(|(owner, digest)| (*owner, *digest)).collect()
+        self.0
+            .iter()
+            .map(|(owner, digest)| (*owner, *digest))
+            .collect()
     }
 }
 
@@ -86,7 +89,10 @@ impl Ballot {
         let votes: usize = self.votes.values().map(|subjects| 1 + subjects.len()).sum();
         let picked: usize = self.picks.values().map(|pick| 1 + pick.0.len()).sum();
         let filed = votes + picked + self.echoes.len() + self.readies.len() + self.nevers.len();
-        let batched = self.endorsed.as_ref().map_or(0, |it| it.quorum.signatures.len());
+        let batched = self
+            .endorsed
+            .as_ref()
+            .map_or(0, |it| it.quorum.signatures.len());
         let checks = usize::from(self.endorsement.is_some()) + usize::from(self.endorsed.is_some());
         let signatures_us = checks * SIGNATURE_US + batched * BATCHED_SIGNATURE_US;
         (STEP_US + filed / FILED_PER_US + signatures_us + usize::from(has_shares) * COIN_CHECK_US)
@@ -101,13 +107,25 @@ impl Ballot {
     /// their rounds allow, and no name of anyone who does not exist.
     pub(super) fn is_well_formed(&self, committee: Committee) -> bool {
         let picked = self.picks.values().flat_map(|pick| pick.0.keys());
-        let owners = self.picks.keys().chain(self.echoes.keys()).chain(self.readies.keys());
+        let owners = self
+            .picks
+            .keys()
+            .chain(self.echoes.keys())
+            .chain(self.readies.keys());
         let endorsed = self.endorsed.iter().map(|it| &it.owner);
-        let owners = owners.chain(endorsed).chain(self.endorsement.iter().map(|it| &it.owner));
+        let owners = owners
+            .chain(endorsed)
+            .chain(self.endorsement.iter().map(|it| &it.owner));
         let mut sets = self.votes.values().chain([&self.nevers]);
         self.picks.len() <= MOST_PICKS
-            && self.votes.iter().all(|(vote, subjects)| vote.can_be_cast_in(*subjects))
-            && self.picks.values().all(|pick| pick.0.len() >= committee.quorum())
+            && self
+                .votes
+                .iter()
+                .all(|(vote, subjects)| vote.can_be_cast_in(*subjects))
+            && self
+                .picks
+                .values()
+                .all(|pick| pick.0.len() >= committee.quorum())
             && owners.chain(picked).all(|named| committee.contains(*named))
             && sets.all(|set| set.is_subset(committee.everyone()))
     }
@@ -118,7 +136,10 @@ impl Ballot {
         self.echoes.extend(&other.echoes);
         self.nevers = self.nevers | other.nevers;
         self.readies.extend(&other.readies);
-        self.endorsement = self.endorsement.take().or_else(|| other.endorsement.clone());
+        self.endorsement = self
+            .endorsement
+            .take()
+            .or_else(|| other.endorsement.clone());
         self.endorsed = self.endorsed.take().or_else(|| other.endorsed.clone());
         for (vote, subjects) in &other.votes {
             let known = self.votes.entry(*vote).or_default();

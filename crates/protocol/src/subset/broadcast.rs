@@ -34,12 +34,18 @@ impl Broadcast {
     }
 
     pub fn echoed_by(&self, voter: ValidatorId) -> Option<Hash> {
-        self.echoes.iter().find(|(_, backers)| backers.contains(voter))?.0
+        self.echoes
+            .iter()
+            .find(|(_, backers)| backers.contains(voter))?
+            .0
     }
 
     /// A hash that f+1 have echoed, so that someone honest had it from the owner.
     pub fn vouched(&self, committee: Committee) -> Option<Hash> {
-        let backed = self.echoes.iter().filter(|(_, backers)| backers.len() > committee.faults());
+        let backed = self
+            .echoes
+            .iter()
+            .filter(|(_, backers)| backers.len() > committee.faults());
         backed.filter_map(|(hash, _)| hash).next()
     }
 
@@ -51,11 +57,17 @@ impl Broadcast {
             let Some(hash) = echoed.or(self.readies.reaching(committee.faults() + 1)) else {
                 return;
             };
-            self.readies.add(voice.me, hash).expect("this is our first READY");
+            self.readies
+                .add(voice.me, hash)
+                .expect("this is our first READY");
             voice.ballot.readies.insert(owner, hash);
-            voice.marks.extend(echoed.is_none().then_some(Mark::ReadyAmplified));
+            voice
+                .marks
+                .extend(echoed.is_none().then_some(Mark::ReadyAmplified));
         }
-        self.delivered = self.delivered.or_else(|| self.readies.reaching(committee.quorum()));
+        self.delivered = self
+            .delivered
+            .or_else(|| self.readies.reaching(committee.quorum()));
     }
 
     /// Delivers on proof of a quorum of ECHOs. The caller must pass that proof on to everyone.

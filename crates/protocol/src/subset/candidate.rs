@@ -62,12 +62,19 @@ impl Candidate {
     }
 
     pub fn keep(&mut self, pick: Pick) {
-        self.shown = Some(Shown { hash: pick.hash(), missing: pick.digests(), pick });
+        self.shown = Some(Shown {
+            hash: pick.hash(),
+            missing: pick.digests(),
+            pick,
+        });
     }
 
     /// The pick, if every digest in it has been offered.
     pub fn held(&self) -> Option<&Pick> {
-        self.shown.as_ref().filter(|shown| shown.missing.is_empty()).map(|shown| &shown.pick)
+        self.shown
+            .as_ref()
+            .filter(|shown| shown.missing.is_empty())
+            .map(|shown| &shown.pick)
     }
 
     /// The delivered pick, if we have seen more of it than its hash.
@@ -84,11 +91,17 @@ impl Candidate {
 
     /// The digests that we lack of a pick that may yet win, each with those who claim to hold it.
     pub fn wanted(&self) -> impl Iterator<Item = (Hash, ValidatorSet)> {
-        let running = self.shown.iter().filter(|_| self.agreement.decision() != Some(false));
+        let running = self
+            .shown
+            .iter()
+            .filter(|_| self.agreement.decision() != Some(false));
         running.flat_map(move |shown| {
             let holders =
                 self.broadcast.echoes.backers(Some(shown.hash)) | ValidatorSet::of(self.owner);
-            shown.missing.iter().map(move |(_, digest)| (*digest, holders))
+            shown
+                .missing
+                .iter()
+                .map(move |(_, digest)| (*digest, holders))
         })
     }
 
@@ -97,7 +110,9 @@ impl Candidate {
         let Some(shown) = &mut self.shown else { return };
         shown.missing.retain(|digest| !offered.contains(digest));
         if shown.missing.is_empty() && self.broadcast.echo(Some(shown.hash), voice.me) {
-            voice.notes.push(Note::Echoed(self.owner, shown.pick.clone()));
+            voice
+                .notes
+                .push(Note::Echoed(self.owner, shown.pick.clone()));
             voice.ballot.echoes.insert(self.owner, shown.hash);
         }
     }

@@ -59,18 +59,25 @@ impl CoinKey {
     ) -> Result<Self, CoinKeyError> {
         let committee = membership.committee();
         let size = NonZeroU32::new(committee.size() as u32).expect("a committee has members");
-        let sharing =
-            Sharing::decode_cfg(Copying(&membership.council().coin), &(size, ModeVersion::v0()))
-                .ok()
-                .filter(|sharing: &Sharing<MinSig>| sharing.total() == size)
-                .filter(|sharing| sharing.required() as usize == committee.quorum())
-                .ok_or(CoinKeyError::BadSharing)?;
+        let sharing = Sharing::decode_cfg(
+            Copying(&membership.council().coin),
+            &(size, ModeVersion::v0()),
+        )
+        .ok()
+        .filter(|sharing: &Sharing<MinSig>| sharing.total() == size)
+        .filter(|sharing| sharing.required() as usize == committee.quorum())
+        .ok_or(CoinKeyError::BadSharing)?;
         let share = Share::decode(Copying(share)).map_err(|_| CoinKeyError::Malformed)?;
         let listed = sharing.partial_public(participant(me)).ok();
         if share.index != participant(me) || listed != Some(share.public::<MinSig>()) {
             return Err(CoinKeyError::NotMine);
         }
-        Ok(Self { genesis: membership.genesis_hash(), holder: me, sharing, share })
+        Ok(Self {
+            genesis: membership.genesis_hash(),
+            holder: me,
+            sharing,
+            share,
+        })
     }
 
     /// This validator's share of the coin of one round of the agreement about `subject`.
@@ -78,7 +85,9 @@ impl CoinKey {
         Operation::CoinShare.count(1);
         let name = self.name(epoch, subject, round);
         let signed = threshold::sign_message::<MinSig>(&self.share, DOMAIN, &name);
-        signed.value.encode()[..].try_into().expect("a compressed point has 48 bytes")
+        signed.value.encode()[..]
+            .try_into()
+            .expect("a compressed point has 48 bytes")
     }
 
     fn name(&self, epoch: Epoch, subject: ValidatorId, round: Round) -> Vec<u8> {
@@ -109,11 +118,17 @@ impl Coin {
     /// singly only once a combination has failed, and then never twice. Whoever sent a bad one
     /// joins the voice's forgers, whose shares spoil no later combination.
     pub fn reveal(&self, round: Round, toss: &mut Toss, voice: &mut Voice) -> Option<bool> {
-        let (sharing, name) = (&self.key.sharing, self.key.name(self.epoch, self.subject, round));
-        toss.unchecked.retain(|from, _| !voice.forgers.contains(*from));
+        let (sharing, name) = (
+            &self.key.sharing,
+            self.key.name(self.epoch, self.subject, round),
+        );
+        toss.unchecked
+            .retain(|from, _| !voice.forgers.contains(*from));
         while toss.good.len() + toss.unchecked.len() >= sharing.required() as usize {
             let unchecked = mem::take(&mut toss.unchecked);
-            let parsed = unchecked.iter().map(|(from, share)| (*from, parse(*from, share)));
+            let parsed = unchecked
+                .iter()
+                .map(|(from, share)| (*from, parse(*from, share)));
             let parsed: Vec<_> = parsed.collect();
             let fresh = parsed.iter().filter_map(|(_, share)| share.as_ref());
             Operation::CoinShare.count(sharing.required() as usize);
@@ -128,7 +143,10 @@ impl Coin {
                 voice.forgers = voice.forgers | garbled.map(|(from, _)| *from).collect();
                 return Some(Hash::of(&signature.encode()).0[0] & 1 == 1);
             }
-            assert!(!parsed.is_empty(), "good shares combine to a good signature");
+            assert!(
+                !parsed.is_empty(),
+                "good shares combine to a good signature"
+            );
             voice.marks.push(Mark::BadCoinShare);
             Operation::CoinCheck.count(parsed.len());
             let is_good =
@@ -165,5 +183,8 @@ fn participant(validator: ValidatorId) -> Participant {
 }
 
 fn parse(from: ValidatorId, share: &CoinShare) -> Option<PartialSignature<MinSig>> {
-    Some(PartialSignature { index: participant(from), value: G1::decode(Copying(share)).ok()? })
+    Some(PartialSignature {
+        index: participant(from),
+        value: G1::decode(Copying(share)).ok()?,
+    })
 }

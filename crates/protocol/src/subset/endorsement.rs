@@ -30,7 +30,15 @@ pub(super) struct Endorsements {
 impl Endorsements {
     pub fn new(genesis: Arc<Genesis>, epoch: Epoch, key: SecretKey) -> Self {
         let (senders, forgers, signatures) = Default::default();
-        Self { genesis, epoch, key, senders, forgers, signatures, endorsed: None }
+        Self {
+            genesis,
+            epoch,
+            key,
+            senders,
+            forgers,
+            signatures,
+            endorsed: None,
+        }
     }
 
     pub fn endorsed(&self) -> Option<&Endorsed> {
@@ -51,7 +59,8 @@ impl Endorsements {
         if self.forgers.contains(from) {
             return Err(Fault::BadEndorsement);
         }
-        self.check(from, ballot).inspect_err(|_| _ = self.forgers.insert(from))
+        self.check(from, ballot)
+            .inspect_err(|_| _ = self.forgers.insert(from))
     }
 
     fn check(&mut self, from: ValidatorId, ballot: &Ballot) -> Result<(), Fault> {
@@ -61,10 +70,16 @@ impl Endorsements {
             verdict.map_err(|_| Fault::BadEndorsement)?;
             self.endorsed = Some(endorsed.clone());
         }
-        if let Some(endorsement) = ballot.endorsement.as_ref().filter(|_| self.is_waiting_for(from))
+        if let Some(endorsement) = ballot
+            .endorsement
+            .as_ref()
+            .filter(|_| self.is_waiting_for(from))
         {
             let signed = endorsed_hash(self.epoch, endorsement.owner, endorsement.pick);
-            let key = self.genesis.validator_key(from).ok_or(Fault::BadEndorsement)?;
+            let key = self
+                .genesis
+                .validator_key(from)
+                .ok_or(Fault::BadEndorsement)?;
             if !key.verify(&self.genesis, Domain::Echo, &signed, &endorsement.signature) {
                 return Err(Fault::BadEndorsement);
             }
@@ -77,11 +92,23 @@ impl Endorsements {
         self.endorsed.is_none() && !self.senders.contains(sender)
     }
 
-    fn count(&mut self, from: ValidatorId, &Endorsement { owner, pick, signature }: &Endorsement) {
+    fn count(
+        &mut self,
+        from: ValidatorId,
+        &Endorsement {
+            owner,
+            pick,
+            signature,
+        }: &Endorsement,
+    ) {
         self.senders.insert(from);
         let signatures = self.signatures.entry((owner, pick)).or_default();
         signatures.insert(from, signature);
         let quorum = Quorum::gather(&self.genesis, signatures);
-        self.endorsed = quorum.map(|quorum| Endorsed { owner, pick, quorum });
+        self.endorsed = quorum.map(|quorum| Endorsed {
+            owner,
+            pick,
+            quorum,
+        });
     }
 }

@@ -85,14 +85,23 @@ pub struct SubsetStep {
 pub fn patience_ms(distance_ms: u64) -> u64 {
     // A longer wait would save more badly placed favourites, and give as much time to lying ones.
     const MOST_MS: u64 = 1300;
-    distance_ms.saturating_mul(7).saturating_add(300).min(MOST_MS)
+    distance_ms
+        .saturating_mul(7)
+        .saturating_add(300)
+        .min(MOST_MS)
 }
 
 impl Subset {
     /// Starts with nothing heard and nothing said.
     pub fn new(genesis: Arc<Genesis>, epoch: Epoch, key: SecretKey, coin: Arc<CoinKey>) -> Self {
         let committee = genesis.committee();
-        let candidate = |subject| Candidate::new(Coin { key: coin.clone(), epoch, subject });
+        let candidate = |subject| {
+            Candidate::new(Coin {
+                key: coin.clone(),
+                epoch,
+                subject,
+            })
+        };
         Self {
             voice: Voice::new(coin.holder(), committee),
             said: Ballot::default(),
@@ -111,7 +120,8 @@ impl Subset {
         match note {
             Note::Echoed(owner, pick) => self.candidates[owner.index()].keep(pick),
             Note::Said(ballot) => {
-                self.count(self.voice.me, &ballot).expect("the journal holds our own ballots");
+                self.count(self.voice.me, &ballot)
+                    .expect("the journal holds our own ballots");
                 self.said.merge(&ballot);
             }
         }
@@ -163,14 +173,27 @@ impl Subset {
         self.give_up_on_the_absent();
         self.vote();
         self.pass_on_picks();
-        let Voice { ballot, notes, marks, forgers, .. } = &mut self.voice;
+        let Voice {
+            ballot,
+            notes,
+            marks,
+            forgers,
+            ..
+        } = &mut self.voice;
         let (ballot, mut notes, marks) = (mem::take(ballot), mem::take(notes), mem::take(marks));
-        let faults =
-            (*forgers - known_forgers).iter().map(|it| (it, Fault::BadCoinShare)).collect();
+        let faults = (*forgers - known_forgers)
+            .iter()
+            .map(|it| (it, Fault::BadCoinShare))
+            .collect();
         self.said.merge(&ballot);
         let ballot = ballot.unless_empty();
         notes.extend(ballot.clone().map(Box::new).map(Note::Said));
-        SubsetStep { notes, ballot, marks, faults }
+        SubsetStep {
+            notes,
+            ballot,
+            marks,
+            faults,
+        }
     }
 
     /// All that we ever said. Sending it now and then makes up for any loss, and any restart.
@@ -197,7 +220,10 @@ impl Subset {
         let (seat, winner) = self.winner()?;
         let pick = winner.delivered().and(winner.held())?;
         let skipped = self.order[..seat].iter().copied().collect();
-        Some(Outcome { digests: pick.digests(), skipped })
+        Some(Outcome {
+            digests: pick.digests(),
+            skipped,
+        })
     }
 
     /// The favourite's pick, as soon as we hold it in full. It nearly always becomes the outcome
@@ -205,7 +231,10 @@ impl Subset {
     /// [`outcome`](Self::outcome) returns the same.
     pub fn likely_outcome(&self) -> Option<Outcome> {
         let pick = self.candidates[self.favourite()?.index()].held()?;
-        Some(Outcome { digests: pick.digests(), skipped: ValidatorSet::EMPTY })
+        Some(Outcome {
+            digests: pick.digests(),
+            skipped: ValidatorSet::EMPTY,
+        })
     }
 
     /// What our next digest should say of this epoch, now that its batch is final. `lag_ms` is the
@@ -213,7 +242,11 @@ impl Subset {
     pub fn hint(&self, lag_ms: u64, distance_ms: u64) -> Hint {
         let [lag_ms, distance_ms] =
             [lag_ms, distance_ms].map(|ms| u32::try_from(ms).unwrap_or(u32::MAX));
-        Hint { favourite: self.favourite(), lag_ms, distance_ms }
+        Hint {
+            favourite: self.favourite(),
+            lag_ms,
+            distance_ms,
+        }
     }
 
     fn count(&mut self, from: ValidatorId, ballot: &Ballot) -> Result<(), Fault> {
@@ -222,12 +255,21 @@ impl Subset {
         if !ballot.is_well_formed(committee) {
             return Err(Fault::MalformedBallot);
         }
-        let echoes = ballot.echoes.iter().map(|(owner, pick)| (*owner, Some(*pick)));
+        let echoes = ballot
+            .echoes
+            .iter()
+            .map(|(owner, pick)| (*owner, Some(*pick)));
         for (owner, echo) in echoes.chain(ballot.nevers.iter().map(|owner| (owner, None))) {
-            self.candidates[owner.index()].broadcast.echoes.add(from, echo)?;
+            self.candidates[owner.index()]
+                .broadcast
+                .echoes
+                .add(from, echo)?;
         }
         for (owner, pick) in &ballot.readies {
-            self.candidates[owner.index()].broadcast.readies.add(from, *pick)?;
+            self.candidates[owner.index()]
+                .broadcast
+                .readies
+                .add(from, *pick)?;
         }
         for (vote, subjects) in &ballot.votes {
             for subject in subjects.iter() {
@@ -241,9 +283,14 @@ impl Subset {
         }
         self.endorsements.hear(from, ballot)?;
         if let Some(endorsed) = self.endorsements.endorsed() {
-            self.candidates[endorsed.owner.index()].broadcast.deliver(endorsed.pick);
+            self.candidates[endorsed.owner.index()]
+                .broadcast
+                .deliver(endorsed.pick);
         }
-        ballot.picks.values().for_each(|pick| self.picks.add(from, pick));
+        ballot
+            .picks
+            .values()
+            .for_each(|pick| self.picks.add(from, pick));
         if let Some(pick) = ballot.picks.get(&from) {
             self.candidates[from.index()].show(pick);
         }
@@ -272,12 +319,16 @@ impl Subset {
             candidate.broadcast.advance(candidate.owner, voice);
         }
         if let Some(favourite) = self.order.first()
-            && let Some(pick) = self.candidates[favourite.index()].broadcast.echoed_by(voice.me)
+            && let Some(pick) = self.candidates[favourite.index()]
+                .broadcast
+                .echoed_by(voice.me)
         {
             self.endorsements.endorse(*favourite, pick, voice);
         }
         if let Some(endorsed) = self.endorsements.endorsed() {
-            self.candidates[endorsed.owner.index()].broadcast.deliver(endorsed.pick);
+            self.candidates[endorsed.owner.index()]
+                .broadcast
+                .deliver(endorsed.pick);
             // Liars may have shown their signatures only to us, and what we deliver, all must.
             if self.said.endorsed.is_none() {
                 voice.ballot.endorsed = Some(endorsed.clone());
@@ -303,8 +354,13 @@ impl Subset {
     /// Step 3.
     fn vote(&mut self) {
         let running = self.running();
-        running.iter().for_each(|owner| self.candidates[owner.index()].vote(&mut self.voice));
-        if !self.those(|it| it.agreement.decision() == Some(true)).is_empty() {
+        running
+            .iter()
+            .for_each(|owner| self.candidates[owner.index()].vote(&mut self.voice));
+        if !self
+            .those(|it| it.agreement.decision() == Some(true))
+            .is_empty()
+        {
             for owner in (running - self.awaited).iter() {
                 let agreement = &mut self.candidates[owner.index()].agreement;
                 agreement.admit(false);
@@ -318,7 +374,11 @@ impl Subset {
     fn running(&self) -> ValidatorSet {
         let committee = self.voice.committee;
         let sure = self.those(|it| it.agreement.stopped_at(committee) == Some(true));
-        let moot = self.order.iter().skip_while(|it| !sure.contains(**it)).skip(1);
+        let moot = self
+            .order
+            .iter()
+            .skip_while(|it| !sure.contains(**it))
+            .skip(1);
         committee.everyone() - moot.copied().collect()
     }
 
@@ -326,7 +386,12 @@ impl Subset {
     fn winner(&self) -> Option<(usize, &Candidate)> {
         for (seat, owner) in self.order.iter().enumerate() {
             let candidate = &self.candidates[owner.index()];
-            let leaning = || candidate.agreement.leaning(self.voice.me).filter(|_| seat == 0);
+            let leaning = || {
+                candidate
+                    .agreement
+                    .leaning(self.voice.me)
+                    .filter(|_| seat == 0)
+            };
             if candidate.agreement.decision().or_else(leaning)? {
                 return Some((seat, candidate));
             }
@@ -338,19 +403,30 @@ impl Subset {
     /// pick, and the favourite's as soon as we echo it.
     fn pass_on_picks(&mut self) {
         let me = self.voice.me;
-        let favourite = self.order.first().map(|owner| &self.candidates[owner.index()]);
+        let favourite = self
+            .order
+            .first()
+            .map(|owner| &self.candidates[owner.index()]);
         let echoed = favourite.and_then(|it| Some((0, it.owner, it.echoed_by(me)?)));
-        let won = self.winner().and_then(|(seat, it)| Some((seat, it.owner, it.delivered()?)));
+        let won = self
+            .winner()
+            .and_then(|(seat, it)| Some((seat, it.owner, it.delivered()?)));
         let news = [echoed, won].into_iter().flatten();
         let news = news.filter(|(_, owner, pick)| self.said.picks.get(owner) != Some(pick));
         let news = Vec::from_iter(news.map(|(seat, owner, pick)| (seat, owner, pick.clone())));
         for (seat, owner, pick) in news {
             self.voice.ballot.picks.insert(owner, pick);
-            self.voice.marks.extend((seat > 0).then_some(Mark::FavouriteSkipped));
+            self.voice
+                .marks
+                .extend((seat > 0).then_some(Mark::FavouriteSkipped));
         }
     }
 
     fn those(&self, are: impl Fn(&Candidate) -> bool) -> ValidatorSet {
-        self.candidates.iter().filter(|it| are(it)).map(|it| it.owner).collect()
+        self.candidates
+            .iter()
+            .filter(|it| are(it))
+            .map(|it| it.owner)
+            .collect()
     }
 }

@@ -50,7 +50,10 @@ pub struct Order {
 
 impl From<&Schedule> for Order {
     fn from(schedule: &Schedule) -> Self {
-        Self { validators: schedule.order.clone(), handicaps_ms: schedule.handicaps_ms.clone() }
+        Self {
+            validators: schedule.order.clone(),
+            handicaps_ms: schedule.handicaps_ms.clone(),
+        }
     }
 }
 
@@ -60,7 +63,10 @@ impl Outcome {
     /// Every figure that is taken from the hints lies between two honest ones. So liars alone can
     /// neither accuse a validator nor excuse one, and nobody moves forward unless others fall back.
     pub fn next_order(&self, previous: Order, hints: &[Hint], committee: Committee) -> Order {
-        let Order { mut validators, mut handicaps_ms } = previous;
+        let Order {
+            mut validators,
+            mut handicaps_ms,
+        } = previous;
         let favourite = validators[0];
         let distances_ms = sorted(hints.iter().map(|hint| hint.distance_ms));
         let fair_lag_ms = fair_lag_ms(distances_ms[committee.faults()]);
@@ -96,10 +102,17 @@ impl Outcome {
             let is_passable =
                 |it: &ValidatorId| passable.contains(&handicap_ms(it)) && prompt.contains(*it);
             let next = (handicap_ms(&validators[1]) == UNTRIED).then_some(1);
-            let seat = validators.iter().position(is_passable).or(next).unwrap_or(0);
+            let seat = validators
+                .iter()
+                .position(is_passable)
+                .or(next)
+                .unwrap_or(0);
             validators[..=seat].rotate_right(1);
         }
-        Order { validators, handicaps_ms }
+        Order {
+            validators,
+            handicaps_ms,
+        }
     }
 }
 
@@ -116,7 +129,9 @@ fn is_far_beyond(distance_ms: u32, usual_ms: u32) -> bool {
 
 /// The greatest lag that f+1 hints lay at this validator's door, if so many name it.
 fn reported_lag_ms(validator: ValidatorId, hints: &[Hint], committee: Committee) -> Option<u32> {
-    let about = hints.iter().filter(|hint| hint.favourite == Some(validator));
+    let about = hints
+        .iter()
+        .filter(|hint| hint.favourite == Some(validator));
     let lags_ms = sorted(about.map(|hint| hint.lag_ms));
     lags_ms.into_iter().nth_back(committee.faults())
 }
@@ -132,33 +147,62 @@ mod tests {
     use super::*;
 
     /// With these, a lag of 500 ms is fair.
-    const QUIET: Hint = Hint { favourite: None, lag_ms: 0, distance_ms: 100 };
+    const QUIET: Hint = Hint {
+        favourite: None,
+        lag_ms: 0,
+        distance_ms: 100,
+    };
 
     fn slow(favourite: u8, lag_ms: u32) -> Hint {
-        Hint { favourite: Some(ValidatorId(favourite)), lag_ms, ..QUIET }
+        Hint {
+            favourite: Some(ValidatorId(favourite)),
+            lag_ms,
+            ..QUIET
+        }
     }
 
     /// The order after 2, 0, 3, 1 and the new handicaps, given the hints of validators 0, 2 and 3.
     fn next(handicaps_ms: [u32; 4], skipped: u128, hints: [Hint; 3]) -> (Vec<u8>, Vec<u32>) {
-        let digests = [0, 2, 3].map(|owner| (ValidatorId(owner), Hash::ZERO)).into();
-        let outcome = Outcome { digests, skipped: ValidatorSet(skipped) };
+        let digests = [0, 2, 3]
+            .map(|owner| (ValidatorId(owner), Hash::ZERO))
+            .into();
+        let outcome = Outcome {
+            digests,
+            skipped: ValidatorSet(skipped),
+        };
         let validators = [2, 0, 3, 1].map(ValidatorId).into();
-        let previous = Order { validators, handicaps_ms: handicaps_ms.into() };
+        let previous = Order {
+            validators,
+            handicaps_ms: handicaps_ms.into(),
+        };
         let order = outcome.next_order(previous, &hints, Committee::new(4).unwrap());
-        (order.validators.iter().map(|validator| validator.0).collect(), order.handicaps_ms)
+        (
+            order
+                .validators
+                .iter()
+                .map(|validator| validator.0)
+                .collect(),
+            order.handicaps_ms,
+        )
     }
 
     #[test]
     fn a_proven_favourite_keeps_its_seat_while_its_lags_are_fair() {
         for hint in [QUIET, slow(2, 500)] {
-            assert_eq!(next([0; 4], 0, [hint; 3]), (vec![2, 0, 3, 1], vec![1, 1, 0, 1]));
+            assert_eq!(
+                next([0; 4], 0, [hint; 3]),
+                (vec![2, 0, 3, 1], vec![1, 1, 0, 1])
+            );
         }
     }
 
     #[test]
     fn an_untried_favourite_gives_way_until_its_epoch_is_found_fair() {
         assert_eq!(next([1; 4], 0, [QUIET; 3]), (vec![0, 2, 3, 1], vec![1; 4]));
-        assert_eq!(next([1; 4], 0, [slow(0, 500); 3]), (vec![0, 2, 3, 1], vec![0, 1, 1, 1]));
+        assert_eq!(
+            next([1; 4], 0, [slow(0, 500); 3]),
+            (vec![0, 2, 3, 1], vec![0, 1, 1, 1])
+        );
     }
 
     #[test]
@@ -169,9 +213,18 @@ mod tests {
 
     #[test]
     fn liars_alone_can_neither_accuse_nor_excuse() {
-        let accusing = Hint { distance_ms: 0, ..slow(0, u32::MAX) };
-        assert_eq!(next([1; 4], 0, [accusing, slow(0, 400), slow(0, 400)]).1, [0, 1, 1, 1]);
-        let excusing = Hint { distance_ms: u32::MAX, ..slow(0, 0) };
+        let accusing = Hint {
+            distance_ms: 0,
+            ..slow(0, u32::MAX)
+        };
+        assert_eq!(
+            next([1; 4], 0, [accusing, slow(0, 400), slow(0, 400)]).1,
+            [0, 1, 1, 1]
+        );
+        let excusing = Hint {
+            distance_ms: u32::MAX,
+            ..slow(0, 0)
+        };
         let after = next([1; 4], 0, [excusing, slow(0, 700), slow(0, 800)]);
         assert_eq!(after.1, [700, 1, 1, 1]);
         assert_eq!(next([1; 4], 0, [slow(0, 0), QUIET, QUIET]).1, [1; 4]);
@@ -181,33 +234,53 @@ mod tests {
     fn a_slow_favourite_serves_again_if_the_others_were_slower() {
         let after = next([0, 901, 801, 1001], 0, [slow(0, 700); 3]);
         assert_eq!(after, (vec![0, 2, 1, 3], vec![700, 900, 800, 1000]));
-        assert_eq!(next([901, 901, 801, 901], 0, [QUIET; 3]).0[0], 2, "the best takes no turns");
+        assert_eq!(
+            next([901, 901, 801, 901], 0, [QUIET; 3]).0[0],
+            2,
+            "the best takes no turns"
+        );
     }
 
     #[test]
     fn those_who_were_passed_over_fall_back_at_once() {
-        assert_eq!(next([0; 4], 0b0101, [QUIET; 3]), (vec![3, 1, 2, 0], vec![500, 1, 500, 1]));
+        assert_eq!(
+            next([0; 4], 0b0101, [QUIET; 3]),
+            (vec![3, 1, 2, 0], vec![500, 1, 500, 1])
+        );
     }
 
     #[test]
     fn a_favourite_that_is_far_from_a_quorum_falls_back_and_nobody_else_does() {
-        let far = Hint { distance_ms: 150, ..QUIET };
+        let far = Hint {
+            distance_ms: 150,
+            ..QUIET
+        };
         assert_eq!(next([0; 4], 0, [QUIET, far, QUIET]).0, [0, 3, 1, 2]);
         assert_eq!(next([0; 4], 0, [far, QUIET, QUIET]).0, [2, 0, 3, 1]);
     }
 
     #[test]
     fn one_whose_digest_was_not_agreed_does_not_get_the_next_turn() {
-        let digests = [1, 2, 3].map(|owner| (ValidatorId(owner), Hash::ZERO)).into();
-        let outcome = Outcome { digests, skipped: ValidatorSet::EMPTY };
-        let previous =
-            Order { validators: [2, 0, 3, 1].map(ValidatorId).into(), handicaps_ms: vec![1; 4] };
+        let digests = [1, 2, 3]
+            .map(|owner| (ValidatorId(owner), Hash::ZERO))
+            .into();
+        let outcome = Outcome {
+            digests,
+            skipped: ValidatorSet::EMPTY,
+        };
+        let previous = Order {
+            validators: [2, 0, 3, 1].map(ValidatorId).into(),
+            handicaps_ms: vec![1; 4],
+        };
         let order = outcome.next_order(previous, &[QUIET; 3], Committee::new(4).unwrap());
         assert_eq!(order.validators, [3, 2, 1, 0].map(ValidatorId));
     }
 
     #[test]
     fn an_outage_is_not_held_against_a_favourite_for_ever() {
-        assert_eq!(next([0; 4], 0, [slow(0, u32::MAX); 3]).1[0], MOST_HANDICAP_MS);
+        assert_eq!(
+            next([0; 4], 0, [slow(0, u32::MAX); 3]).1[0],
+            MOST_HANDICAP_MS
+        );
     }
 }

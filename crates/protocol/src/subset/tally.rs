@@ -14,7 +14,10 @@ pub(super) struct Tally<T> {
 
 impl<T> Default for Tally<T> {
     fn default() -> Self {
-        Self { voters: ValidatorSet::EMPTY, backers: BTreeMap::new() }
+        Self {
+            voters: ValidatorSet::EMPTY,
+            backers: BTreeMap::new(),
+        }
     }
 }
 
@@ -24,7 +27,11 @@ impl<T: Copy + Ord> Tally<T> {
         if self.voters.insert(from) {
             self.backers.entry(value).or_default().insert(from);
         }
-        if self.backers(value).contains(from) { Ok(()) } else { Err(Fault::ContradictoryBallot) }
+        if self.backers(value).contains(from) {
+            Ok(())
+        } else {
+            Err(Fault::ContradictoryBallot)
+        }
     }
 
     pub fn has(&self, voter: ValidatorId) -> bool {
@@ -36,11 +43,15 @@ impl<T: Copy + Ord> Tally<T> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (T, ValidatorSet)> {
-        self.backers.iter().map(|(value, backers)| (*value, *backers))
+        self.backers
+            .iter()
+            .map(|(value, backers)| (*value, *backers))
     }
 
     /// A value with at least `count` backers.
     pub fn reaching(&self, count: usize) -> Option<T> {
-        self.iter().find(|(_, backers)| backers.len() >= count).map(|(value, _)| value)
+        self.iter()
+            .find(|(_, backers)| backers.len() >= count)
+            .map(|(value, _)| value)
     }
 }

@@ -19,6 +19,13 @@ pub(super) struct Voice {
 impl Voice {
     pub fn new(me: ValidatorId, committee: Committee) -> Self {
         let (ballot, notes, marks, forgers) = Default::default();
-        Self { me, committee, ballot, notes, marks, forgers }
+        Self {
+            me,
+            committee,
+            ballot,
+            notes,
+            marks,
+            forgers,
+        }
     }
 }

@@ -45,14 +45,23 @@ impl Validator {
                 self.witness.write_moved(cx);
                 let (positions, latest) = (self.witness.of(from), self.ledger.latest());
                 let forgotten = self.recovery.has_forgotten(&self.ledger);
-                let answer = Recalled { nonce, positions, latest, forgotten };
+                let answer = Recalled {
+                    nonce,
+                    positions,
+                    latest,
+                    forgotten,
+                };
                 cx.send(from, Message::Recalled(Box::new(answer)));
             }
             Message::Recalled(answer) => self.recovery.on_recalled(cx, &self.ledger, from, &answer),
             Message::AskBatches(epoch) => {
                 let peers = &mut self.shared.peers;
                 if epoch < self.ledger.next_epoch() && peers.charge(cx, from, Cost::Batches) {
-                    cx.out.serves.push(Serve { era: cx.era(), to: from, from: epoch });
+                    cx.out.serves.push(Serve {
+                        era: cx.era(),
+                        to: from,
+                        from: epoch,
+                    });
                 }
             }
             Message::Batches(batches) => self.on_batches(from, batches),
@@ -67,7 +76,9 @@ impl Validator {
                 self.shared.amendments.on_announced(cx, from, proposals)
             }
             Message::AskAmendments(ask) => {
-                self.shared.amendments.on_ask(cx, &mut self.shared.peers, from, ask)
+                self.shared
+                    .amendments
+                    .on_ask(cx, &mut self.shared.peers, from, ask)
             }
             Message::Amendments(hash, answer) => {
                 self.shared.amendments.on_answer(cx, from, hash, answer)
@@ -90,7 +101,9 @@ impl Validator {
         if !Serve::fits(&batches) {
             return self.cx.blame(from, Fault::BadHistory);
         }
-        let Some(first) = batches.first().and_then(|it| FinalBatch::epoch_of(it)) else { return };
+        let Some(first) = batches.first().and_then(|it| FinalBatch::epoch_of(it)) else {
+            return;
+        };
         if self.catch_up.admit(first, from) {
             self.cx.start(Work::CheckBatches(from, batches));
         } else if self.backfill.admit(first, from) {
@@ -103,7 +116,11 @@ impl Validator {
         if self.shared.peers.on_heartbeat(&self.cx, from, &heartbeat) {
             self.repeat_to(from);
         }
-        let heeded = if self.is_serving() { self.epochs.len() } else { 0 };
+        let heeded = if self.is_serving() {
+            self.epochs.len()
+        } else {
+            0
+        };
         for holding in heartbeat.holdings.into_iter().take(heeded) {
             if let Some(open) = self.epochs.get_mut(&holding.epoch) {
                 open.on_holding(&mut self.cx, &self.shared, from, holding);
@@ -126,9 +143,23 @@ mod tests {
         let cx = network.context();
         let coin = CoinKey::new(&cx.genesis, cx.me, &network.coin_shares[cx.me.index()]).unwrap();
         let (genesis, key, tuning) = (cx.genesis, cx.key, cx.tuning);
-        let setup = Setup { genesis, key, coin, version: 1, nonce: 0, workers: 1, tuning };
+        let setup = Setup {
+            genesis,
+            key,
+            coin,
+            version: 1,
+            nonce: 0,
+            workers: 1,
+            tuning,
+        };
         let mut validator = Validator::new(setup, Vec::new(), []);
-        let Validator { cx, shared, ledger, catch_up, .. } = &mut validator;
+        let Validator {
+            cx,
+            shared,
+            ledger,
+            catch_up,
+            ..
+        } = &mut validator;
         for _ in 0..2 {
             exchange_heartbeats(cx, &mut shared.peers, &[10; 3], 8);
             catch_up.advance(cx, &mut shared.peers, ledger, Haste::Behind);

@@ -89,11 +89,29 @@ impl Validator {
         recent: Vec<Arc<FinalBatch>>,
         records: impl IntoIterator<Item = Record>,
     ) -> Self {
-        let Setup { genesis, key, coin, version, nonce, workers, tuning } = setup;
-        let me = genesis.validator_with(&key.public()).expect("the shell has checked the key");
+        let Setup {
+            genesis,
+            key,
+            coin,
+            version,
+            nonce,
+            workers,
+            tuning,
+        } = setup;
+        let me = genesis
+            .validator_with(&key.public())
+            .expect("the shell has checked the key");
         let mut ledger = Ledger::new(&genesis);
         recent.into_iter().for_each(|batch| ledger.push(batch));
-        let cx = Context { genesis, me, key, tuning, now: 0, unix_ms: 0, out: Effects::default() };
+        let cx = Context {
+            genesis,
+            me,
+            key,
+            tuning,
+            now: 0,
+            unix_ms: 0,
+            out: Effects::default(),
+        };
 
         let (mut witness, mut evidence) = (Witness::default(), EvidencePool::default());
         let (mut standing, mut rescued, mut open) = (None, false, Vec::new());
@@ -147,14 +165,25 @@ impl Validator {
 
     /// Opens the epochs of the schedule in order, as far as their registries are known.
     fn open_epochs(&mut self) {
-        self.unrestored.retain(|record| record.epoch() >= Some(self.ledger.next_epoch()));
+        self.unrestored
+            .retain(|record| record.epoch() >= Some(self.ledger.next_epoch()));
         let era = self.cx.era();
-        for terms in self.ledger.schedule().open.iter().filter(|terms| terms.era() == era) {
+        for terms in self
+            .ledger
+            .schedule()
+            .open
+            .iter()
+            .filter(|terms| terms.era() == era)
+        {
             if let Entry::Vacant(place) = self.epochs.entry(terms.epoch) {
                 let cx = &mut self.cx;
-                let Some(registry) = self.shared.amendments.registry_for(cx, terms) else { return };
+                let Some(registry) = self.shared.amendments.registry_for(cx, terms) else {
+                    return;
+                };
                 let open = place.insert(OpenEpoch::new(cx, *terms, registry, self.coin.clone()));
-                let records = self.unrestored.extract_if(.., |it| it.epoch() == Some(terms.epoch));
+                let records = self
+                    .unrestored
+                    .extract_if(.., |it| it.epoch() == Some(terms.epoch));
                 records.for_each(|record| open.restore(cx, record));
             }
         }
@@ -169,10 +198,15 @@ impl Validator {
     /// Compares our clock with the peers', and reports a change in how wrong our wall clock is.
     fn compare_clocks(&mut self, now: Now) {
         let (cx, peers) = (&mut self.cx, &self.shared.peers);
-        self.clock.compare(now, cx.committee(), &peers.clocks(cx), peers.silence_ms(cx));
+        self.clock
+            .compare(now, cx.committee(), &peers.clocks(cx), peers.silence_ms(cx));
         cx.unix_ms = self.clock.unix_ms(now);
         let error_ms = self.clock.correction_ms(now);
-        let error_ms = if error_ms.unsigned_abs() > WRONG_CLOCK_MS { error_ms } else { 0 };
+        let error_ms = if error_ms.unsigned_abs() > WRONG_CLOCK_MS {
+            error_ms
+        } else {
+            0
+        };
         if error_ms.abs_diff(self.clock_error_ms) > WRONG_CLOCK_MS / 2 {
             self.clock_error_ms = error_ms;
             cx.report(Event::ClockCorrected(error_ms));
@@ -228,7 +262,9 @@ impl Validator {
 
     fn forget_queued(&mut self, peer: ValidatorId) {
         self.shared.queue.clear(peer);
-        self.epochs.values_mut().for_each(|open| open.forget_queued(peer));
+        self.epochs
+            .values_mut()
+            .for_each(|open| open.forget_queued(peer));
     }
 
     fn on_done(&mut self, finding: Finding) {
@@ -252,11 +288,18 @@ impl Validator {
                     open.presorter.on_merged(*sorted);
                 }
             }
-            Finding::Reduced { outcome, batch, forked } if serving => {
-                self.finality.on_reduced(cx, &self.ledger, &outcome, (*batch, forked));
+            Finding::Reduced {
+                outcome,
+                batch,
+                forked,
+            } if serving => {
+                self.finality
+                    .on_reduced(cx, &self.ledger, &outcome, (*batch, forked));
             }
             Finding::Judged(judged) => {
-                self.shared.amendments.on_judged(cx, *judged, self.ledger.first_open())
+                self.shared
+                    .amendments
+                    .on_judged(cx, *judged, self.ledger.first_open())
             }
             Finding::Applied(membership) => self.shared.amendments.on_applied(cx, membership),
             Finding::Overspending(overspending) => self.desk.debts.add(overspending),
@@ -291,16 +334,23 @@ impl Validator {
         for open in self.epochs.values_mut() {
             // Gaps pass the order on unchanged, so the first open epoch's is settled.
             if open.epoch == self.ledger.first_open() {
-                open.subset.rank(&self.ledger.order(cx.genesis.era()).validators);
+                open.subset
+                    .rank(&self.ledger.order(cx.genesis.era()).validators);
             }
-            open.seal_if_due(cx, shared, (&self.ledger, self.lessons), open.epoch < silent_before);
+            open.seal_if_due(
+                cx,
+                shared,
+                (&self.ledger, self.lessons),
+                open.epoch < silent_before,
+            );
             open.carry(cx, shared);
             open.agree(cx, &mut shared.peers);
         }
         shared.queue.dispatch(cx, shared.peers.distance_ms());
         // Another era's committee signs that era's batches, and the gaps before them.
         if let Some(first) = self.epochs.get(&self.ledger.first_open()) {
-            self.finality.advance(cx, &shared.peers, &self.ledger, first);
+            self.finality
+                .advance(cx, &shared.peers, &self.ledger, first);
         }
     }
 
@@ -334,7 +384,10 @@ impl Validator {
             }
             if let Some(done) = self.epochs.remove(&batch.epoch()) {
                 self.lessons = done.conclude(cx, &mut self.shared);
-                cx.start(Work::FindOverspending(batch.clone(), done.lanes.registry.clone()));
+                cx.start(Work::FindOverspending(
+                    batch.clone(),
+                    done.lanes.registry.clone(),
+                ));
                 cx.start(Work::Free(Box::new(done)));
             }
             if batch.header().schedule.bars.len() > self.ledger.schedule().bars.len() {
@@ -366,7 +419,10 @@ impl Validator {
 
     /// Whether f + 1 peers are more than one batch ahead.
     fn is_behind(&self) -> bool {
-        let ahead = self.shared.peers.past(&self.cx, self.ledger.next_epoch().next());
+        let ahead = self
+            .shared
+            .peers
+            .past(&self.cx, self.ledger.next_epoch().next());
         ahead.len() > self.cx.committee().faults()
     }
 
@@ -375,13 +431,21 @@ impl Validator {
         self.compare_clocks(now);
         let (cx, shared) = (&mut self.cx, &mut self.shared);
         shared.peers.tick(cx, shared.queue.backlog_ms(cx));
-        shared.tails.measure(cx, self.epochs.values().map(|open| &open.lanes));
-        shared.amendments.tick(cx, &mut shared.peers, self.ledger.first_open());
+        shared
+            .tails
+            .measure(cx, self.epochs.values().map(|open| &open.lanes));
+        shared
+            .amendments
+            .tick(cx, &mut shared.peers, self.ledger.first_open());
         self.recovery.ask(cx, shared.peers.heard(cx));
         self.witness.write_moved(cx);
 
         let mut holdings = Vec::new();
-        for open in self.epochs.values_mut().filter(|_| self.phase == Phase::Serving) {
+        for open in self
+            .epochs
+            .values_mut()
+            .filter(|_| self.phase == Phase::Serving)
+        {
             open.tick(cx, shared);
             open.presort(cx);
             holdings.extend(open.holdings(cx));
@@ -392,7 +456,10 @@ impl Validator {
                 version: self.version,
                 next_epoch: self.ledger.next_epoch(),
                 ping: shared.peers.ping(cx, now, peer),
-                holdings: holdings.iter().map(|by_peer| by_peer[peer.index()].clone()).collect(),
+                holdings: holdings
+                    .iter()
+                    .map(|by_peer| by_peer[peer.index()].clone())
+                    .collect(),
             };
             cx.send(peer, Message::Heartbeat(Box::new(heartbeat)));
         }
@@ -401,7 +468,9 @@ impl Validator {
     /// Says again all that peers need from us to finish the open epochs.
     fn repeat(&mut self, to: ValidatorSet) {
         if self.is_serving() {
-            self.epochs.values().for_each(|open| open.repeat(&mut self.cx, to));
+            self.epochs
+                .values()
+                .for_each(|open| open.repeat(&mut self.cx, to));
             self.finality.repeat(&mut self.cx, to);
         }
     }
@@ -413,7 +482,10 @@ impl Validator {
         // Remembering a peer's position must not move ours, or two validators would never fall quiet.
         // Nor does keeping an amendment, which commits us to nothing.
         let binding = |record: &Record| {
-            !matches!(record, Record::Witnessed(..) | Record::Standing(_) | Record::Amendment(_))
+            !matches!(
+                record,
+                Record::Witnessed(..) | Record::Standing(_) | Record::Amendment(_)
+            )
         };
         if !writes.batches.is_empty() || writes.records.iter().any(binding) {
             self.witness.write_moved(cx);
@@ -421,12 +493,23 @@ impl Validator {
         }
 
         let Effects {
-            writes, messages, replies, serves, old_batches, jobs, events, wake_at, ..
+            writes,
+            messages,
+            replies,
+            serves,
+            old_batches,
+            jobs,
+            events,
+            wake_at,
+            ..
         } = std::mem::take(&mut cx.out);
         let mut packets = BTreeMap::<(Channel, ValidatorId), Vec<Message>>::new();
         for (to, message) in messages {
             to.iter().for_each(|peer| {
-                packets.entry((message.channel(), peer)).or_default().push(message.clone())
+                packets
+                    .entry((message.channel(), peer))
+                    .or_default()
+                    .push(message.clone())
             });
         }
         let (era, position) = (cx.era(), self.recovery.position());
@@ -436,13 +519,27 @@ impl Validator {
             channel,
             packet: Packet { position, messages },
         };
-        let muted =
-            cx.peers().iter().filter(|peer| self.shared.peers.is_muted(cx, *peer)).collect();
+        let muted = cx
+            .peers()
+            .iter()
+            .filter(|peer| self.shared.peers.is_muted(cx, *peer))
+            .collect();
         let muted = BTreeMap::from([(era, muted)]);
         let packets = packets.into_iter().map(address).collect();
-        let output = Output { packets, replies, serves, old_batches, muted };
+        let output = Output {
+            packets,
+            replies,
+            serves,
+            old_batches,
+            muted,
+        };
         let wake_at = wake_at.expect("a heartbeat is always to come");
-        Step { jobs, events, wake_at, unsynced: Unsynced::new(writes, output) }
+        Step {
+            jobs,
+            events,
+            wake_at,
+            unsynced: Unsynced::new(writes, output),
+        }
     }
 }
 
@@ -461,7 +558,8 @@ impl Machine for Validator {
             }
             Input::Submit(request) => {
                 let refusal = self.refusal();
-                self.desk.admit(&mut self.cx, &self.epochs, request, refusal);
+                self.desk
+                    .admit(&mut self.cx, &self.epochs, request, refusal);
             }
             Input::WantOldBatches(epochs) => self.backfill.want(&epochs),
             Input::Amendment(signed) => self.shared.amendments.on_handed(&mut self.cx, signed),
@@ -483,7 +581,10 @@ impl Machine for Validator {
         let changed = std::mem::replace(&mut self.phase, phase) != phase;
         if changed {
             self.cx.report(Event::Phase(phase));
-            self.cx.peers().iter().for_each(|peer| self.forget_queued(peer));
+            self.cx
+                .peers()
+                .iter()
+                .for_each(|peer| self.forget_queued(peer));
             self.repeat(self.cx.peers());
         }
         if let Some(refusal) = self.refusal() {
@@ -503,7 +604,9 @@ impl Machine for Validator {
         if self.recovery.has_started() {
             self.fetch_batches();
         }
-        self.shared.amendments.fetch_missing(&mut self.cx, &mut self.shared.peers);
+        self.shared
+            .amendments
+            .fetch_missing(&mut self.cx, &mut self.shared.peers);
         self.mute_blamed();
         self.wrap_up()
     }
@@ -512,7 +615,9 @@ impl Machine for Validator {
         let (cx, peers) = (&self.cx, &self.shared.peers);
         let peer_status = |peer| {
             let mut status = peers.status(cx, peer);
-            self.epochs.values().for_each(|open| open.describe(cx, &mut status));
+            self.epochs
+                .values()
+                .for_each(|open| open.describe(cx, &mut status));
             status
         };
         Status {

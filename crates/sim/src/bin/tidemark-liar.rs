@@ -45,7 +45,10 @@ struct Args {
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let path = args.config.canonicalize().context("cannot find the configuration")?;
+    let path = args
+        .config
+        .canonicalize()
+        .context("cannot find the configuration")?;
     let config: Config = toml::from_str(&std::fs::read_to_string(&path)?)?;
     // Paths in the file start from its folder.
     std::env::set_current_dir(path.parent().context("the configuration is not a file")?)?;
@@ -58,7 +61,10 @@ fn main() -> Result<()> {
             submitters: spare_submitters(&setup.genesis, args.seed),
             plan: args.plan.clone(),
         };
-        RealLiar { liar: Liar::new(plot, setup, recent, records), apis: apis.clone() }
+        RealLiar {
+            liar: Liar::new(plot, setup, recent, records),
+            apis: apis.clone(),
+        }
     };
     tidemark_node::run_machine(
         &config,
@@ -72,7 +78,8 @@ fn spare_submitters(genesis: &Genesis, seed: u64) -> Vec<(SubmitterId, SecretKey
     let count = genesis.charter().submitters.len() as u32;
     let spare = count.saturating_sub(SPARE_SUBMITTERS)..count;
     let keys = spare.map(|index| (SubmitterId(index), submitter_key(seed, index)));
-    keys.filter(|(id, key)| genesis.registry().key(*id) == Some(&key.public())).collect()
+    keys.filter(|(id, key)| genesis.registry().key(*id) == Some(&key.public()))
+        .collect()
 }
 
 /// The validators' APIs, for the attacks that a liar makes as a client.
@@ -85,21 +92,41 @@ struct Apis {
 impl Apis {
     /// Reads the directory that the lab keeps beside the validators' folders. Without one, no API is known.
     fn find(directory: &Path) -> Result<Self> {
-        let urls =
-            if directory.exists() { Directory::load(directory)?.validators } else { Vec::new() };
-        let http =
-            reqwest::Client::builder().http2_prior_knowledge().timeout(Duration::from_secs(5));
-        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        Ok(Self { urls, http: http.build()?, runtime })
+        let urls = if directory.exists() {
+            Directory::load(directory)?.validators
+        } else {
+            Vec::new()
+        };
+        let http = reqwest::Client::builder()
+            .http2_prior_knowledge()
+            .timeout(Duration::from_secs(5));
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()?;
+        Ok(Self {
+            urls,
+            http: http.build()?,
+            runtime,
+        })
     }
 
     /// Sends submissions, and pays no heed to the answers.
     fn submit(&self, to: ValidatorId, submissions: &[Submission]) {
-        let Some(url) = self.urls.get(to.index()) else { return };
+        let Some(url) = self.urls.get(to.index()) else {
+            return;
+        };
         for some in submissions.chunks(MAX_SUBMISSIONS) {
-            let body = encode(&SubmitRequest { submissions: some.to_vec(), sole: true });
-            let post = self.http.post(format!("{url}/v1/submissions")).header(CONTENT_TYPE, BINARY);
-            self.runtime.spawn(async move { post.body(body).send().await.map(drop) });
+            let body = encode(&SubmitRequest {
+                submissions: some.to_vec(),
+                sole: true,
+            });
+            let post = self
+                .http
+                .post(format!("{url}/v1/submissions"))
+                .header(CONTENT_TYPE, BINARY);
+            self.runtime
+                .spawn(async move { post.body(body).send().await.map(drop) });
         }
     }
 }

@@ -93,14 +93,25 @@ fn range(text: &str) -> Result<Range<u64>> {
 fn main() -> ExitCode {
     let args = Args::parse();
 
-    let size = |seed| args.validators.map_or(Scenario::usual_size(seed), usize::from);
+    let size = |seed| {
+        args.validators
+            .map_or(Scenario::usual_size(seed), usize::from)
+    };
     let scenario = |seed| match args.handovers {
         true => Scenario::draw_handovers(seed),
         false => Scenario::draw(size(seed), seed),
     };
     let passed = match (args.command, args.trace) {
         (
-            Some(Command::Pace { plan, workload, mbit_per_s, epochs, liars, seed, trace: traced }),
+            Some(Command::Pace {
+                plan,
+                workload,
+                mbit_per_s,
+                epochs,
+                liars,
+                seed,
+                trace: traced,
+            }),
             _,
         ) => {
             let liars = match &plan {
@@ -110,20 +121,50 @@ fn main() -> ExitCode {
                 None => ValidatorSet::EMPTY,
             };
             let scenario = Scenario::full_scale(seed, epochs, liars, &plan.unwrap_or(Plan::Mix));
-            let scenario = Scenario { workload, mbit_per_s, ..scenario };
-            if traced { trace(&scenario) } else { pace(&scenario) }
+            let scenario = Scenario {
+                workload,
+                mbit_per_s,
+                ..scenario
+            };
+            if traced {
+                trace(&scenario)
+            } else {
+                pace(&scenario)
+            }
         }
-        (Some(Command::Search { goal, generations, brood, epochs, without, seed }), _) => {
-            search(Search::new(goal, epochs, &without, seed), generations, brood, args.threads)
-        }
+        (
+            Some(Command::Search {
+                goal,
+                generations,
+                brood,
+                epochs,
+                without,
+                seed,
+            }),
+            _,
+        ) => search(
+            Search::new(goal, epochs, &without, seed),
+            generations,
+            brood,
+            args.threads,
+        ),
         (None, Some(seed)) => trace(&scenario(seed)),
         (None, None) => {
-            let sweep = sweep(args.seeds.clone(), args.threads, args.max_failures, scenario);
+            let sweep = sweep(
+                args.seeds.clone(),
+                args.threads,
+                args.max_failures,
+                scenario,
+            );
             println!("{sweep}");
             sweep.failures.is_empty()
         }
     };
-    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    if passed {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    }
 }
 
 fn pace(scenario: &Scenario) -> bool {
@@ -134,11 +175,18 @@ fn pace(scenario: &Scenario) -> bool {
         "longest step {} ms, {} full queues, a liar was the favourite for {} of {} batches",
         outcome.longest_step_ms,
         outcome.overflows,
-        outcome.lying_favourites.iter().filter(|lying| **lying).count(),
+        outcome
+            .lying_favourites
+            .iter()
+            .filter(|lying| **lying)
+            .count(),
         outcome.batches
     );
     println!("rare paths: {:?}", outcome.marks);
-    outcome.failures.iter().for_each(|failure| println!("FAILED {failure}"));
+    outcome
+        .failures
+        .iter()
+        .for_each(|failure| println!("FAILED {failure}"));
     misses.iter().for_each(|target| println!("MISSED {target}"));
     outcome.failures.is_empty() && misses.is_empty()
 }
@@ -148,8 +196,14 @@ fn search(mut search: Search, generations: usize, brood: usize, threads: usize) 
     for generation in 0..generations {
         let best = search.breed(brood, threads);
         let tactics = toml::to_string(&best.tactics).expect("tactics are plain data");
-        println!("# generation {generation}: {}\n{tactics}", best.outcome.pace);
-        best.outcome.failures.iter().for_each(|failure| println!("# FAILED {failure}"));
+        println!(
+            "# generation {generation}: {}\n{tactics}",
+            best.outcome.pace
+        );
+        best.outcome
+            .failures
+            .iter()
+            .for_each(|failure| println!("# FAILED {failure}"));
         passed = best.outcome.failures.is_empty() && best.outcome.pace.misses().is_empty();
     }
     passed

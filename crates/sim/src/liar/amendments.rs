@@ -26,19 +26,42 @@ pub(super) fn trespass(kit: &mut Kit, mail: &mut Mail) {
 /// The amendment that all the liars claim to hold. Nobody has signed it.
 fn invention(kit: &Kit) -> (Proposal, SignedAmendment) {
     let from = kit.schedule.newest().editions;
-    let draft = kit.genesis.draft(Change::Registry(RegistryChange::default()), Epoch(u64::MAX));
-    let Edition { number, hash: previous } = from.registry;
-    let amendment = tidemark_types::Amendment { number: number + 1, previous, ..draft };
-    let edition = Edition { number: amendment.number, hash: amendment.hash() };
-    let proposal = Proposal { from, to: from.with(AmendmentKind::Registry, edition) };
-    (proposal, SignedAmendment { amendment, signatures: Vec::new() })
+    let draft = kit
+        .genesis
+        .draft(Change::Registry(RegistryChange::default()), Epoch(u64::MAX));
+    let Edition {
+        number,
+        hash: previous,
+    } = from.registry;
+    let amendment = tidemark_types::Amendment {
+        number: number + 1,
+        previous,
+        ..draft
+    };
+    let edition = Edition {
+        number: amendment.number,
+        hash: amendment.hash(),
+    };
+    let proposal = Proposal {
+        from,
+        to: from.with(AmendmentKind::Registry, edition),
+    };
+    (
+        proposal,
+        SignedAmendment {
+            amendment,
+            signatures: Vec::new(),
+        },
+    )
 }
 
 /// Proposes the invention in every digest, and announces it to the dupes. Whoever asks for a real
 /// amendment is sent the invention, or nothing.
 pub(super) fn invent(kit: &mut Kit, mail: &mut Mail) {
     let (proposal, invention) = invention(kit);
-    digests::rewrite(kit, mail, digests::everyone, |_, digest| digest.proposal = Some(proposal));
+    digests::rewrite(kit, mail, digests::everyone, |_, digest| {
+        digest.proposal = Some(proposal)
+    });
     let (dupes, invention) = (kit.dupes(kit.schedule.open[0].epoch), Arc::new(invention));
     for letter in std::mem::take(mail) {
         match letter.message {

@@ -265,7 +265,11 @@ impl std::str::FromStr for Attack {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
-        let named = Self::ALL.iter().find(|attack| format!("{attack:?}") == name);
-        named.copied().ok_or_else(|| format!("expected any of {:?}", Self::ALL))
+        let named = Self::ALL
+            .iter()
+            .find(|attack| format!("{attack:?}") == name);
+        named
+            .copied()
+            .ok_or_else(|| format!("expected any of {:?}", Self::ALL))
     }
 }

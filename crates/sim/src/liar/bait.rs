@@ -35,7 +35,11 @@ impl Cursor {
     /// Moves up to `count` pieces of an epoch, and gives those that it passes.
     fn advance(&mut self, epoch: Epoch, count: u64) -> Range<u64> {
         let Self(earlier, done) = std::mem::replace(self, Self(epoch, count));
-        if earlier == epoch { done..count } else { 0..count }
+        if earlier == epoch {
+            done..count
+        } else {
+            0..count
+        }
     }
 }
 
@@ -55,19 +59,31 @@ pub(super) fn lay_and_offer(kit: &mut Kit) {
     let pieces = kit.bait.offered.advance(epoch, count - count % HANDFUL);
     let handful: Vec<_> = pieces.map(|index| piece(kit, epoch, index)).collect();
     if !handful.is_empty() {
-        kit.as_client.extend(kit.honest().iter().map(|validator| (validator, handful.clone())));
+        kit.as_client.extend(
+            kit.honest()
+                .iter()
+                .map(|validator| (validator, handful.clone())),
+        );
     }
 }
 
 /// The answers are spaced out, so that each comes in a step of its own.
 pub(super) fn answer_with_bad_quorums(kit: &mut Kit, mail: &mut Mail) {
-    for letter in mail.extract_if(.., |letter| matches!(letter.message, Message::AskQuorum(..))) {
-        let Message::AskQuorum(epoch, height) = letter.message else { continue };
+    for letter in mail.extract_if(.., |letter| {
+        matches!(letter.message, Message::AskQuorum(..))
+    }) {
+        let Message::AskQuorum(epoch, height) = letter.message else {
+            continue;
+        };
         let next_at = kit.bait.next_answer.entry(letter.peer).or_default();
         let delay_ms = next_at.saturating_sub(kit.now.steady_ms);
         *next_at = kit.now.steady_ms + delay_ms + GAP_MS;
         let message = Message::Quorum(epoch, height, super::noise::no_acks());
-        kit.replies.push(Letter { message, delay_ms, ..letter });
+        kit.replies.push(Letter {
+            message,
+            delay_ms,
+            ..letter
+        });
     }
 }
 
@@ -76,8 +92,17 @@ fn due(kit: &Kit, ahead_ms: u64) -> (Epoch, u64) {
     let epoch = kit.genesis.epoch_at(kit.now.unix_ms + ahead_ms);
     let elapsed_ms = (kit.now.unix_ms + ahead_ms).saturating_sub(kit.genesis.start_ms(epoch));
     let limits = kit.genesis.limits();
-    let most = limits.lane_parcels.min(kit.submitters().len() as u32 * limits.submitter_quota);
-    (epoch, if epoch > kit.first_epoch() { (elapsed_ms / GAP_MS).min(most.into()) } else { 0 })
+    let most = limits
+        .lane_parcels
+        .min(kit.submitters().len() as u32 * limits.submitter_quota);
+    (
+        epoch,
+        if epoch > kit.first_epoch() {
+            (elapsed_ms / GAP_MS).min(most.into())
+        } else {
+            0
+        },
+    )
 }
 
 /// One of an endless series of genuine submissions, which no other liar makes.
@@ -86,5 +111,11 @@ pub(super) fn piece(kit: &Kit, epoch: Epoch, index: u64) -> Submission {
     let (submitter, key) = &kit.submitters()[(index % keys) as usize];
     let project = ProjectId((index / keys) as u32 % kit.genesis.charter().projects);
     let hash = Hash::tagged("bait", &(kit.me, index / keys));
-    Claim { project, epoch, submitter: *submitter, hash }.sign(&kit.genesis, key)
+    Claim {
+        project,
+        epoch,
+        submitter: *submitter,
+        hash,
+    }
+    .sign(&kit.genesis, key)
 }

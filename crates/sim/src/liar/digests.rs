@@ -14,7 +14,11 @@ use super::lanes;
 pub(super) fn fork(kit: &mut Kit, mail: &mut Mail) {
     rewrite(kit, mail, Kit::dupes, |kit, digest| {
         let mut dice = kit.shared_dice("lanes left out", digest.epoch);
-        digest.tips.iter_mut().filter(|_| dice.percent(60)).for_each(|tip| *tip = None);
+        digest
+            .tips
+            .iter_mut()
+            .filter(|_| dice.percent(60))
+            .for_each(|tip| *tip = None);
     });
 }
 
@@ -39,12 +43,17 @@ pub(super) fn list_phantoms(kit: &mut Kit, mail: &mut Mail) {
         let tip = &mut digest.tips[lane.index()];
         let height = Height(dice.magnitude(u32::MAX.into()) as u32 >> dice.pick(&[0, 30]));
         // A real parcel at the wrong height is as good as none.
-        let hash = tip.filter(|_| dice.percent(30)).map_or(Hash(dice.bytes()), |real| real.hash);
+        let hash = tip
+            .filter(|_| dice.percent(30))
+            .map_or(Hash(dice.bytes()), |real| real.hash);
         *tip = Some(Tip { height, hash });
     });
     for letter in mail {
         if let Message::Heartbeat(heartbeat) = &mut letter.message {
-            heartbeat.holdings.iter_mut().for_each(|holding| holding.valid.fill(Height(u32::MAX)));
+            heartbeat
+                .holdings
+                .iter_mut()
+                .for_each(|holding| holding.valid.fill(Height(u32::MAX)));
         }
     }
 }
@@ -89,15 +98,31 @@ pub(super) fn bloat(kit: &mut Kit) {
         && kit.once("bloat", epoch)
     {
         let tips = vec![None; 40 * kit.genesis.limits().lane_submissions.min(200_000) as usize];
-        let digest = Digest { tips, ..blank(kit, epoch) }.sign(&kit.genesis, &kit.key);
-        kit.tell(ValidatorSet::of(kit.victim(epoch)), &Message::Digest(Arc::new(digest)));
+        let digest = Digest {
+            tips,
+            ..blank(kit, epoch)
+        }
+        .sign(&kit.genesis, &kit.key);
+        kit.tell(
+            ValidatorSet::of(kit.victim(epoch)),
+            &Message::Digest(Arc::new(digest)),
+        );
     }
 }
 
 /// Calls an honest favourite slow. The first two take turns, so the last epoch's is now the second.
 pub(super) fn slander(kit: &Kit) -> Hint {
-    let favourite = kit.schedule.order.get(1).copied().filter(|it| kit.honest().contains(*it));
-    Hint { favourite, lag_ms: u32::MAX, distance_ms: 1 }
+    let favourite = kit
+        .schedule
+        .order
+        .get(1)
+        .copied()
+        .filter(|it| kit.honest().contains(*it));
+    Hint {
+        favourite,
+        lag_ms: u32::MAX,
+        distance_ms: 1,
+    }
 }
 
 /// A digest that lists nothing.

@@ -38,14 +38,20 @@ pub(super) fn confide(kit: &mut Kit, mail: &mut Mail) {
         return;
     }
     let confidants = kit.confidants(epoch);
-    let mut pick = picks(mail, epoch).find(|(owner, _)| *owner == favourite).map(|(_, hash)| hash);
+    let mut pick = picks(mail, epoch)
+        .find(|(owner, _)| *owner == favourite)
+        .map(|(_, hash)| hash);
     if let Some(ours) = gather_pick(kit, mail).filter(|_| favourite == kit.me) {
         pick = Some(ours.hash());
         kit.tell(confidants | kit.accomplices(), &show(kit, epoch, ours));
     }
     if let Some(hash) = pick {
         let about = BTreeMap::from([(favourite, hash)]);
-        let backing = Ballot { echoes: about.clone(), readies: about, ..Ballot::default() };
+        let backing = Ballot {
+            echoes: about.clone(),
+            readies: about,
+            ..Ballot::default()
+        };
         kit.tell(confidants, &Message::Ballot(epoch, Box::new(backing)));
     }
 }
@@ -68,16 +74,25 @@ pub(super) fn campaign(kit: &mut Kit, mail: &mut Mail) {
         kit.tell(kit.genesis.committee().everyone(), &show(kit, epoch, pick));
     }
     if !echoes.is_empty() {
-        let ballot = Ballot { echoes, ..Ballot::default() };
+        let ballot = Ballot {
+            echoes,
+            ..Ballot::default()
+        };
         kit.tell(kit.honest(), &Message::Ballot(epoch, Box::new(ballot)));
     }
-    for letter in mail.extract_if(.., |letter| matches!(letter.message, Message::AskDigest(..))) {
+    for letter in mail.extract_if(.., |letter| {
+        matches!(letter.message, Message::AskDigest(..))
+    }) {
         let is_wanted = |signed: &&Arc<SignedDigest>| {
             letter.message == Message::AskDigest(epoch, signed.digest.hash())
         };
         if let Some(signed) = kit.campaign.digests.values().find(is_wanted) {
             let (message, delay_ms) = (Message::Digest(signed.clone()), kit.aim(epoch).late_ms);
-            kit.replies.push(Letter { message, delay_ms, ..letter });
+            kit.replies.push(Letter {
+                message,
+                delay_ms,
+                ..letter
+            });
         }
     }
 }
@@ -85,7 +100,11 @@ pub(super) fn campaign(kit: &mut Kit, mail: &mut Mail) {
 /// The dupes change from epoch to epoch, so that each honest validator is accused by some of them.
 fn dupes(kit: &Kit, epoch: Epoch) -> ValidatorSet {
     let targets = kit.targets(epoch);
-    targets.into_iter().skip(epoch.0 as usize % 2 * DUPES).take(DUPES).collect()
+    targets
+        .into_iter()
+        .skip(epoch.0 as usize % 2 * DUPES)
+        .take(DUPES)
+        .collect()
 }
 
 /// Keeps the core out of the agreement, and sends a digest of the liar's own before the cutoff.
@@ -112,16 +131,26 @@ fn gather_pick(kit: &mut Kit, mail: &Mail) -> Option<Pick> {
         return None;
     }
     let digests = kit.campaign.digests.iter();
-    Some(Pick(digests.map(|(owner, signed)| (*owner, signed.digest.hash())).collect()))
+    Some(Pick(
+        digests
+            .map(|(owner, signed)| (*owner, signed.digest.hash()))
+            .collect(),
+    ))
 }
 
 fn keep(kit: &mut Kit, signed: &Arc<SignedDigest>) {
     let epoch = kit.nearest_cutoff();
     if kit.campaign.epoch != epoch {
-        kit.campaign = Campaign { epoch, digests: BTreeMap::new() };
+        kit.campaign = Campaign {
+            epoch,
+            digests: BTreeMap::new(),
+        };
     }
     if signed.digest.epoch == epoch {
-        kit.campaign.digests.entry(signed.digest.owner).or_insert_with(|| signed.clone());
+        kit.campaign
+            .digests
+            .entry(signed.digest.owner)
+            .or_insert_with(|| signed.clone());
     }
 }
 
@@ -136,5 +165,11 @@ fn picks(mail: &Mail, epoch: Epoch) -> impl Iterator<Item = (ValidatorId, Hash)>
 }
 
 fn show(kit: &Kit, epoch: Epoch, pick: Pick) -> Message {
-    Message::Ballot(epoch, Box::new(Ballot { picks: [(kit.me, pick)].into(), ..Ballot::default() }))
+    Message::Ballot(
+        epoch,
+        Box::new(Ballot {
+            picks: [(kit.me, pick)].into(),
+            ..Ballot::default()
+        }),
+    )
 }

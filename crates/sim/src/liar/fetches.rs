@@ -31,23 +31,42 @@ pub(super) fn stall(kit: &mut Kit, mail: &mut Mail) {
         let mut digest = digests::blank(kit, epoch);
         for lane in kit.accomplices().iter() {
             let hash = lanes::lone_close(epoch, lane).hash();
-            digest.tips[lane.index()] = Some(Tip { height: Height(0), hash });
+            digest.tips[lane.index()] = Some(Tip {
+                height: Height(0),
+                hash,
+            });
         }
-        kit.tell(kit.honest(), &Message::Digest(Arc::new(digest.sign(&kit.genesis, &kit.key))));
+        kit.tell(
+            kit.honest(),
+            &Message::Digest(Arc::new(digest.sign(&kit.genesis, &kit.key))),
+        );
 
         let targets = kit.targets(epoch);
         let holder = targets[kit.rank() * targets.len() / kit.accomplices().len()];
-        let message =
-            Message::Parcel(Arc::new(lanes::pack(kit, close, None, Vec::new())), Push::default());
+        let message = Message::Parcel(
+            Arc::new(lanes::pack(kit, close, None, Vec::new())),
+            Push::default(),
+        );
         let one_way_ms = kit.one_way_ms.get(&holder).copied().unwrap_or(0);
         let delay_ms = kit.left_ms(epoch).saturating_sub(one_way_ms + 20);
-        kit.replies.push(Letter { peer: holder, message, delay_ms });
+        kit.replies.push(Letter {
+            peer: holder,
+            message,
+            delay_ms,
+        });
     }
     if kit.every("orphans", kit.aim(epoch).gap_ms) {
-        let place = ParcelHeader { height: Height(5), previous: Hash([5; 32]), ..close };
+        let place = ParcelHeader {
+            height: Height(5),
+            previous: Hash([5; 32]),
+            ..close
+        };
         kit.tell(
             kit.honest(),
-            &Message::Parcel(Arc::new(lanes::pack(kit, place, None, Vec::new())), Push::default()),
+            &Message::Parcel(
+                Arc::new(lanes::pack(kit, place, None, Vec::new())),
+                Push::default(),
+            ),
         );
     }
 }
@@ -56,7 +75,9 @@ pub(super) fn stall(kit: &mut Kit, mail: &mut Mail) {
 pub(super) fn claim_parcels(kit: &mut Kit, mail: &mut Mail) {
     let victim = kit.victim(kit.nearest_cutoff());
     for letter in mail.iter_mut().filter(|letter| letter.peer == victim) {
-        let Message::Heartbeat(heartbeat) = &mut letter.message else { continue };
+        let Message::Heartbeat(heartbeat) = &mut letter.message else {
+            continue;
+        };
         let is_ours = |lane| lane % kit.accomplices().len() == kit.rank();
         let claims = (0..kit.genesis.committee().size()).map(|lane| Height(is_ours(lane).into()));
         heartbeat.holdings.truncate(1);
@@ -80,25 +101,40 @@ pub(super) fn answer_with_forgeries(kit: &mut Kit, mail: &mut Mail) {
         matches!(letter.message, Message::Pull(_)) && honest.contains(letter.peer)
     };
     for letter in mail.extract_if(.., is_pull) {
-        let Message::Pull(pull) = letter.message else { continue };
+        let Message::Pull(pull) = letter.message else {
+            continue;
+        };
         let place = (pull.epoch, pull.lane);
-        let chain = kit.forgeries.get(&place).cloned().unwrap_or_else(|| forge_chain(kit, place));
+        let chain = kit
+            .forgeries
+            .get(&place)
+            .cloned()
+            .unwrap_or_else(|| forge_chain(kit, place));
         kit.forgeries.insert(place, chain.clone());
         kit.tell(ValidatorSet::of(letter.peer), &Message::Pulled(pull, chain));
     }
 }
 
 fn forge_chain(kit: &Kit, (epoch, lane): (Epoch, ValidatorId)) -> Vec<Arc<Parcel>> {
-    let mut place = ParcelHeader { closes: false, ..lanes::lone_close(epoch, lane) };
+    let mut place = ParcelHeader {
+        closes: false,
+        ..lanes::lone_close(epoch, lane)
+    };
     let forge = |(index, real): (u32, &Submission)| {
         let mut forged = *real;
         (forged.claim.epoch, forged.claim.hash) = (epoch, Hash::tagged("forged", &index));
         forged
     };
     let count = kit.genesis.limits().parcel_submissions;
-    let submissions: Vec<_> = (0..count).zip(kit.overheard.iter().cycle()).map(forge).collect();
+    let submissions: Vec<_> = (0..count)
+        .zip(kit.overheard.iter().cycle())
+        .map(forge)
+        .collect();
     let next = |_| {
-        let shown = Certificate { parcel: place.previous, acks: noise::forged_acks(kit) };
+        let shown = Certificate {
+            parcel: place.previous,
+            acks: noise::forged_acks(kit),
+        };
         let parcel = lanes::pack(kit, place, Some(shown), submissions.clone());
         place = lanes::after(parcel.header());
         Arc::new(parcel)

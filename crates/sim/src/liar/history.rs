@@ -25,7 +25,11 @@ pub(super) fn misreport_clock(kit: &mut Kit, mail: &mut Mail) {
             let error_ms = error_ms(kit, kit.nearest_cutoff());
             heartbeat.ping.unix_ms = heartbeat.ping.unix_ms.saturating_add_signed(error_ms);
             // A round trip of nothing makes the false clock's bounds as tight as can be.
-            heartbeat.ping.echo.iter_mut().for_each(|echo| echo.held_ms = u64::MAX);
+            heartbeat
+                .ping
+                .echo
+                .iter_mut()
+                .for_each(|echo| echo.held_ms = u64::MAX);
         }
     }
 }
@@ -34,21 +38,30 @@ pub(super) fn misreport_clock(kit: &mut Kit, mail: &mut Mail) {
 pub(super) fn misreport_positions(kit: &mut Kit, mail: &mut Mail) {
     let invent = |kit: &mut Kit| {
         let incarnation = kit.dice.magnitude(u64::MAX);
-        let position = Position { incarnation, step: u64::MAX };
+        let position = Position {
+            incarnation,
+            step: u64::MAX,
+        };
         SignedPosition {
             position,
             signature: kit.key.sign(&kit.genesis, Domain::Position, &position),
         }
     };
     for letter in mail {
-        let Message::Recalled(recalled) = &mut letter.message else { continue };
+        let Message::Recalled(recalled) = &mut letter.message else {
+            continue;
+        };
         recalled.forgotten = false;
         match kit.dice.roll(0..=3) {
             0 => recalled.positions = [None, Some(invent(kit))],
-            1 => recalled.latest.iter_mut().map(Arc::make_mut).for_each(|latest| {
-                latest.header.epoch = Epoch(u64::MAX);
-                latest.header.schedule.agreements = kit.dice.pick(&[0, u64::MAX]);
-            }),
+            1 => recalled
+                .latest
+                .iter_mut()
+                .map(Arc::make_mut)
+                .for_each(|latest| {
+                    latest.header.epoch = Epoch(u64::MAX);
+                    latest.header.schedule.agreements = kit.dice.pick(&[0, u64::MAX]);
+                }),
             _ => (recalled.positions, recalled.latest) = ([None; 2], None),
         }
         kit.shown_position = Some(invent(kit));
@@ -65,7 +78,9 @@ pub(super) fn claim_to_be_ahead(kit: &mut Kit, mail: &mut Mail) {
 }
 
 pub(super) fn serve_false_batches(kit: &mut Kit, mail: &mut Mail) {
-    for letter in mail.extract_if(.., |letter| matches!(letter.message, Message::AskBatches(_))) {
+    for letter in mail.extract_if(.., |letter| {
+        matches!(letter.message, Message::AskBatches(_))
+    }) {
         let kind = kit.dice.roll(0..=4);
         let falsify = |batch: &Arc<FinalBatch>| {
             let (mut signed, mut results) = ((*batch.signed).clone(), batch.results.to_vec());
@@ -82,7 +97,8 @@ pub(super) fn serve_false_batches(kit: &mut Kit, mail: &mut Mail) {
             FinalBatch::hollow(signed, results).to_bytes()
         };
         let batches = kit.batches.iter().map(falsify).collect();
-        kit.replies.push(Letter::new(letter.peer, Message::Batches(batches)));
+        kit.replies
+            .push(Letter::new(letter.peer, Message::Batches(batches)));
     }
 }
 
@@ -92,7 +108,9 @@ const ASKING_BEAT_MS: u64 = 800;
 /// A validator that is behind may ask again at a steady beat. The liars take those beats in turn, each
 /// with an answer to an earlier request, which lands between the new request and its answers.
 pub(super) fn note_requests(kit: &mut Kit, mail: &mut Mail) {
-    for letter in mail.extract_if(.., |letter| matches!(letter.message, Message::AskBatches(_))) {
+    for letter in mail.extract_if(.., |letter| {
+        matches!(letter.message, Message::AskBatches(_))
+    }) {
         let one_way_ms = kit.one_way_ms.get(&letter.peer).copied().unwrap_or(0);
         let asked_ms = kit.now.unix_ms.saturating_sub(one_way_ms);
         let is_ours =
@@ -130,11 +148,16 @@ pub(super) fn starve(kit: &mut Kit, mail: &mut Mail) {
 
 /// Each answer brings the asker one batch further, and costs it a long check.
 pub(super) fn serve_one_padded_batch(kit: &mut Kit, mail: &mut Mail) {
-    for letter in mail.extract_if(.., |letter| matches!(letter.message, Message::AskBatches(_))) {
+    for letter in mail.extract_if(.., |letter| {
+        matches!(letter.message, Message::AskBatches(_))
+    }) {
         let is_wanted =
             |batch: &&Arc<FinalBatch>| letter.message == Message::AskBatches(batch.epoch());
-        if let Some((wanted, stale)) =
-            kit.batches.iter().find(is_wanted).zip(kit.first_batch.as_ref())
+        if let Some((wanted, stale)) = kit
+            .batches
+            .iter()
+            .find(is_wanted)
+            .zip(kit.first_batch.as_ref())
         {
             kit.tell(ValidatorSet::of(letter.peer), &padded(kit, wanted, stale));
         }

@@ -31,7 +31,11 @@ pub(super) type Mail = Vec<Letter>;
 
 impl Letter {
     pub fn new(peer: ValidatorId, message: Message) -> Self {
-        Self { peer, message, delay_ms: 0 }
+        Self {
+            peer,
+            message,
+            delay_ms: 0,
+        }
     }
 }
 
@@ -92,7 +96,9 @@ pub(super) struct Kit {
 impl Kit {
     pub fn new(mut plot: Plot, setup: &Setup, recent: &[Arc<FinalBatch>]) -> Self {
         let genesis = setup.genesis.clone();
-        let me = genesis.validator_with(&setup.key.public()).expect("the shell checked the key");
+        let me = genesis
+            .validator_with(&setup.key.public())
+            .expect("the shell checked the key");
         plot.accomplices.insert(me);
         let mut kit = Self {
             key: setup.key.clone(),
@@ -100,7 +106,10 @@ impl Kit {
             me,
             dice: Dice::new("liar", (plot.seed, setup.nonce)),
             plot,
-            now: Now { unix_ms: 0, steady_ms: 0 },
+            now: Now {
+                unix_ms: 0,
+                steady_ms: 0,
+            },
             overheard: VecDeque::new(),
             stock: BTreeMap::new(),
             batches: VecDeque::new(),
@@ -138,7 +147,9 @@ impl Kit {
     }
 
     pub fn attacks_around(&self, cutoff: Epoch) -> Vec<Attack> {
-        self.plot.plan.attacks(self.me, self.plot.accomplices, cutoff)
+        self.plot
+            .plan
+            .attacks(self.me, self.plot.accomplices, cutoff)
     }
 
     /// The first epoch in which it lies.
@@ -161,7 +172,10 @@ impl Kit {
 
     /// The honest validator that gets the attacks which are aimed at only one.
     pub fn victim(&self, epoch: Epoch) -> ValidatorId {
-        *self.targets(epoch).last().expect("some validator is honest")
+        *self
+            .targets(epoch)
+            .last()
+            .expect("some validator is honest")
     }
 
     pub fn accomplices(&self) -> ValidatorSet {
@@ -170,7 +184,11 @@ impl Kit {
 
     /// How many accomplices come before this one.
     pub fn rank(&self) -> usize {
-        self.plot.accomplices.iter().take_while(|other| *other < self.me).count()
+        self.plot
+            .accomplices
+            .iter()
+            .take_while(|other| *other < self.me)
+            .count()
     }
 
     pub fn submitters(&self) -> &[(SubmitterId, SecretKey)] {
@@ -207,12 +225,14 @@ impl Kit {
     /// Sends a message of the liar's own making, which no other attack will touch.
     pub fn tell(&mut self, peers: ValidatorSet, message: &Message) {
         let peers = peers - ValidatorSet::of(self.me);
-        self.replies.extend(peers.iter().map(|peer| Letter::new(peer, message.clone())));
+        self.replies
+            .extend(peers.iter().map(|peer| Letter::new(peer, message.clone())));
     }
 
     /// The epoch whose cutoff is nearest, to come or just gone.
     pub fn nearest_cutoff(&self) -> Epoch {
-        self.genesis.epoch_at(self.now.unix_ms.saturating_sub(self.epoch_ms() / 2))
+        self.genesis
+            .epoch_at(self.now.unix_ms.saturating_sub(self.epoch_ms() / 2))
     }
 
     pub fn epoch_ms(&self) -> u64 {
@@ -221,7 +241,9 @@ impl Kit {
 
     /// How long until an epoch's cutoff.
     pub fn left_ms(&self, epoch: Epoch) -> u64 {
-        self.genesis.cutoff_ms(epoch).saturating_sub(self.now.unix_ms)
+        self.genesis
+            .cutoff_ms(epoch)
+            .saturating_sub(self.now.unix_ms)
     }
 
     pub fn honest(&self) -> ValidatorSet {
@@ -241,11 +263,20 @@ impl Kit {
     /// The honest validators who are told the truth in an epoch. With the liars they are a quorum,
     /// unless the aim says otherwise.
     pub fn confidants(&self, epoch: Epoch) -> ValidatorSet {
-        let needed = self.genesis.committee().quorum().saturating_sub(self.plot.accomplices.len());
+        let needed = self
+            .genesis
+            .committee()
+            .quorum()
+            .saturating_sub(self.plot.accomplices.len());
         let aim = self.aim(epoch);
         let count = needed.saturating_add_signed(aim.extra_confidants.into());
         let skipped = if aim.apart { self.rank() * count } else { 0 };
-        self.targets(epoch).into_iter().cycle().skip(skipped).take(count).collect()
+        self.targets(epoch)
+            .into_iter()
+            .cycle()
+            .skip(skipped)
+            .take(count)
+            .collect()
     }
 
     /// The other honest validators.
@@ -254,7 +285,11 @@ impl Kit {
     }
 
     pub fn submit(&mut self, submissions: Vec<Submission>) {
-        self.requests.push(Request { ticket: OWN_TICKET, submissions, sole: true });
+        self.requests.push(Request {
+            ticket: OWN_TICKET,
+            submissions,
+            sole: true,
+        });
     }
 
     /// Learns from incoming mail, and hides from the core that it has been contradicting itself:
@@ -267,13 +302,16 @@ impl Kit {
                 Message::Heartbeat(heartbeat) => {
                     let one_way_ms = self.now.unix_ms.saturating_sub(heartbeat.ping.unix_ms);
                     self.next_epochs.insert(letter.peer, heartbeat.next_epoch);
-                    self.one_way_ms.insert(letter.peer, one_way_ms.min(self.epoch_ms()));
+                    self.one_way_ms
+                        .insert(letter.peer, one_way_ms.min(self.epoch_ms()));
                 }
                 Message::Parcel(parcel, _) if honest.contains(letter.peer) => {
                     let header = parcel.header();
-                    self.pushed.insert((header.epoch, header.lane, header.height), header.hash());
+                    self.pushed
+                        .insert((header.epoch, header.lane, header.height), header.hash());
                     self.overheard.extend(parcel.submissions.first());
-                    self.overheard.drain(..self.overheard.len().saturating_sub(OVERHEARD));
+                    self.overheard
+                        .drain(..self.overheard.len().saturating_sub(OVERHEARD));
                 }
                 _ => {}
             }
@@ -295,7 +333,11 @@ impl Kit {
     }
 
     pub fn learn(&mut self, batch: &Arc<FinalBatch>) {
-        if self.batches.back().is_some_and(|last| batch.epoch() <= last.epoch()) {
+        if self
+            .batches
+            .back()
+            .is_some_and(|last| batch.epoch() <= last.epoch())
+        {
             return;
         }
         // Another era's order names validators that this one may not have.
@@ -305,7 +347,8 @@ impl Kit {
         }
         self.first_batch.get_or_insert_with(|| batch.clone());
         self.batches.push_back(batch.clone());
-        self.batches.drain(..self.batches.len().saturating_sub(BATCHES));
+        self.batches
+            .drain(..self.batches.len().saturating_sub(BATCHES));
         self.stock.retain(|epoch, _| *epoch > batch.epoch());
         self.done.retain(|(epoch, _)| epoch.next() >= batch.epoch());
         self.pushed.retain(|(epoch, ..), _| *epoch > batch.epoch());

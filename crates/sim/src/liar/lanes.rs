@@ -27,9 +27,22 @@ pub(super) fn fork(kit: &mut Kit, mail: &mut Mail) {
         let submissions = Vec::from_iter((!copies.is_empty()).then(|| kit.dice.pick(&copies)));
         let closes = header.closes || submissions.is_empty();
         let parcel = match forked {
-            None => pack(kit, ParcelHeader { closes, ..header }, real.shown.clone(), submissions),
+            None => pack(
+                kit,
+                ParcelHeader { closes, ..header },
+                real.shown.clone(),
+                submissions,
+            ),
             Some(last) if last.closes => return Vec::new(),
-            Some(last) => pack(kit, ParcelHeader { closes, ..after(&last) }, None, submissions),
+            Some(last) => pack(
+                kit,
+                ParcelHeader {
+                    closes,
+                    ..after(&last)
+                },
+                None,
+                submissions,
+            ),
         };
         kit.forks.insert(header.epoch, *parcel.header());
         vec![parcel]
@@ -48,7 +61,9 @@ pub(super) fn spoil(kit: &mut Kit, mail: &mut Mail) {
         let with = |submissions| pack(kit, header, real.shown.clone(), submissions);
         let run = |first: Parcel, length| {
             let next = |last: &Parcel| Some(pack(kit, after(last.header()), None, vec![newest]));
-            std::iter::successors(Some(first), next).take(length).collect()
+            std::iter::successors(Some(first), next)
+                .take(length)
+                .collect()
         };
         match kind {
             0 => {
@@ -59,15 +74,40 @@ pub(super) fn spoil(kit: &mut Kit, mail: &mut Mail) {
             1 => vec![with(vec![oldest])],
             2 => vec![with(vec![newest; limits.parcel_submissions as usize + 1])],
             3 => vec![with(vec![newest; limits.submitter_quota as usize + 1])],
-            4 => vec![Parcel { submissions: vec![newest], ..real.clone() }],
-            5 => run(pack(kit, ParcelHeader { closes: true, ..header }, None, Vec::new()), 2),
+            4 => vec![Parcel {
+                submissions: vec![newest],
+                ..real.clone()
+            }],
+            5 => run(
+                pack(
+                    kit,
+                    ParcelHeader {
+                        closes: true,
+                        ..header
+                    },
+                    None,
+                    Vec::new(),
+                ),
+                2,
+            ),
             6 => {
-                let first = pack(kit, ParcelHeader { closes: false, ..header }, None, vec![newest]);
+                let first = pack(
+                    kit,
+                    ParcelHeader {
+                        closes: false,
+                        ..header
+                    },
+                    None,
+                    vec![newest],
+                );
                 run(first, limits.lead_parcels as usize + 1)
             }
             7 => {
                 let acks = super::noise::no_acks();
-                let shown = Certificate { parcel: header.previous, acks };
+                let shown = Certificate {
+                    parcel: header.previous,
+                    acks,
+                };
                 vec![pack(kit, header, Some(shown), vec![newest])]
             }
             _ => vec![real.clone()],
@@ -77,13 +117,17 @@ pub(super) fn spoil(kit: &mut Kit, mail: &mut Mail) {
 
 /// The core would not pack a copy that it holds, so it is given the submissions before the parcel.
 pub(super) fn replay(kit: &mut Kit, mail: &mut Mail) {
-    pack_copies(kit, mail, |kit, epoch| kit.left_ms(epoch) < kit.epoch_ms() / ENDGAME);
+    pack_copies(kit, mail, |kit, epoch| {
+        kit.left_ms(epoch) < kit.epoch_ms() / ENDGAME
+    });
 }
 
 /// Honest validators that think a liar will pack a submission wait for its copy, which never comes.
 pub(super) fn join_crowds(kit: &mut Kit, mail: &mut Mail) {
     // Two lanes are a crowd, but each liar more makes it likelier that a liar comes first in it.
-    pack_copies(kit, mail, |kit, epoch| kit.left_ms(epoch) > kit.epoch_ms() / ENDGAME);
+    pack_copies(kit, mail, |kit, epoch| {
+        kit.left_ms(epoch) > kit.epoch_ms() / ENDGAME
+    });
 }
 
 fn pack_copies(kit: &mut Kit, mail: &mut Mail, is_time: impl Fn(&Kit, Epoch) -> bool) {
@@ -134,8 +178,17 @@ pub(super) fn stock_up(kit: &mut Kit, mail: &mut Mail) {
     let honest = kit.honest();
     let heard = mail.iter().filter(|letter| honest.contains(letter.peer));
     for parcel in heard.flat_map(|letter| letter.message.parcels()) {
-        if let Some(stock) = kit.stock.entry(parcel.header().epoch).or_insert(Some(Vec::new())) {
-            stock.extend(parcel.submissions.iter().take(most.saturating_sub(stock.len())));
+        if let Some(stock) = kit
+            .stock
+            .entry(parcel.header().epoch)
+            .or_insert(Some(Vec::new()))
+        {
+            stock.extend(
+                parcel
+                    .submissions
+                    .iter()
+                    .take(most.saturating_sub(stock.len())),
+            );
         }
     }
 }
@@ -146,13 +199,23 @@ pub(super) fn dump(kit: &mut Kit, mail: &mut Mail) {
         let ending = |epoch| kit.left_ms(epoch) < kit.epoch_ms() / (4 * ENDGAME);
         match &letter.message {
             Message::Parcel(real, _) if ending(real.header().epoch) => {
-                let mut place = ParcelHeader { closes: false, ..*real.header() };
-                let stock = kit.stock.insert(place.epoch, None).flatten().unwrap_or_default();
+                let mut place = ParcelHeader {
+                    closes: false,
+                    ..*real.header()
+                };
+                let stock = kit
+                    .stock
+                    .insert(place.epoch, None)
+                    .flatten()
+                    .unwrap_or_default();
                 let victim = kit.victim(place.epoch);
                 for some in stock.chunks(kit.genesis.limits().parcel_submissions as usize) {
                     let parcel = Arc::new(pack(kit, place, None, some.to_vec()));
                     place = after(parcel.header());
-                    mail.push(Letter::new(victim, Message::Parcel(parcel, Push::default())));
+                    mail.push(Letter::new(
+                        victim,
+                        Message::Parcel(parcel, Push::default()),
+                    ));
                 }
             }
             Message::Pulled(..) => {}
@@ -183,7 +246,10 @@ pub(super) fn replace_parcels(
             {
                 let make = || stand_ins(kit, real).into_iter().map(Arc::new).collect();
                 let parcels = made.entry(real.header().hash()).or_insert_with(make);
-                let messages = parcels.iter().cloned().map(|parcel| Message::Parcel(parcel, *push));
+                let messages = parcels
+                    .iter()
+                    .cloned()
+                    .map(|parcel| Message::Parcel(parcel, *push));
                 mail.extend(messages.map(|message| Letter { message, ..letter }));
             }
             _ => mail.push(letter),
@@ -209,7 +275,12 @@ pub(super) fn lone_close(epoch: Epoch, lane: ValidatorId) -> ParcelHeader {
 /// The place that follows a parcel.
 pub(super) fn after(header: &ParcelHeader) -> ParcelHeader {
     let height = Height(header.height.0 + 1);
-    ParcelHeader { height, previous: header.hash(), closes: false, ..*header }
+    ParcelHeader {
+        height,
+        previous: header.hash(),
+        closes: false,
+        ..*header
+    }
 }
 
 /// Signs a parcel for a place, whatever the rules say.
@@ -225,5 +296,9 @@ pub(super) fn pack(
         shown: shown.as_ref().map(Certificate::hash),
         ..place
     };
-    Parcel { signed: header.sign(&kit.genesis, &kit.key), shown, submissions }
+    Parcel {
+        signed: header.sign(&kit.genesis, &kit.key),
+        shown,
+        submissions,
+    }
 }

@@ -53,7 +53,10 @@ impl Liar {
         records: Vec<Record>,
     ) -> Self {
         let kit = Kit::new(plot, &setup, &recent);
-        if kit.attacks_around(kit.first_epoch()).contains(&Attack::Bait) {
+        if kit
+            .attacks_around(kit.first_epoch())
+            .contains(&Attack::Bait)
+        {
             setup.tuning.fill_ms = bait::GAP_MS;
         }
         Self {
@@ -81,7 +84,10 @@ impl Liar {
     }
 
     fn read(&mut self, now: Now, Letter { peer, message, .. }: Letter) {
-        let packet = Packet { position: None, messages: vec![message] };
+        let packet = Packet {
+            position: None,
+            messages: vec![message],
+        };
         self.core.handle(now, Input::Packet(peer, packet));
     }
 }
@@ -95,8 +101,20 @@ impl Machine for Liar {
         let Input::Packet(peer, Packet { position, messages }) = input else {
             return self.core.handle(now, input);
         };
-        self.core.handle(now, Input::Packet(peer, Packet { position, messages: Vec::new() }));
-        let mut mail = messages.into_iter().map(|message| Letter::new(peer, message)).collect();
+        self.core.handle(
+            now,
+            Input::Packet(
+                peer,
+                Packet {
+                    position,
+                    messages: Vec::new(),
+                },
+            ),
+        );
+        let mut mail = messages
+            .into_iter()
+            .map(|message| Letter::new(peer, message))
+            .collect();
         self.kit.overhear(&mut mail);
         for attack in self.kit.attacks() {
             attack.on_hearing(&mut self.kit, &mut mail);
@@ -114,7 +132,12 @@ impl Machine for Liar {
         }
         self.pass_requests_to_core(now);
         self.kit.wake_at = u64::MAX;
-        let Step { jobs, events, wake_at, unsynced } = self.core.step(now);
+        let Step {
+            jobs,
+            events,
+            wake_at,
+            unsynced,
+        } = self.core.step(now);
         let (writes, mut output) = pry_open(unsynced);
         let mut mail = self.kit.intercept(&writes, &mut output);
         for attack in self.kit.attacks() {
@@ -125,18 +148,32 @@ impl Machine for Liar {
 
         let mut packets = BTreeMap::<(Channel, ValidatorId), Vec<Message>>::new();
         for Letter { peer, message, .. } in self.unsent.pass(now, mail) {
-            packets.entry((message.channel(), peer)).or_default().push(message);
+            packets
+                .entry((message.channel(), peer))
+                .or_default()
+                .push(message);
         }
         let (era, position) = (self.kit.genesis.era().number(), self.kit.shown_position);
-        output.packets.extend(packets.into_iter().map(|((channel, to), messages)| Envelope {
-            era,
-            to,
-            channel,
-            packet: Packet { position, messages },
-        }));
-        let wake_at =
-            wake_at.min(self.kit.wake_at).min(self.unread.next_at()).min(self.unsent.next_at());
-        Step { jobs, events, wake_at, unsynced: Unsynced::new(writes, output) }
+        output.packets.extend(
+            packets
+                .into_iter()
+                .map(|((channel, to), messages)| Envelope {
+                    era,
+                    to,
+                    channel,
+                    packet: Packet { position, messages },
+                }),
+        );
+        let wake_at = wake_at
+            .min(self.kit.wake_at)
+            .min(self.unread.next_at())
+            .min(self.unsent.next_at());
+        Step {
+            jobs,
+            events,
+            wake_at,
+            unsynced: Unsynced::new(writes, output),
+        }
     }
 
     fn status(&self, now: Now) -> Status {
@@ -160,10 +197,16 @@ impl Tray {
     /// Takes in more letters, and gives up all that are due.
     fn pass(&mut self, now: Now, mail: Vec<Letter>) -> Vec<Letter> {
         for letter in mail {
-            self.0.entry(now.steady_ms + letter.delay_ms).or_default().push(letter);
+            self.0
+                .entry(now.steady_ms + letter.delay_ms)
+                .or_default()
+                .push(letter);
         }
         let later = self.0.split_off(&(now.steady_ms + 1));
-        mem::replace(&mut self.0, later).into_values().flatten().collect()
+        mem::replace(&mut self.0, later)
+            .into_values()
+            .flatten()
+            .collect()
     }
 
     fn next_at(&self) -> u64 {

@@ -20,7 +20,9 @@ pub(super) fn spoil_signatures(_: &mut Kit, mail: &mut Mail) {
             Message::Quorum(_, _, acks) => acks.signatures.iter_mut().take(1).for_each(spoil),
             Message::Ballot(_, ballot) => ballots::spoil_endorsements(ballot),
             Message::BatchSignatures(signatures) => {
-                Arc::make_mut(signatures).iter_mut().for_each(|(_, signature)| spoil(signature));
+                Arc::make_mut(signatures)
+                    .iter_mut()
+                    .for_each(|(_, signature)| spoil(signature));
             }
             _ => {}
         }
@@ -28,7 +30,10 @@ pub(super) fn spoil_signatures(_: &mut Kit, mail: &mut Mail) {
 }
 
 pub(super) fn be_just_in_time(kit: &mut Kit, mail: &mut Mail) {
-    for letter in mail.iter_mut().filter(|letter| is_agreement(&letter.message)) {
+    for letter in mail
+        .iter_mut()
+        .filter(|letter| is_agreement(&letter.message))
+    {
         letter.delay_ms += kit.aim(kit.nearest_cutoff()).late_ms;
     }
 }
@@ -45,13 +50,17 @@ pub(super) fn abdicate(kit: &mut Kit, mail: &mut Mail) {
         }
         let mut dice = kit.shared_dice("abdication", epoch);
         letter.delay_ms += dice.roll(0..=500);
-        dice.up_to(kit.honest(), kit.honest().len()).contains(letter.peer)
+        dice.up_to(kit.honest(), kit.honest().len())
+            .contains(letter.peer)
     });
 }
 
 pub(super) fn abstain(_: &mut Kit, mail: &mut Mail) {
     mail.retain(|letter| {
-        !matches!(letter.message, Message::Ballot(..) | Message::BatchSignatures(_))
+        !matches!(
+            letter.message,
+            Message::Ballot(..) | Message::BatchSignatures(_)
+        )
     });
 }
 
@@ -60,37 +69,64 @@ pub(super) fn forge_endorsements(kit: &mut Kit) {
     if let Some(epoch) = kit.endgame()
         && kit.every("forge endorsements", kit.aim(epoch).gap_ms)
     {
-        let endorsed =
-            Endorsed { owner: kit.favourite(), pick: Hash::ZERO, quorum: forged_quorum(kit) };
-        let ballot = Ballot { endorsed: Some(endorsed), ..Ballot::default() };
+        let endorsed = Endorsed {
+            owner: kit.favourite(),
+            pick: Hash::ZERO,
+            quorum: forged_quorum(kit),
+        };
+        let ballot = Ballot {
+            endorsed: Some(endorsed),
+            ..Ballot::default()
+        };
         let last = kit.schedule.open.last().expect("some epoch is open").epoch;
-        kit.tell(ValidatorSet::of(kit.victim(epoch)), &Message::Ballot(last, Box::new(ballot)));
+        kit.tell(
+            ValidatorSet::of(kit.victim(epoch)),
+            &Message::Ballot(last, Box::new(ballot)),
+        );
     }
 }
 
 pub(super) fn no_acks() -> Acks {
-    Acks { signers: ValidatorSet::EMPTY, signatures: Vec::new(), checkers: ValidatorSet::EMPTY }
+    Acks {
+        signers: ValidatorSet::EMPTY,
+        signatures: Vec::new(),
+        checkers: ValidatorSet::EMPTY,
+    }
 }
 
 pub(super) fn forged_acks(kit: &Kit) -> Acks {
-    let Quorum { signers, signatures } = forged_quorum(kit);
-    Acks { signers, signatures, checkers: signers }
+    let Quorum {
+        signers,
+        signatures,
+    } = forged_quorum(kit);
+    Acks {
+        signers,
+        signatures,
+        checkers: signers,
+    }
 }
 
 /// Well-formed signatures from everyone, which only the arithmetic shows to be false.
 pub(super) fn forged_quorum(kit: &Kit) -> Quorum {
     let signers = kit.genesis.committee().everyone();
     let signature = kit.key.sign(&kit.genesis, Domain::Echo, &kit.now.steady_ms);
-    Quorum { signers, signatures: vec![signature; signers.len()] }
+    Quorum {
+        signers,
+        signatures: vec![signature; signers.len()],
+    }
 }
 
 pub(super) fn is_agreement(message: &Message) -> bool {
-    matches!(message, Message::Digest(_) | Message::Ballot(..) | Message::BatchSignatures(_))
+    matches!(
+        message,
+        Message::Digest(_) | Message::Ballot(..) | Message::BatchSignatures(_)
+    )
 }
 
 pub(super) fn read_slowly(kit: &mut Kit, mail: &mut Mail) {
     let period_ms = kit.epoch_ms() / 4;
-    mail.iter_mut().for_each(|letter| letter.delay_ms += period_ms - kit.now.steady_ms % period_ms);
+    mail.iter_mut()
+        .for_each(|letter| letter.delay_ms += period_ms - kit.now.steady_ms % period_ms);
 }
 
 /// A volley goes with some of the heartbeats.
@@ -99,17 +135,26 @@ pub(super) fn flood(kit: &mut Kit, mail: &mut Mail) {
     if mail.iter().any(is_heartbeat) && kit.dice.percent(20) {
         let volley = volley(kit);
         for peer in kit.honest().iter() {
-            mail.extend(volley.iter().map(|message| Letter::new(peer, message.clone())));
+            mail.extend(
+                volley
+                    .iter()
+                    .map(|message| Letter::new(peer, message.clone())),
+            );
         }
     }
 }
 
 fn volley(kit: &mut Kit) -> Vec<Message> {
     let committee = kit.genesis.committee();
-    let (open, last) = (kit.schedule.open[0].epoch, kit.dice.pick(&kit.schedule.open).epoch);
+    let (open, last) = (
+        kit.schedule.open[0].epoch,
+        kit.dice.pick(&kit.schedule.open).epoch,
+    );
     let future = last.plus(kit.dice.magnitude(u32::MAX.into()) as u32);
-    let (hash, height) =
-        (Hash(kit.dice.bytes()), Height(kit.dice.magnitude(u32::MAX.into()) as u32));
+    let (hash, height) = (
+        Hash(kit.dice.bytes()),
+        Height(kit.dice.magnitude(u32::MAX.into()) as u32),
+    );
     let (lane, owner) = (kit.dice.one_of(committee.everyone()), kit.me);
 
     let (previous, root) = (hash, Hash::ZERO);
@@ -123,17 +168,34 @@ fn volley(kit: &mut Kit) -> Vec<Message> {
         shown: None,
         closes: true,
     };
-    let pull = Pull { epoch: open, lane, tip: None, from: Height(0) };
+    let pull = Pull {
+        epoch: open,
+        lane,
+        tip: None,
+        from: Height(0),
+    };
     let signature = Signature(kit.dice.bytes());
     vec![
-        Message::Parcel(Arc::new(lanes::pack(kit, place, None, Vec::new())), Push::default()),
-        Message::Digest(Arc::new(digests::blank(kit, future).sign(&kit.genesis, &kit.key))),
+        Message::Parcel(
+            Arc::new(lanes::pack(kit, place, None, Vec::new())),
+            Push::default(),
+        ),
+        Message::Digest(Arc::new(
+            digests::blank(kit, future).sign(&kit.genesis, &kit.key),
+        )),
         ballots::far_rounds(kit, last),
         ballots::far_rounds(kit, future),
         Message::BatchSignatures(vec![(hash, signature); 64].into()),
         Message::Pull(Box::new(pull)),
         Message::Pulled(Box::new(pull), Vec::new()),
-        Message::Ack(open, height, Ack { valid: true, signature }),
+        Message::Ack(
+            open,
+            height,
+            Ack {
+                valid: true,
+                signature,
+            },
+        ),
         Message::AskAck(open, Height(0)),
         Message::AskQuorum(open, Height(0)),
         Message::AskDigest(open, hash),

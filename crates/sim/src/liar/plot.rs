@@ -37,10 +37,24 @@ pub enum Plan {
 /// A liar that is caught out is ignored, and then does no more harm than a crash. So the attacks
 /// that give a liar away are left to the last two crews.
 const CREWS: [&[Attack]; 4] = [
-    &[Replay, LastMoment, Lure, NoAcks, SplitVotes, BadShares, Abdicate],
-    &[Replay, ShowFew, Dump, Hoard, NoAcks, Parrot, JustInTime, FalseClock, Frame],
-    &[ForkLane, ForkDigest, ForkPick, NoAcks, SplitVotes, BadShares, Flood],
-    &[BadParcels, Phantom, BadSignatures, FalsePositions, FalseHistory, Flood, ReadSlowly],
+    &[
+        Replay, LastMoment, Lure, NoAcks, SplitVotes, BadShares, Abdicate,
+    ],
+    &[
+        Replay, ShowFew, Dump, Hoard, NoAcks, Parrot, JustInTime, FalseClock, Frame,
+    ],
+    &[
+        ForkLane, ForkDigest, ForkPick, NoAcks, SplitVotes, BadShares, Flood,
+    ],
+    &[
+        BadParcels,
+        Phantom,
+        BadSignatures,
+        FalsePositions,
+        FalseHistory,
+        Flood,
+        ReadSlowly,
+    ],
 ];
 
 /// The crew of each liar in turn.
@@ -82,7 +96,9 @@ impl std::str::FromStr for Plan {
             "turns" => Ok(Self::Turns),
             _ if text.ends_with(".toml") => {
                 let file = std::fs::read_to_string(text).map_err(|error| error.to_string())?;
-                toml::from_str(&file).map(Self::Fixed).map_err(|error| error.to_string())
+                toml::from_str(&file)
+                    .map(Self::Fixed)
+                    .map_err(|error| error.to_string())
             }
             _ => {
                 let attacks: Result<_, _> = text.split(',').map(str::parse).collect();
@@ -101,6 +117,10 @@ mod tests {
 
     #[test]
     fn the_mix_has_every_general_attack() {
-        assert!(Attack::GENERAL.iter().all(|attack| CREWS.concat().contains(attack)));
+        assert!(
+            Attack::GENERAL
+                .iter()
+                .all(|attack| CREWS.concat().contains(attack))
+        );
     }
 }

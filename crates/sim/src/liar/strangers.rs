@@ -14,13 +14,20 @@ const REQUEST: usize = 256;
 /// The keys' whole quota goes into every honest lane at once, shortly before the cutoff. Honest
 /// submissions are then packed behind a tail that is longer than peers accept.
 pub(super) fn swamp(kit: &mut Kit) {
-    let Some(epoch) = kit.endgame().filter(|epoch| kit.rank() == 0 && kit.once("swamp", *epoch))
+    let Some(epoch) = kit
+        .endgame()
+        .filter(|epoch| kit.rank() == 0 && kit.once("swamp", *epoch))
     else {
         return;
     };
-    let (all_keys, quota) = (kit.submitters().len() as u64, kit.genesis.limits().submitter_quota);
+    let (all_keys, quota) = (
+        kit.submitters().len() as u64,
+        kit.genesis.limits().submitter_quota,
+    );
     let indexes = (0..all_keys * u64::from(quota)).filter(|index| index % all_keys < KEYS);
-    let submissions: Vec<_> = indexes.map(|index| bait::piece(kit, epoch, index)).collect();
+    let submissions: Vec<_> = indexes
+        .map(|index| bait::piece(kit, epoch, index))
+        .collect();
     send_to_all(kit, &submissions);
 }
 
@@ -29,7 +36,10 @@ pub(super) fn sample_parcels(kit: &mut Kit, mail: &mut Mail) {
     for letter in mail {
         if let Message::Parcel(parcel, _) = &letter.message
             && kit.honest().contains(letter.peer)
-            && let Some(stock) = kit.stock.entry(parcel.header().epoch).or_insert(Some(Vec::new()))
+            && let Some(stock) = kit
+                .stock
+                .entry(parcel.header().epoch)
+                .or_insert(Some(Vec::new()))
         {
             stock.extend(parcel.submissions.first());
         }
@@ -46,19 +56,29 @@ pub(super) fn borrow_everything(kit: &mut Kit) {
     }
     if !kit.submitters().is_empty() && kit.every("keep packing", BEAT_MS) {
         let epoch = kit.genesis.epoch_at(kit.now.unix_ms);
-        let (beat, size) = (kit.left_ms(epoch) / BEAT_MS, kit.genesis.committee().size() as u64);
+        let (beat, size) = (
+            kit.left_ms(epoch) / BEAT_MS,
+            kit.genesis.committee().size() as u64,
+        );
         for validator in kit.honest().iter() {
             let piece = bait::piece(kit, epoch, beat * size + u64::from(validator.0));
             kit.as_client.push((validator, vec![piece]));
         }
     }
-    if let Some(samples) = kit.endgame().and_then(|epoch| kit.stock.insert(epoch, None)?) {
+    if let Some(samples) = kit
+        .endgame()
+        .and_then(|epoch| kit.stock.insert(epoch, None)?)
+    {
         send_to_all(kit, &samples);
     }
 }
 
 fn send_to_all(kit: &mut Kit, submissions: &[Submission]) {
     for validator in kit.honest().iter() {
-        kit.as_client.extend(submissions.chunks(REQUEST).map(|some| (validator, some.to_vec())));
+        kit.as_client.extend(
+            submissions
+                .chunks(REQUEST)
+                .map(|some| (validator, some.to_vec())),
+        );
     }
 }

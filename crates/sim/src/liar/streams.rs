@@ -17,7 +17,11 @@ pub(super) type Pushed = BTreeMap<(Epoch, ValidatorId, Height), Hash>;
 pub(super) fn feign_nearness(_: &mut Kit, mail: &mut Mail) {
     for letter in mail {
         if let Message::Heartbeat(heartbeat) = &mut letter.message {
-            heartbeat.ping.echo.iter_mut().for_each(|echo| echo.held_ms = u64::MAX);
+            heartbeat
+                .ping
+                .echo
+                .iter_mut()
+                .for_each(|echo| echo.held_ms = u64::MAX);
         }
     }
 }
@@ -52,8 +56,11 @@ pub(super) fn rewind(kit: &mut Kit, mail: &mut Mail) {
             && kit.honest().contains(letter.peer)
             && parcel.header().height > Height(0)
         {
-            let cursor =
-                Cursor { epoch: parcel.header().epoch, rewinds: *rewinds, height: Height(0) };
+            let cursor = Cursor {
+                epoch: parcel.header().epoch,
+                rewinds: *rewinds,
+                height: Height(0),
+            };
             kit.tell(ValidatorSet::of(letter.peer), &Message::Rewind(cursor));
         }
     }
@@ -61,8 +68,13 @@ pub(super) fn rewind(kit: &mut Kit, mail: &mut Mail) {
 
 /// The dupes get the lane late, and everyone gets late answers of a single parcel.
 pub(super) fn trickle(kit: &mut Kit, mail: &mut Mail) {
-    for letter in mail.iter_mut().filter(|letter| kit.honest().contains(letter.peer)) {
-        let Some(epoch) = letter.message.epoch() else { continue };
+    for letter in mail
+        .iter_mut()
+        .filter(|letter| kit.honest().contains(letter.peer))
+    {
+        let Some(epoch) = letter.message.epoch() else {
+            continue;
+        };
         match &mut letter.message {
             Message::Parcel(..) | Message::Pushed(_) if kit.dupes(epoch).contains(letter.peer) => {}
             Message::Pulled(_, parcels) => parcels.truncate(1),
@@ -73,7 +85,10 @@ pub(super) fn trickle(kit: &mut Kit, mail: &mut Mail) {
 }
 
 pub(super) fn close_late(kit: &mut Kit, mail: &mut Mail) {
-    for letter in mail.iter_mut().filter(|letter| kit.honest().contains(letter.peer)) {
+    for letter in mail
+        .iter_mut()
+        .filter(|letter| kit.honest().contains(letter.peer))
+    {
         if let Message::Parcel(parcel, _) = &letter.message
             && parcel.header().closes
         {
@@ -86,8 +101,19 @@ pub(super) fn close_late(kit: &mut Kit, mail: &mut Mail) {
 /// before the farthest can be heard from.
 pub(super) fn close_early(kit: &mut Kit, mail: &mut Mail) {
     if let Some(place) = take_over_lane(kit, mail) {
-        let close = lanes::pack(kit, ParcelHeader { closes: true, ..place }, None, Vec::new());
-        kit.tell(kit.honest(), &Message::Parcel(Arc::new(close), Push::default()));
+        let close = lanes::pack(
+            kit,
+            ParcelHeader {
+                closes: true,
+                ..place
+            },
+            None,
+            Vec::new(),
+        );
+        kit.tell(
+            kit.honest(),
+            &Message::Parcel(Arc::new(close), Push::default()),
+        );
     }
 }
 
@@ -101,7 +127,11 @@ pub(super) fn earn_trust(kit: &mut Kit) {
     if kit.every("earn trust", gap_ms) && helping < HELPINGS {
         let size = signable(kit) / 2 / HELPINGS;
         let indexes = (helping * size..(helping + 1) * size).map(u64::from);
-        kit.submit(indexes.map(|index| bait::piece(kit, epoch, index)).collect());
+        kit.submit(
+            indexes
+                .map(|index| bait::piece(kit, epoch, index))
+                .collect(),
+        );
     }
 }
 
@@ -111,15 +141,27 @@ pub(super) fn earn_trust(kit: &mut Kit) {
 /// are not asked to check will have acked a forgery.
 pub(super) fn glut(kit: &mut Kit, mail: &mut Mail, forged: bool) {
     mail.retain(|letter| !matches!(letter.message, Message::Digest(_)));
-    let Some(mut place) = take_over_lane(kit, mail) else { return };
+    let Some(mut place) = take_over_lane(kit, mail) else {
+        return;
+    };
     let (epoch, limits) = (place.epoch, *kit.genesis.limits());
     // The parcels are small, so that a validator that accepts only part of the tail takes all it can.
     let parcels = (limits.lead_parcels / 2).max(1);
     let size = (limits.lead_submissions * 9 / 10 / parcels).clamp(1, limits.parcel_submissions);
-    let spent = if kit.attacks().contains(&Attack::EarnTrust) { signable(kit) / 2 } else { 0 };
+    let spent = if kit.attacks().contains(&Attack::EarnTrust) {
+        signable(kit) / 2
+    } else {
+        0
+    };
     let own = (spent..signable(kit)).map(|index| bait::piece(kit, epoch, index.into()));
     // Liars with few keys make up the rest with replays, which cost as many bytes.
-    let replays = kit.stock.get(&epoch).into_iter().flatten().flatten().copied();
+    let replays = kit
+        .stock
+        .get(&epoch)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .copied();
     let mut submissions: Vec<_> = own.chain(replays).take((parcels * size) as usize).collect();
     if let Some(last) = submissions.last_mut().filter(|_| forged) {
         last.claim.hash = Hash::ZERO;
@@ -129,7 +171,10 @@ pub(super) fn glut(kit: &mut Kit, mail: &mut Mail, forged: bool) {
         let closes = parcels.peek().is_none();
         let parcel = lanes::pack(kit, ParcelHeader { closes, ..place }, None, some.to_vec());
         place = lanes::after(parcel.header());
-        kit.tell(kit.confidants(epoch), &Message::Parcel(Arc::new(parcel), Push::default()));
+        kit.tell(
+            kit.confidants(epoch),
+            &Message::Parcel(Arc::new(parcel), Push::default()),
+        );
     }
 }
 
@@ -146,7 +191,10 @@ fn take_over_lane(kit: &mut Kit, mail: &mut Mail) -> Option<ParcelHeader> {
         Message::Parcel(parcel, _) if is_hidden(kit, parcel.header().epoch) => false,
         Message::Parcel(parcel, _) => {
             let (header, ends) = (*parcel.header(), &mut kit.lane_ends);
-            if ends.get(&header.epoch).is_none_or(|end| end.height < header.height) {
+            if ends
+                .get(&header.epoch)
+                .is_none_or(|end| end.height < header.height)
+            {
                 ends.insert(header.epoch, header);
             }
             true
@@ -156,6 +204,8 @@ fn take_over_lane(kit: &mut Kit, mail: &mut Mail) -> Option<ParcelHeader> {
         _ => true,
     });
     taken.map(|epoch| {
-        kit.lane_ends.get(&epoch).map_or(lanes::lone_close(epoch, kit.me), lanes::after)
+        kit.lane_ends
+            .get(&epoch)
+            .map_or(lanes::lone_close(epoch, kit.me), lanes::after)
     })
 }

@@ -68,12 +68,20 @@ impl Tactics {
 
     /// The validator at which attacks on a single one are aimed, in a mesh of 25.
     pub fn victim(&self) -> ValidatorId {
-        *self.aim.rank(Self::EVERYONE - self.liars).last().expect("some validator is honest")
+        *self
+            .aim
+            .rank(Self::EVERYONE - self.liars)
+            .last()
+            .expect("some validator is honest")
     }
 
     /// The attacks of the liar that has `rank` others before it, out of `count`.
     pub(super) fn attacks(&self, rank: usize, count: usize) -> &[Attack] {
-        if rank + self.second_crew < count { &self.attacks } else { &self.second_attacks }
+        if rank + self.second_crew < count {
+            &self.attacks
+        } else {
+            &self.second_attacks
+        }
     }
 }
 

@@ -29,7 +29,10 @@ impl Scenario {
         let needs_registrar = |role: &Role| matches!(role, Role::Liar(attacks) if attacks.contains(&Attack::Trespass) || attacks.contains(&Attack::Invent));
         let amending =
             Dice::new("amending", seed).percent(30) || scenario.roles.iter().any(needs_registrar);
-        Self { amending, ..scenario }
+        Self {
+            amending,
+            ..scenario
+        }
     }
 
     /// The same, with no registrar, if liars know only these attacks. A new attack changes what every seed draws, so a
@@ -46,7 +49,11 @@ impl Scenario {
             weather: weather(dice),
             blows: blows(dice, committee, storm_epochs),
             traffic: traffic(dice),
-            ..Self::quiet(size, seed, storm_epochs * EPOCH_MS + dice.roll(0..=EPOCH_MS))
+            ..Self::quiet(
+                size,
+                seed,
+                storm_epochs * EPOCH_MS + dice.roll(0..=EPOCH_MS),
+            )
         };
         if dice.percent(15) {
             scenario.add_clock_steps(dice, committee, storm_epochs);
@@ -61,8 +68,10 @@ impl Scenario {
 
     /// Steps as many clocks as may be wrong at once, puts them right, and then steps others.
     fn add_clock_steps(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
-        let (sound, spare) =
-            (committee.everyone() - self.faulty(), committee.faults() - self.faulty().len());
+        let (sound, spare) = (
+            committee.everyone() - self.faulty(),
+            committee.faults() - self.faulty().len(),
+        );
         let mut start = moment(dice, storm_epochs - 1);
         for _ in 0..dice.roll(1..=4) {
             let most_ms = dice.pick(&[4 * EPOCH_MS, 1 << 40]);
@@ -78,13 +87,17 @@ impl Scenario {
 
     /// Has more than f validators lose their disks, and be rescued. No other machine fails.
     fn add_rescue(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
-        self.blows.retain(|blow| matches!(blow.harm, Harm::Partition(_) | Harm::Choke(_)));
+        self.blows
+            .retain(|blow| matches!(blow.harm, Harm::Partition(_) | Harm::Choke(_)));
         let start = moment(dice, storm_epochs - 1);
         // By then nothing that was sent before the rescue is still on its way.
         let end = start + dice.roll(5 * EPOCH_MS..=8 * EPOCH_MS);
         let count = dice.roll(committee.faults() as u64 + 1..=committee.size() as u64);
         let lost = dice.some_of(committee.everyone(), count as usize);
-        self.blows.push(Blow { span: start..end, harm: Harm::Rescue(lost) });
+        self.blows.push(Blow {
+            span: start..end,
+            harm: Harm::Rescue(lost),
+        });
         self.calm_at = end + dice.roll(0..=2 * EPOCH_MS);
     }
 
@@ -92,8 +105,14 @@ impl Scenario {
     pub(super) fn add_outage(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
         let start = moment(dice, storm_epochs - 1);
         let (harm, epochs) = match dice.roll(0..=9) {
-            0 => (Harm::Crash(committee.everyone(), Aftermath::Intact), dice.magnitude(400)),
-            1..=6 => (Harm::Crash(committee.everyone(), Aftermath::Intact), dice.roll(3..=12)),
+            0 => (
+                Harm::Crash(committee.everyone(), Aftermath::Intact),
+                dice.magnitude(400),
+            ),
+            1..=6 => (
+                Harm::Crash(committee.everyone(), Aftermath::Intact),
+                dice.roll(3..=12),
+            ),
             _ => {
                 let side = dice.some_of(committee.everyone(), committee.size() / 2);
                 (Harm::Partition(side), dice.roll(3..=6))
@@ -103,7 +122,10 @@ impl Scenario {
         for blow in self.blows.iter_mut().filter(|blow| blow.span.start > start) {
             blow.span = blow.span.start + length..blow.span.end + length;
         }
-        self.blows.push(Blow { span: start..start + length + dice.roll(0..=EPOCH_MS), harm });
+        self.blows.push(Blow {
+            span: start..start + length + dice.roll(0..=EPOCH_MS),
+            harm,
+        });
         self.calm_at += length;
     }
 }
@@ -115,8 +137,11 @@ fn roles(dice: &mut Dice, committee: Committee, attacks: &[Attack]) -> Vec<Role>
     let shared = role(dice, attacks);
     let mut roles = vec![Role::Honest; committee.size()];
     for validator in dice.some_of(committee.everyone(), faulty as usize).iter() {
-        roles[validator.index()] =
-            if dice.percent(70) { shared.clone() } else { role(dice, attacks) };
+        roles[validator.index()] = if dice.percent(70) {
+            shared.clone()
+        } else {
+            role(dice, attacks)
+        };
     }
     roles
 }
@@ -133,7 +158,12 @@ pub(super) fn role(dice: &mut Dice, attacks: &[Attack]) -> Role {
         }
         _ => {
             let count = dice.pick(&[1, 2, 2, 3, 4, 8]);
-            Role::Liar(dice.shuffled(attacks.iter().copied()).into_iter().take(count).collect())
+            Role::Liar(
+                dice.shuffled(attacks.iter().copied())
+                    .into_iter()
+                    .take(count)
+                    .collect(),
+            )
         }
     }
 }
@@ -177,7 +207,9 @@ fn traffic(dice: &mut Dice) -> Traffic {
 }
 
 pub(super) fn blows(dice: &mut Dice, committee: Committee, storm_epochs: u64) -> Vec<Blow> {
-    let kinds: [DrawHarm; 8] = [crash, power_cut, amnesia, ambush, pause, partition, choke, choke];
+    let kinds: [DrawHarm; 8] = [
+        crash, power_cut, amnesia, ambush, pause, partition, choke, choke,
+    ];
     let mut blows = Vec::new();
     for kind in kinds {
         for _ in 0..dice.pick(&[0, 0, 0, 0, 0, 1, 2, 6]) {
@@ -187,7 +219,10 @@ pub(super) fn blows(dice: &mut Dice, committee: Committee, storm_epochs: u64) ->
                 Harm::Ambush(..) | Harm::Choke(_) => dice.roll(200..=2 * EPOCH_MS),
                 _ => dice.magnitude(2 * EPOCH_MS),
             };
-            blows.push(Blow { span: start..start + length, harm });
+            blows.push(Blow {
+                span: start..start + length,
+                harm,
+            });
         }
     }
     blows
@@ -204,7 +239,10 @@ fn moment(dice: &mut Dice, epochs: u64) -> u64 {
 }
 
 fn crash(dice: &mut Dice, committee: Committee) -> Harm {
-    Harm::Crash(dice.up_to(committee.everyone(), committee.faults() + 1), Aftermath::Intact)
+    Harm::Crash(
+        dice.up_to(committee.everyone(), committee.faults() + 1),
+        Aftermath::Intact,
+    )
 }
 
 fn power_cut(_: &mut Dice, committee: Committee) -> Harm {
@@ -212,12 +250,24 @@ fn power_cut(_: &mut Dice, committee: Committee) -> Harm {
 }
 
 fn amnesia(dice: &mut Dice, committee: Committee) -> Harm {
-    Harm::Crash(dice.up_to(committee.everyone(), committee.faults()), lost_disk(dice))
+    Harm::Crash(
+        dice.up_to(committee.everyone(), committee.faults()),
+        lost_disk(dice),
+    )
 }
 
 fn ambush(dice: &mut Dice, committee: Committee) -> Harm {
-    let trigger = dice.pick(&[Trigger::Parcel, Trigger::Digest, Trigger::Votes, Trigger::Batch]);
-    let aftermath = if dice.percent(25) { lost_disk(dice) } else { Aftermath::Intact };
+    let trigger = dice.pick(&[
+        Trigger::Parcel,
+        Trigger::Digest,
+        Trigger::Votes,
+        Trigger::Batch,
+    ]);
+    let aftermath = if dice.percent(25) {
+        lost_disk(dice)
+    } else {
+        Aftermath::Intact
+    };
     Harm::Ambush(dice.one_of(committee.everyone()), trigger, aftermath)
 }
 

@@ -43,7 +43,11 @@ impl Scenario {
             weather: weather(dice),
             blows: blows(dice, everyone, storm_epochs),
             terms,
-            ..Self::quiet(MACHINES, seed, storm_epochs * EPOCH_MS + dice.roll(0..=EPOCH_MS))
+            ..Self::quiet(
+                MACHINES,
+                seed,
+                storm_epochs * EPOCH_MS + dice.roll(0..=EPOCH_MS),
+            )
         };
         if dice.percent(25) {
             scenario.add_outage(dice, everyone, storm_epochs);
@@ -55,7 +59,11 @@ impl Scenario {
 fn terms(dice: &mut Dice, everyone: ValidatorSet, storm_epochs: u64) -> Vec<Term> {
     let limits = |dice: &mut Dice| dice.roll(0..=Founding::VARIANTS - 1) * dice.roll(0..=1);
     let founders = (0..dice.pick(&[4, 4, 4, 7])).map(ValidatorId).collect();
-    let mut terms = vec![Term { at: 0, members: founders, limits: limits(dice) }];
+    let mut terms = vec![Term {
+        at: 0,
+        members: founders,
+        limits: limits(dice),
+    }];
     for _ in 0..dice.pick(&[1, 1, 2, 3]) {
         let last = terms[terms.len() - 1];
         let (size, outside) = (dice.pick(&[4, 4, 5, 7]), everyone - last.members);
@@ -66,7 +74,11 @@ fn terms(dice: &mut Dice, everyone: ValidatorSet, storm_epochs: u64) -> Vec<Term
             _ => dice.some_of(everyone, size),
         };
         let at = last.at + dice.magnitude(storm_epochs * EPOCH_MS / 2);
-        terms.push(Term { at, members, limits: limits(dice) });
+        terms.push(Term {
+            at,
+            members,
+            limits: limits(dice),
+        });
     }
     terms
 }
@@ -75,9 +87,15 @@ fn terms(dice: &mut Dice, everyone: ValidatorSet, storm_epochs: u64) -> Vec<Term
 fn roles(dice: &mut Dice, terms: &[Term]) -> Vec<Role> {
     let (mut roles, mut liars) = (vec![Role::Honest; MACHINES], ValidatorSet::EMPTY);
     let wanted = dice.pick(&[0, 0, 1, MACHINES]);
-    for machine in dice.shuffled((0..MACHINES as u8).map(ValidatorId)).into_iter().take(wanted) {
+    for machine in dice
+        .shuffled((0..MACHINES as u8).map(ValidatorId))
+        .into_iter()
+        .take(wanted)
+    {
         let more = liars | ValidatorSet::of(machine);
-        if terms.iter().all(|term| (term.members & more).len() <= term.faults())
+        if terms
+            .iter()
+            .all(|term| (term.members & more).len() <= term.faults())
             && let role @ Role::Liar(_) = role(dice, Attack::ALL)
         {
             (roles[machine.index()], liars) = (role, more);

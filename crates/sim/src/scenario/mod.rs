@@ -230,7 +230,10 @@ impl Scenario {
             skew_ms: 0,
             weather: Weather::default(),
             blows: Vec::new(),
-            traffic: Traffic { errands: 6, ..Traffic::default() },
+            traffic: Traffic {
+                errands: 6,
+                ..Traffic::default()
+            },
             amending: false,
             calm_at,
             workload: None,
@@ -240,14 +243,23 @@ impl Scenario {
 
     /// 25 validators around the world, on a sound network, of which `liars` follow a plan.
     pub fn full_scale(seed: u64, epochs: u64, liars: ValidatorSet, plan: &Plan) -> Self {
-        let mut scenario = Self { scale: Scale::Full { epochs }, ..Self::quiet(25, seed, 0) };
-        liars.iter().for_each(|liar| scenario.roles[liar.index()] = Role::Plotter(plan.clone()));
+        let mut scenario = Self {
+            scale: Scale::Full { epochs },
+            ..Self::quiet(25, seed, 0)
+        };
+        liars
+            .iter()
+            .for_each(|liar| scenario.roles[liar.index()] = Role::Plotter(plan.clone()));
         scenario
     }
 
     /// When clients send their first. A mesh at full scale has an epoch in which to start.
     pub(crate) fn first_errand_at(&self) -> u64 {
-        if self.scale == Scale::Toy { 0 } else { self.scale.epoch_ms() }
+        if self.scale == Scale::Toy {
+            0
+        } else {
+            self.scale.epoch_ms()
+        }
     }
 
     /// When clients send their last.
@@ -261,7 +273,9 @@ impl Scenario {
     /// The validators whose role passes a test.
     pub(crate) fn cast(&self, passes: impl Fn(&Role) -> bool) -> ValidatorSet {
         let ids = (0..).map(ValidatorId).zip(&self.roles);
-        ids.filter(|(_, role)| passes(role)).map(|(id, _)| id).collect()
+        ids.filter(|(_, role)| passes(role))
+            .map(|(id, _)| id)
+            .collect()
     }
 
     /// Those of whom nothing is expected.

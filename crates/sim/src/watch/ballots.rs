@@ -16,16 +16,33 @@ pub(super) enum Statement {
 
 impl Statement {
     pub fn all_in(sender: ValidatorId, ballot: &Ballot) -> impl Iterator<Item = Self> {
-        let pick = ballot.picks.get(&sender).map(|pick| Self::Pick(pick.hash()));
-        let echoes = ballot.echoes.iter().map(|(owner, hash)| Self::Echo(*owner, Some(*hash)));
-        let signed = ballot.endorsement.iter().map(|it| Self::Echo(it.owner, Some(it.pick)));
+        let pick = ballot
+            .picks
+            .get(&sender)
+            .map(|pick| Self::Pick(pick.hash()));
+        let echoes = ballot
+            .echoes
+            .iter()
+            .map(|(owner, hash)| Self::Echo(*owner, Some(*hash)));
+        let signed = ballot
+            .endorsement
+            .iter()
+            .map(|it| Self::Echo(it.owner, Some(it.pick)));
         let nevers = ballot.nevers.iter().map(|owner| Self::Echo(owner, None));
-        let readies = ballot.readies.iter().map(|(owner, hash)| Self::Ready(*owner, *hash));
+        let readies = ballot
+            .readies
+            .iter()
+            .map(|(owner, hash)| Self::Ready(*owner, *hash));
         let votes = ballot
             .votes
             .iter()
             .flat_map(|(vote, subjects)| subjects.iter().map(|subject| Self::Vote(subject, *vote)));
-        pick.into_iter().chain(echoes).chain(signed).chain(nevers).chain(readies).chain(votes)
+        pick.into_iter()
+            .chain(echoes)
+            .chain(signed)
+            .chain(nevers)
+            .chain(readies)
+            .chain(votes)
     }
 
     /// Whether all honest validators who say anything in its place must say the same.

@@ -12,7 +12,11 @@ pub(super) struct Journal<'a>(pub &'a Platter, pub Epoch);
 
 impl<'a> Journal<'a> {
     fn records(self) -> impl Iterator<Item = &'a Record> {
-        self.0.journal.iter().rev().filter(move |record| record.epoch() == Some(self.1))
+        self.0
+            .journal
+            .iter()
+            .rev()
+            .filter(move |record| record.epoch() == Some(self.1))
     }
 
     fn parcels(self) -> impl Iterator<Item = &'a ParcelHeader> {
@@ -24,7 +28,9 @@ impl<'a> Journal<'a> {
 
     /// The parcels in one place: more than one, if the lane forked.
     pub fn parcels_at(self, lane: ValidatorId, height: Height) -> impl Iterator<Item = Hash> {
-        let there = self.parcels().filter(move |held| (held.lane, held.height) == (lane, height));
+        let there = self
+            .parcels()
+            .filter(move |held| (held.lane, held.height) == (lane, height));
         there.map(ParcelHeader::hash)
     }
 
@@ -32,7 +38,8 @@ impl<'a> Journal<'a> {
     pub fn holds_digest(self, owner: ValidatorId, hash: Hash) -> bool {
         let holds = |(lane, tip): (u8, &Option<Tip>)| {
             tip.is_none_or(|tip| {
-                self.parcels_at(ValidatorId(lane), tip.height).any(|held| held == tip.hash)
+                self.parcels_at(ValidatorId(lane), tip.height)
+                    .any(|held| held == tip.hash)
             })
         };
         self.records().any(|record| match record {
@@ -46,9 +53,10 @@ impl<'a> Journal<'a> {
     /// Whether it has a pick, and all that the pick lists.
     fn holds_pick(self, hash: Hash) -> bool {
         self.records().any(|record| match record {
-            Record::Note(_, Note::Echoed(_, pick)) if pick.hash() == hash => {
-                pick.0.iter().all(|(owner, digest)| self.holds_digest(*owner, *digest))
-            }
+            Record::Note(_, Note::Echoed(_, pick)) if pick.hash() == hash => pick
+                .0
+                .iter()
+                .all(|(owner, digest)| self.holds_digest(*owner, *digest)),
             _ => false,
         })
     }

@@ -108,9 +108,14 @@ impl Watch {
         }
         let genesis = &self.founding.genesis;
         let first = Schedule::at_genesis(genesis);
-        let schedule = disk.last_batch().map_or(&first, |batch| &batch.header().schedule);
+        let schedule = disk
+            .last_batch()
+            .map_or(&first, |batch| &batch.header().schedule);
         if let Some(bar) = schedule.bars.iter().find(|bar| self.trusts(bar.lane)) {
-            log.fail(Rule::NoSlander, format_args!("v{id} archives a batch with {bar:?}"));
+            log.fail(
+                Rule::NoSlander,
+                format_args!("v{id} archives a batch with {bar:?}"),
+            );
         }
         for batch in &writes.batches {
             let header = batch.header();
@@ -119,20 +124,39 @@ impl Watch {
                 .open
                 .last()
                 .map(|it| it.epoch.next().plus(genesis.limits().bar_epochs));
-            if let Some(bar) = header.schedule.bars.iter().find(|bar| Some(bar.until) > horizon) {
-                log.fail(Rule::Bounded, format_args!("v{id} archives a batch with {bar:?}"));
+            if let Some(bar) = header
+                .schedule
+                .bars
+                .iter()
+                .find(|bar| Some(bar.until) > horizon)
+            {
+                log.fail(
+                    Rule::Bounded,
+                    format_args!("v{id} archives a batch with {bar:?}"),
+                );
             }
             if batch.is_hollow() {
-                log.fail(Rule::Recovery, format_args!("v{id} archives {header:?} without entries"));
+                log.fail(
+                    Rule::Recovery,
+                    format_args!("v{id} archives {header:?} without entries"),
+                );
             }
             if !header.is_gap() && header.digests.len() < genesis.committee().quorum() {
-                log.fail(Rule::AnyQuorum, format_args!("{header:?} has too few digests"));
+                log.fail(
+                    Rule::AnyQuorum,
+                    format_args!("{header:?} has too few digests"),
+                );
             }
         }
         for record in &writes.records {
-            let Record::Parcel(parcel) = record else { continue };
+            let Record::Parcel(parcel) = record else {
+                continue;
+            };
             let header = parcel.header();
-            let terms = schedule.open.iter().find(|terms| terms.epoch == header.epoch);
+            let terms = schedule
+                .open
+                .iter()
+                .find(|terms| terms.epoch == header.epoch);
             let barred = terms.is_some_and(|terms| terms.barred.contains(header.lane));
             if let Some(rule) = self.parcels.add(genesis, parcel, barred) {
                 log.fail(
@@ -155,7 +179,10 @@ impl Watch {
             return;
         }
         if packet.position.map(|signed| signed.position) > disk.position() {
-            log.fail(Rule::SyncFirst, format_args!("v{id} sends a position past its disk"));
+            log.fail(
+                Rule::SyncFirst,
+                format_args!("v{id} sends a position past its disk"),
+            );
         }
         for message in &packet.messages {
             let mut says = |epoch, word| self.says(id, Journal(disk, epoch), word, log);
@@ -176,7 +203,11 @@ impl Watch {
                 }
                 Message::Ballot(epoch, ballot) => {
                     Statement::all_in(id, ballot).for_each(|it| says(*epoch, Word::Ballot(it)));
-                    if ballot.votes.keys().any(|vote| vote.round() > Some(LAST_LIKELY_ROUND)) {
+                    if ballot
+                        .votes
+                        .keys()
+                        .any(|vote| vote.round() > Some(LAST_LIKELY_ROUND))
+                    {
                         log.fail(
                             Rule::Bounded,
                             format_args!("v{id} votes on and on in epoch {epoch}"),
@@ -200,10 +231,15 @@ impl Watch {
         if let Word::Ballot(statement) = word
             && statement.is_common()
         {
-            let (peer, first) =
-                *self.common.entry((epoch, statement.place())).or_insert((id, statement));
+            let (peer, first) = *self
+                .common
+                .entry((epoch, statement.place()))
+                .or_insert((id, statement));
             if first != statement {
-                log.fail(Rule::Agreement, format_args!("{says}, and v{peer} said {first:?}"));
+                log.fail(
+                    Rule::Agreement,
+                    format_args!("{says}, and v{peer} said {first:?}"),
+                );
             }
         }
         match self.said.insert((id, epoch, word.place()), word) {
@@ -211,9 +247,10 @@ impl Watch {
             Some(earlier) => log.fail(Rule::OneVoice, format_args!("{says}, after {earlier:?}")),
             // It will never speak again of an epoch that is in its archive.
             None if self.is_backed(id, journal, word) || epoch < disk.next_epoch() => {}
-            None => {
-                log.fail(Rule::SyncFirst, format_args!("{says}, and its disk does not back it"))
-            }
+            None => log.fail(
+                Rule::SyncFirst,
+                format_args!("{says}, and its disk does not back it"),
+            ),
         }
     }
 
@@ -227,7 +264,9 @@ impl Watch {
                     !forked || Ack::sign(genesis, key, *hash, valid).signature == signature
                 };
                 let meant = journal.parcels_at(lane, height).find(is_meant);
-                meant.map(|hash| self.quorums.acked(id, hash, valid)).is_some()
+                meant
+                    .map(|hash| self.quorums.acked(id, hash, valid))
+                    .is_some()
             }
             Word::Digest(hash) => journal.holds_digest(id, hash),
             Word::Ballot(statement) => journal.backs(id, statement),
@@ -241,8 +280,11 @@ impl Watch {
         registries: &BTreeMap<Epoch, Arc<Registry>>,
         log: &mut Log,
     ) {
-        let forged = self.parcels.forged(&self.founding.genesis, registries, self.excused);
-        self.quorums.check_acks(&forged, &self.parcels, self.excused, batches, log);
+        let forged = self
+            .parcels
+            .forged(&self.founding.genesis, registries, self.excused);
+        self.quorums
+            .check_acks(&forged, &self.parcels, self.excused, batches, log);
         self.quorums.check_signatures(batches, log);
     }
 }

@@ -24,7 +24,13 @@ pub(super) struct Quorums {
 impl Quorums {
     pub fn new(committee: Committee, liars: ValidatorSet) -> Self {
         let (acks, digests, signatures) = Default::default();
-        Self { committee, liars, acks, digests, signatures }
+        Self {
+            committee,
+            liars,
+            acks,
+            digests,
+            signatures,
+        }
     }
 
     pub fn acked(&mut self, acker: ValidatorId, parcel: Hash, valid: bool) {
@@ -36,11 +42,16 @@ impl Quorums {
     }
 
     pub fn sealed(&mut self, signed: &Arc<SignedDigest>) {
-        self.digests.insert((signed.digest.owner, signed.digest.epoch), signed.clone());
+        self.digests
+            .insert((signed.digest.owner, signed.digest.epoch), signed.clone());
     }
 
     pub fn signed(&mut self, signer: ValidatorId, epoch: Epoch, batch: Hash) {
-        self.signatures.entry(batch).or_insert((ValidatorSet::EMPTY, epoch)).0.insert(signer);
+        self.signatures
+            .entry(batch)
+            .or_insert((ValidatorSet::EMPTY, epoch))
+            .0
+            .insert(signer);
     }
 
     fn is_within_reach(&self, honest: ValidatorSet) -> bool {
@@ -58,7 +69,11 @@ impl Quorums {
         let mut listed = BTreeMap::new();
         for batch in batches.iter().rev() {
             listed.extend(
-                batch.entries.iter().flatten().map(|entry| (entry.claim, batch.header.epoch)),
+                batch
+                    .entries
+                    .iter()
+                    .flatten()
+                    .map(|entry| (entry.claim, batch.header.epoch)),
             );
         }
         let mut chains = BTreeMap::<Hash, BTreeSet<Hash>>::new();
@@ -66,31 +81,59 @@ impl Quorums {
             let ancestors = || parcels.chain(tip).map(|it| it.header().previous).collect();
             hash == tip || chains.entry(tip).or_insert_with(ancestors).contains(&hash)
         };
-        for signed in self.digests.values().filter(|it| !excused.contains(it.digest.owner)) {
-            if signed.digest.tips.iter().flatten().any(|tip| forged.contains(&tip.hash)) {
-                log.fail(Rule::ValidParcels, format_args!("{:?} lists a forgery", signed.digest));
+        for signed in self
+            .digests
+            .values()
+            .filter(|it| !excused.contains(it.digest.owner))
+        {
+            if signed
+                .digest
+                .tips
+                .iter()
+                .flatten()
+                .any(|tip| forged.contains(&tip.hash))
+            {
+                log.fail(
+                    Rule::ValidParcels,
+                    format_args!("{:?} lists a forgery", signed.digest),
+                );
             }
         }
         let mut acked_in = BTreeMap::<_, ValidatorSet>::new();
         for (&hash, &(ackers, checkers)) in &self.acks {
-            let Some(parcel) = parcels.chain(hash).next() else { continue };
+            let Some(parcel) = parcels.chain(hash).next() else {
+                continue;
+            };
             let header = parcel.header();
-            let earlier = acked_in.entry((header.epoch, header.lane, header.height)).or_default();
+            let earlier = acked_in
+                .entry((header.epoch, header.lane, header.height))
+                .or_default();
             if !((*earlier & ackers) - excused).is_empty() {
-                log.fail(Rule::OneVoice, format_args!("{ackers:?} ack a rival, {header:?}"));
+                log.fail(
+                    Rule::OneVoice,
+                    format_args!("{ackers:?} ack a rival, {header:?}"),
+                );
             }
             *earlier = *earlier | ackers;
             if forged.contains(&hash) {
                 if !checkers.is_subset(excused) {
-                    log.fail(Rule::ValidParcels, format_args!("{checkers:?} vouch for {header:?}"));
+                    log.fail(
+                        Rule::ValidParcels,
+                        format_args!("{checkers:?} vouch for {header:?}"),
+                    );
                 }
                 continue;
             }
             for id in (ackers - excused).iter() {
-                let Some(signed) = self.digests.get(&(id, header.epoch)) else { continue };
+                let Some(signed) = self.digests.get(&(id, header.epoch)) else {
+                    continue;
+                };
                 let tip = signed.digest.tips[header.lane.index()];
                 if !tip.is_some_and(|tip| leads_to(hash, tip.hash)) {
-                    log.fail(Rule::AcksListed, format_args!("v{id} acks {header:?}, and omits it"));
+                    log.fail(
+                        Rule::AcksListed,
+                        format_args!("v{id} acks {header:?}, and omits it"),
+                    );
                 }
             }
             let is_anchored = header.epoch.0 < batches.len() as u64;
@@ -108,7 +151,10 @@ impl Quorums {
         for (hash, &(signers, epoch)) in &self.signatures {
             let is_settled = epoch.0 < anchored.len() as u64;
             if self.is_within_reach(signers) && is_settled && !anchored.contains(hash) {
-                log.fail(Rule::AnyQuorum, format_args!("{signers:?} sign a rival batch, {hash:?}"));
+                log.fail(
+                    Rule::AnyQuorum,
+                    format_args!("{signers:?} sign a rival batch, {hash:?}"),
+                );
             }
         }
     }
@@ -117,5 +163,8 @@ impl Quorums {
 /// Whether all of a parcel's submissions are listed by its epoch, given where each is first listed.
 fn is_listed(parcel: &Parcel, listed: &BTreeMap<Claim, Epoch>) -> bool {
     let in_time = |epoch: &Epoch| *epoch <= parcel.header().epoch;
-    parcel.submissions.iter().all(|sent| listed.get(&sent.claim).is_some_and(in_time))
+    parcel
+        .submissions
+        .iter()
+        .all(|sent| listed.get(&sent.claim).is_some_and(in_time))
 }

@@ -11,7 +11,11 @@ pub(super) struct Agenda<T> {
 
 impl<T> Agenda<T> {
     pub fn new() -> Self {
-        Self { now: 0, added: 0, due: BTreeMap::new() }
+        Self {
+            now: 0,
+            added: 0,
+            due: BTreeMap::new(),
+        }
     }
 
     pub fn now(&self) -> u64 {

@@ -38,11 +38,20 @@ impl Call {
     }
 
     pub fn of_many(to: ValidatorId, submissions: Vec<(Submission, bool)>, sole: bool) -> Self {
-        Self { to, submissions, sole, failovers: 0, hedge: false }
+        Self {
+            to,
+            submissions,
+            sole,
+            failovers: 0,
+            hedge: false,
+        }
     }
 
     pub fn into_hedge(self) -> Self {
-        Self { hedge: true, ..self }
+        Self {
+            hedge: true,
+            ..self
+        }
     }
 }
 
@@ -85,7 +94,9 @@ impl Clients {
             dice: Dice::new("clients", scenario.seed),
             traffic: scenario.traffic,
             scale: scenario.scale,
-            replay: scenario.workload.map(|workload| Replay::new(scenario, workload)),
+            replay: scenario
+                .workload
+                .map(|workload| Replay::new(scenario, workload)),
             calm_at: scenario.calm_at,
             last_errand_at: scenario.last_errand_at(),
             receipted: BTreeSet::new(),
@@ -114,18 +125,28 @@ impl Clients {
     }
 
     fn unruly_errand(&mut self, now: u64) -> (Vec<(u64, Call)>, u64) {
-        let calm = Traffic { errands: 3, ..Traffic::default() };
+        let calm = Traffic {
+            errands: 3,
+            ..Traffic::default()
+        };
         let committee = self.founding.genesis.committee();
         let (traffic, validators) = match now < self.calm_at {
             true => (self.traffic, committee.everyone()),
             // So few clients must not all be unlucky.
             false => (calm, committee.everyone() - self.faulty),
         };
-        let submitter =
-            SubmitterId(self.dice.roll(0..=u64::from(self.founding.honest_submitters) - 1) as u32);
-        let count = self.dice.pick(&[1, 1, 2, 3, 6]).min(traffic.errands / 2).max(1);
-        let submissions: Vec<_> =
-            (0..count).map(|_| self.submission(now, submitter, traffic)).collect();
+        let submitter = SubmitterId(
+            self.dice
+                .roll(0..=u64::from(self.founding.honest_submitters) - 1) as u32,
+        );
+        let count = self
+            .dice
+            .pick(&[1, 1, 2, 3, 6])
+            .min(traffic.errands / 2)
+            .max(1);
+        let submissions: Vec<_> = (0..count)
+            .map(|_| self.submission(now, submitter, traffic))
+            .collect();
 
         let dice = &mut self.dice;
         let mut times = vec![now];
@@ -136,14 +157,24 @@ impl Clients {
         if dice.percent(traffic.resent) {
             times.push(times[0] + dice.magnitude(3 * EPOCH_MS));
         }
-        let most = if dice.percent(traffic.fanned_out) { committee.size().min(9) } else { 1 };
+        let most = if dice.percent(traffic.fanned_out) {
+            committee.size().min(9)
+        } else {
+            1
+        };
         let mut calls = Vec::new();
         for at in times.into_iter().filter(|at| *at <= self.last_errand_at) {
             for to in dice.up_to(validators, most).iter() {
                 let submissions = submissions.clone();
                 calls.push((
                     at,
-                    Call { to, submissions, sole: most == 1, failovers: 0, hedge: false },
+                    Call {
+                        to,
+                        submissions,
+                        sole: most == 1,
+                        failovers: 0,
+                        hedge: false,
+                    },
                 ));
             }
         }
@@ -162,9 +193,18 @@ impl Clients {
         }
         let projects = genesis.charter().projects;
         let project = ProjectId(dice.roll(0..=u64::from(projects) - 1) as u32);
-        let variant = if dice.percent(traffic.dissenting) { dice.roll(1..=2) } else { 0 };
+        let variant = if dice.percent(traffic.dissenting) {
+            dice.roll(1..=2)
+        } else {
+            0
+        };
         let hash = Hash::tagged("snapshot", &(project, epoch, variant));
-        let claim = Claim { project, epoch, submitter: by, hash };
+        let claim = Claim {
+            project,
+            epoch,
+            submitter: by,
+            hash,
+        };
         let mut submission = claim.sign(genesis, &self.founding.submitters[by.0 as usize]);
         let forged = dice.percent(traffic.forged);
         if forged {
@@ -179,7 +219,10 @@ impl Clients {
     }
 
     pub fn is_needless(&self, call: &Call) -> bool {
-        call.hedge && claims(call).iter().all(|claim| self.receipted.contains(claim))
+        call.hedge
+            && claims(call)
+                .iter()
+                .all(|claim| self.receipted.contains(claim))
     }
 
     /// A ticket for a liar's request.
@@ -199,22 +242,43 @@ impl Clients {
     ) -> Request {
         let first_send = self.sends.len();
         let ticket = Ticket(first_send as u64);
-        log.note(call.to, format_args!("is given {ticket:?}: {:?}", claims(&call)));
-        self.sends.extend(call.submissions.iter().map(|&(submission, forged)| Sent {
-            claim: submission.claim,
-            forged,
-            first: call.to,
-            at_ms: self.founding.genesis.charter().start_ms + now,
-            lateness_us: 0,
-            outcome: Outcome::Unanswered,
-        }));
-        let submissions = call.submissions.iter().map(|(submission, _)| *submission).collect();
-        let request = Request { ticket, submissions, sole: call.sole };
+        log.note(
+            call.to,
+            format_args!("is given {ticket:?}: {:?}", claims(&call)),
+        );
+        self.sends
+            .extend(call.submissions.iter().map(|&(submission, forged)| Sent {
+                claim: submission.claim,
+                forged,
+                first: call.to,
+                at_ms: self.founding.genesis.charter().start_ms + now,
+                lateness_us: 0,
+                outcome: Outcome::Unanswered,
+            }));
+        let submissions = call
+            .submissions
+            .iter()
+            .map(|(submission, _)| *submission)
+            .collect();
+        let request = Request {
+            ticket,
+            submissions,
+            sole: call.sole,
+        };
         let in_good_time = (EPOCH_MS / 6..EPOCH_MS * 2 / 3).contains(&(now % EPOCH_MS));
         let calm = now > self.calm_at + RESUME_MS;
         // At full scale it is the pace of the whole run that is judged.
         let owed = sound && !self.tight_limits && calm && in_good_time && self.scale == Scale::Toy;
-        self.open.insert(ticket, Open { call, host, since: now, first_send, owed });
+        self.open.insert(
+            ticket,
+            Open {
+                call,
+                host,
+                since: now,
+                first_send,
+                owed,
+            },
+        );
         request
     }
 
@@ -232,10 +296,18 @@ impl Clients {
         }
         let expected =
             |open: &Open| (open.host, open.call.submissions.len()) == (host, answers.len());
-        let Some(Open { mut call, since, first_send, owed, .. }) =
-            self.open.remove(&ticket).filter(expected)
+        let Some(Open {
+            mut call,
+            since,
+            first_send,
+            owed,
+            ..
+        }) = self.open.remove(&ticket).filter(expected)
         else {
-            log.fail(Rule::Replies, format_args!("the reply to {ticket:?} fits no open request"));
+            log.fail(
+                Rule::Replies,
+                format_args!("the reply to {ticket:?} fits no open request"),
+            );
             return None;
         };
         if !self.liars.contains(call.to) {
@@ -252,12 +324,17 @@ impl Clients {
             }
             self.receipts += usize::from(answer.is_ok());
             self.receipted.extend(answer.iter().map(Receipt::claim));
-            if let Err(Refusal { retry_after_ms: Some(_), .. }) = answer {
+            if let Err(Refusal {
+                retry_after_ms: Some(_),
+                ..
+            }) = answer
+            {
                 again.push(sent);
             }
         }
         call.submissions = again;
-        self.fail_over(now, call).filter(|(_, call)| !call.submissions.is_empty())
+        self.fail_over(now, call)
+            .filter(|(_, call)| !call.submissions.is_empty())
     }
 
     fn judge(
@@ -285,7 +362,10 @@ impl Clients {
             Ok(receipt) => {
                 let wait_us = (genesis.charter().start_ms + now - sent.at_ms) * 1000;
                 let wait_us = wait_us.try_into().unwrap_or(u32::MAX);
-                Ok(Outcome::Receipt { wait_us, deadline: receipt.deadline() })
+                Ok(Outcome::Receipt {
+                    wait_us,
+                    deadline: receipt.deadline(),
+                })
             }
             Err(_) if owed => Err("a refusal, in good time on a sound mesh"),
             Err(Refusal {
@@ -304,7 +384,12 @@ impl Clients {
         };
         let genesis = &self.founding.genesis;
         let is_new = self.verified.insert(seal);
-        if is_new { receipt.verify(genesis) } else { receipt.verify_inclusion() }.is_ok()
+        if is_new {
+            receipt.verify(genesis)
+        } else {
+            receipt.verify_inclusion()
+        }
+        .is_ok()
     }
 
     /// The same call to another validator, unless the client has had enough.
@@ -315,7 +400,14 @@ impl Clients {
             Scale::Full { .. } => (now + 1, self.dice.one_of(others - self.liars)),
         };
         let goes_on = call.failovers < 3 && at <= self.last_errand_at;
-        goes_on.then_some((at, Call { to, failovers: call.failovers + 1, ..call }))
+        goes_on.then_some((
+            at,
+            Call {
+                to,
+                failovers: call.failovers + 1,
+                ..call
+            },
+        ))
     }
 
     /// Gives up on the requests that a host had when it went down.
@@ -325,11 +417,17 @@ impl Clients {
 
     /// A request that an honest validator has yet to answer.
     pub fn unanswered(&self) -> Option<(ValidatorId, Ticket)> {
-        let mut open = self.open.iter().map(|(ticket, open)| (open.call.to, *ticket));
+        let mut open = self
+            .open
+            .iter()
+            .map(|(ticket, open)| (open.call.to, *ticket));
         open.find(|(validator, _)| !self.liars.contains(*validator))
     }
 }
 
 fn claims(call: &Call) -> Vec<Claim> {
-    call.submissions.iter().map(|(submission, _)| submission.claim).collect()
+    call.submissions
+        .iter()
+        .map(|(submission, _)| submission.claim)
+        .collect()
 }

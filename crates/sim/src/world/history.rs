@@ -42,10 +42,16 @@ impl World<'_> {
         let (id, next) = (host.id, host.platter.next_epoch());
         for old in run.iter().take_while(|old| old.epoch() < next) {
             let batch = Arc::new(FinalBatch::from_bytes(&old.bytes).expect("it was checked"));
-            let anchored = self.anchor_log.get(batch.epoch().0 as usize).map(|it| it.header());
+            let anchored = self
+                .anchor_log
+                .get(batch.epoch().0 as usize)
+                .map(|it| it.header());
             if self.watch.trusts(id) && (anchored != Some(batch.header()) || batch.is_hollow()) {
                 let header = batch.header();
-                self.log.fail(Rule::Recovery, format_args!("v{id} fills a gap with {header:?}"));
+                self.log.fail(
+                    Rule::Recovery,
+                    format_args!("v{id} fills a gap with {header:?}"),
+                );
             }
             host.platter.keep([&batch]);
         }
@@ -54,20 +60,33 @@ impl World<'_> {
 
     /// A validator that has skipped must not serve until it has all the batches that a reduction reads.
     pub(super) fn begins_to_serve(&mut self, index: usize) {
-        let (host, late_window) = (&self.hosts[index], self.founding.genesis.limits().late_window);
+        let (host, late_window) = (
+            &self.hosts[index],
+            self.founding.genesis.limits().late_window,
+        );
         let (id, needed) = (host.id, host.platter.next_epoch().0.min(late_window.into()));
         if (host.platter.recent(late_window).len() as u64) < needed {
-            self.log.fail(Rule::Recovery, format_args!("v{id} serves without its last batches"));
+            self.log.fail(
+                Rule::Recovery,
+                format_args!("v{id} serves without its last batches"),
+            );
         }
         if !self.liars.contains(id) {
-            let took_ms = self.agenda.now().saturating_sub(self.process(index).started_at);
+            let took_ms = self
+                .agenda
+                .now()
+                .saturating_sub(self.process(index).started_at);
             self.longest_start_ms = self.longest_start_ms.max(took_ms);
         }
     }
 
     /// A batch that an honest validator wants and lacks, although another has it.
     pub(super) fn unfilled_gap(&self) -> Option<(ValidatorId, Epoch)> {
-        let honest = || self.hosts.iter().filter(|host| !self.liars.contains(host.id));
+        let honest = || {
+            self.hosts
+                .iter()
+                .filter(|host| !self.liars.contains(host.id))
+        };
         let is_held = |epoch: &Epoch| honest().any(|host| host.platter.archive.contains_key(epoch));
         let mut keeping_all = honest().filter(|host| host.keep_epochs.is_none());
         keeping_all.find_map(|host| Some((host.id, host.platter.gaps().into_iter().find(is_held)?)))

@@ -117,8 +117,14 @@ impl Host {
 
     /// The time by this host's clocks. The steady one begins anew with each process.
     pub fn now(&self, now: u64) -> Now {
-        let started_at = self.process.as_ref().map_or(now, |process| process.started_at);
+        let started_at = self
+            .process
+            .as_ref()
+            .map_or(now, |process| process.started_at);
         let unix_ms = (self.origin_ms + now).saturating_add_signed(self.stepped_ms);
-        Now { unix_ms, steady_ms: now - started_at }
+        Now {
+            unix_ms,
+            steady_ms: now - started_at,
+        }
     }
 }

@@ -28,7 +28,10 @@ impl Inbox {
     /// Takes in a packet, unless so much of its link is unread that the sender's queue is full.
     pub fn put_packet(&mut self, transit: Transit) -> bool {
         let bounds = Bounds::of(transit.channel);
-        let unread = self.unread.entry((transit.from, transit.channel)).or_default();
+        let unread = self
+            .unread
+            .entry((transit.from, transit.channel))
+            .or_default();
         let has_room = *unread < bounds.credit + bounds.queue;
         if has_room {
             *unread += transit.bytes;
@@ -45,18 +48,25 @@ impl Inbox {
     /// shell, each link gives no more than its credit, and peers go before clients.
     pub fn take(&mut self) -> (Vec<Input>, u64) {
         let (mut items, mut bytes) = (0, 0);
-        let (requests, mut inputs): (Vec<_>, Vec<_>) =
-            self.local.drain(..).partition(|input| matches!(input, Input::Submit(_)));
+        let (requests, mut inputs): (Vec<_>, Vec<_>) = self
+            .local
+            .drain(..)
+            .partition(|input| matches!(input, Input::Submit(_)));
         let mut spent = BTreeMap::<_, usize>::new();
         let within_credit = |transit: &mut Transit| {
             let credit = Bounds::of(transit.channel).credit;
             let spent = spent.entry((transit.from, transit.channel)).or_default();
             let within = *spent < credit;
-            *spent += transit.bytes.max(transit.packet.messages.len() * credit / MESSAGES);
+            *spent += transit
+                .bytes
+                .max(transit.packet.messages.len() * credit / MESSAGES);
             within
         };
         for transit in self.packets.extract_if(.., within_credit) {
-            *self.unread.entry((transit.from, transit.channel)).or_default() -= transit.bytes;
+            *self
+                .unread
+                .entry((transit.from, transit.channel))
+                .or_default() -= transit.bytes;
             items += transit.packet.messages.len();
             bytes += transit.bytes;
             inputs.push(Input::Packet(transit.from, transit.packet));

@@ -31,17 +31,33 @@ pub(super) fn errand(
 
     let submitter = SubmitterId(dice.roll(0..=u64::from(founding.honest_submitters) - 1) as u32);
     let project = ProjectId(dice.roll(0..=u64::from(genesis.charter().projects) - 1) as u32);
-    let claim = Claim { project, epoch, submitter, hash: Hash::tagged("snapshot", &project) };
+    let claim = Claim {
+        project,
+        epoch,
+        submitter,
+        hash: Hash::tagged("snapshot", &project),
+    };
     let submission = claim.sign(genesis, &founding.submitters[submitter.0 as usize]);
 
     let everyone = genesis.committee().everyone();
     let honest = dice.one_of(everyone - liars);
-    let first = if left_ms < FAILOVER_MS { honest } else { dice.one_of(everyone) };
+    let first = if left_ms < FAILOVER_MS {
+        honest
+    } else {
+        dice.one_of(everyone)
+    };
     // A client that is written by hand does not say that it has asked only one validator.
     let mut calls = vec![(now, Call::new(first, submission, dice.percent(75)))];
     if liars.contains(first) {
-        calls.push((now + HEDGE_MS, Call::new(honest, submission, false).into_hedge()));
+        calls.push((
+            now + HEDGE_MS,
+            Call::new(honest, submission, false).into_hedge(),
+        ));
     }
-    let gap_ms = if left_ms < LAST_MOMENT_MS { GAP_MS / 5 } else { GAP_MS };
+    let gap_ms = if left_ms < LAST_MOMENT_MS {
+        GAP_MS / 5
+    } else {
+        GAP_MS
+    };
     (calls, now + dice.roll(1..=2 * gap_ms))
 }

@@ -165,10 +165,12 @@ impl<'a> World<'a> {
         for (index, blow) in self.scenario.blows.iter().enumerate() {
             if blow.span.start < self.scenario.calm_at {
                 self.agenda.add(blow.span.start, Due::Begin(index));
-                self.agenda.add(blow.span.end.min(self.scenario.calm_at), Due::End(index));
+                self.agenda
+                    .add(blow.span.end.min(self.scenario.calm_at), Due::End(index));
             }
         }
-        self.agenda.add(self.scenario.first_errand_at(), Due::Errand);
+        self.agenda
+            .add(self.scenario.first_errand_at(), Due::Errand);
         if self.scenario.amending {
             self.agenda.add(0, Due::Amend);
         }
@@ -195,13 +197,18 @@ impl<'a> World<'a> {
         self.judge();
         let first = Schedule::at_genesis(&self.founding.genesis);
         let later = self.anchor_log.iter().map(|batch| &batch.header().schedule);
-        let schedules = [&first].into_iter().chain(later).take(self.anchor_log.len());
+        let schedules = [&first]
+            .into_iter()
+            .chain(later)
+            .take(self.anchor_log.len());
         Outcome {
             longest_wait_ms: self.clients.longest_wait_ms,
             longest_step_ms: self.longest_step_ms,
             longest_start_ms: self.longest_start_ms,
             overflows: self.overflows,
-            lying_favourites: schedules.map(|it| self.liars.contains(it.order[0])).collect(),
+            lying_favourites: schedules
+                .map(|it| self.liars.contains(it.order[0]))
+                .collect(),
             pace: Pace::of(&self.record, &self.anchored_ms),
             failures: self.log.failures,
             marks: self.marks,
@@ -223,8 +230,12 @@ impl<'a> World<'a> {
 
     fn run_errand(&mut self) {
         let (calls, next_at) = self.clients.errand(self.agenda.now());
-        calls.into_iter().for_each(|(at, call)| self.agenda.add(at, Due::Call(call)));
-        next_at.into_iter().for_each(|at| self.agenda.add(at, Due::Errand));
+        calls
+            .into_iter()
+            .for_each(|(at, call)| self.agenda.add(at, Due::Call(call)));
+        next_at
+            .into_iter()
+            .for_each(|at| self.agenda.add(at, Due::Errand));
     }
 
     fn call(&mut self, call: Call) {
@@ -232,8 +243,14 @@ impl<'a> World<'a> {
             return;
         }
         let now = self.agenda.now();
-        let reached = self.hosts.iter().enumerate().filter(|(_, host)| host.id == call.to);
-        let index = self.dice.pick(&reached.map(|(index, _)| index).collect::<Vec<_>>());
+        let reached = self
+            .hosts
+            .iter()
+            .enumerate()
+            .filter(|(_, host)| host.id == call.to);
+        let index = self
+            .dice
+            .pick(&reached.map(|(index, _)| index).collect::<Vec<_>>());
         let (life, up) = (self.hosts[index].life, self.hosts[index].process.is_some());
         if up {
             let sound = !self.unsound().contains(call.to);
@@ -257,14 +274,28 @@ fn hosts(scenario: &Scenario, founding: &Founding, dice: &mut Dice) -> Vec<Host>
         }
     };
     let twins = scenario.cast(|role| *role == Role::Twins);
-    let mut hosts: Vec<_> = committee.members().chain(twins.iter()).map(&mut host).collect();
+    let mut hosts: Vec<_> = committee
+        .members()
+        .chain(twins.iter())
+        .map(&mut host)
+        .collect();
 
     // All first twins share one part of the mesh and all second twins another, with some overlap.
     let others = committee.everyone() - twins;
     let firsts = dice.up_to(others, others.len() - 1);
     let both = dice.up_to(others, others.len()) & dice.pick(&[ValidatorSet::EMPTY, others]);
-    for (index, host) in hosts.iter_mut().enumerate().filter(|(_, host)| twins.contains(host.id)) {
-        host.reach = Some(both | if index < committee.size() { firsts } else { others - firsts });
+    for (index, host) in hosts
+        .iter_mut()
+        .enumerate()
+        .filter(|(_, host)| twins.contains(host.id))
+    {
+        host.reach = Some(
+            both | if index < committee.size() {
+                firsts
+            } else {
+                others - firsts
+            },
+        );
     }
     hosts
 }

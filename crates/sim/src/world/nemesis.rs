@@ -30,21 +30,31 @@ impl World<'_> {
         self.log.note_mesh(format_args!("begins: {harm:?}"));
         match *harm {
             Harm::Crash(victims, aftermath) => {
-                self.hosts_of(victims).into_iter().for_each(|host| self.crash(host, aftermath));
+                self.hosts_of(victims)
+                    .into_iter()
+                    .for_each(|host| self.crash(host, aftermath));
             }
             Harm::Ambush(victim, trigger, aftermath) => {
                 self.hosts[victim.index()].ambush = Some((trigger, aftermath));
             }
             Harm::Pause(victims) => {
-                self.hosts_of(victims).into_iter().for_each(|host| self.hosts[host].pauses += 1);
-                self.tell_audit(Action::Pause { validators: indexes(victims) });
+                self.hosts_of(victims)
+                    .into_iter()
+                    .for_each(|host| self.hosts[host].pauses += 1);
+                self.tell_audit(Action::Pause {
+                    validators: indexes(victims),
+                });
             }
             Harm::Suspend(victims) => {
                 for host in self.hosts_of(victims) {
                     self.hosts[host].pauses += 1;
-                    self.hosts[host].suspended_at.get_or_insert(self.agenda.now());
+                    self.hosts[host]
+                        .suspended_at
+                        .get_or_insert(self.agenda.now());
                 }
-                self.tell_audit(Action::Pause { validators: indexes(victims) });
+                self.tell_audit(Action::Pause {
+                    validators: indexes(victims),
+                });
             }
             Harm::StepClock(victims, by_ms) => self.step_clocks(victims, by_ms),
             Harm::Rescue(_) => {
@@ -52,7 +62,9 @@ impl World<'_> {
             }
             Harm::Partition(side) => {
                 self.network.partitions.push(side);
-                self.tell_audit(Action::Partition { sides: vec![indexes(side)] });
+                self.tell_audit(Action::Partition {
+                    sides: vec![indexes(side)],
+                });
             }
             Harm::Choke(_) => {}
         }
@@ -62,7 +74,9 @@ impl World<'_> {
         self.log.note_mesh(format_args!("ends: {harm:?}"));
         match *harm {
             Harm::Crash(victims, _) => {
-                self.hosts_of(victims).into_iter().for_each(|host| self.revive(host));
+                self.hosts_of(victims)
+                    .into_iter()
+                    .for_each(|host| self.revive(host));
             }
             Harm::Ambush(victim, ..) => self.hosts[victim.index()].ambush = None,
             Harm::StepClock(victims, by_ms) => self.step_clocks(victims, -by_ms),
@@ -71,8 +85,12 @@ impl World<'_> {
                 (0..self.hosts.len()).for_each(|host| self.revive(host));
             }
             Harm::Pause(victims) | Harm::Suspend(victims) => {
-                self.hosts_of(victims).into_iter().for_each(|host| self.thaw(host));
-                self.tell_audit(Action::Resume { validators: indexes(victims) });
+                self.hosts_of(victims)
+                    .into_iter()
+                    .for_each(|host| self.thaw(host));
+                self.tell_audit(Action::Resume {
+                    validators: indexes(victims),
+                });
             }
             Harm::Partition(side) => {
                 let partitions = &mut self.network.partitions;
@@ -85,16 +103,23 @@ impl World<'_> {
     }
 
     fn hosts_of(&self, validators: ValidatorSet) -> Vec<usize> {
-        (0..self.hosts.len()).filter(|&host| validators.contains(self.hosts[host].id)).collect()
+        (0..self.hosts.len())
+            .filter(|&host| validators.contains(self.hosts[host].id))
+            .collect()
     }
 
     /// Where blows overlap the audit is told of less harm than was done, and so forbids less.
     fn tell_audit(&mut self, action: Action) {
-        self.record.conditions.faults.push(Fault { at_ms: self.unix_ms(), action });
+        self.record.conditions.faults.push(Fault {
+            at_ms: self.unix_ms(),
+            action,
+        });
     }
 
     fn step_clocks(&mut self, victims: ValidatorSet, by_ms: i64) {
-        self.hosts_of(victims).into_iter().for_each(|host| self.hosts[host].stepped_ms += by_ms);
+        self.hosts_of(victims)
+            .into_iter()
+            .for_each(|host| self.hosts[host].stepped_ms += by_ms);
     }
 
     fn thaw(&mut self, index: usize) {
@@ -105,7 +130,10 @@ impl World<'_> {
         {
             process.started_at += self.agenda.now() - since.max(process.started_at);
         }
-        let backlog = host.process.as_mut().map(|process| mem::take(&mut process.backlog));
+        let backlog = host
+            .process
+            .as_mut()
+            .map(|process| mem::take(&mut process.backlog));
         for local in backlog.into_iter().flatten() {
             self.later(self.agenda.now(), index, local);
         }
@@ -132,7 +160,8 @@ impl World<'_> {
         }
         self.crash(index, aftermath);
         let at = self.agenda.now() + self.dice.magnitude(200);
-        self.agenda.add(at.min(self.scenario.calm_at), Due::Revive(index));
+        self.agenda
+            .add(at.min(self.scenario.calm_at), Due::Revive(index));
     }
 
     fn crash(&mut self, index: usize, aftermath: Aftermath) {
@@ -145,8 +174,14 @@ impl World<'_> {
             self.write(index, &torn);
         }
         self.clients.hang_up(index);
-        if self.hosts_of(ValidatorSet::of(id)).iter().all(|&host| self.hosts[host].crashes > 0) {
-            self.tell_audit(Action::Kill { validators: vec![id.index()] });
+        if self
+            .hosts_of(ValidatorSet::of(id))
+            .iter()
+            .all(|&host| self.hosts[host].crashes > 0)
+        {
+            self.tell_audit(Action::Kill {
+                validators: vec![id.index()],
+            });
         }
         let affordable = (self.unsound() | ValidatorSet::of(id)).len() <= self.committee.faults();
         if aftermath != Aftermath::Intact && affordable && !self.liars.contains(id) {
@@ -178,17 +213,25 @@ impl World<'_> {
             }
             Aftermath::Damaged => {
                 let lost = self.dice.magnitude(host.platter.journal.len() as u64) as usize;
-                host.platter.journal.truncate(host.platter.journal.len() - lost);
+                host.platter
+                    .journal
+                    .truncate(host.platter.journal.len() - lost);
             }
             _ => host.platter = Platter::default(),
         }
         let left = host.platter.position();
-        self.log.note(id, format_args!("is {aftermath:?}, from {position:?} to {left:?}"));
+        self.log.note(
+            id,
+            format_args!("is {aftermath:?}, from {position:?} to {left:?}"),
+        );
 
         // Its start can go without f answers, and up to f - 1 more may come from the unsound.
         let others = self.unsound() - ValidatorSet::of(id);
         let witnesses = (self.committee.everyone() - others).iter().filter(|peer| {
-            self.hosts[peer.index()].platter.witnessed(id).is_some_and(|seen| Some(seen) > left)
+            self.hosts[peer.index()]
+                .platter
+                .witnessed(id)
+                .is_some_and(|seen| Some(seen) > left)
         });
         if left.is_none() || witnesses.count() + others.len() >= 2 * self.committee.faults() {
             self.amnesia.warned.insert(id);
@@ -202,23 +245,36 @@ impl World<'_> {
 
     /// A rollback that goes unnoticed counts among the f for the rest of the run, as a lie would.
     pub(super) fn follow_recovery(&mut self, id: ValidatorId, event: Event) {
-        let Amnesia { forgetful, unaware, warned, reach } = &mut self.amnesia;
+        let Amnesia {
+            forgetful,
+            unaware,
+            warned,
+            reach,
+        } = &mut self.amnesia;
         match event {
             Event::Mark(Mark::Forgot) if !forgetful.contains(id) && self.watch.trusts(id) => {
-                self.log.fail(Rule::Recovery, format_args!("v{id} says it forgot, but did not"));
+                self.log.fail(
+                    Rule::Recovery,
+                    format_args!("v{id} says it forgot, but did not"),
+                );
             }
             Event::Mark(Mark::Forgot) => unaware.remove(id),
             // A crash can swallow the mark.
             Event::Phase(Phase::Recovering) if warned.contains(id) => unaware.remove(id),
             Event::Phase(Phase::Serving) if (*unaware & *warned).contains(id) => {
-                self.log.fail(Rule::Recovery, format_args!("v{id} serves, though it forgot"));
+                self.log.fail(
+                    Rule::Recovery,
+                    format_args!("v{id} serves, though it forgot"),
+                );
             }
             Event::Phase(Phase::Serving) if (*forgetful - *unaware).contains(id) => {
                 forgetful.remove(id);
                 if self.watch.trusts(id) && self.hosts[id.index()].platter.agreements() < reach[&id]
                 {
-                    self.log
-                        .fail(Rule::Recovery, format_args!("v{id} serves in an epoch it forgot"));
+                    self.log.fail(
+                        Rule::Recovery,
+                        format_args!("v{id} serves in an epoch it forgot"),
+                    );
                 }
             }
             _ => {}

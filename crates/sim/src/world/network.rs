@@ -32,8 +32,14 @@ pub(super) struct Bounds {
 impl Bounds {
     pub fn of(channel: Channel) -> Self {
         match channel {
-            Channel::Control => Self { queue: 4 << 20, credit: 256 << 10 },
-            Channel::Bulk => Self { queue: 64 << 20, credit: 2 << 20 },
+            Channel::Control => Self {
+                queue: 4 << 20,
+                credit: 256 << 10,
+            },
+            Channel::Bulk => Self {
+                queue: 64 << 20,
+                credit: 2 << 20,
+            },
         }
     }
 }
@@ -82,7 +88,10 @@ pub(super) struct Network {
 
 impl Network {
     pub fn new(scenario: &Scenario) -> Self {
-        let chokes = scenario.blows.iter().filter(|blow| matches!(blow.harm, Harm::Choke(_)));
+        let chokes = scenario
+            .blows
+            .iter()
+            .filter(|blow| matches!(blow.harm, Harm::Choke(_)));
         let world = || include_str!("../../../../data/world-rtt.csv").parse();
         let size = scenario.roles.len();
         let count = size * size * CHANNELS.len();
@@ -102,11 +111,17 @@ impl Network {
     }
 
     pub fn weather(&self, now: u64) -> Weather {
-        if now < self.calm_at { self.weather } else { Weather::default() }
+        if now < self.calm_at {
+            self.weather
+        } else {
+            Weather::default()
+        }
     }
 
     pub fn connects(&self, from: ValidatorId, to: ValidatorId) -> bool {
-        self.partitions.iter().all(|side| side.contains(from) == side.contains(to))
+        self.partitions
+            .iter()
+            .all(|side| side.contains(from) == side.contains(to))
     }
 
     /// Whether the connection that was there at `sent_at` is there still.
@@ -134,9 +149,16 @@ impl Network {
     pub fn disconnect(&mut self, now: u64, (from, to, channel): Route) -> u64 {
         // A handshake takes a round trip, and the first stream on it half of another.
         let connected_at = now + RETRY_MS + 3 * self.distance_ms(from, to);
-        for index in [self.index((from, to, channel)), self.index((to, from, channel))] {
+        for index in [
+            self.index((from, to, channel)),
+            self.index((to, from, channel)),
+        ] {
             let share = self.links[index].share;
-            self.links[index] = Link { share, connected_at, ..Link::default() };
+            self.links[index] = Link {
+                share,
+                connected_at,
+                ..Link::default()
+            };
             self.busy_until[index] = 0;
         }
         connected_at
@@ -145,7 +167,9 @@ impl Network {
     /// When a packet sent now arrives, if it does, and when it arrives again.
     pub fn arrivals(&mut self, now: u64, route: Route, bytes: usize) -> [Option<u64>; 2] {
         let weather = self.weather(now);
-        let Some(choked_ms) = self.choked_ms(now, route) else { return [None; 2] };
+        let Some(choked_ms) = self.choked_ms(now, route) else {
+            return [None; 2];
+        };
         if self.dice.percent(weather.loss) {
             return [None; 2];
         }
@@ -161,12 +185,21 @@ impl Network {
         };
         // The calm would not be calm if the storm's delays reached far into it.
         let latest = self.calm_at.max(sent) + distance_ms + Weather::default().link_ms;
-        let last = (sent + delay_ms + choked_ms).min(latest).max(link.last_arrival);
+        let last = (sent + delay_ms + choked_ms)
+            .min(latest)
+            .max(link.last_arrival);
         link.last_arrival = last;
 
         let straggle = |dice: &mut Dice| (last + dice.magnitude(weather.straggle_ms)).min(latest);
-        let first = if dice.percent(weather.stragglers) { straggle(dice) } else { last };
-        [Some(first), dice.percent(weather.duplicates).then(|| straggle(dice))]
+        let first = if dice.percent(weather.stragglers) {
+            straggle(dice)
+        } else {
+            last
+        };
+        [
+            Some(first),
+            dice.percent(weather.duplicates).then(|| straggle(dice)),
+        ]
     }
 
     /// Queues a packet, and says when its last byte leaves. The links that are busy at a machine share
@@ -177,7 +210,9 @@ impl Network {
         let alone_us = 8 * bytes as u64 / self.mbit_per_s;
         let overlap_us = |rival: Route| match rival == route {
             true => 0,
-            false => self.busy_until[self.index(rival)].saturating_sub(now_us).min(alone_us),
+            false => self.busy_until[self.index(rival)]
+                .saturating_sub(now_us)
+                .min(alone_us),
         };
         let (mut sending_us, mut receiving_us) = (0, 0);
         for peer in (0..self.size as u8).map(ValidatorId) {
@@ -231,13 +266,18 @@ mod tests {
         assert_eq!(ends, [40, 80, 120]);
         assert_eq!(network.transmit(0, route(1, Channel::Control), 200), 0);
         assert_eq!(network.transmit(200, route(1, Channel::Control), 200), 200);
-        assert_eq!(network.transmit(200, route(1, Channel::Bulk), MEGABYTE), 240);
+        assert_eq!(
+            network.transmit(200, route(1, Channel::Bulk), MEGABYTE),
+            240
+        );
     }
 
     #[test]
     fn a_queue_fills_and_drains_and_a_new_connection_loses_what_the_old_one_carried() {
-        let (mut network, bulk) =
-            (Network::new(&Scenario::quiet(4, 0, 0)), route(1, Channel::Bulk));
+        let (mut network, bulk) = (
+            Network::new(&Scenario::quiet(4, 0, 0)),
+            route(1, Channel::Bulk),
+        );
         (0..68).for_each(|_| _ = network.transmit(0, bulk, MEGABYTE));
         assert!(!network.has_room(39, bulk) && network.has_room(40, bulk));
         let connected_at = network.disconnect(50, bulk);

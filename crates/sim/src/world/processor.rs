@@ -31,7 +31,12 @@ fn price_ns(operation: Operation) -> u64 {
 
 /// Does some work, and says how many nanoseconds its signatures, hashes and coins are charged.
 pub(super) fn metered<T>(work: impl FnOnce() -> T) -> (T, u64) {
-    let take = || Operation::ALL.map(|it| it.take_count() * price_ns(it)).iter().sum();
+    let take = || {
+        Operation::ALL
+            .map(|it| it.take_count() * price_ns(it))
+            .iter()
+            .sum()
+    };
     // What was counted until now was the simulator's own work.
     take();
     (work(), take())
@@ -45,7 +50,10 @@ pub(super) struct Threads {
 
 impl Threads {
     pub fn new(workers: usize) -> Self {
-        Self { voting: 0, workers: vec![0; workers] }
+        Self {
+            voting: 0,
+            workers: vec![0; workers],
+        }
     }
 
     /// Occupies the voting thread, and gives the millisecond in which it is done.

@@ -39,7 +39,9 @@ struct Guest {
 
 impl Rights {
     fn allow(&self, claim: &Claim) -> bool {
-        let Some(guest) = self.submitters.get(&claim.submitter) else { return false };
+        let Some(guest) = self.submitters.get(&claim.submitter) else {
+            return false;
+        };
         let has_access = match self.projects.get(&claim.project) {
             Some(Access::Open) => true,
             Some(Access::Restricted) => guest.assigned.contains(&claim.project),
@@ -58,23 +60,42 @@ impl Rights {
 
         let access = self.projects.entry(project).or_insert(Access::Open);
         if *access != Access::Retired {
-            *access =
-                dice.pick(&[Access::Open, Access::Restricted, Access::Restricted, Access::Retired]);
+            *access = dice.pick(&[
+                Access::Open,
+                Access::Restricted,
+                Access::Restricted,
+                Access::Retired,
+            ]);
         }
-        let project = Project { project, name: Some(format!("guest-{project}")), access: *access };
+        let project = Project {
+            project,
+            name: Some(format!("guest-{project}")),
+            access: *access,
+        };
 
         let is_new = !self.submitters.contains_key(&submitter);
         let guest = self.submitters.entry(submitter).or_default();
-        guest.assigned = self.projects.keys().copied().filter(|_| dice.percent(60)).collect();
+        guest.assigned = self
+            .projects
+            .keys()
+            .copied()
+            .filter(|_| dice.percent(60))
+            .collect();
         if !is_new && dice.percent(60) && guest.turn + 1 < guests::KEYS {
             (guest.turn, guest.revoked) = (guest.turn + 1, false);
         } else if !is_new && dice.percent(50) {
             guest.revoked = true;
         }
         let key = (!guest.revoked).then(|| guests::key(submitter, guest.turn).public());
-        let submitter =
-            Registration { submitter, key, projects: guest.assigned.iter().copied().collect() };
-        RegistryChange { projects: vec![project], submitters: vec![submitter] }
+        let submitter = Registration {
+            submitter,
+            key,
+            projects: guest.assigned.iter().copied().collect(),
+        };
+        RegistryChange {
+            projects: vec![project],
+            submitters: vec![submitter],
+        }
     }
 }
 
@@ -109,24 +130,41 @@ impl Registrar {
 
     /// Signs a change that follows an edition.
     fn sign(&mut self, genesis: &Genesis, after: Hash, expires: Epoch) -> Arc<SignedAmendment> {
-        let Signed { membership, mut rights, .. } = self.editions[&after].clone();
-        let draft =
-            membership.draft(Change::Registry(rights.change(genesis, &mut self.dice)), expires);
-        let membership = membership.apply(&draft).expect("the registrar keeps the rules");
+        let Signed {
+            membership,
+            mut rights,
+            ..
+        } = self.editions[&after].clone();
+        let draft = membership.draft(
+            Change::Registry(rights.change(genesis, &mut self.dice)),
+            expires,
+        );
+        let membership = membership
+            .apply(&draft)
+            .expect("the registrar keeps the rules");
         let signed = Arc::new(draft.sign(genesis, [&guests::registrar_key()]));
         self.editions.insert(
             signed.amendment.hash(),
-            Signed { amendment: Some(signed.clone()), membership, rights },
+            Signed {
+                amendment: Some(signed.clone()),
+                membership,
+                rights,
+            },
         );
         signed
     }
 
     /// An amendment that would be the next, had the registrar signed it.
     fn forge(&mut self, genesis: &Genesis, after: Hash) -> Arc<SignedAmendment> {
-        let Signed { membership, rights, .. } = &self.editions[&after];
+        let Signed {
+            membership, rights, ..
+        } = &self.editions[&after];
         let change = Change::Registry(rights.clone().change(genesis, &mut self.dice));
         let draft = membership.draft(change, Epoch(u64::MAX));
-        let other = Amendment { expires: Epoch(0), ..draft.clone() };
+        let other = Amendment {
+            expires: Epoch(0),
+            ..draft.clone()
+        };
         Arc::new(match self.dice.roll(0..=2) {
             0 => draft.sign(genesis, []),
             1 => draft.sign(genesis, [&guests::key(SubmitterId(0), 0)]),
@@ -140,7 +178,10 @@ impl Registrar {
 
 impl World<'_> {
     fn newest_edition(&self) -> Edition {
-        let newest = self.anchor_log.last().map(|batch| batch.header().schedule.newest().editions);
+        let newest = self
+            .anchor_log
+            .last()
+            .map(|batch| batch.header().schedule.newest().editions);
         newest.unwrap_or(self.founding.genesis.editions()).registry
     }
 
@@ -151,27 +192,40 @@ impl World<'_> {
         let (everyone, calm_at) = (self.committee.everyone(), self.scenario.calm_at);
         let registrar = &mut self.registrar;
         if !registrar.editions.contains_key(&after) {
-            return self.log.fail(Rule::Amendments, format_args!("{after:?} was never signed"));
+            return self
+                .log
+                .fail(Rule::Amendments, format_args!("{after:?} was never signed"));
         }
 
         let dice = &mut registrar.dice;
         let named = epoch.minus(dice.pick(&[0, 0, 0, 1]));
         let guest = guests::submission(&genesis, dice, named);
-        self.agenda.add(now, Due::Call(Call::new(dice.one_of(everyone), guest, true)));
+        self.agenda.add(
+            now,
+            Due::Call(Call::new(dice.one_of(everyone), guest, true)),
+        );
         let next_at = now + dice.roll(1..=EPOCH_MS / 3);
         let (to, deed) = (dice.up_to(everyone, 2), dice.roll(0..=9));
         // Whatever is left pending when the storm ends must not stand in the way of the last amendment.
-        let expires = epoch.plus(dice.pick(&[0, 1, 3])).min(Epoch(calm_at / EPOCH_MS));
+        let expires = epoch
+            .plus(dice.pick(&[0, 1, 3]))
+            .min(Epoch(calm_at / EPOCH_MS));
         if now >= calm_at + RESUME_MS {
             let to = dice.some_of(everyone, self.committee.faults() + 1);
             let signed = registrar.sign(&genesis, after, Epoch(u64::MAX));
-            let edition =
-                Edition { number: signed.amendment.number, hash: signed.amendment.hash() };
+            let edition = Edition {
+                number: signed.amendment.number,
+                hash: signed.amendment.hash(),
+            };
             registrar.owed = Some((edition, epoch.next()));
             return self.hand_in(to, &signed);
         }
-        let earlier =
-            Vec::from_iter(registrar.editions.values().filter_map(|it| it.amendment.clone()));
+        let earlier = Vec::from_iter(
+            registrar
+                .editions
+                .values()
+                .filter_map(|it| it.amendment.clone()),
+        );
         let signed = match deed {
             0..=3 => Some(registrar.sign(&genesis, after, expires)),
             4 => Some(registrar.forge(&genesis, after)),
@@ -179,22 +233,31 @@ impl World<'_> {
             _ => None,
         };
         signed.inspect(|signed| self.hand_in(to, signed));
-        self.agenda.add(next_at.min(calm_at + RESUME_MS), Due::Amend);
+        self.agenda
+            .add(next_at.min(calm_at + RESUME_MS), Due::Amend);
     }
 
     fn hand_in(&mut self, to: ValidatorSet, signed: &Arc<SignedAmendment>) {
         for index in 0..self.hosts.len() {
             let host = &self.hosts[index];
             if to.contains(host.id) && host.process.is_some() {
-                self.log.note(host.id, format_args!("is handed {:?}", signed.amendment));
-                self.happen(index, host.life, Local::Input(Input::Amendment(signed.clone())));
+                self.log
+                    .note(host.id, format_args!("is handed {:?}", signed.amendment));
+                self.happen(
+                    index,
+                    host.life,
+                    Local::Input(Input::Amendment(signed.clone())),
+                );
             }
         }
     }
 
     /// The last amendment, if it has yet to be applied.
     pub(super) fn unapplied_amendment(&self) -> Option<Edition> {
-        self.registrar.owed.map(|(edition, _)| edition).filter(|it| *it != self.newest_edition())
+        self.registrar
+            .owed
+            .map(|(edition, _)| edition)
+            .filter(|it| *it != self.newest_edition())
     }
 
     /// What a rescue takes from the anchor log besides its batches: the amendments that they name.
@@ -208,9 +271,15 @@ impl World<'_> {
 
     /// The edition of each epoch that the anchored batches have opened.
     fn editions_by_epoch(&self) -> impl Iterator<Item = (Epoch, &Signed)> {
-        let terms = self.anchor_log.iter().flat_map(|batch| &batch.header().schedule.open);
+        let terms = self
+            .anchor_log
+            .iter()
+            .flat_map(|batch| &batch.header().schedule.open);
         terms.filter_map(|it| {
-            Some((it.epoch, self.registrar.editions.get(&it.editions.registry.hash)?))
+            Some((
+                it.epoch,
+                self.registrar.editions.get(&it.editions.registry.hash)?,
+            ))
         })
     }
 
@@ -224,10 +293,15 @@ impl World<'_> {
     /// Checks each anchored batch's amendment and its guests' entries, and counts those entries.
     pub(super) fn judge_amendments(&mut self) -> usize {
         let genesis = &self.founding.genesis;
-        let rights: BTreeMap<_, _> =
-            self.editions_by_epoch().map(|(epoch, it)| (epoch, &it.rights)).collect();
-        let (mut before, mut votes, mut wrongs) =
-            (Schedule::at_genesis(genesis).newest().editions, 0, Vec::new());
+        let rights: BTreeMap<_, _> = self
+            .editions_by_epoch()
+            .map(|(epoch, it)| (epoch, &it.rights))
+            .collect();
+        let (mut before, mut votes, mut wrongs) = (
+            Schedule::at_genesis(genesis).newest().editions,
+            0,
+            Vec::new(),
+        );
         for batch in &self.anchor_log {
             let (epoch, after) = (batch.epoch(), batch.header().schedule.newest().editions);
             if after.registry != before.registry
@@ -239,21 +313,40 @@ impl World<'_> {
             let claims = batch.entries.iter().map(|entry| entry.claim);
             for claim in claims.filter(|it| genesis.registry().submitter(it.submitter).is_none()) {
                 votes += 1;
-                if !rights.get(&epoch).is_some_and(|rights| rights.allow(&claim)) {
-                    wrongs
-                        .push(format!("batch {epoch} lists {claim:?}, which its registry forbids"));
+                if !rights
+                    .get(&epoch)
+                    .is_some_and(|rights| rights.allow(&claim))
+                {
+                    wrongs.push(format!(
+                        "batch {epoch} lists {claim:?}, which its registry forbids"
+                    ));
                 }
             }
         }
-        wrongs.iter().for_each(|wrong| self.log.fail(Rule::Amendments, format_args!("{wrong}")));
+        wrongs
+            .iter()
+            .for_each(|wrong| self.log.fail(Rule::Amendments, format_args!("{wrong}")));
         votes
     }
 
     fn may_apply(&self, batch: &FinalBatch, before: Edition, after: Edition) -> bool {
-        let signed = self.registrar.editions.get(&after.hash).and_then(|it| it.amendment.as_ref());
-        let due = self.registrar.owed.filter(|(edition, _)| *edition == after).map(|(_, due)| due);
+        let signed = self
+            .registrar
+            .editions
+            .get(&after.hash)
+            .and_then(|it| it.amendment.as_ref());
+        let due = self
+            .registrar
+            .owed
+            .filter(|(edition, _)| *edition == after)
+            .map(|(_, due)| due);
         signed.is_some_and(|signed| {
-            let Amendment { number, previous, expires, .. } = signed.amendment;
+            let Amendment {
+                number,
+                previous,
+                expires,
+                ..
+            } = signed.amendment;
             (number, previous, after.number) == (before.number + 1, before.hash, number)
                 && batch.epoch() <= due.unwrap_or(expires)
         })

@@ -27,12 +27,19 @@ impl Replay {
         let rows = Trace::generate(workload, spec, scenario.seed).rows();
         let rows = rows.expect("a named workload is sound").flatten();
         let rows: Box<dyn Iterator<Item = Row>> = Box::new(rows);
-        Self { rows: rows.peekable(), start, first_epoch: start / epoch_ms, honest }
+        Self {
+            rows: rows.peekable(),
+            start,
+            first_epoch: start / epoch_ms,
+            honest,
+        }
     }
 
     /// The next submitter's requests, one for each validator that it asks, and when the next one's are.
     pub fn errand(&mut self, founding: &Founding) -> (Vec<(u64, Call)>, u64) {
-        let Some(&first) = self.rows.peek() else { return (Vec::new(), u64::MAX) };
+        let Some(&first) = self.rows.peek() else {
+            return (Vec::new(), u64::MAX);
+        };
         let is_along = |row: &Row| (row.at_ms, row.submitter) == (first.at_ms, first.submitter);
         let rows = Vec::from_iter(std::iter::from_fn(|| self.rows.next_if(is_along)));
 
@@ -42,10 +49,18 @@ impl Replay {
         let asked = &rows[..rows.len() / sent.len()];
         let call = |row: &Row| {
             let to = self.honest[row.validator];
-            (self.start + row.at_ms, Call::of_many(to, sent.clone(), asked.len() == 1))
+            (
+                self.start + row.at_ms,
+                Call::of_many(to, sent.clone(), asked.len() == 1),
+            )
         };
         let calls = asked.iter().map(call).collect();
-        (calls, self.rows.peek().map_or(u64::MAX, |next| self.start + next.at_ms))
+        (
+            calls,
+            self.rows
+                .peek()
+                .map_or(u64::MAX, |next| self.start + next.at_ms),
+        )
     }
 
     fn sign(&self, founding: &Founding, row: &Row) -> Submission {
@@ -53,7 +68,13 @@ impl Replay {
         let epoch = Epoch(self.first_epoch.saturating_add_signed(row.epoch));
         let hash = content_hash(project, epoch, row.variant);
         let key = &founding.submitters[row.submitter as usize];
-        let mut submission = Claim { project, epoch, submitter, hash }.sign(&founding.genesis, key);
+        let mut submission = Claim {
+            project,
+            epoch,
+            submitter,
+            hash,
+        }
+        .sign(&founding.genesis, key);
         submission.signature.0[40] ^= row.forged;
         submission
     }

@@ -24,7 +24,8 @@ impl World<'_> {
                 host.platter = Platter::default();
             }
             host.platter.archive.retain(|epoch, _| *epoch < next);
-            host.platter.keep(&self.anchor_log[next.minus(late_window).0 as usize..]);
+            host.platter
+                .keep(&self.anchor_log[next.minus(late_window).0 as usize..]);
             host.platter.journal.extend_from_slice(&amendments);
             host.platter.journal.push(Record::Rescued);
             host.backups = vec![host.platter.clone()];
@@ -35,9 +36,11 @@ impl World<'_> {
                 sent.outcome = Outcome::Unanswered;
             }
         }
-        self.watch.conclude(&self.record.batches, &self.registries(), &mut self.log);
+        self.watch
+            .conclude(&self.record.batches, &self.registries(), &mut self.log);
         self.watch = Watch::new(self.founding.clone(), self.liars);
-        self.watch.inherit(self.hosts.iter().map(|host| &host.platter));
+        self.watch
+            .inherit(self.hosts.iter().map(|host| &host.platter));
     }
 
     /// Stands in for the audit's rule that nothing is listed twice. A submission from before a
@@ -49,7 +52,10 @@ impl World<'_> {
             for claim in batch.entries.iter().flatten().map(|entry| entry.claim) {
                 if !listed.insert((claim, epoch < rescued_at)) {
                     let evidence = format_args!("batch {epoch} lists {claim:?} again");
-                    self.log.fail(Rule::Audit(tidemark_lab::audit::Kind::ListedTwice), evidence);
+                    self.log.fail(
+                        Rule::Audit(tidemark_lab::audit::Kind::ListedTwice),
+                        evidence,
+                    );
                 }
             }
         }

@@ -84,7 +84,11 @@ impl World<'_> {
         let plot = Plot {
             seed: self.scenario.seed,
             accomplices: self.liars,
-            from: if let Plan::Fixed(tactics) = &plan { tactics.from_epoch } else { Epoch(0) },
+            from: if let Plan::Fixed(tactics) = &plan {
+                tactics.from_epoch
+            } else {
+                Epoch(0)
+            },
             submitters: founding.liars_submitters(),
             plan,
         };
@@ -92,14 +96,17 @@ impl World<'_> {
     }
 
     pub(super) fn later(&mut self, at: u64, index: usize, local: Local) {
-        self.agenda.add(at, Due::Local(index, self.hosts[index].life, local));
+        self.agenda
+            .add(at, Due::Local(index, self.hosts[index].life, local));
     }
 
     /// Lets something happen to a process, unless it is gone or frozen.
     pub(super) fn happen(&mut self, index: usize, life: u64, local: Local) {
         let now = self.agenda.now();
         let host = &mut self.hosts[index];
-        let Some(process) = host.process.as_mut().filter(|_| host.life == life) else { return };
+        let Some(process) = host.process.as_mut().filter(|_| host.life == life) else {
+            return;
+        };
         match local {
             Local::Input(input) => {
                 process.inbox.put(input);
@@ -129,25 +136,45 @@ impl World<'_> {
         let (inputs, intake_ns) = process.inbox.take();
         for input in &inputs {
             if let Input::Packet(from, packet) = input {
-                self.log.note(id, format_args!("hears v{from}: {}", Brief(packet)));
+                self.log
+                    .note(id, format_args!("hears v{from}: {}", Brief(packet)));
             }
         }
         let machine = process.program.machine();
-        let (Step { jobs, events, wake_at, unsynced }, work_ns) = metered(|| {
-            inputs.into_iter().for_each(|input| machine.handle(clocks, input));
+        let (
+            Step {
+                jobs,
+                events,
+                wake_at,
+                unsynced,
+            },
+            work_ns,
+        ) = metered(|| {
+            inputs
+                .into_iter()
+                .for_each(|input| machine.handle(clocks, input));
             machine.step(clocks)
         });
         let wake_at = process.started_at.saturating_add(wake_at).max(now + 1);
-        process.step_at = if process.inbox.is_empty() { wake_at } else { now };
+        process.step_at = if process.inbox.is_empty() {
+            wake_at
+        } else {
+            now
+        };
 
         // Liars have as many processors as they like.
         let charged = |cost_ns| if self.liars.contains(id) { 0 } else { cost_ns };
-        let computed_at = process.threads.vote(now, charged(STEP_NS + intake_ns + work_ns));
+        let computed_at = process
+            .threads
+            .vote(now, charged(STEP_NS + intake_ns + work_ns));
         self.longest_step_ms = self.longest_step_ms.max(computed_at - now);
         for job in jobs {
             let (done, cost_ns) = metered(|| job.run());
             let at = process.threads.work(charged(cost_ns)) + self.dice.magnitude(weather.job_ms);
-            self.agenda.add(at, Due::Local(index, host.life, Local::Input(Input::Done(done))));
+            self.agenda.add(
+                at,
+                Due::Local(index, host.life, Local::Input(Input::Done(done))),
+            );
         }
 
         process.computing = Some(Steps { unsynced, events });
@@ -159,7 +186,10 @@ impl World<'_> {
     /// steps that it takes during one sync share the next.
     fn commit(&mut self, index: usize) {
         let process = self.process(index);
-        let Steps { unsynced, mut events } = process.computing.take().expect("a step was begun");
+        let Steps {
+            unsynced,
+            mut events,
+        } = process.computing.take().expect("a step was begun");
         let left_over = match process.unsynced.back_mut() {
             Some(earlier) => {
                 let left_over = earlier.unsynced.absorb(unsynced);
@@ -170,7 +200,9 @@ impl World<'_> {
             }
             None => Some(unsynced),
         };
-        process.unsynced.extend(left_over.map(|unsynced| Steps { unsynced, events }));
+        process
+            .unsynced
+            .extend(left_over.map(|unsynced| Steps { unsynced, events }));
         let step_at = process.step_at;
         self.start_sync(index);
         self.later(step_at, index, Local::Step);
@@ -184,7 +216,11 @@ impl World<'_> {
             let has_writes = unsynced.has_writes();
             let (writes, output) = pry_open(unsynced);
             if has_writes {
-                self.process(index).syncing = Some(Syncing { writes, events, output });
+                self.process(index).syncing = Some(Syncing {
+                    writes,
+                    events,
+                    output,
+                });
                 let at = now + self.dice.magnitude(self.network.weather(now).sync_ms);
                 self.later(at, index, Local::Synced);
             } else {
@@ -195,11 +231,16 @@ impl World<'_> {
 
     /// Makes the requests that a liar sends to other validators' APIs.
     fn pose_as_client(&mut self, index: usize) {
-        let Program::Lying(liar) = &mut self.process(index).program else { return };
+        let Program::Lying(liar) = &mut self.process(index).program else {
+            return;
+        };
         for (to, submissions) in liar.take_requests() {
             let at = self.agenda.now() + self.network.distance_ms(self.hosts[index].id, to);
-            let request =
-                Request { ticket: self.clients.unheeded_ticket(), submissions, sole: true };
+            let request = Request {
+                ticket: self.clients.unheeded_ticket(),
+                submissions,
+                sole: true,
+            };
             self.later(at, to.index(), Local::Input(Input::Submit(request)));
         }
     }
@@ -209,8 +250,15 @@ impl World<'_> {
         if let Some(aftermath) = ambush.filter(|_| self.dice.percent(30)) {
             return self.spring(index, aftermath);
         }
-        let Syncing { writes, events, output } =
-            self.process(index).syncing.take().expect("a sync is under way");
+        let Syncing {
+            writes,
+            events,
+            output,
+        } = self
+            .process(index)
+            .syncing
+            .take()
+            .expect("a sync is under way");
         self.write(index, &writes);
         self.release(index, events, output);
         match ambush {
@@ -227,20 +275,38 @@ impl World<'_> {
             host.backups.push(host.platter.clone());
         }
         host.platter.write(writes, &mut self.dice);
-        self.watch.writes(host.id, &host.platter, writes, &mut self.log);
-        writes.batches.iter().for_each(|batch| self.report(index, batch));
+        self.watch
+            .writes(host.id, &host.platter, writes, &mut self.log);
+        writes
+            .batches
+            .iter()
+            .for_each(|batch| self.report(index, batch));
         if !writes.batches.is_empty() {
             self.tend_archive(index);
         }
     }
 
     fn release(&mut self, index: usize, events: Vec<Event>, output: Output) {
-        events.into_iter().for_each(|event| self.observe(index, event));
-        output.old_batches.iter().for_each(|run| self.fill_gap(index, run));
+        events
+            .into_iter()
+            .for_each(|event| self.observe(index, event));
+        output
+            .old_batches
+            .iter()
+            .for_each(|run| self.fill_gap(index, run));
         let now = self.agenda.now();
         let host = &self.hosts[index];
-        let read = |epoch| host.platter.archive.get(&epoch).map(|batch| batch.to_bytes());
-        let served: Vec<_> = output.serves.iter().map(|serve| serve.answer(read)).collect();
+        let read = |epoch| {
+            host.platter
+                .archive
+                .get(&epoch)
+                .map(|batch| batch.to_bytes())
+        };
+        let served: Vec<_> = output
+            .serves
+            .iter()
+            .map(|serve| serve.answer(read))
+            .collect();
         for envelope in output.packets.into_iter().chain(served) {
             let host = &self.hosts[index];
             self.watch.sends(
@@ -253,7 +319,9 @@ impl World<'_> {
         }
         for reply in output.replies {
             let retry = self.clients.hear(now, index, reply, &mut self.log);
-            retry.into_iter().for_each(|(at, call)| self.agenda.add(at, Due::Call(call)));
+            retry
+                .into_iter()
+                .for_each(|(at, call)| self.agenda.add(at, Due::Call(call)));
         }
     }
 

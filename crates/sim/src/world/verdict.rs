@@ -21,7 +21,9 @@ const BESIDE_THE_LOG: ValidatorId = ValidatorId(0);
 pub(super) fn blank_record(scenario: &Scenario, founding: &Founding) -> Record {
     let last_errand = Epoch(scenario.last_errand_at() / scenario.scale.epoch_ms());
     // Liars sign for the guests too. The registrar judges their entries.
-    let guests = (founding.submitters.len() as u32..).take(guests::MOST as usize).map(SubmitterId);
+    let guests = (founding.submitters.len() as u32..)
+        .take(guests::MOST as usize)
+        .map(SubmitterId);
     Record {
         genesis: founding.genesis.clone(),
         measured: Epoch(0)..last_errand.next(),
@@ -58,7 +60,10 @@ impl World<'_> {
             hash: batch.header().hash(),
             signed: batch.signed.verify(&self.founding.genesis).is_ok(),
         };
-        self.log.note(id, format_args!("archives batch {} as {:?}", seen.epoch, seen.hash));
+        self.log.note(
+            id,
+            format_args!("archives batch {} as {:?}", seen.epoch, seen.hash),
+        );
         self.record.reports.push(Report::Final(id, seen));
         if seen.signed && seen.epoch.0 == self.record.batches.len() as u64 {
             self.record.anchored.push(seen);
@@ -84,7 +89,8 @@ impl World<'_> {
         match (now > quiet_since).then(|| self.unfinished()) {
             Some(None) => true,
             Some(Some((rule, what))) if now > quiet_since + patience_ms => {
-                self.log.fail(rule, format_args!("long after the storm, {what}"));
+                self.log
+                    .fail(rule, format_args!("long after the storm, {what}"));
                 true
             }
             _ => false,
@@ -96,32 +102,45 @@ impl World<'_> {
             return Some((Rule::Replies, format!("v{id} has not answered {ticket:?}")));
         }
         if let Some(edition) = self.unapplied_amendment() {
-            return Some((Rule::Amendments, format!("{edition:?} has not been applied")));
+            return Some((
+                Rule::Amendments,
+                format!("{edition:?} has not been applied"),
+            ));
         }
         if let Some((id, epoch)) = self.unfilled_gap() {
-            return Some((Rule::Recovery, format!("v{id} lacks batch {epoch}, which a peer has")));
+            return Some((
+                Rule::Recovery,
+                format!("v{id} lacks batch {epoch}, which a peer has"),
+            ));
         }
-        let deadlines = self.clients.sends.iter().filter_map(|sent| match sent.outcome {
-            Outcome::Receipt { deadline, .. } => Some(deadline.next()),
-            _ => None,
-        });
+        let deadlines = self
+            .clients
+            .sends
+            .iter()
+            .filter_map(|sent| match sent.outcome {
+                Outcome::Receipt { deadline, .. } => Some(deadline.next()),
+                _ => None,
+            });
         let owed = deadlines.fold(self.record.measured.end, Epoch::max);
-        (self.committee.everyone() - self.scenario.liars()).iter().find_map(|id| {
-            let host = &mut self.hosts[id.index()];
-            let clocks = host.now(self.agenda.now());
-            let status = host.process.as_mut()?.program.machine().status(clocks);
-            let held = host.platter.next_epoch().0;
-            (held < owed.0 || status.phase != Phase::Serving).then(|| {
-                (
-                    Rule::Recovery,
-                    format!("v{id} is {:?}, with {held} of {owed} batches", status.phase),
-                )
+        (self.committee.everyone() - self.scenario.liars())
+            .iter()
+            .find_map(|id| {
+                let host = &mut self.hosts[id.index()];
+                let clocks = host.now(self.agenda.now());
+                let status = host.process.as_mut()?.program.machine().status(clocks);
+                let held = host.platter.next_epoch().0;
+                (held < owed.0 || status.phase != Phase::Serving).then(|| {
+                    (
+                        Rule::Recovery,
+                        format!("v{id} is {:?}, with {held} of {owed} batches", status.phase),
+                    )
+                })
             })
-        })
     }
 
     pub(super) fn judge(&mut self) {
-        self.watch.conclude(&self.record.batches, &self.registries(), &mut self.log);
+        self.watch
+            .conclude(&self.record.batches, &self.registries(), &mut self.log);
         self.record.sends = mem::take(&mut self.clients.sends);
         self.record.ended_ms = self.unix_ms();
         let is_delay = |kind| matches!(kind, Kind::SlowResume | Kind::Stalled);
@@ -134,14 +153,27 @@ impl World<'_> {
 
         // No progress is owed in the storm, so for delays the audit is told that it was an outage.
         let start_ms = self.founding.genesis.charter().start_ms;
-        let apart = self.committee.members().map(|id| vec![id.index()]).collect();
+        let apart = self
+            .committee
+            .members()
+            .map(|id| vec![id.index()])
+            .collect();
         self.record.conditions.faults = vec![
-            Fault { at_ms: 0, action: Action::Partition { sides: apart } },
-            Fault { at_ms: start_ms + self.scenario.calm_at, action: Action::Heal },
+            Fault {
+                at_ms: 0,
+                action: Action::Partition { sides: apart },
+            },
+            Fault {
+                at_ms: start_ms + self.scenario.calm_at,
+                action: Action::Heal,
+            },
         ];
-        let delays = audit::violations(&self.record).into_iter().filter(|v| is_delay(v.kind));
+        let delays = audit::violations(&self.record)
+            .into_iter()
+            .filter(|v| is_delay(v.kind));
         for violation in wrongs.into_iter().chain(delays) {
-            self.log.fail(Rule::Audit(violation.kind), format_args!("{violation}"));
+            self.log
+                .fail(Rule::Audit(violation.kind), format_args!("{violation}"));
         }
     }
 }

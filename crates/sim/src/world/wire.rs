@@ -16,7 +16,12 @@ impl World<'_> {
     pub(super) fn send(
         &mut self,
         index: usize,
-        Envelope { to, channel, mut packet, .. }: Envelope,
+        Envelope {
+            to,
+            channel,
+            mut packet,
+            ..
+        }: Envelope,
     ) {
         let (from, now) = (self.hosts[index].id, self.agenda.now());
         let route = (from, to, channel);
@@ -28,18 +33,34 @@ impl World<'_> {
         if self.liars.contains(from) {
             // A liar can say only what decodes, and takes care to keep its connections.
             let decodes = |message: &Message| Message::decode(genesis, &encode(message)).is_ok();
-            packet.messages.retain(|message| fits(message) && decodes(message));
+            packet
+                .messages
+                .retain(|message| fits(message) && decodes(message));
         } else if !packet.messages.iter().all(fits) {
-            self.log.fail(Rule::Bounded, format_args!("v{from} sends v{to} too large a message"));
+            self.log.fail(
+                Rule::Bounded,
+                format_args!("v{from} sends v{to} too large a message"),
+            );
         }
         if !self.network.has_room(now, route) {
             return self.overflow(route);
         }
-        let transit = Transit { from, channel, bytes: wire_bytes(&packet), packet, sent_at: now };
+        let transit = Transit {
+            from,
+            channel,
+            bytes: wire_bytes(&packet),
+            packet,
+            sent_at: now,
+        };
         let second_twins = self.committee.size()..self.hosts.len();
         for other in second_twins.chain([to.index()]) {
             if self.hosts[other].id == to && self.hosts[index].talks_to(&self.hosts[other]) {
-                for at in self.network.arrivals(now, route, transit.bytes).into_iter().flatten() {
+                for at in self
+                    .network
+                    .arrivals(now, route, transit.bytes)
+                    .into_iter()
+                    .flatten()
+                {
                     self.agenda.add(at, Due::Arrival(other, transit.clone()));
                 }
             }
@@ -53,7 +74,11 @@ impl World<'_> {
             && self.network.connects(transit.from, host.id)
             && self.network.has_lasted(route, transit.sent_at)
         {
-            if process.inbox.put_packet(transit) { self.wake(index) } else { self.overflow(route) }
+            if process.inbox.put_packet(transit) {
+                self.wake(index)
+            } else {
+                self.overflow(route)
+            }
         }
     }
 
@@ -63,7 +88,8 @@ impl World<'_> {
         if self.liars.contains(from) {
             return;
         }
-        self.log.note(from, format_args!("has a full {channel:?} queue to v{to}"));
+        self.log
+            .note(from, format_args!("has a full {channel:?} queue to v{to}"));
         self.overflows += 1;
         let at = self.network.disconnect(self.agenda.now(), route);
         for (end, peer) in [(from, to), (to, from)] {
@@ -83,7 +109,11 @@ fn fits(genesis: &Genesis, message: &Message) -> bool {
 /// On a real link each message has a frame of its own, with a copy of the position.
 fn wire_bytes(packet: &Packet) -> usize {
     let overhead = FRAME_BYTES + length(&packet.position);
-    packet.messages.iter().map(|message| overhead + length(message)).sum()
+    packet
+        .messages
+        .iter()
+        .map(|message| overhead + length(message))
+        .sum()
 }
 
 fn length(value: &impl borsh::BorshSerialize) -> usize {

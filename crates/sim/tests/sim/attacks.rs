@@ -18,7 +18,11 @@ fn planned(name: &str, epochs: u64) -> Scenario {
 
 fn struck(scenario: Scenario, blows: Vec<Blow>) -> Scenario {
     let calm_at = blows.iter().map(|blow| blow.span.end).max().unwrap_or(0);
-    Scenario { blows, calm_at, ..scenario }
+    Scenario {
+        blows,
+        calm_at,
+        ..scenario
+    }
 }
 
 fn breaks_no_rule(scenario: &Scenario) -> Outcome {
@@ -43,7 +47,13 @@ fn after_a_blip(tactics: &Tactics) -> Outcome {
     let cutoff = 2 * FULL_EPOCH_MS;
     let harm = Harm::Partition(ValidatorSet::of(tactics.victim()));
     let scenario = Scenario::full_scale(0, 6, tactics.liars, &Plan::Fixed(tactics.clone()));
-    breaks_no_rule(&struck(scenario, vec![Blow { span: cutoff - 50..cutoff + BLIP_MS, harm }]))
+    breaks_no_rule(&struck(
+        scenario,
+        vec![Blow {
+            span: cutoff - 50..cutoff + BLIP_MS,
+            harm,
+        }],
+    ))
 }
 
 #[test]
@@ -79,7 +89,13 @@ fn a_decided_agreement_does_not_grow_while_an_honest_validator_is_down() {
     let down = Harm::Crash(ValidatorSet::of(ValidatorId(2)), Aftermath::Intact);
     let mut scenario = Scenario::quiet(4, 0, 0);
     scenario.roles[3] = Role::Liar(vec![Attack::Spin]);
-    breaks_no_rule(&struck(scenario, vec![Blow { span: EPOCH_MS / 2..20 * EPOCH_MS, harm: down }]));
+    breaks_no_rule(&struck(
+        scenario,
+        vec![Blow {
+            span: EPOCH_MS / 2..20 * EPOCH_MS,
+            harm: down,
+        }],
+    ));
 }
 
 #[test]
@@ -105,7 +121,11 @@ fn a_favourite_that_shows_its_pick_to_few_does_not_set_the_pace() {
 #[test]
 fn liars_cannot_win_the_favourites_seat_again_and_again() {
     let outcome = keeps_pace(&planned("usurp", 30));
-    let seats = outcome.lying_favourites.iter().filter(|lying| **lying).count();
+    let seats = outcome
+        .lying_favourites
+        .iter()
+        .filter(|lying| **lying)
+        .count();
     assert!(seats <= 10, "{seats}");
 }
 
@@ -127,7 +147,11 @@ fn checkers_that_check_nothing_are_replaced() {
 
 #[test]
 fn long_tails_with_a_forgery_at_the_end_are_held_back_or_found_out() {
-    assert!(breaks_no_rule(&planned("smuggle", 2)).marks.contains_key(&Mark::TailHeldBack));
+    assert!(
+        breaks_no_rule(&planned("smuggle", 2))
+            .marks
+            .contains_key(&Mark::TailHeldBack)
+    );
 }
 
 #[test]
@@ -135,7 +159,12 @@ fn long_tails_sent_to_one_validator_do_not_set_the_pace() {
     let mut tactics = Tactics::named()["glut-for-few"].clone();
     for early_ms in [500, 2_500] {
         (tactics.aim.apart, tactics.aim.early_ms) = (false, early_ms);
-        keeps_pace(&Scenario::full_scale(0, 3, tactics.liars, &Plan::Fixed(tactics.clone())));
+        keeps_pace(&Scenario::full_scale(
+            0,
+            3,
+            tactics.liars,
+            &Plan::Fixed(tactics.clone()),
+        ));
     }
 }
 
@@ -169,10 +198,16 @@ fn eight_clocks_stepped_and_put_right_and_then_eight_others_cost_nothing() {
             span,
             harm: Harm::StepClock(ValidatorSet(validators), by_ms),
         };
-        let steps =
-            vec![step(0x00ff, 14_000..16_000), step(0xff00, 17_000..2 * FULL_EPOCH_MS + 2_000)];
+        let steps = vec![
+            step(0x00ff, 14_000..16_000),
+            step(0xff00, 17_000..2 * FULL_EPOCH_MS + 2_000),
+        ];
         let honest = Scenario::full_scale(0, 3, ValidatorSet::EMPTY, &Plan::Mix);
-        assert_eq!(keeps_pace(&struck(honest, steps)).pace.refused, 0, "{by_ms} ms");
+        assert_eq!(
+            keeps_pace(&struck(honest, steps)).pace.refused,
+            0,
+            "{by_ms} ms"
+        );
     }
 }
 
@@ -180,7 +215,10 @@ fn eight_clocks_stepped_and_put_right_and_then_eight_others_cost_nothing() {
 fn a_whole_mesh_that_was_suspended_wakes_to_the_present() {
     let sweep = sweep(0..20, all_cores(), 1, |seed| {
         let span = EPOCH_MS + 300 * seed..(2 + 5 * seed) * EPOCH_MS;
-        let sleep = Blow { span, harm: Harm::Suspend(ValidatorSet(0b1111)) };
+        let sleep = Blow {
+            span,
+            harm: Harm::Suspend(ValidatorSet(0b1111)),
+        };
         struck(Scenario::quiet(4, seed, 0), vec![sleep])
     });
     assert!(sweep.failures.is_empty(), "\n{sweep}");

@@ -11,8 +11,18 @@ fn machines(numbers: impl IntoIterator<Item = u8>) -> ValidatorSet {
 
 /// A sound mesh of nine machines, whose committees are these, one after another.
 fn succession(seed: u64, epochs: u64, committees: &[ValidatorSet]) -> Scenario {
-    let terms = committees.iter().map(|&members| Term { at: 0, members, limits: 0 }).collect();
-    Scenario { terms, ..Scenario::quiet(9, seed, epochs * EPOCH_MS) }
+    let terms = committees
+        .iter()
+        .map(|&members| Term {
+            at: 0,
+            members,
+            limits: 0,
+        })
+        .collect();
+    Scenario {
+        terms,
+        ..Scenario::quiet(9, seed, epochs * EPOCH_MS)
+    }
 }
 
 #[track_caller]
@@ -29,7 +39,10 @@ fn handovers_amid_every_fault_break_no_rule() {
     assert!(sweep.failures.is_empty(), "\n{sweep}");
     assert!(sweep.handovers as u64 > seeds / 2, "\n{sweep}");
     for mark in [AmendmentsFetched, Barred, CaughtUp, Forgot, Gap] {
-        assert!(sweep.marks.contains_key(&mark), "no run reached {mark:?}\n{sweep}");
+        assert!(
+            sweep.marks.contains_key(&mark),
+            "no run reached {mark:?}\n{sweep}"
+        );
     }
 }
 
@@ -38,8 +51,14 @@ fn a_handover_on_a_sound_mesh_refuses_nobody() {
     let committees = [machines(0..4), machines(1..8), machines([0, 2, 4, 8])];
     assert_passes(40, 3, |seed| succession(seed, 9, &committees));
 
-    let traffic = Traffic { untimely: 100, ..Traffic::default() };
-    assert_passes(40, 3, |seed| Scenario { traffic, ..succession(seed, 9, &committees) });
+    let traffic = Traffic {
+        untimely: 100,
+        ..Traffic::default()
+    };
+    assert_passes(40, 3, |seed| Scenario {
+        traffic,
+        ..succession(seed, 9, &committees)
+    });
 }
 
 #[test]
@@ -48,7 +67,10 @@ fn an_outage_across_a_handover_leaves_gaps_that_the_new_committee_signs() {
         let mut scenario = succession(seed, 14, &[machines(0..4), machines(4..8)]);
         let start = EPOCH_MS + seed * EPOCH_MS / 10;
         let harm = Harm::Crash(machines(0..9), Aftermath::Intact);
-        scenario.blows.push(Blow { span: start..start + 8 * EPOCH_MS, harm });
+        scenario.blows.push(Blow {
+            span: start..start + 8 * EPOCH_MS,
+            harm,
+        });
         scenario
     });
 }
@@ -61,7 +83,10 @@ fn a_disk_that_is_lost_at_any_moment_of_a_handover_never_acts_twice_in_an_epoch(
         let start = EPOCH_MS + seed * EPOCH_MS / 24;
         let aftermath = [Aftermath::Wiped, Aftermath::RolledBack][seed as usize % 2];
         let harm = Harm::Crash(machines([1 + 3 * (seed / 2 % 2) as u8]), aftermath);
-        scenario.blows.push(Blow { span: start..start + 100, harm });
+        scenario.blows.push(Blow {
+            span: start..start + 100,
+            harm,
+        });
         scenario
     });
 }

@@ -7,12 +7,21 @@ use tidemark_sim::{Scenario, all_cores, sweep};
 #[test]
 fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
     let seeds = 0..(500 * all_cores() as u64).clamp(3_000, 16_000);
-    let sweep =
-        sweep(seeds, all_cores(), 1, |seed| Scenario::draw(Scenario::usual_size(seed), seed));
+    let sweep = sweep(seeds, all_cores(), 1, |seed| {
+        Scenario::draw(Scenario::usual_size(seed), seed)
+    });
     assert!(sweep.failures.is_empty(), "\n{sweep}");
 
     assert_eq!(Vec::from_iter(sweep.runs.keys().copied()), [4, 6, 7, 25]);
-    let lanes = [Pulled, ForkFetched, ForkAgreed, Barred, Repacked, Borrowed, Deferred];
+    let lanes = [
+        Pulled,
+        ForkFetched,
+        ForkAgreed,
+        Barred,
+        Repacked,
+        Borrowed,
+        Deferred,
+    ];
     // Long tails and failed checkers need a mesh at full scale, so the tests of attacks reach those.
     let streams = [Rewound, StreamPaused, ForgeryFound];
     let subset = [SealedAlone, ReadyAmplified, PickAbandoned, FavouriteSkipped];
@@ -28,7 +37,10 @@ fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
     ]
     .concat()
     {
-        assert!(sweep.marks.contains_key(&mark), "no run reached {mark:?}\n{sweep}");
+        assert!(
+            sweep.marks.contains_key(&mark),
+            "no run reached {mark:?}\n{sweep}"
+        );
     }
 }
 

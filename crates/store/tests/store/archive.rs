@@ -9,7 +9,9 @@ fn open(folder: &Folder) -> Archive {
 }
 
 fn all(archive: &Archive) -> Vec<Vec<u8>> {
-    (0..).map_while(|number| archive.read(number).unwrap()).collect()
+    (0..)
+        .map_while(|number| archive.read(number).unwrap())
+        .collect()
 }
 
 #[test]
@@ -29,7 +31,9 @@ fn an_append_torn_at_any_byte_keeps_a_prefix_and_can_be_made_again() {
     open(&folder).append(&records(0..34)).unwrap();
     let mut kept = 34;
     for lost in 1..150 {
-        edit(&dir.path().join("a.records"), |bytes| bytes.truncate(bytes.len() - lost));
+        edit(&dir.path().join("a.records"), |bytes| {
+            bytes.truncate(bytes.len() - lost)
+        });
         let archive = open(&folder);
         assert!((kept - 1..=kept.min(33)).contains(&archive.count()));
         kept = archive.count();
@@ -43,11 +47,16 @@ fn a_bulk_append_that_landed_out_of_order_is_cut_at_its_hole() {
     let (dir, folder) = scratch();
     let archive = open(&folder);
     archive.append(&records(0..20)).unwrap();
-    let (end, marks) = (archive.bytes() as usize, fs::read(dir.path().join("a.marks")).unwrap());
+    let (end, marks) = (
+        archive.bytes() as usize,
+        fs::read(dir.path().join("a.marks")).unwrap(),
+    );
     archive.append(&records(20..100)).unwrap();
     // Marks are written only after the sync that the crash forestalled.
     fs::write(dir.path().join("a.marks"), marks).unwrap();
-    edit(&dir.path().join("a.records"), |bytes| bytes[end..end + 64].fill(0));
+    edit(&dir.path().join("a.records"), |bytes| {
+        bytes[end..end + 64].fill(0)
+    });
     assert_eq!(all(&open(&folder)), records(0..20));
 }
 
@@ -69,7 +78,9 @@ fn damage_far_back_is_found_on_reading_and_mended_by_a_cut_and_a_refill() {
     let whole = records(0..60);
     open(&folder).append(&whole).unwrap();
     for at in (0..1000).step_by(7) {
-        edit(&dir.path().join("a.records"), |bytes| bytes[at] ^= 1 << (at % 8));
+        edit(&dir.path().join("a.records"), |bytes| {
+            bytes[at] ^= 1 << (at % 8)
+        });
         let archive = open(&folder);
         let mut damaged = Vec::new();
         for (number, record) in whole.iter().enumerate() {
@@ -79,7 +90,9 @@ fn damage_far_back_is_found_on_reading_and_mended_by_a_cut_and_a_refill() {
             }
         }
         damaged.dedup();
-        let [first] = damaged[..] else { panic!("one record is bad, not {damaged:?}") };
+        let [first] = damaged[..] else {
+            panic!("one record is bad, not {damaged:?}")
+        };
         archive.cut(first).unwrap();
         assert_eq!(all(&open(&folder)), records(0..first));
         archive.append(&records(first..60)).unwrap();
@@ -104,14 +117,23 @@ fn readers_see_whole_records_while_a_writer_appends() {
 fn damaged_marks_and_a_rotten_record_cost_only_the_records_near_the_rot() {
     const MARK: usize = 20;
     let whole = records(0..10_000);
-    let start_of = |number| whole[..number].iter().map(|record| 12 + record.len()).sum::<usize>();
+    let start_of = |number| {
+        whole[..number]
+            .iter()
+            .map(|record| 12 + record.len())
+            .sum::<usize>()
+    };
     // The rot is in a checksum or a length, and before, at or after the record of a damaged mark.
     for (rotten, byte) in [(100, 5), (100, 0), (20, 5), (20, 0), (32, 5), (32, 3)] {
         let (dir, folder) = scratch();
         open(&folder).append(&whole).unwrap();
-        edit(&dir.path().join("a.records"), |bytes| bytes[start_of(rotten) + byte] ^= 1);
+        edit(&dir.path().join("a.records"), |bytes| {
+            bytes[start_of(rotten) + byte] ^= 1
+        });
         edit(&dir.path().join("a.marks"), |bytes| {
-            [0, 2, 300, 301].into_iter().for_each(|mark| bytes[mark * MARK + 15] ^= 1);
+            [0, 2, 300, 301]
+                .into_iter()
+                .for_each(|mark| bytes[mark * MARK + 15] ^= 1);
         });
         for _ in 0..2 {
             let archive = open(&folder);
@@ -129,15 +151,24 @@ fn damaged_marks_and_a_rotten_record_cost_only_the_records_near_the_rot() {
 #[test]
 fn a_rotten_record_does_not_cost_the_records_after_it_although_every_later_mark_is_lost() {
     let whole = records(0..1000);
-    let rotten_at = whole[..100].iter().map(|record| 12 + record.len()).sum::<usize>() + 5;
+    let rotten_at = whole[..100]
+        .iter()
+        .map(|record| 12 + record.len())
+        .sum::<usize>()
+        + 5;
     for marks_left in [0, 3] {
         let (dir, folder) = scratch();
         open(&folder).append(&whole).unwrap();
         edit(&dir.path().join("a.records"), |bytes| bytes[rotten_at] ^= 1);
-        edit(&dir.path().join("a.marks"), |bytes| bytes.truncate(marks_left * 20));
+        edit(&dir.path().join("a.marks"), |bytes| {
+            bytes.truncate(marks_left * 20)
+        });
         let archive = open(&folder);
         assert_eq!(archive.count(), 1000);
-        assert!(matches!(archive.read(100), Err(Error::Damaged { index: 100, .. })));
+        assert!(matches!(
+            archive.read(100),
+            Err(Error::Damaged { index: 100, .. })
+        ));
         assert_eq!(archive.read(101).unwrap().as_ref(), Some(&whole[101]));
     }
 }

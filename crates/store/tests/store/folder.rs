@@ -8,7 +8,10 @@ use crate::{LABEL, scratch};
 #[test]
 fn a_folder_in_use_is_refused_until_it_is_released() {
     let (dir, folder) = scratch();
-    assert!(matches!(Folder::open(dir.path(), LABEL), Err(Error::InUse(_))));
+    assert!(matches!(
+        Folder::open(dir.path(), LABEL),
+        Err(Error::InUse(_))
+    ));
     drop(folder);
     Folder::open(dir.path(), LABEL).unwrap();
 }
@@ -18,9 +21,27 @@ fn another_format_genesis_or_key_is_refused_and_the_label_stays() {
     let (dir, folder) = scratch();
     drop(folder);
     let open = |label| Folder::open(dir.path(), label);
-    assert!(matches!(open(Label { format: "test 2", ..LABEL }), Err(Error::UnknownFormat(_))));
-    assert!(matches!(open(Label { genesis: [9; 32], ..LABEL }), Err(Error::WrongGenesis(_))));
-    assert!(matches!(open(Label { key: Some([9; 32]), ..LABEL }), Err(Error::WrongKey(_))));
+    assert!(matches!(
+        open(Label {
+            format: "test 2",
+            ..LABEL
+        }),
+        Err(Error::UnknownFormat(_))
+    ));
+    assert!(matches!(
+        open(Label {
+            genesis: [9; 32],
+            ..LABEL
+        }),
+        Err(Error::WrongGenesis(_))
+    ));
+    assert!(matches!(
+        open(Label {
+            key: Some([9; 32]),
+            ..LABEL
+        }),
+        Err(Error::WrongKey(_))
+    ));
     open(LABEL).unwrap();
 }
 
@@ -28,7 +49,10 @@ fn another_format_genesis_or_key_is_refused_and_the_label_stays() {
 fn a_folder_of_other_files_is_refused_and_left_as_it_was() {
     let dir = TempDir::new().unwrap();
     fs::write(dir.path().join("thesis.tex"), "").unwrap();
-    assert!(matches!(Folder::open(dir.path(), LABEL), Err(Error::UnknownFormat(_))));
+    assert!(matches!(
+        Folder::open(dir.path(), LABEL),
+        Err(Error::UnknownFormat(_))
+    ));
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
 }
 

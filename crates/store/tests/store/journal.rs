@@ -12,7 +12,9 @@ const SEGMENT: u64 = 150;
 fn write(folder: &Folder, numbers: std::ops::Range<u64>, behind: u64) {
     let (mut journal, _) = Journal::open(folder, SEGMENT).unwrap();
     for (group, number) in records(numbers.clone()).iter().zip(numbers) {
-        journal.append(group, number, number.saturating_sub(behind)).unwrap();
+        journal
+            .append(group, number, number.saturating_sub(behind))
+            .unwrap();
     }
 }
 
@@ -41,7 +43,9 @@ fn a_group_torn_at_any_byte_is_dropped_whole() {
     for lost in 1..=52 {
         let (_dir, folder) = scratch();
         write(&folder, 0..3, u64::MAX);
-        edit(&files(&folder)[0], |bytes| bytes.truncate(bytes.len() - lost));
+        edit(&files(&folder)[0], |bytes| {
+            bytes.truncate(bytes.len() - lost)
+        });
         assert_eq!(replay(&folder), records(0..2));
         write(&folder, 2..4, u64::MAX);
         assert_eq!(replay(&folder), records(0..4));
@@ -104,7 +108,11 @@ fn pruning_keeps_all_that_has_not_expired_and_reused_segments_show_nothing_stale
 #[test]
 fn one_lasting_group_keeps_its_segment_also_after_a_restart() {
     let (_dir, folder) = scratch();
-    Journal::open(&folder, SEGMENT).unwrap().0.append(b"lasting", 99, 0).unwrap();
+    Journal::open(&folder, SEGMENT)
+        .unwrap()
+        .0
+        .append(b"lasting", 99, 0)
+        .unwrap();
     write(&folder, 0..50, 0);
     assert_eq!(replay(&folder)[0], b"lasting");
 }

@@ -11,7 +11,11 @@ use std::path::Path;
 use tempfile::TempDir;
 use tidemark_store::{Folder, Label};
 
-const LABEL: Label = Label { format: "test 1", genesis: [1; 32], key: Some([2; 32]) };
+const LABEL: Label = Label {
+    format: "test 1",
+    genesis: [1; 32],
+    key: Some([2; 32]),
+};
 
 fn scratch() -> (TempDir, Folder) {
     let dir = TempDir::new().unwrap();
@@ -21,7 +25,9 @@ fn scratch() -> (TempDir, Folder) {
 
 /// Distinct records of uneven sizes.
 fn records(numbers: std::ops::Range<u64>) -> Vec<Vec<u8>> {
-    numbers.map(|number| number.to_le_bytes().repeat(1 + number as usize % 3)).collect()
+    numbers
+        .map(|number| number.to_le_bytes().repeat(1 + number as usize % 3))
+        .collect()
 }
 
 fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {

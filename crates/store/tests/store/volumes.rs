@@ -72,7 +72,9 @@ fn a_cut_reaches_back_through_volumes_and_what_it_took_can_be_written_again() {
 fn rot_at_the_end_of_an_old_volume_is_not_taken_for_a_torn_append() {
     let (dir, folder) = scratch();
     write(&open(&folder), 0..60);
-    edit(&dir.path().join("v.records"), |bytes| *bytes.last_mut().unwrap() ^= 1);
+    edit(&dir.path().join("v.records"), |bytes| {
+        *bytes.last_mut().unwrap() ^= 1
+    });
     let volumes = open(&folder);
     assert_eq!(volumes.gaps(), []);
     assert!(matches!(volumes.read(49), Err(Error::Damaged { .. })));
@@ -82,7 +84,9 @@ fn rot_at_the_end_of_an_old_volume_is_not_taken_for_a_torn_append() {
 fn a_torn_append_in_a_gap_and_a_lost_or_empty_volume_all_leave_gaps() {
     let (dir, folder) = scratch();
     let volumes = open(&folder);
-    [50..120, 0..20, 20..25].into_iter().for_each(|numbers| write(&volumes, numbers));
+    [50..120, 0..20, 20..25]
+        .into_iter()
+        .for_each(|numbers| write(&volumes, numbers));
     edit(&dir.path().join("v.records"), |bytes| _ = bytes.pop());
     fs::remove_file(dir.path().join("v-000000000050.records")).unwrap();
     fs::write(dir.path().join("v-000000000900.records"), "torn").unwrap();

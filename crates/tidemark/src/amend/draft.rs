@@ -22,7 +22,12 @@ pub struct Draft {
     #[arg(long, value_name = "DIR")]
     ceremony: Option<PathBuf>,
     /// The secret key of one who took part in that ceremony.
-    #[arg(long, env = "TIDEMARK_KEY", value_name = "FILE", default_value = "validator.key")]
+    #[arg(
+        long,
+        env = "TIDEMARK_KEY",
+        value_name = "FILE",
+        default_value = "validator.key"
+    )]
     key: PathBuf,
     /// Where peers and clients find a validator. Give it for each newcomer, and any that has moved.
     #[arg(long, value_name = "NAME=HOST:PORT,URL", value_parser = contact)]
@@ -54,15 +59,24 @@ impl Draft {
         let known = client.eras();
         let present = &known.newest().membership;
         let next = self.changed(present.council().clone())?;
-        ensure!(next != *present.council(), "this would change nothing: see --help");
+        ensure!(
+            next != *present.council(),
+            "this would change nothing: see --help"
+        );
 
         let expires = known.epoch_at(unix_ms().saturating_add(self.expires_in.as_millis() as u64));
         let amendment = present.draft(Change::Committee(next), expires);
         present.apply(&amendment)?;
-        let unsigned = SignedAmendment { amendment, signatures: Vec::new() };
+        let unsigned = SignedAmendment {
+            amendment,
+            signatures: Vec::new(),
+        };
         create_json(&self.file, &unsigned)?;
         let report = Report::of(&client, &unsigned)?;
-        let advice = format!("Each operator now runs: tidemark amend sign {}", self.file.display());
+        let advice = format!(
+            "Each operator now runs: tidemark amend sign {}",
+            self.file.display()
+        );
         self.output.show(&report, format!("{report}\n{advice}"))
     }
 
@@ -71,7 +85,11 @@ impl Draft {
             let (validators, outcome) = finish_ceremony(folder, &read_key(&self.key)?)?;
             (council.validators, council.coin) = (validators, outcome.coin);
         }
-        let Council { validators, contacts, .. } = &mut council;
+        let Council {
+            validators,
+            contacts,
+            ..
+        } = &mut council;
         contacts.retain(|old| {
             validators.iter().any(|member| member.name == old.name)
                 && self.address.iter().all(|new| new.name != old.name)
@@ -80,7 +98,10 @@ impl Draft {
         for (name, value) in &self.limit {
             council.limits = with_limit(council.limits, name, *value)?;
         }
-        council.registrar = self.registrar.or(council.registrar).filter(|_| !self.no_registrar);
+        council.registrar = self
+            .registrar
+            .or(council.registrar)
+            .filter(|_| !self.no_registrar);
         council.version = self.protocol.unwrap_or(council.version);
         Ok(council)
     }
@@ -88,21 +109,30 @@ impl Draft {
 
 fn with_limit(limits: Limits, name: &str, value: u32) -> Result<Limits> {
     let mut limits = serde_json::to_value(limits)?;
-    *limits.get_mut(name).with_context(|| format!("there is no limit named {name}"))? =
-        value.into();
+    *limits
+        .get_mut(name)
+        .with_context(|| format!("there is no limit named {name}"))? = value.into();
     Ok(serde_json::from_value(limits)?)
 }
 
 fn contact(text: &str) -> Result<Contact> {
-    let parts = text.split_once('=').and_then(|(name, rest)| Some((name, rest.split_once(',')?)));
+    let parts = text
+        .split_once('=')
+        .and_then(|(name, rest)| Some((name, rest.split_once(',')?)));
     let (name, (peer, api)) = parts.ok_or_else(|| anyhow!("expected NAME=HOST:PORT,URL"))?;
     let port = peer.rsplit_once(':').map(|(_, port)| port.parse::<u16>());
     ensure!(matches!(port, Some(Ok(_))), "{peer} is not a HOST:PORT");
     tidemark_client::Server::at(api)?;
-    Ok(Contact { name: name.into(), peer: peer.into(), api: api.into() })
+    Ok(Contact {
+        name: name.into(),
+        peer: peer.into(),
+        api: api.into(),
+    })
 }
 
 fn limit(text: &str) -> Result<(String, u32)> {
-    let (name, value) = text.split_once('=').ok_or_else(|| anyhow!("expected NAME=N"))?;
+    let (name, value) = text
+        .split_once('=')
+        .ok_or_else(|| anyhow!("expected NAME=N"))?;
     Ok((name.into(), value.parse()?))
 }

@@ -94,26 +94,42 @@ impl Copies {
     async fn show(self) -> Result<ExitCode> {
         let report = Report::of(&self.mesh.client().await?, &self.merged()?)?;
         self.output.show(&report, &report)?;
-        Ok(if report.obstacle.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(if report.obstacle.is_none() {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::FAILURE
+        })
     }
 
     async fn submit(self) -> Result<()> {
         let (client, signed) = (self.mesh.client().await?, self.merged()?);
-        client.eras().newest().membership.judge(&signed, client.current_epoch())?;
+        client
+            .eras()
+            .newest()
+            .membership
+            .judge(&signed, client.current_epoch())?;
         let (era, first) = (signed.amendment.number, client.amend(&signed).await?);
         let text = format!(
             "Applied. Era {era} is in force in epoch {first}. A validator that is leaving may be stopped \
              once that epoch is anchored."
         );
-        self.output.show(&json!({ "era": era, "in_force": first }), text)
+        self.output
+            .show(&json!({ "era": era, "in_force": first }), text)
     }
 
     fn merged(&self) -> Result<SignedAmendment> {
         let mut merged = open(&self.files[0])?;
         for file in &self.files[1..] {
             let copy = open(file)?;
-            ensure!(copy.amendment == merged.amendment, "{} is another amendment", file.display());
-            let more = copy.signatures.into_iter().filter(|it| !merged.is_signed_by(&it.key));
+            ensure!(
+                copy.amendment == merged.amendment,
+                "{} is another amendment",
+                file.display()
+            );
+            let more = copy
+                .signatures
+                .into_iter()
+                .filter(|it| !merged.is_signed_by(&it.key));
             merged.signatures.extend(more.collect::<Vec<_>>());
         }
         Ok(merged)
@@ -128,13 +144,27 @@ impl Sign {
         let (present, next) = (&known.newest().membership, council_of(&signed)?);
         let future = present.apply(&signed.amendment)?;
         if future.validator_with(&key.public()).is_some() {
-            ready::keep_share(&config, &key, (present.council(), next), self.ceremony.as_deref())?;
-            ready::check(&client, &config, &key, &future).await.context("not signed")?;
+            ready::keep_share(
+                &config,
+                &key,
+                (present.council(), next),
+                self.ceremony.as_deref(),
+            )?;
+            ready::check(&client, &config, &key, &future)
+                .await
+                .context("not signed")?;
         } else if present.validator_with(&key.public()).is_none() {
-            bail!("the key in {} is in neither committee", config.key.display());
+            bail!(
+                "the key in {} is in neither committee",
+                config.key.display()
+            );
         }
-        signed.signatures.retain(|approval| approval.key != key.public());
-        signed.signatures.extend(signed.amendment.clone().sign(present, [&key]).signatures);
+        signed
+            .signatures
+            .retain(|approval| approval.key != key.public());
+        signed
+            .signatures
+            .extend(signed.amendment.clone().sign(present, [&key]).signatures);
         write_json(&self.file, &signed)?;
         let report = Report::of(&client, &signed)?;
         self.output.show(&report, &report)
@@ -147,7 +177,10 @@ impl Share {
         let (_, outcome) = finish_ceremony(&self.ceremony, &read_key(&config.key)?)?;
         let file = config.share_of(&outcome.coin);
         write_secret(&file, &outcome.share)?;
-        let text = format!("Wrote {}. A running validator finds it by itself.", file.display());
+        let text = format!(
+            "Wrote {}. A running validator finds it by itself.",
+            file.display()
+        );
         self.output.show(&json!({ "file": file }), text)
     }
 }

@@ -54,7 +54,10 @@ pub async fn check(
         "the validator at {api} has another key or genesis"
     );
     let (spoken, wanted) = (status.protocol, future.council().version);
-    ensure!(spoken >= wanted, "your validator speaks protocol {spoken}, not {wanted}: upgrade it");
+    ensure!(
+        spoken >= wanted,
+        "your validator speaks protocol {spoken}, not {wanted}: upgrade it"
+    );
     match status.state {
         State::Recovering if status.validator.is_none() => {
             bail!("a newcomer needs a data folder on which `tidemark init` has been run")

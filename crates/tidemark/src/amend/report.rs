@@ -31,7 +31,10 @@ impl Report {
         let (known, next) = (client.eras(), super::council_of(signed)?);
         let present = &known.newest().membership;
         let silent = |council: &Council| -> Vec<_> {
-            let silent = council.validators.iter().filter(|it| !signed.is_signed_by(&it.key));
+            let silent = council
+                .validators
+                .iter()
+                .filter(|it| !signed.is_signed_by(&it.key));
             silent.map(|member| member.name.clone()).collect()
         };
         let (newcomers, readiness_needed) = present.unready(signed);
@@ -41,12 +44,17 @@ impl Report {
             number: signed.amendment.number,
             expires: signed.amendment.expires,
             changes: changes(present.council(), next)?,
-            agreements_needed: not_agreed.len().saturating_sub(present.committee().faults()),
+            agreements_needed: not_agreed
+                .len()
+                .saturating_sub(present.committee().faults()),
             not_agreed,
             not_ready: silent(next),
             readiness_needed,
             newcomers_not_ready: newcomers.iter().map(|member| member.name.clone()).collect(),
-            obstacle: present.judge(signed, client.current_epoch()).err().map(|it| it.to_string()),
+            obstacle: present
+                .judge(signed, client.current_epoch())
+                .err()
+                .map(|it| it.to_string()),
         })
     }
 }
@@ -54,9 +62,18 @@ impl Report {
 fn changes(old: &Council, new: &Council) -> Result<Vec<String>> {
     let mut changes = Vec::new();
     let named = |Member { name, key }: &Member| format!("{name} ({key})");
-    changes.extend(old.missing_from(new).map(|member| format!("removes {}", named(member))));
-    changes.extend(new.missing_from(old).map(|member| format!("adds {}", named(member))));
-    let moved = new.contacts.iter().filter(|contact| !old.contacts.contains(contact));
+    changes.extend(
+        old.missing_from(new)
+            .map(|member| format!("removes {}", named(member))),
+    );
+    changes.extend(
+        new.missing_from(old)
+            .map(|member| format!("adds {}", named(member))),
+    );
+    let moved = new
+        .contacts
+        .iter()
+        .filter(|contact| !old.contacts.contains(contact));
     changes.extend(moved.map(|it| format!("places {} at {} and {}", it.name, it.peer, it.api)));
     if old.coin != new.coin {
         changes.push("brings in a new coin".into());
@@ -67,40 +84,74 @@ fn changes(old: &Council, new: &Council) -> Result<Vec<String>> {
     };
     let quorum = |council: &Council| {
         let size = council.validators.len();
-        format!("{} of {size}", Committee::new(size).map_or(size, Committee::quorum))
+        format!(
+            "{} of {size}",
+            Committee::new(size).map_or(size, Committee::quorum)
+        )
     };
     differ("the quorum", quorum(old), quorum(new));
-    let (old_limits, new_limits) =
-        (serde_json::to_value(old.limits)?, serde_json::to_value(new.limits)?);
+    let (old_limits, new_limits) = (
+        serde_json::to_value(old.limits)?,
+        serde_json::to_value(new.limits)?,
+    );
     for (name, value) in old_limits.as_object().into_iter().flatten() {
         differ(name, value.to_string(), new_limits[name].to_string());
     }
     let registrar = |key: Option<PublicKey>| key.map_or("nobody".into(), |key| key.to_string());
-    differ("the registrar", registrar(old.registrar), registrar(new.registrar));
-    differ("the protocol's version", old.version.to_string(), new.version.to_string());
+    differ(
+        "the registrar",
+        registrar(old.registrar),
+        registrar(new.registrar),
+    );
+    differ(
+        "the protocol's version",
+        old.version.to_string(),
+        new.version.to_string(),
+    );
     Ok(changes)
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { hash, number, expires, .. } = self;
-        let mut lines = vec![format!("Amendment {number}, {hash}, good until epoch {expires}:")];
+        let Self {
+            hash,
+            number,
+            expires,
+            ..
+        } = self;
+        let mut lines = vec![format!(
+            "Amendment {number}, {hash}, good until epoch {expires}:"
+        )];
         lines.extend(self.changes.iter().map(|change| format!("  {change}")));
         let lacking = [
             ("agreement", self.agreements_needed, &self.not_agreed),
             ("readiness", self.readiness_needed, &self.not_ready),
-            ("readiness", self.newcomers_not_ready.len(), &self.newcomers_not_ready),
+            (
+                "readiness",
+                self.newcomers_not_ready.len(),
+                &self.newcomers_not_ready,
+            ),
         ];
         for (what, needed, names) in lacking.into_iter().filter(|(_, needed, _)| *needed > 0) {
-            let count = if needed == names.len() { "each".into() } else { needed.to_string() };
-            lines.push(format!("It lacks the {what} of {count} of: {}.", names.join(", ")));
+            let count = if needed == names.len() {
+                "each".into()
+            } else {
+                needed.to_string()
+            };
+            lines.push(format!(
+                "It lacks the {what} of {count} of: {}.",
+                names.join(", ")
+            ));
         }
         lines.push(match &self.obstacle {
             Some(obstacle) => format!("It cannot be submitted: {obstacle}."),
             None => "It has all that it needs. Next: tidemark amend submit".into(),
         });
         // Whoever wrote the amendment chose the names in it, and must not be able to redraw the screen.
-        let lines: Vec<_> = lines.iter().map(|line| line.replace(char::is_control, " ")).collect();
+        let lines: Vec<_> = lines
+            .iter()
+            .map(|line| line.replace(char::is_control, " "))
+            .collect();
         f.write_str(&lines.join("\n"))
     }
 }

@@ -17,7 +17,10 @@ async fn a_sound_mesh_logs_no_warning() {
         rig.save().await;
     }
     for log in rig.mesh.network.nodes().map(|node| rig.log(node)) {
-        assert!(log.contains("INFO") && !log.contains("WARN") && !log.contains("ERROR"), "{log}");
+        assert!(
+            log.contains("INFO") && !log.contains("WARN") && !log.contains("ERROR"),
+            "{log}"
+        );
     }
 }
 
@@ -32,11 +35,19 @@ async fn a_full_disk_stops_a_validator_with_a_sentence_and_it_goes_on_once_there
     let blocks = rig.mesh.disk(node).bytes() / 512 + 40;
     let script = format!("trap '' XFSZ; ulimit -f {blocks}; exec \"$0\" validator --config \"$1\"");
     let mut cramped = Command::new("sh");
-    cramped.args(["-c", &script, PROGRAM]).arg(rig.mesh.network.config(node));
-    assert_fails_saying(cramped.output().unwrap(), "is full: make room and start again");
+    cramped
+        .args(["-c", &script, PROGRAM])
+        .arg(rig.mesh.network.config(node));
+    assert_fails_saying(
+        cramped.output().unwrap(),
+        "is full: make room and start again",
+    );
 
     rig.resume(&[node]).await;
-    assert!(!rig.log(node).contains("recovering"), "it should have forgotten nothing");
+    assert!(
+        !rig.log(node).contains("recovering"),
+        "it should have forgotten nothing"
+    );
     rig.mesh.kill(&[VALIDATORS[1]]);
     rig.save().await;
     rig.expect_kept(&receipt).await;
@@ -46,13 +57,24 @@ async fn a_full_disk_stops_a_validator_with_a_sentence_and_it_goes_on_once_there
 async fn a_batch_found_damaged_is_never_served_and_is_refilled_from_peers() {
     let rig = Rig::start().await;
     // Far enough on that opening the archive no longer reads its first batch.
-    until("20 epochs", async || rig.server(0).header(Epoch(20)).await.ok()?).await;
+    until("20 epochs", async || {
+        rig.server(0).header(Epoch(20)).await.ok()?
+    })
+    .await;
     let node = VALIDATORS[0];
     let archive = rig.mesh.network.disk(node).join("batches.records");
-    fs::File::options().write(true).open(archive).unwrap().write_all_at(&[0xff; 8], 60).unwrap();
+    fs::File::options()
+        .write(true)
+        .open(archive)
+        .unwrap()
+        .write_all_at(&[0xff; 8], 60)
+        .unwrap();
 
     assert!(rig.server(0).batch_bytes(Epoch(0)).await.is_err());
-    let bytes = until("a refill", async || rig.server(0).batch_bytes(Epoch(0)).await.ok()).await;
+    let bytes = until("a refill", async || {
+        rig.server(0).batch_bytes(Epoch(0)).await.ok()
+    })
+    .await;
     let batch = FinalBatch::from_untrusted(rig.client.genesis(), &bytes).unwrap();
     assert_eq!(batch.header().hash(), rig.anchored().await[0]);
     assert!(rig.log(node).contains("the archive is damaged"));
@@ -67,17 +89,28 @@ async fn damage_to_the_last_batches_is_noticed_although_the_journal_is_sound() {
     let rig = Rig::start().await;
     let receipt = rig.save().await;
     let last = Epoch(receipt.deadline().0 + 10);
-    until("ten more epochs", async || rig.server(0).header(last).await.ok()?).await;
+    until("ten more epochs", async || {
+        rig.server(0).header(last).await.ok()?
+    })
+    .await;
     let node = VALIDATORS[0];
     rig.mesh.kill(&[node]);
     let archive = rig.mesh.network.disk(node).join("batches.records");
     let archive = fs::File::options().write(true).open(archive).unwrap();
-    archive.write_all_at(&[0xff; 512], archive.metadata().unwrap().len() - 1024).unwrap();
+    archive
+        .write_all_at(&[0xff; 512], archive.metadata().unwrap().len() - 1024)
+        .unwrap();
 
     rig.resume(&[node]).await;
-    assert!(rig.log(node).contains("recovering"), "it should have noticed");
+    assert!(
+        rig.log(node).contains("recovering"),
+        "it should have noticed"
+    );
     for (epoch, hash) in (0..=last.0).map(Epoch).zip(rig.anchored().await) {
-        assert_eq!(rig.server(0).header(epoch).await.unwrap().unwrap().hash, hash);
+        assert_eq!(
+            rig.server(0).header(epoch).await.unwrap().unwrap().hash,
+            hash
+        );
     }
     rig.mesh.kill(&[VALIDATORS[1]]);
     rig.save().await;
@@ -88,7 +121,10 @@ async fn damage_to_the_last_batches_is_noticed_although_the_journal_is_sound() {
 async fn rot_in_old_batches_on_every_disk_stops_nobody_and_is_mended_for_good() {
     let rig = Rig::start().await;
     for index in 0..4 {
-        until("100 epochs", async || rig.server(index).header(Epoch(100)).await.ok()?).await;
+        until("100 epochs", async || {
+            rig.server(index).header(Epoch(100)).await.ok()?
+        })
+        .await;
     }
     for (fifth, node) in (1..).zip(VALIDATORS) {
         let archive = rig.mesh.network.disk(node).join("batches.records");
@@ -114,11 +150,18 @@ async fn rot_in_old_batches_on_every_disk_stops_nobody_and_is_mended_for_good() 
 
     assert!(unreadable().await >= 4);
     rig.save().await;
-    until("the mending", async || (unreadable().await == 0).then_some(())).await;
+    until("the mending", async || {
+        (unreadable().await == 0).then_some(())
+    })
+    .await;
     rig.mesh.kill(&VALIDATORS);
     rig.resume(&VALIDATORS).await;
     assert_eq!(unreadable().await, 0);
-    assert!(VALIDATORS.iter().all(|&node| !rig.log(node).contains("recovering")));
+    assert!(
+        VALIDATORS
+            .iter()
+            .all(|&node| !rig.log(node).contains("recovering"))
+    );
 }
 
 #[tokio::test]
@@ -127,7 +170,10 @@ async fn one_validator_refills_a_wiped_anchor_log_although_no_new_batch_comes() 
     rig.save().await;
     let before = rig.anchored().await;
     until("it to hold them all", async || {
-        rig.server(0).header(Epoch(before.len() as u64 - 1)).await.ok()?
+        rig.server(0)
+            .header(Epoch(before.len() as u64 - 1))
+            .await
+            .ok()?
     })
     .await;
     rig.mesh.kill(&VALIDATORS[1..]);
@@ -137,5 +183,8 @@ async fn one_validator_refills_a_wiped_anchor_log_although_no_new_batch_comes() 
     rig.mesh.disk(Node::Anchor).wipe().unwrap();
     rig.mesh.launch(Node::Anchor).unwrap();
     rig.mesh.until_ready(Node::Anchor, PATIENCE).await.unwrap();
-    until("a refill", async || rig.anchored().await.starts_with(&before).then_some(())).await;
+    until("a refill", async || {
+        rig.anchored().await.starts_with(&before).then_some(())
+    })
+    .await;
 }

@@ -31,9 +31,17 @@ fn first(count: u32, call: &'static str) -> impl Iterator<Item = Point> {
 
 /// An append to a file that fails in each way, with each fate.
 fn appends(path: &'static str, nth: u32) -> impl Iterator<Item = Fault> {
-    let ways = [("sync", Errno::IO), ("sync", Errno::NOSPC), ("write", Errno::NOSPC)];
+    let ways = [
+        ("sync", Errno::IO),
+        ("sync", Errno::NOSPC),
+        ("write", Errno::NOSPC),
+    ];
     ways.into_iter().flat_map(move |(call, error)| {
-        FATES.map(|fate| Fault { point: at(call, path, nth), error, fate })
+        FATES.map(|fate| Fault {
+            point: at(call, path, nth),
+            error,
+            fate,
+        })
     })
 }
 
@@ -63,7 +71,12 @@ impl<'a> Trial<'a> {
     /// One validator is stopped throughout, so that every receipt and batch needs all the others.
     fn of(rig: &'a Rig, node: Node) -> Self {
         rig.mesh.kill(&[VALIDATORS[3]]);
-        Self { rig, node, traffic: Traffic::start(rig), platter: Platter::under(rig, node) }
+        Self {
+            rig,
+            node,
+            traffic: Traffic::start(rig),
+            platter: Platter::under(rig, node),
+        }
     }
 
     fn server(&self) -> Server {
@@ -93,28 +106,51 @@ impl<'a> Trial<'a> {
     /// Starts the process on a disk that works, and sees it through an epoch.
     async fn go_on(&self) {
         self.platter.launch(None);
-        self.rig.mesh.until_ready(self.node, PATIENCE).await.unwrap();
+        self.rig
+            .mesh
+            .until_ready(self.node, PATIENCE)
+            .await
+            .unwrap();
         self.assert_nothing_is_forgotten();
         let epoch = self.traffic.expect_receipt(self.rig).await;
-        until("a new batch", async || self.shown().await.filter(|&last| last >= epoch)).await;
+        until("a new batch", async || {
+            self.shown().await.filter(|&last| last >= epoch)
+        })
+        .await;
     }
 
     /// The last batch that the process shows, which it must have on its disk.
     async fn shown(&self) -> Option<Epoch> {
-        let last = self.server().latest_header().await.ok()??.batch.header.epoch;
-        assert!(last.0 < self.platter.durable_batches(), "epoch {last} is shown, and not on disk");
+        let last = self
+            .server()
+            .latest_header()
+            .await
+            .ok()??
+            .batch
+            .header
+            .epoch;
+        assert!(
+            last.0 < self.platter.durable_batches(),
+            "epoch {last} is shown, and not on disk"
+        );
         Some(last)
     }
 
     /// Every packet says how far its sender's journal is synced, and peers hold it to that.
     fn assert_nothing_is_forgotten(&self) {
-        assert!(!self.rig.log(self.node).contains("recovering"), "it forgot what its peers saw");
+        assert!(
+            !self.rig.log(self.node).contains("recovering"),
+            "it forgot what its peers saw"
+        );
     }
 
     fn assert_acks_are_durable(&self) {
         if self.node == VICTIM {
             let journal = self.platter.durable_journal();
-            for claim in self.traffic.acked_from(Epoch(self.platter.durable_batches())) {
+            for claim in self
+                .traffic
+                .acked_from(Epoch(self.platter.durable_batches()))
+            {
                 let held = journal.windows(32).rev().any(|bytes| bytes == claim.hash.0);
                 assert!(held, "{claim:?} was acked, and is not on disk");
             }
@@ -151,15 +187,23 @@ async fn a_validator_whose_archive_fails_stops_with_a_sentence_and_loses_nothing
 
 #[tokio::test]
 async fn a_validator_whose_disk_fails_at_any_point_of_its_start_stops_and_loses_nothing() {
-    let points = first(12, "sync").chain(first(5, "cut")).chain(first(4, "write"));
+    let points = first(12, "sync")
+        .chain(first(5, "cut"))
+        .chain(first(4, "write"));
     suffer_all(VICTIM, in_turn(points)).await;
 }
 
 #[tokio::test]
 async fn an_anchor_log_whose_disk_fails_stops_with_a_sentence_and_loses_nothing() {
-    let start = first(8, "sync").chain(first(4, "cut")).chain(first(2, "write"));
+    let start = first(8, "sync")
+        .chain(first(4, "cut"))
+        .chain(first(2, "write"));
     let points = start.chain([at("write", "batches.marks", 2)]);
-    suffer_all(Node::Anchor, appends("batches.records", 3).chain(in_turn(points))).await;
+    suffer_all(
+        Node::Anchor,
+        appends("batches.records", 3).chain(in_turn(points)),
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -168,9 +212,16 @@ async fn an_anchor_log_whose_new_disk_fails_stops_and_is_then_refilled() {
     let trial = Trial::of(&rig, Node::Anchor);
     let data = rig.mesh.network.disk(Node::Anchor);
     fs::remove_dir_all(&data).unwrap();
-    let fault = Fault { point: at("sync", "anchor", 1), error: Errno::IO, fate: Fate::Cached };
+    let fault = Fault {
+        point: at("sync", "anchor", 1),
+        error: Errno::IO,
+        fate: Fate::Cached,
+    };
     trial.platter.expect_stop(fault, async || {}).await;
-    assert!(!data.exists(), "a folder that may not be on disk would be used as if it were");
+    assert!(
+        !data.exists(),
+        "a folder that may not be on disk would be used as if it were"
+    );
 
     let points = first(5, "sync").chain([at("write", "LABEL.new", 1), at("rename", "LABEL", 1)]);
     for fault in in_turn(points.chain([at("sync", "batches.records", 2)])) {
@@ -185,7 +236,11 @@ async fn an_anchor_log_whose_new_disk_fails_stops_and_is_then_refilled() {
 async fn a_validator_that_cannot_begin_or_retire_a_segment_stops_and_loses_nothing() {
     let rig = rig().await;
     let trial = Trial::of(&rig, VICTIM);
-    let points = [at("sync", "journal", 2), at("rename", ".spare", 1), at("sync", "journal", 3)];
+    let points = [
+        at("sync", "journal", 2),
+        at("rename", ".spare", 1),
+        at("sync", "journal", 3),
+    ];
     for fault in in_turn(points) {
         fill_segment(&rig);
         trial.platter.sync_everything();
@@ -198,25 +253,45 @@ async fn a_validator_that_cannot_begin_or_retire_a_segment_stops_and_loses_nothi
 /// Opening the journal also removes its spares, so the next start syncs its folder just once.
 fn fill_segment(rig: &Rig) {
     let (mut journal, groups) = Journal::open(&rig.data(0), u64::MAX).unwrap();
-    let mut records = groups.iter().flat_map(|group| decode::<Vec<Record>>(group).unwrap());
-    let standing = records.rfind(|record| matches!(record, Record::Standing(_))).unwrap();
+    let mut records = groups
+        .iter()
+        .flat_map(|group| decode::<Vec<Record>>(group).unwrap());
+    let standing = records
+        .rfind(|record| matches!(record, Record::Standing(_)))
+        .unwrap();
     let copies = (16 << 20) / encode(&standing).len();
-    journal.append(&encode(&vec![standing; copies]), 0, 0).unwrap();
+    journal
+        .append(&encode(&vec![standing; copies]), 0, 0)
+        .unwrap();
 }
 
 #[tokio::test]
 async fn a_validator_that_cannot_keep_a_mended_batch_stops_and_mends_it_at_its_next_start() {
     let rig = rig().await;
     // Far enough on that opening the archive no longer reads its first batch.
-    until("20 epochs", async || rig.server(0).header(Epoch(20)).await.ok()?).await;
+    until("20 epochs", async || {
+        rig.server(0).header(Epoch(20)).await.ok()?
+    })
+    .await;
     let archive = rig.mesh.network.disk(VICTIM).join("batches.records");
-    fs::File::options().write(true).open(archive).unwrap().write_all_at(&[0xff; 8], 60).unwrap();
+    fs::File::options()
+        .write(true)
+        .open(archive)
+        .unwrap()
+        .write_all_at(&[0xff; 8], 60)
+        .unwrap();
 
     let platter = Platter::under(&rig, VICTIM);
     let read = async || rig.server(0).batch_bytes(Epoch(0)).await.ok();
     let point = at("sync", "patches.records", 2);
-    let fault = Fault { point, error: Errno::IO, fate: Fate::Hiccup };
-    platter.expect_stop(fault, async || assert_eq!(read().await, None)).await;
+    let fault = Fault {
+        point,
+        error: Errno::IO,
+        fate: Fate::Hiccup,
+    };
+    platter
+        .expect_stop(fault, async || assert_eq!(read().await, None))
+        .await;
     platter.cut_power();
     platter.launch(None);
     until("the mending", read).await;

@@ -27,7 +27,8 @@ async fn a_new_disk_skips_a_long_history_and_fills_it_in_afterwards() {
 
     let metrics = rig.mesh.get(node, "/metrics").await.unwrap();
     assert!(metrics.contains(r#"path="Skipped""#) && metrics.contains(r#"path="Backfilled""#));
-    rig.assert_has_history_until(&rig.server(0), receipt.deadline()).await;
+    rig.assert_has_history_until(&rig.server(0), receipt.deadline())
+        .await;
     rig.mesh.kill(&[VALIDATORS[1]]);
     rig.save().await;
 }
@@ -39,31 +40,60 @@ async fn those_who_keep_less_say_so_and_a_new_disk_votes_although_nobody_has_the
     let (claim, old) = (receipt.claim(), receipt.deadline());
     for &node in &VALIDATORS[1..] {
         rig.mesh.kill(&[node]);
-        rig.mesh.launch_with(node, &[("TIDEMARK_KEEP_EPOCHS", OsStr::new("20"))]).unwrap();
+        rig.mesh
+            .launch_with(node, &[("TIDEMARK_KEEP_EPOCHS", OsStr::new("20"))])
+            .unwrap();
     }
     let not_kept = Some(RequestCode::NotKept.into());
     for index in 1..4 {
         let is_gone = async || refusal_of_batch(&rig.server(index), old).await == not_kept;
-        until("the old batches to go", async || is_gone().await.then_some(())).await;
+        until("the old batches to go", async || {
+            is_gone().await.then_some(())
+        })
+        .await;
         assert!(
-            !rig.mesh.network.disk(VALIDATORS[index as usize]).join("batches.records").exists()
+            !rig.mesh
+                .network
+                .disk(VALIDATORS[index as usize])
+                .join("batches.records")
+                .exists()
         );
     }
     // The client passes over those three, and finds the one that still has the batch.
-    assert!(matches!(rig.client.fate(claim).await.unwrap().fate, Fate::Backed | Fate::Late));
+    assert!(matches!(
+        rig.client.fate(claim).await.unwrap().fate,
+        Fate::Backed | Fate::Late
+    ));
 
     rig.mesh.kill(&VALIDATORS[..1]);
     rig.mesh.disk(VALIDATORS[0]).wipe().unwrap();
     rig.mesh.launch(VALIDATORS[0]).unwrap();
-    let voting = async || rig.server(0).status().await.ok().filter(|it| it.state == State::Voting);
+    let voting = async || {
+        rig.server(0)
+            .status()
+            .await
+            .ok()
+            .filter(|it| it.state == State::Voting)
+    };
     assert!(until("it to vote", voting).await.history.missing > old.0);
-    assert_eq!(refusal_of_batch(&rig.server(0), old).await, Some(RefusalCode::Recovering.into()));
-    assert!(rig.client.fate(claim).await.is_err(), "nobody can know any more");
+    assert_eq!(
+        refusal_of_batch(&rig.server(0), old).await,
+        Some(RefusalCode::Recovering.into())
+    );
+    assert!(
+        rig.client.fate(claim).await.is_err(),
+        "nobody can know any more"
+    );
 
     let mut status = Command::new(PROGRAM);
-    let status = status.args(["status", "--mesh"]).arg(rig.mesh.network.directory_file());
+    let status = status
+        .args(["status", "--mesh"])
+        .arg(rig.mesh.network.directory_file());
     let table = String::from_utf8(status.output().unwrap().stdout).unwrap();
-    assert!(table.contains("batches to fetch") && table.contains("complete from epoch"), "{table}");
+    assert!(
+        table.contains("batches to fetch") && table.contains("complete from epoch"),
+        "{table}"
+    );
     rig.mesh.kill(&[VALIDATORS[1]]);
     rig.save().await;
 }
@@ -82,5 +112,6 @@ async fn a_rescue_fetches_only_the_last_batches_and_the_rest_follow_even_if_only
     }
     rig.resume(&VALIDATORS).await;
     rig.save().await;
-    rig.assert_has_history_until(&rig.server(0), receipt.deadline()).await;
+    rig.assert_has_history_until(&rig.server(0), receipt.deadline())
+        .await;
 }

@@ -20,10 +20,23 @@ pub struct Contents {
 
 /// A batch that every validator has signed, in a history that has no gaps.
 pub fn batch(rig: &Rig, epoch: Epoch, previous: Hash, contents: Contents) -> FinalBatch {
-    let (genesis, Contents { entries, results, totals }) = (rig.client.genesis(), contents);
+    let (
+        genesis,
+        Contents {
+            entries,
+            results,
+            totals,
+        },
+    ) = (rig.client.genesis(), contents);
     let results = Paged::new(results);
-    let mut schedule = Schedule { agreements: epoch.0 + 1, ..Schedule::at_genesis(genesis) };
-    schedule.open.iter_mut().for_each(|terms| terms.epoch.0 += epoch.0 + 1);
+    let mut schedule = Schedule {
+        agreements: epoch.0 + 1,
+        ..Schedule::at_genesis(genesis)
+    };
+    schedule
+        .open
+        .iter_mut()
+        .for_each(|terms| terms.epoch.0 += epoch.0 + 1);
     let header = BatchHeader {
         handover: None,
         epoch,
@@ -40,20 +53,30 @@ pub fn batch(rig: &Rig, epoch: Epoch, previous: Hash, contents: Contents) -> Fin
         (validator, key.sign(genesis, Domain::Batch, &header.hash()))
     };
     let signatures = genesis.committee().members().map(sign).collect();
-    Batch { header, results, entries }
-        .with_signatures(Quorum::gather(genesis, &signatures).unwrap())
+    Batch {
+        header,
+        results,
+        entries,
+    }
+    .with_signatures(Quorum::gather(genesis, &signatures).unwrap())
 }
 
 /// Starts the mesh again on empty disks, but for these batches on those of the first `holders`.
 pub async fn restart_with(rig: &Rig, batches: &[Vec<u8>], holders: usize) {
     let nodes: Vec<_> = rig.mesh.network.nodes().collect();
     rig.mesh.kill(&nodes);
-    nodes.iter().for_each(|&node| rig.mesh.disk(node).wipe().unwrap());
+    nodes
+        .iter()
+        .for_each(|&node| rig.mesh.disk(node).wipe().unwrap());
     for (index, &node) in (0..).zip(&VALIDATORS[..holders]) {
         let mut init = Command::new(PROGRAM);
-        init.args(["init", "--config"]).arg(rig.mesh.network.config(node));
+        init.args(["init", "--config"])
+            .arg(rig.mesh.network.config(node));
         assert_succeeds(init.output().unwrap());
-        Archive::open(&rig.data(index), "batches").unwrap().append(batches).unwrap();
+        Archive::open(&rig.data(index), "batches")
+            .unwrap()
+            .append(batches)
+            .unwrap();
     }
     rig.resume(&nodes).await;
 }

@@ -15,14 +15,24 @@ fn large_batch(rig: &Rig) -> FinalBatch {
     let entry = |number: u32| {
         let mut hash = Hash::ZERO;
         hash.0[..4].copy_from_slice(&number.to_be_bytes());
-        let claim =
-            Claim { project: ProjectId(0), epoch: Epoch(0), submitter: SubmitterId(0), hash };
-        Entry { claim, listing: Listing::Conflict }
+        let claim = Claim {
+            project: ProjectId(0),
+            epoch: Epoch(0),
+            submitter: SubmitterId(0),
+            hash,
+        };
+        Entry {
+            claim,
+            listing: Listing::Conflict,
+        }
     };
     let contents = Contents {
         entries: (0..ENTRIES).map(entry).collect(),
         results: Vec::new(),
-        totals: Totals { conflict: ENTRIES, ..Totals::default() },
+        totals: Totals {
+            conflict: ENTRIES,
+            ..Totals::default()
+        },
     };
     invented::batch(rig, Epoch(0), rig.client.genesis().hash(), contents)
 }

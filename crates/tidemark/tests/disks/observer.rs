@@ -17,16 +17,30 @@ struct Observer {
 impl Observer {
     /// Starts one, and waits until it is up to date and has all the history.
     async fn start(rig: &Rig, flags: &[&str]) -> Self {
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let address = TcpListener::bind("127.0.0.1:0")
+            .unwrap()
+            .local_addr()
+            .unwrap()
+            .to_string();
         let mut command = Command::new(PROGRAM);
-        command.args(["observer", "--api-listen", &address]).args(flags).stdin(Stdio::null());
+        command
+            .args(["observer", "--api-listen", &address])
+            .args(flags)
+            .stdin(Stdio::null());
         command.arg("--mesh").arg(rig.mesh.network.directory_file());
-        command.arg("--data-dir").arg(rig.folder.path().join("observer"));
+        command
+            .arg("--data-dir")
+            .arg(rig.folder.path().join("observer"));
         let server = Server::at(&format!("http://{address}")).unwrap();
-        let observer = Self { process: command.args(["--log", "warn"]).spawn().unwrap(), server };
+        let observer = Self {
+            process: command.args(["--log", "warn"]).spawn().unwrap(),
+            server,
+        };
         let status = async || observer.server.status().await.ok();
         let is_whole = async || {
-            status().await.filter(|it| it.state == State::Observing && it.history.complete)
+            status()
+                .await
+                .filter(|it| it.state == State::Observing && it.history.complete)
         };
         assert_eq!(until("all the history", is_whole).await.validator, None);
         observer
@@ -46,7 +60,10 @@ impl Observer {
 
 impl Drop for Observer {
     fn drop(&mut self) {
-        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+        self.process
+            .kill()
+            .and_then(|()| self.process.wait())
+            .unwrap();
     }
 }
 
@@ -62,7 +79,12 @@ async fn an_observer_serves_the_past_and_the_present_and_believes_no_server_with
 
     let (reader, claims) = (observer.client(&rig), [*before.claim(), *after.claim()]);
     let fates = reader.outcomes(&claims, ValidatorId(0)).await.unwrap();
-    assert!(fates.iter().all(|fate| matches!(fate, Fate::Backed | Fate::Late)), "{fates:?}");
+    assert!(
+        fates
+            .iter()
+            .all(|fate| matches!(fate, Fate::Backed | Fate::Late)),
+        "{fates:?}"
+    );
     assert_eq!(observer.server.evidence().await.unwrap(), []);
 
     // What it has it keeps through a kill, and serves without the mesh. It then vouches for no more.
@@ -72,10 +94,22 @@ async fn an_observer_serves_the_past_and_the_present_and_believes_no_server_with
     let reader = observer.client(&rig);
     let is_doubt = |error| matches!(error, Error::Problem(it) if it.is(RefusalCode::Recovering));
     until("it to notice", async || {
-        observer.server.latest_header().await.is_err_and(is_doubt).then_some(())
+        observer
+            .server
+            .latest_header()
+            .await
+            .is_err_and(is_doubt)
+            .then_some(())
     })
     .await;
     assert_eq!(reader.fate(&claims[0]).await.unwrap().fate, fates[0]);
-    assert!(reader.result(Epoch(0), claims[0].project).await.unwrap().is_some());
-    rig.assert_has_history_until(&observer.server, before.deadline()).await;
+    assert!(
+        reader
+            .result(Epoch(0), claims[0].project)
+            .await
+            .unwrap()
+            .is_some()
+    );
+    rig.assert_has_history_until(&observer.server, before.deadline())
+        .await;
 }

@@ -57,12 +57,20 @@ impl<'a> Platter<'a> {
         let library = rig.folder.path().join("platter.so");
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/disks/platter.c");
         let mut compile = Command::new("cc");
-        compile.args(["-shared", "-fPIC", "-O1", "-pthread", source, "-o"]).arg(&library);
+        compile
+            .args(["-shared", "-fPIC", "-O1", "-pthread", source, "-o"])
+            .arg(&library);
         assert_succeeds(compile.output().unwrap());
 
         rig.mesh.kill(&[node]);
         let data = fs::canonicalize(rig.mesh.network.disk(node)).unwrap();
-        let platter = Self { rig, node, twins: data.with_file_name("platter"), data, library };
+        let platter = Self {
+            rig,
+            node,
+            twins: data.with_file_name("platter"),
+            data,
+            library,
+        };
         platter.sync_everything();
         platter
     }
@@ -117,7 +125,10 @@ impl<'a> Platter<'a> {
         );
 
         let log = self.rig.log(self.node).split_off(logged);
-        assert!(log.contains("platter: failing"), "it stopped before {fault:?}: {death}");
+        assert!(
+            log.contains("platter: failing"),
+            "it stopped before {fault:?}: {death}"
+        );
         let advice = match fault.error {
             Errno::NOSPC => "is full: make room and start again",
             _ => "(Input/output error (os error 5)): check the disk and start again",
@@ -139,11 +150,18 @@ impl<'a> Platter<'a> {
 
     /// What a power cut would leave of the journal's files, end to end.
     pub fn durable_journal(&self) -> Vec<u8> {
-        files(&self.data.join("journal")).iter().flat_map(|file| self.durable(file)).collect()
+        files(&self.data.join("journal"))
+            .iter()
+            .flat_map(|file| self.durable(file))
+            .collect()
     }
 
     fn durable(&self, file: &Path) -> Vec<u8> {
-        if file.exists() { fs::read(self.twin(file)).unwrap_or_default() } else { Vec::new() }
+        if file.exists() {
+            fs::read(self.twin(file)).unwrap_or_default()
+        } else {
+            Vec::new()
+        }
     }
 
     fn twin(&self, file: &Path) -> PathBuf {
@@ -153,7 +171,9 @@ impl<'a> Platter<'a> {
 
 fn files(path: &Path) -> Vec<PathBuf> {
     match fs::read_dir(path) {
-        Ok(entries) => entries.flat_map(|entry| files(&entry.unwrap().path())).collect(),
+        Ok(entries) => entries
+            .flat_map(|entry| files(&entry.unwrap().path()))
+            .collect(),
         Err(_) => Vec::from_iter(path.is_file().then(|| path.to_owned())),
     }
 }

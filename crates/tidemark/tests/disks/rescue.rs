@@ -24,7 +24,10 @@ async fn losing_more_than_f_disks_stops_the_mesh_until_a_rescue_extends_the_anch
     let before = rig.anchored().await;
     sleep(12 * EPOCH).await;
     assert_eq!(rig.anchored().await, before);
-    assert_eq!(rig.server(0).status().await.unwrap().state, State::Recovering);
+    assert_eq!(
+        rig.server(0).status().await.unwrap().state,
+        State::Recovering
+    );
     assert_fails_saying(rig.rescue(lost[0], &["--accept-the-risk"]), "in use");
 
     rig.mesh.kill(lost);
@@ -54,7 +57,10 @@ async fn with_every_disk_lost_a_rescue_gives_up_old_entries_only_when_told_to() 
     let before = rig.anchored().await;
     for node in VALIDATORS {
         rig.mesh.disk(node).wipe().unwrap();
-        assert_fails_saying(rig.rescue(node, &["--accept-the-risk"]), "--without-entries");
+        assert_fails_saying(
+            rig.rescue(node, &["--accept-the-risk"]),
+            "--without-entries",
+        );
         assert_succeeds(rig.rescue(node, &["--accept-the-risk", "--without-entries"]));
     }
     rig.resume(&VALIDATORS).await;
@@ -66,7 +72,11 @@ async fn with_every_disk_lost_a_rescue_gives_up_old_entries_only_when_told_to() 
 async fn a_rescue_that_leaves_only_some_with_the_last_entries_does_not_split_the_mesh() {
     // Long enough for a submission from before the rescue to be sent again after it.
     let rig = Rig::start_with(|charter| {
-        (charter.limits.window, charter.limits.late_window, charter.epoch_ms) = (8, 9, 1500);
+        (
+            charter.limits.window,
+            charter.limits.late_window,
+            charter.epoch_ms,
+        ) = (8, 9, 1500);
     })
     .await;
     let claim = *rig.save().await.claim();
@@ -89,11 +99,19 @@ async fn a_rescue_that_leaves_only_some_with_the_last_entries_does_not_split_the
     let again = [claim.sign(rig.client.genesis(), &submitter_key(SEED, 0))];
     let (first, suspects) = (ValidatorSet::of(ValidatorId(0)), Suspects::default());
     let packed = async || {
-        let receipt = rig.client.submit(&again, first, &suspects).await.pop()?.ok()?;
+        let receipt = rig
+            .client
+            .submit(&again, first, &suspects)
+            .await
+            .pop()?
+            .ok()?;
         matches!(receipt, Receipt::Acked { .. }).then_some(receipt.deadline())
     };
     let epoch = until("it to be packed again", packed).await;
-    until("its epoch to be anchored", async || rig.client.anchor().header(epoch).await.ok()?).await;
+    until("its epoch to be anchored", async || {
+        rig.client.anchor().header(epoch).await.ok()?
+    })
+    .await;
     rig.save().await;
 }
 
@@ -101,9 +119,16 @@ async fn a_rescue_that_leaves_only_some_with_the_last_entries_does_not_split_the
 fn end_silence(rig: &Rig, index: u8) {
     let folder = rig.data(index);
     let (mut journal, groups) = Journal::open(&folder, u64::MAX).unwrap();
-    let mut records = groups.iter().flat_map(|group| decode::<Vec<Record>>(group).unwrap());
+    let mut records = groups
+        .iter()
+        .flat_map(|group| decode::<Vec<Record>>(group).unwrap());
     let last = records.rfind(|record| matches!(record, Record::Standing(_)));
-    let Some(Record::Standing(standing)) = last else { panic!("it has never run") };
-    let talkative = Record::Standing(Standing { silent: 0, ..standing });
+    let Some(Record::Standing(standing)) = last else {
+        panic!("it has never run")
+    };
+    let talkative = Record::Standing(Standing {
+        silent: 0,
+        ..standing
+    });
     journal.append(&encode(&vec![talkative]), 0, 0).unwrap();
 }

@@ -18,8 +18,12 @@ pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidemark");
 pub const PATIENCE: Duration = Duration::from_secs(60);
 pub const EPOCH: Duration = Duration::from_millis(500);
 pub const SEED: u64 = 1;
-pub const VALIDATORS: [Node; 4] =
-    [Node::Validator(0), Node::Validator(1), Node::Validator(2), Node::Validator(3)];
+pub const VALIDATORS: [Node; 4] = [
+    Node::Validator(0),
+    Node::Validator(1),
+    Node::Validator(2),
+    Node::Validator(3),
+];
 
 /// Four validators and an anchor log.
 pub struct Rig {
@@ -53,7 +57,11 @@ impl Rig {
         let logs = folder.path().join("logs");
         let setup = Setup::plain(PROGRAM.into(), logs);
         let mesh = Mesh::start(network, setup).await.unwrap();
-        Self { client: mesh.client().unwrap(), mesh, folder }
+        Self {
+            client: mesh.client().unwrap(),
+            mesh,
+            folder,
+        }
     }
 
     pub fn server(&self, index: u8) -> Server {
@@ -87,8 +95,12 @@ impl Rig {
     /// The hash of every batch in the anchor log.
     pub async fn anchored(&self) -> Vec<Hash> {
         let mut hashes = Vec::new();
-        while let Some(batch) =
-            self.client.anchor().header(Epoch(hashes.len() as u64)).await.unwrap()
+        while let Some(batch) = self
+            .client
+            .anchor()
+            .header(Epoch(hashes.len() as u64))
+            .await
+            .unwrap()
         {
             hashes.push(batch.hash);
         }
@@ -100,13 +112,18 @@ impl Rig {
         let mut ours = server.stream(Epoch(0)).await.unwrap();
         let mut anchored = self.client.anchor().stream(Epoch(0)).await.unwrap();
         for _ in 0..=last.0 {
-            assert_eq!(ours.next().await.unwrap().hash, anchored.next().await.unwrap().hash);
+            assert_eq!(
+                ours.next().await.unwrap().hash,
+                anchored.next().await.unwrap().hash
+            );
         }
     }
 
     /// Starts these validators, and waits until all four are whole.
     pub async fn resume(&self, nodes: &[Node]) {
-        nodes.iter().for_each(|&node| self.mesh.launch(node).unwrap());
+        nodes
+            .iter()
+            .for_each(|&node| self.mesh.launch(node).unwrap());
         for node in VALIDATORS {
             self.mesh.until_ready(node, PATIENCE).await.unwrap();
         }
@@ -114,17 +131,28 @@ impl Rig {
 
     pub fn rescue(&self, node: Node, flags: &[&str]) -> Output {
         let mut command = Command::new(PROGRAM);
-        command.args(["rescue", "--config"]).arg(self.mesh.network.config(node));
+        command
+            .args(["rescue", "--config"])
+            .arg(self.mesh.network.config(node));
         command.args(flags).output().unwrap()
     }
 
     /// A stopped validator's data folder, opened as it would open it.
     pub fn data(&self, index: u8) -> Folder {
-        let (genesis, path) =
-            (self.client.genesis(), self.mesh.network.disk(VALIDATORS[usize::from(index)]));
+        let (genesis, path) = (
+            self.client.genesis(),
+            self.mesh.network.disk(VALIDATORS[usize::from(index)]),
+        );
         let key = genesis.validator_key(ValidatorId(index)).map(|key| key.0);
-        Folder::open(&path, Label { format: "validator 2", genesis: genesis.hash().0, key })
-            .unwrap()
+        Folder::open(
+            &path,
+            Label {
+                format: "validator 2",
+                genesis: genesis.hash().0,
+                key,
+            },
+        )
+        .unwrap()
     }
 
     pub fn log(&self, node: Node) -> String {
@@ -145,11 +173,19 @@ pub async fn until<T>(what: &str, attempt: impl AsyncFn() -> Option<T>) -> T {
 
 #[track_caller]
 pub fn assert_succeeds(output: Output) {
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
 }
 
 #[track_caller]
 pub fn assert_fails_saying(output: Output, words: &str) {
     let said = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.code() == Some(1) && said.contains(words), "{}: {said}", output.status);
+    assert!(
+        output.status.code() == Some(1) && said.contains(words),
+        "{}: {said}",
+        output.status
+    );
 }

@@ -24,8 +24,14 @@ pub struct Traffic {
 
 impl Traffic {
     pub fn start(rig: &Rig) -> Self {
-        let mut traffic = Self { receipts: Arc::default(), clients: JoinSet::new() };
-        let options = Options { patience: PATIENCE, ..Options::default() };
+        let mut traffic = Self {
+            receipts: Arc::default(),
+            clients: JoinSet::new(),
+        };
+        let options = Options {
+            patience: PATIENCE,
+            ..Options::default()
+        };
         let client =
             Client::new(rig.client.genesis().clone(), &rig.mesh.directory, options).unwrap();
         for index in 1..=SUBMITTERS {
@@ -37,7 +43,10 @@ impl Traffic {
                     let hash = Hash(rand::random());
                     let submission = submitter.sign(ProjectId(0), client.current_epoch(), hash);
                     let answers = submitter.submit(&[submission]).await;
-                    receipts.lock().unwrap().extend(answers.into_iter().flatten());
+                    receipts
+                        .lock()
+                        .unwrap()
+                        .extend(answers.into_iter().flatten());
                     sleep(PAUSE).await;
                 }
             });
@@ -48,13 +57,22 @@ impl Traffic {
     /// The claims whose receipts rest on acks for this epoch or a later one.
     pub fn acked_from(&self, epoch: Epoch) -> Vec<Claim> {
         let acked = |r: &&Receipt| matches!(r, Receipt::Acked { .. }) && r.deadline() >= epoch;
-        self.receipts.lock().unwrap().iter().filter(acked).map(|r| *r.claim()).collect()
+        self.receipts
+            .lock()
+            .unwrap()
+            .iter()
+            .filter(acked)
+            .map(|r| *r.claim())
+            .collect()
     }
 
     /// Waits for a receipt that names an epoch which has yet to end, and returns that epoch.
     pub async fn expect_receipt(&self, rig: &Rig) -> Epoch {
         let now = rig.client.current_epoch();
-        until("a receipt", async || self.acked_from(now).first().map(|_| now)).await
+        until("a receipt", async || {
+            self.acked_from(now).first().map(|_| now)
+        })
+        .await
     }
 
     /// Stops the clients. Every validator must then have the anchor log's batches, and those must
@@ -66,7 +84,9 @@ impl Traffic {
         let mut listed = BTreeMap::new();
         for epoch in (0..=last.0).map(Epoch) {
             let anchor = rig.client.anchor();
-            let hash = until("a batch", async || anchor.header(epoch).await.ok()?).await.hash;
+            let hash = until("a batch", async || anchor.header(epoch).await.ok()?)
+                .await
+                .hash;
             for server in (0..4).map(|index| rig.server(index)) {
                 let held = until("a copy", async || server.header(epoch).await.ok()?).await;
                 assert_eq!(held.hash, hash);
@@ -74,7 +94,11 @@ impl Traffic {
             let bytes = rig.server(0).batch_bytes(epoch).await.unwrap();
             let batch = FinalBatch::from_untrusted(rig.client.genesis(), &bytes).unwrap();
             for entry in batch.entries.iter() {
-                assert_eq!(listed.insert(entry.claim, epoch), None, "{entry:?} is listed twice");
+                assert_eq!(
+                    listed.insert(entry.claim, epoch),
+                    None,
+                    "{entry:?} is listed twice"
+                );
             }
         }
         for receipt in &receipts {

@@ -11,20 +11,33 @@ const HEX: &str = "b94d27b9934d3e08a52e52d7da7dabfac484efe37a5380ee9088f7ace2efc
 fn a_snapshotter_submits_reads_and_verifies_and_a_doctored_copy_fails() {
     let network = Network::founded();
     let (desk, _processes) = (&network.outsider, network.start());
-    let printed =
-        desk.run(&format!("submit --key 1.key --project 7 --hash {CID} --out receipt.json --wait"));
-    assert!(printed.contains(HEX) && printed.contains("Kept"), "{printed}");
+    let printed = desk.run(&format!(
+        "submit --key 1.key --project 7 --hash {CID} --out receipt.json --wait"
+    ));
+    assert!(
+        printed.contains(HEX) && printed.contains("Kept"),
+        "{printed}"
+    );
 
     let epoch = &desk.json("verify receipt.json")["epoch"];
-    assert!(desk.run(&format!("batch {epoch}")).contains("1 submissions"));
+    assert!(
+        desk.run(&format!("batch {epoch}"))
+            .contains("1 submissions")
+    );
     desk.write("batch.json", desk.run(&format!("batch {epoch} --json")));
-    desk.write("result.json", desk.run(&format!("batch {epoch} --project 7 --json")));
+    desk.write(
+        "result.json",
+        desk.run(&format!("batch {epoch} --project 7 --json")),
+    );
     for (file, field) in [
         ("receipt.json", "/submission/claim/project"),
         ("batch.json", "/batch/header/totals/late"),
         ("result.json", "/result/backers"),
     ] {
-        assert!(desk.run(&format!("verify {file} --offline genesis.json")).starts_with("Valid."));
+        assert!(
+            desk.run(&format!("verify {file} --offline genesis.json"))
+                .starts_with("Valid.")
+        );
         let mut doctored: Value = serde_json::from_str(&desk.read(file)).unwrap();
         *doctored.pointer_mut(field).unwrap() = 9.into();
         desk.write("doctored.json", doctored.to_string());
@@ -45,19 +58,32 @@ fn a_promise_is_pending_until_the_anchor_log_has_its_batch() {
     let network = Network::founded();
     let (desk, mut processes) = (&network.outsider, network.start());
     terminate(&mut processes[0]);
-    desk.run(&format!("submit --key 0.key --project 0 --hash {HEX} --out receipt.json"));
+    desk.run(&format!(
+        "submit --key 0.key --project 0 --hash {HEX} --out receipt.json"
+    ));
 
     // An anchor log where no validator looks for it stays empty.
     let elsewhere = network.ports.api(4);
-    let _empty = network.spawn(desk, &format!("anchor --listen {elsewhere} --data-dir empty"));
+    let _empty = network.spawn(
+        desk,
+        &format!("anchor --listen {elsewhere} --data-dir empty"),
+    );
     desk.write(
         "empty.json",
-        desk.read("mesh.json").replace(&network.ports.anchor().to_string(), &elsewhere.to_string()),
+        desk.read("mesh.json")
+            .replace(&network.ports.anchor().to_string(), &elsewhere.to_string()),
     );
     let _anchor = network.spawn(desk, "anchor");
     let verdict = || desk.attempt("verify receipt.json").stdout;
-    eventually("it is kept", || verdict().starts_with(b"Kept: the anchored batch"));
-    assert_eq!(desk.attempt("verify receipt.json --mesh empty.json").status.code(), Some(3));
+    eventually("it is kept", || {
+        verdict().starts_with(b"Kept: the anchored batch")
+    });
+    assert_eq!(
+        desk.attempt("verify receipt.json --mesh empty.json")
+            .status
+            .code(),
+        Some(3)
+    );
 }
 
 #[test]
@@ -68,7 +94,10 @@ fn a_receipt_is_verified_with_the_anchor_log_down_and_a_failed_submit_says_why()
     let submit = format!("submit --key 0.key --project 0 --hash {HEX}");
     desk.run(&format!("{submit} --out receipt.json"));
     let printed = desk.run("verify receipt.json --wait");
-    assert!(printed.starts_with("Kept") && printed.contains("could not be reached"), "{printed}");
+    assert!(
+        printed.starts_with("Kept") && printed.contains("could not be reached"),
+        "{printed}"
+    );
 
     drop(processes);
     let error = error_of(&mut desk.command(&submit));
@@ -81,7 +110,10 @@ fn one_url_and_the_networks_hash_are_enough_and_another_hash_is_refused() {
     let (desk, publisher) = (&network.outsider, &network.operators[0]);
     publisher.write("mesh.json", desk.read("mesh.json"));
     let config = publisher.read("validator.toml");
-    publisher.write("validator.toml", format!("directory = 'mesh.json'\n{config}"));
+    publisher.write(
+        "validator.toml",
+        format!("directory = 'mesh.json'\n{config}"),
+    );
     let _processes = network.start();
 
     let submit = |seat, hash: &str| {
@@ -90,7 +122,10 @@ fn one_url_and_the_networks_hash_are_enough_and_another_hash_is_refused() {
     };
     let genesis = desk.json("genesis");
     let hash = genesis["hash"].as_str().unwrap();
-    assert!(desk.run(&submit(0, hash)).contains("Kept: the anchored batch"));
+    assert!(
+        desk.run(&submit(0, hash))
+            .contains("Kept: the anchored batch")
+    );
     assert!(error_of(&mut desk.command(&submit(0, HEX))).contains("does not serve the network"));
     assert!(error_of(&mut desk.command(&submit(1, hash))).contains("publishes no directory"));
 }
@@ -102,7 +137,9 @@ fn status_names_who_is_down_and_fails_without_a_quorum() {
     terminate(&mut processes[4]);
     let table = desk.run("status");
     assert!(
-        table.lines().any(|line| line.starts_with("elm") && line.contains("no answer")),
+        table
+            .lines()
+            .any(|line| line.starts_with("elm") && line.contains("no answer")),
         "{table}"
     );
     assert!(table.contains("3 of 4 validators are ready"), "{table}");
@@ -115,16 +152,31 @@ fn status_names_who_is_down_and_fails_without_a_quorum() {
 fn the_proof_that_the_status_page_links_to_verifies_and_a_doctored_one_does_not() {
     let network = Network::founded();
     let (desk, _processes) = (&network.outsider, network.start());
-    desk.run(&format!("submit --key 1.key --project 7 --hash {HEX} --out receipt.json --wait"));
+    desk.run(&format!(
+        "submit --key 1.key --project 7 --hash {HEX} --out receipt.json --wait"
+    ));
     let receipt: Value = serde_json::from_str(&desk.read("receipt.json")).unwrap();
     let epoch = receipt["submission"]["claim"]["epoch"].as_u64().unwrap();
-    let proof = |epoch| get(network.ports.api(0), &format!("/v1/submissions/{epoch}/7/1/{HEX}"));
-    eventually("it has the batch", || proof(epoch).is_some_and(|it| !it.contains("pending")));
+    let proof = |epoch| {
+        get(
+            network.ports.api(0),
+            &format!("/v1/submissions/{epoch}/7/1/{HEX}"),
+        )
+    };
+    eventually("it has the batch", || {
+        proof(epoch).is_some_and(|it| !it.contains("pending"))
+    });
 
     desk.write("proof.json", proof(epoch).unwrap());
     let printed = desk.run("verify proof.json --offline genesis.json");
-    assert!(printed.starts_with("Valid.") && printed.contains(HEX), "{printed}");
-    for (field, lie) in [("/fate", Value::from("outvoted")), ("/claim/submitter", 2.into())] {
+    assert!(
+        printed.starts_with("Valid.") && printed.contains(HEX),
+        "{printed}"
+    );
+    for (field, lie) in [
+        ("/fate", Value::from("outvoted")),
+        ("/claim/submitter", 2.into()),
+    ] {
         let mut doctored: Value = serde_json::from_str(&desk.read("proof.json")).unwrap();
         *doctored.pointer_mut(field).unwrap() = lie;
         desk.write("doctored.json", doctored.to_string());
@@ -141,13 +193,22 @@ fn sending_again_gives_a_listed_receipt_and_after_the_late_window_says_where_to_
     let epoch = desk.json("status")["epoch"].as_u64().unwrap();
     let submit = format!("submit --key 1.key --project 7 --hash {HEX} --epoch {epoch}");
     desk.run(&format!("{submit} --wait"));
-    eventually("the receipt is a listed one", || desk.json(&submit)["kind"] == "listed");
+    eventually("the receipt is a listed one", || {
+        desk.json(&submit)["kind"] == "listed"
+    });
 
     eventually("it is too late", || !desk.attempt(&submit).status.success());
     let error = error_of(&mut desk.command(&submit));
     assert!(error.contains("GET /v1/submissions/{epoch}/"), "{error}");
-    let fate = get(network.ports.api(0), &format!("/v1/submissions/{epoch}/7/1/{HEX}")).unwrap();
-    assert!(fate.contains(r#""fate":"backed""#) || fate.contains(r#""fate":"late""#), "{fate}");
+    let fate = get(
+        network.ports.api(0),
+        &format!("/v1/submissions/{epoch}/7/1/{HEX}"),
+    )
+    .unwrap();
+    assert!(
+        fate.contains(r#""fate":"backed""#) || fate.contains(r#""fate":"late""#),
+        "{fate}"
+    );
 }
 
 #[test]
@@ -170,7 +231,9 @@ async fn the_rust_clients_example_gets_a_receipt_and_learns_its_fate() {
     let network = Network::founded();
     let (folder, _processes) = (&network.outsider.folder, network.start());
     let (mesh, key) = (folder.join("mesh.json"), folder.join("0.key"));
-    let fate = crate::example::snapshot(&mesh, &key, b"my snapshot").await.unwrap();
+    let fate = crate::example::snapshot(&mesh, &key, b"my snapshot")
+        .await
+        .unwrap();
     // It is late if the epoch happened to end just then.
     assert!(matches!(fate, Fate::Backed | Fate::Late), "{fate:?}");
 }

@@ -30,12 +30,17 @@ fn share_the_directory(network: &Network) {
 /// Each takes a step of the ceremony in `next/`, and sends the others its files.
 fn take_step(desks: &[&Desk], step: &str) {
     for desk in desks {
-        desk.run(&format!("ceremony {} --dir next", step.replace("NAME", desk.name)));
+        desk.run(&format!(
+            "ceremony {} --dir next",
+            step.replace("NAME", desk.name)
+        ));
     }
     for sender in desks {
         for (path, bytes) in contents(&sender.folder.join("next")) {
             let file = path.strip_prefix(&sender.folder).unwrap();
-            desks.iter().for_each(|desk| fs::write(desk.folder.join(file), &bytes).unwrap());
+            desks
+                .iter()
+                .for_each(|desk| fs::write(desk.folder.join(file), &bytes).unwrap());
         }
     }
 }
@@ -45,12 +50,15 @@ fn prepare_newcomer(network: &Network) -> Desk {
     let ash = &network.operators[0];
     let fir = Desk::new(ash.folder.parent().unwrap(), "fir");
     let (peer, api) = (network.ports.peer(4), network.ports.api(4));
-    let settings =
-        ash.read("validator.toml").replace(&network.ports.api(0).to_string(), &api.to_string());
+    let settings = ash
+        .read("validator.toml")
+        .replace(&network.ports.api(0).to_string(), &api.to_string());
     let listens = |address| format!("peer_listen = '{address}'");
     let settings = settings.replace(&listens(network.ports.peer(0)), &listens(peer));
     fir.write("validator.toml", "newcomer = true\n".to_owned() + &settings);
-    ["genesis.json", "mesh.json"].into_iter().for_each(|file| fir.write(file, ash.read(file)));
+    ["genesis.json", "mesh.json"]
+        .into_iter()
+        .for_each(|file| fir.write(file, ash.read(file)));
     fir.run("keygen validator.key");
     fir.run("init");
     fir
@@ -60,7 +68,9 @@ fn prepare_newcomer(network: &Network) -> Desk {
 #[track_caller]
 fn refuses(desk: &Desk, line: &str, words: &str) {
     let files = || {
-        let paths = fs::read_dir(&desk.folder).unwrap().map(|entry| entry.unwrap().path());
+        let paths = fs::read_dir(&desk.folder)
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
         let held = |path: PathBuf| {
             let inside = (path.is_dir() && !path.ends_with("data")).then(|| contents(&path));
             (path.clone(), (fs::read(path).ok(), inside))
@@ -85,19 +95,37 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
     share_the_directory(&network);
     let ([ash, birch, cedar, _], outsider) = (&network.operators, &network.outsider);
     let mut processes = network.start();
-    outsider.run(&format!("submit --key 0.key --project 0 --hash {HASH} --out old.json"));
+    outsider.run(&format!(
+        "submit --key 0.key --project 0 --hash {HASH} --out old.json"
+    ));
     terminate(&mut processes[4]);
 
     let fir = &prepare_newcomer(&network);
     let (peer, api) = (network.ports.peer(4), network.ports.api(4));
     let next = [ash, birch, cedar, fir];
-    ["card --name NAME", "deal", "accept", "close"].into_iter().for_each(|it| take_step(&next, it));
-    refuses(ash, "amend draft 1.json --ceremony next", "fir needs an address");
-    refuses(ash, "amend draft 1.json --limit window=4", "can never change");
+    ["card --name NAME", "deal", "accept", "close"]
+        .into_iter()
+        .for_each(|it| take_step(&next, it));
+    refuses(
+        ash,
+        "amend draft 1.json --ceremony next",
+        "fir needs an address",
+    );
+    refuses(
+        ash,
+        "amend draft 1.json --limit window=4",
+        "can never change",
+    );
     let address = format!("--address fir={peer},http://{api}");
-    let shown =
-        ash.run(&format!("amend draft 1.json --ceremony next {address} --limit submitter_quota=9"));
-    for words in ["removes elm", "adds fir", "submitter_quota from 64 to 9", "agreement of 3 of"] {
+    let shown = ash.run(&format!(
+        "amend draft 1.json --ceremony next {address} --limit submitter_quota=9"
+    ));
+    for words in [
+        "removes elm",
+        "adds fir",
+        "submitter_quota from 64 to 9",
+        "agreement of 3 of",
+    ] {
         assert!(shown.contains(words), "{shown}");
     }
 
@@ -108,45 +136,72 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
         desk.run("amend sign 1.json --ceremony next");
         outsider.write(&format!("{}.json", desk.name), desk.read("1.json"));
     }
-    refuses(outsider, "amend submit ash.json birch.json", "2 of the 3 signatures");
+    refuses(
+        outsider,
+        "amend submit ash.json birch.json",
+        "2 of the 3 signatures",
+    );
     let agreed = "ash.json birch.json cedar.json";
     assert!(lacks(outsider, agreed).contains("readiness of each of: fir."));
-    refuses(outsider, &format!("amend submit {agreed}"), "without a quorum");
+    refuses(
+        outsider,
+        &format!("amend submit {agreed}"),
+        "without a quorum",
+    );
 
     assert!(
         error_of(&mut fir.command("amend sign 1.json --ceremony next")).contains("must be running")
     );
     processes.push(network.spawn(fir, "validator"));
-    eventually("the newcomer has caught up", || fir.attempt("amend sign 1.json").status.success());
+    eventually("the newcomer has caught up", || {
+        fir.attempt("amend sign 1.json").status.success()
+    });
     outsider.write("fir.json", fir.read("1.json"));
     outsider.run(&format!("amend show {agreed} fir.json"));
     let first = outsider.json(&format!("amend submit {agreed} fir.json"))["in_force"].clone();
-    refuses(outsider, &format!("amend submit {agreed} fir.json"), "applied already");
+    refuses(
+        outsider,
+        &format!("amend submit {agreed} fir.json"),
+        "applied already",
+    );
 
     // From here on nothing is final without the newcomer's votes.
     eventually("the new era has a batch", || {
         outsider.attempt(&format!("batch {first}")).status.success()
     });
     terminate(&mut processes[1]);
-    outsider.run(&format!("submit --key 0.key --project 1 --hash {HASH} --out new.json --wait"));
+    outsider.run(&format!(
+        "submit --key 0.key --project 1 --hash {HASH} --out new.json --wait"
+    ));
     assert!(outsider.run("status").contains("This is era 1"));
     assert!(outsider.run("verify old.json").contains("Kept"));
     outsider.run("verify old.json --offline genesis.json");
-    refuses(outsider, "verify new.json --offline genesis.json", "is not valid");
-    outsider.write("handovers.json", get(network.ports.anchor(), "/v1/handovers").unwrap());
+    refuses(
+        outsider,
+        "verify new.json --offline genesis.json",
+        "is not valid",
+    );
+    outsider.write(
+        "handovers.json",
+        get(network.ports.anchor(), "/v1/handovers").unwrap(),
+    );
     outsider.run("verify new.json --offline genesis.json --handovers handovers.json");
 
     // A rescue works in a later era too, for a founder and a newcomer that have only the genesis left.
     for process in [2, 3, 5] {
         terminate(&mut processes[process]);
     }
-    [birch, fir].into_iter().for_each(|desk| fs::remove_dir_all(desk.folder.join("data")).unwrap());
+    [birch, fir]
+        .into_iter()
+        .for_each(|desk| fs::remove_dir_all(desk.folder.join("data")).unwrap());
     for desk in [cedar, ash, birch, fir] {
         desk.run("rescue --accept-the-risk --without-entries");
     }
     processes.extend(next.map(|desk| network.spawn(desk, "validator")));
     let submit = format!("submit --key 1.key --project 2 --hash {HASH} --wait");
-    eventually("the rescued mesh keeps a promise", || outsider.attempt(&submit).status.success());
+    eventually("the rescued mesh keeps a promise", || {
+        outsider.attempt(&submit).status.success()
+    });
 }
 
 #[test]
@@ -156,7 +211,9 @@ fn a_newcomer_a_new_disk_and_an_observer_each_skip_a_long_history_and_then_fill_
     share_the_directory(&network);
     let ([ash, birch, cedar, _], outsider) = (&network.operators, &network.outsider);
     let mut processes = network.start();
-    eventually("the past has batches", || outsider.attempt("batch 150").status.success());
+    eventually("the past has batches", || {
+        outsider.attempt("batch 150").status.success()
+    });
     let await_whole_history = |seat, state: &str, desk: &Desk| {
         let read = |route| get(network.ports.api(seat), route);
         eventually("it has all the history", || {
@@ -168,7 +225,10 @@ fn a_newcomer_a_new_disk_and_an_observer_each_skip_a_long_history_and_then_fill_
         assert!(read("/v1/batches/0").is_some() && read("/v1/batches/100").is_some());
         let volumes = contents(&desk.folder.join("data")).into_keys();
         let names: Vec<_> = volumes.map(|path| path.display().to_string()).collect();
-        assert!(names.iter().any(|name| name.contains("batches-")), "it did not skip: {names:?}");
+        assert!(
+            names.iter().any(|name| name.contains("batches-")),
+            "it did not skip: {names:?}"
+        );
     };
 
     let fir = &prepare_newcomer(&network);
@@ -176,32 +236,50 @@ fn a_newcomer_a_new_disk_and_an_observer_each_skip_a_long_history_and_then_fill_
     await_whole_history(4, "observing", fir);
 
     let next = [ash, birch, cedar, fir];
-    ["card --name NAME", "deal", "accept", "close"].into_iter().for_each(|it| take_step(&next, it));
+    ["card --name NAME", "deal", "accept", "close"]
+        .into_iter()
+        .for_each(|it| take_step(&next, it));
     let (peer, api) = (network.ports.peer(4), network.ports.api(4));
-    ash.run(&format!("amend draft 1.json --ceremony next --address fir={peer},http://{api}"));
+    ash.run(&format!(
+        "amend draft 1.json --ceremony next --address fir={peer},http://{api}"
+    ));
     outsider.write("1.json", ash.read("1.json"));
     for desk in next {
         desk.write("1.json", outsider.read("1.json"));
         desk.run("amend sign 1.json --ceremony next");
         outsider.write("1.json", desk.read("1.json"));
     }
-    let first = outsider.json("amend submit 1.json")["in_force"].as_u64().unwrap();
+    let first = outsider.json("amend submit 1.json")["in_force"]
+        .as_u64()
+        .unwrap();
     // Far enough on that a skip passes over the batch that announced the new committee.
     let later = format!("batch {}", first + 2);
-    eventually("the new era has batches", || outsider.attempt(&later).status.success());
+    eventually("the new era has batches", || {
+        outsider.attempt(&later).status.success()
+    });
     terminate(&mut processes[4]);
 
     terminate(&mut processes[2]);
     fs::remove_dir_all(birch.folder.join("data")).unwrap();
     processes.push(network.spawn(birch, "validator"));
     let observer = &Desk::new(ash.folder.parent().unwrap(), "observer");
-    ["genesis.json", "mesh.json"].into_iter().for_each(|file| observer.write(file, ash.read(file)));
-    let observe = format!("observer --data-dir data --api-listen {}", network.ports.api(3));
+    ["genesis.json", "mesh.json"]
+        .into_iter()
+        .for_each(|file| observer.write(file, ash.read(file)));
+    let observe = format!(
+        "observer --data-dir data --api-listen {}",
+        network.ports.api(3)
+    );
     processes.push(network.spawn(observer, &observe));
     await_whole_history(1, "ready", birch);
     await_whole_history(3, "observing", observer);
-    eventually("it knows the amendment", || get(network.ports.api(3), "/v1/registry").is_some());
-    assert!(!network.log(birch).contains("a peer sent"), "it blamed an honest peer");
+    eventually("it knows the amendment", || {
+        get(network.ports.api(3), "/v1/registry").is_some()
+    });
+    assert!(
+        !network.log(birch).contains("a peer sent"),
+        "it blamed an honest peer"
+    );
 }
 
 /// A validator of a later release, which speaks version 2 as well. It runs in this process.
@@ -213,7 +291,14 @@ impl Upgraded {
         let [genesis, key, coin_share, data_dir] =
             [&file.genesis, &file.key, &file.coin_share, &file.data_dir]
                 .map(|it| desk.folder.join(it));
-        let config = Config { genesis, key, coin_share, data_dir, directory: None, ..file };
+        let config = Config {
+            genesis,
+            key,
+            coin_share,
+            data_dir,
+            directory: None,
+            ..file
+        };
         let (running, stopped) = oneshot::channel();
         let stop = async { _ = stopped.await };
         let run = move || tidemark_node::run_machine(&config, 2, Validator::new, stop).unwrap();
@@ -223,7 +308,10 @@ impl Upgraded {
 
 impl Drop for Upgraded {
     fn drop(&mut self) {
-        self.0.take().map(|(_running, thread)| thread).map(JoinHandle::join);
+        self.0
+            .take()
+            .map(|(_running, thread)| thread)
+            .map(JoinHandle::join);
     }
 }
 
@@ -241,21 +329,34 @@ fn an_upgrade_is_rolled_out_one_validator_at_a_time_and_switches_with_no_pause()
         refuses(desk, "amend sign 1.json", "speaks protocol 1, not 2");
         terminate(&mut processes[1 + seat]);
         upgraded.push(Upgraded::start(desk));
-        eventually("it is ready again", || desk.attempt("amend sign 1.json").status.success());
+        eventually("it is ready again", || {
+            desk.attempt("amend sign 1.json").status.success()
+        });
         outsider.write("1.json", desk.read("1.json"));
     }
     let metrics = || get(network.ports.api(3), "/metrics").unwrap();
-    eventually("peers know", || metrics().contains("peer_protocol_version{peer=\"cedar\"} 2"));
+    eventually("peers know", || {
+        metrics().contains("peer_protocol_version{peer=\"cedar\"} 2")
+    });
     let status = outsider.json("status");
-    let speaks = status["validators"].as_array().unwrap().iter().map(|it| it["protocol"].as_u64());
+    let speaks = status["validators"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| it["protocol"].as_u64());
     assert_eq!(speaks.flatten().sum::<u64>(), 2 + 2 + 2 + 1);
 
-    let first = outsider.json("amend submit 1.json")["in_force"].as_u64().unwrap();
+    let first = outsider.json("amend submit 1.json")["in_force"]
+        .as_u64()
+        .unwrap();
     let batch = |epoch| outsider.attempt(&format!("batch {epoch}"));
     eventually("the new era has a batch", || batch(first).status.success());
     for epoch in first - 1..=first {
         let header = &outsider.json(&format!("batch {epoch}"))["batch"]["header"];
-        assert!(header["digests"].as_array().unwrap().len() >= 3, "epoch {epoch} is a gap");
+        assert!(
+            header["digests"].as_array().unwrap().len() >= 3,
+            "epoch {epoch} is a gap"
+        );
     }
     assert_eq!(outsider.json("status")["protocol"], 2);
 
@@ -263,5 +364,7 @@ fn an_upgrade_is_rolled_out_one_validator_at_a_time_and_switches_with_no_pause()
     assert!(metrics().contains("seat_untaken 1") && network.log(elm).contains("a newer program"));
     terminate(&mut processes[4]);
     upgraded.push(Upgraded::start(elm));
-    eventually("it has its seat", || get(network.ports.api(3), "/readyz").is_some());
+    eventually("it has its seat", || {
+        get(network.ports.api(3), "/readyz").is_some()
+    });
 }

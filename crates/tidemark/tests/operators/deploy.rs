@@ -12,18 +12,25 @@ const GUIDE: &str = include_str!("../../../../docs/operators.md");
 
 fn words<'a>(text: &'a str, prefix: &str) -> BTreeSet<&'a str> {
     let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
-    words.filter(|word| word.starts_with(prefix) && word.len() > prefix.len()).collect()
+    words
+        .filter(|word| word.starts_with(prefix) && word.len() > prefix.len())
+        .collect()
 }
 
 #[test]
 fn alerts_dashboard_and_guide_use_only_series_that_a_sound_mesh_serves_after_one_epoch() {
     let network = Network::founded();
     let _processes = network.start();
-    network.outsider.run("submit --key 0.key --project 0 --file mesh.json --wait");
+    network
+        .outsider
+        .run("submit --key 0.key --project 0 --file mesh.json --wait");
     let scrape = |server| get(server, "/metrics").unwrap();
     let scraped = scrape(network.ports.api(0)) + &scrape(network.ports.anchor());
     // A series must be there before its first event, or `increase` would miss that event.
-    let samples: Vec<_> = scraped.lines().filter(|line| !line.starts_with('#')).collect();
+    let samples: Vec<_> = scraped
+        .lines()
+        .filter(|line| !line.starts_with('#'))
+        .collect();
     let samples = samples.join("\n");
     let served = words(&samples, "tidemark_");
 
@@ -33,9 +40,15 @@ fn alerts_dashboard_and_guide_use_only_series_that_a_sound_mesh_serves_after_one
         assert!(!used.is_empty());
         assert_eq!(used.difference(&served).collect::<Vec<_>>(), [&""; 0]);
     }
-    for (selector, _) in ALERTS.split_whitespace().filter_map(|word| word.split_once('}')) {
+    for (selector, _) in ALERTS
+        .split_whitespace()
+        .filter_map(|word| word.split_once('}'))
+    {
         if let Some(start) = selector.find("tidemark_") {
-            assert!(samples.contains(&selector[start..]), "nothing matches {selector}}}");
+            assert!(
+                samples.contains(&selector[start..]),
+                "nothing matches {selector}}}"
+            );
         }
     }
 }
@@ -59,9 +72,13 @@ fn each_unit_starts_a_command_that_accepts_its_example_settings() {
         let read = |file: String| std::fs::read_to_string(format!("{deploy}/{file}")).unwrap();
         desk.write(&format!("{role}.toml"), read(format!("{role}.toml")));
         let unit = read(format!("tidemark-{role}.service"));
-        let line =
-            unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/tidemark"));
+        let line = unit
+            .lines()
+            .find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/tidemark"));
         let error = error_of(&mut desk.command(&line.unwrap().replace("/etc/tidemark/", "")));
-        assert!(error.contains("genesis.json"), "it should get as far as the genesis: {error}");
+        assert!(
+            error.contains("genesis.json"),
+            "it should get as far as the genesis: {error}"
+        );
     }
 }

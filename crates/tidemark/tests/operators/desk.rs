@@ -22,7 +22,10 @@ impl Desk {
 
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark"));
-        command.args(line.split_whitespace()).current_dir(&self.folder).env_clear();
+        command
+            .args(line.split_whitespace())
+            .current_dir(&self.folder)
+            .env_clear();
         command
     }
 
@@ -64,14 +67,21 @@ impl Desk {
 pub fn error_of(command: &mut Command) -> String {
     let output = command.output().unwrap();
     let error = String::from_utf8(output.stderr).unwrap();
-    assert_eq!((output.status.code(), error.lines().count()), (Some(1), 1), "{command:?}: {error}");
+    assert_eq!(
+        (output.status.code(), error.lines().count()),
+        (Some(1), 1),
+        "{command:?}: {error}"
+    );
     error
 }
 
 /// Everything under a folder, with each file's bytes.
 pub fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut all = BTreeMap::new();
-    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+    for path in fs::read_dir(folder)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+    {
         if path.is_dir() {
             all.extend(contents(&path));
         }

@@ -8,27 +8,39 @@ use crate::network::{Network, terminate};
 fn strangers_found_a_mesh_that_keeps_a_promise_across_a_clean_stop_and_leaks_no_secret() {
     let network = Network::founded();
     for desk in &network.operators {
-        assert_eq!(desk.json("genesis")["hash"], network.outsider.json("genesis")["hash"]);
+        assert_eq!(
+            desk.json("genesis")["hash"],
+            network.outsider.json("genesis")["hash"]
+        );
     }
 
     let mut processes = network.start();
-    network.outsider.run("submit --key 0.key --project 1 --file mesh.json --out receipt.json");
+    network
+        .outsider
+        .run("submit --key 0.key --project 1 --file mesh.json --out receipt.json");
     for process in &mut processes {
         assert!(terminate(process).success());
     }
     let _processes = network.start();
-    assert_eq!(network.outsider.json("verify receipt.json --wait")["verdict"], "kept");
+    assert_eq!(
+        network.outsider.json("verify receipt.json --wait")["verdict"],
+        "kept"
+    );
 
     for desk in &network.operators {
         let log = network.log(desk);
         assert!(
-            log.lines().all(|line| serde_json::from_str::<serde_json::Value>(line).is_ok()),
+            log.lines()
+                .all(|line| serde_json::from_str::<serde_json::Value>(line).is_ok()),
             "{log}"
         );
         assert!(log.contains("stopping"), "{log}");
         for file in ["validator.key", "coin.share"] {
             let path = desk.folder.join(file);
-            assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+            assert_eq!(
+                fs::metadata(&path).unwrap().permissions().mode() & 0o777,
+                0o600
+            );
             let hex = desk.read(file);
             let hex = &hex[hex.len() - 65..][..64];
             let raw = hex.parse::<tidemark_types::Hash>().unwrap().0;
@@ -111,9 +123,19 @@ fn layout_says_when_its_servers_will_listen_on_every_interface() {
     let root = tempfile::tempdir().unwrap();
     let desk = Desk::new(root.path(), "tester");
     let layout = "--hosts a,b,c,d --anchor e --scale 0.001";
-    assert!(desk.run(&format!("layout open {layout}")).contains("every network interface"));
-    assert!(!desk.run(&format!("layout closed {layout} --listen 127.0.0.1")).contains("interface"));
-    for settings in ["closed/validator-0/validator.toml", "closed/anchor/anchor.toml"] {
+    assert!(
+        desk.run(&format!("layout open {layout}"))
+            .contains("every network interface")
+    );
+    assert!(
+        !desk
+            .run(&format!("layout closed {layout} --listen 127.0.0.1"))
+            .contains("interface")
+    );
+    for settings in [
+        "closed/validator-0/validator.toml",
+        "closed/anchor/anchor.toml",
+    ] {
         assert!(!desk.read(settings).contains("0.0.0.0"));
     }
 }

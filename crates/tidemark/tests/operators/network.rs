@@ -43,8 +43,9 @@ impl Network {
             tether: Tether::new().unwrap(),
             _root: root,
         };
-        let registry: String =
-            (0..3).map(|index| network.outsider.run(&format!("keygen {index}.key"))).collect();
+        let registry: String = (0..3)
+            .map(|index| network.outsider.run(&format!("keygen {index}.key")))
+            .collect();
         for desk in &network.operators {
             desk.write("registry.txt", &registry);
             desk.run("keygen validator.key");
@@ -62,7 +63,12 @@ impl Network {
     /// The same for a network whose first epoch begins at this time.
     pub fn founded_for(start: SystemTime) -> Self {
         let network = Self::introduced_for(start);
-        for step in ["ceremony deal", "ceremony accept", "ceremony close", &network.finish] {
+        for step in [
+            "ceremony deal",
+            "ceremony accept",
+            "ceremony close",
+            &network.finish,
+        ] {
             network.everyone(step);
         }
         network.configure();
@@ -107,27 +113,44 @@ impl Network {
         outsider.write("genesis.json", self.operators[0].read("genesis.json"));
         outsider.write("anchor.toml", format!("listen = '{}'", ports.anchor()));
         let url = |member: &serde_json::Value| {
-            let seat = self.operators.iter().position(|desk| member["name"] == desk.name);
+            let seat = self
+                .operators
+                .iter()
+                .position(|desk| member["name"] == desk.name);
             format!("http://{}", ports.api(seat.unwrap()))
         };
-        let validators: Vec<_> =
-            outsider.json("genesis")["validators"].as_array().unwrap().iter().map(url).collect();
+        let validators: Vec<_> = outsider.json("genesis")["validators"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(url)
+            .collect();
         let mesh = json!({ "genesis": "genesis.json", "validators": validators, "anchor": anchor });
         outsider.write("mesh.json", mesh.to_string());
     }
 
     /// Starts a server, whose output goes to [`Self::log`].
     pub fn spawn(&self, desk: &Desk, line: &str) -> Process {
-        self.tether.spawn(&mut desk.command(line), &desk.folder.with_extension("log")).unwrap()
+        self.tether
+            .spawn(&mut desk.command(line), &desk.folder.with_extension("log"))
+            .unwrap()
     }
 
     /// The operators in the order of the genesis. Of any two validators, the earlier calls the later.
     pub fn in_genesis_order(&self) -> Vec<&Desk> {
         let genesis = self.outsider.json("genesis");
         let desk = |member: &serde_json::Value| {
-            self.operators.iter().find(|desk| member["name"] == desk.name).unwrap()
+            self.operators
+                .iter()
+                .find(|desk| member["name"] == desk.name)
+                .unwrap()
         };
-        genesis["validators"].as_array().unwrap().iter().map(desk).collect()
+        genesis["validators"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(desk)
+            .collect()
     }
 
     pub fn log(&self, desk: &Desk) -> String {
@@ -137,7 +160,11 @@ impl Network {
     /// Starts the anchor log and then each validator, and waits until all are ready.
     pub fn start(&self) -> Vec<Process> {
         let mut processes = vec![self.spawn(&self.outsider, "anchor")];
-        processes.extend(self.operators.iter().map(|desk| self.spawn(desk, "validator --json")));
+        processes.extend(
+            self.operators
+                .iter()
+                .map(|desk| self.spawn(desk, "validator --json")),
+        );
         for seat in 0..self.operators.len() {
             eventually("the validators are ready", || {
                 get(self.ports.api(seat), "/readyz").is_some()

@@ -21,9 +21,15 @@ pub struct Attack {
 
 /// Every attack. Each of the large ones would take far more than the budget, if it were not stopped.
 pub fn all() -> Vec<Attack> {
-    let attack = |name, connections, bytes| Attack { name, connections, bytes };
+    let attack = |name, connections, bytes| Attack {
+        name,
+        connections,
+        bytes,
+    };
     let old = |route: &'static str| {
-        (0..OLD_BATCHES).cycle().map(move |epoch| route.replace('#', &epoch.to_string()))
+        (0..OLD_BATCHES)
+            .cycle()
+            .map(move |epoch| route.replace('#', &epoch.to_string()))
     };
     let fate =
         "/v1/submissions/#/0/0/0000000000000000000000000000000000000000000000000000000000000000";
@@ -34,13 +40,41 @@ pub fn all() -> Vec<Attack> {
             1500,
             http1(old("/v1/batches/#/entries?limit=1").take(8)),
         ),
-        attack("proofs from old batches", 200, http2(old(fate).take(2000), GET)),
-        attack("unread entries", 300, http1(old("/v1/batches/#/entries").take(4))),
-        attack("unread batches", 100, http2(old("/v1/batches/#/binary").take(100), GET)),
-        attack("unread streams", 100, http2(same("/v1/stream?from=0").take(1000), GET)),
-        attack("unread metrics", 100, http2(same("/metrics").take(4000), GET)),
-        attack("many small requests", 2000, http2(same("/livez").take(4000), GET)),
-        attack("replies with no body", 500, http2(same("/livez").take(4000), HEAD)),
+        attack(
+            "proofs from old batches",
+            200,
+            http2(old(fate).take(2000), GET),
+        ),
+        attack(
+            "unread entries",
+            300,
+            http1(old("/v1/batches/#/entries").take(4)),
+        ),
+        attack(
+            "unread batches",
+            100,
+            http2(old("/v1/batches/#/binary").take(100), GET),
+        ),
+        attack(
+            "unread streams",
+            100,
+            http2(same("/v1/stream?from=0").take(1000), GET),
+        ),
+        attack(
+            "unread metrics",
+            100,
+            http2(same("/metrics").take(4000), GET),
+        ),
+        attack(
+            "many small requests",
+            2000,
+            http2(same("/livez").take(4000), GET),
+        ),
+        attack(
+            "replies with no body",
+            500,
+            http2(same("/livez").take(4000), HEAD),
+        ),
         attack("small half-sent bodies", 10_000, half_sent_body(60_000)),
         attack("large half-sent bodies", 1000, half_sent_body(900_000)),
         attack(
@@ -61,13 +95,17 @@ impl Attack {
         let open = async |number: usize| {
             let socket = TcpSocket::new_v4().ok()?;
             socket.set_recv_buffer_size(4096).ok()?;
-            socket.bind(([127, 0, 1, 1 + (number % 4) as u8], 0).into()).ok()?;
+            socket
+                .bind(([127, 0, 1, 1 + (number % 4) as u8], 0).into())
+                .ok()?;
             let mut socket = socket.connect(server).await.ok()?;
             // The server may stop reading, or hang up, at any point.
             let _ = timeout(Duration::from_millis(500), socket.write_all(&self.bytes)).await;
             Some(socket)
         };
-        let sockets = futures_util::stream::iter(0..connections).map(open).buffer_unordered(500);
+        let sockets = futures_util::stream::iter(0..connections)
+            .map(open)
+            .buffer_unordered(500);
         sockets.filter_map(async |socket| socket).collect().await
     }
 }
@@ -106,7 +144,13 @@ fn preface() -> Vec<u8> {
 }
 
 fn head(method: &[u8], route: &str) -> Vec<u8> {
-    [method, b"\x86\x01\x01x\x04", &[route.len() as u8], route.as_bytes()].concat()
+    [
+        method,
+        b"\x86\x01\x01x\x04",
+        &[route.len() as u8],
+        route.as_bytes(),
+    ]
+    .concat()
 }
 
 fn streams() -> impl Iterator<Item = u32> {
@@ -115,15 +159,31 @@ fn streams() -> impl Iterator<Item = u32> {
 
 fn http2(routes: impl Iterator<Item = String>, method: &[u8]) -> Vec<u8> {
     let request = |(route, stream): (String, _)| {
-        frame(HEADERS, END_STREAM | END_HEADERS, stream, &head(method, &route))
+        frame(
+            HEADERS,
+            END_STREAM | END_HEADERS,
+            stream,
+            &head(method, &route),
+        )
     };
-    preface().into_iter().chain(routes.zip(streams()).flat_map(request)).collect()
+    preface()
+        .into_iter()
+        .chain(routes.zip(streams()).flat_map(request))
+        .collect()
 }
 
 /// One whole request, and then one that never ends, in which each byte is a header.
 fn unfolding_headers() -> Vec<u8> {
-    let block = [head(GET, "/"), (0..170).map(|i| 0x80 + 19 + (i % 9) as u8).collect()].concat();
-    [http2(["/livez".into()].into_iter(), GET), frame(HEADERS, 0, 3, &block)].concat()
+    let block = [
+        head(GET, "/"),
+        (0..170).map(|i| 0x80 + 19 + (i % 9) as u8).collect(),
+    ]
+    .concat();
+    [
+        http2(["/livez".into()].into_iter(), GET),
+        frame(HEADERS, 0, 3, &block),
+    ]
+    .concat()
 }
 
 /// Each request has a header that the server must remember, and arrives in a buffer of its own.
@@ -131,21 +191,45 @@ fn remembered_headers() -> Vec<u8> {
     let request = |stream| {
         let block = [&head(HEAD, "/livez")[..], b"\x61\x01x"].concat();
         let padding = frame(UNKNOWN_FRAME, 0, 0, &[0; 8000]);
-        [frame(HEADERS, END_STREAM | END_HEADERS, stream, &block), padding].concat()
+        [
+            frame(HEADERS, END_STREAM | END_HEADERS, stream, &block),
+            padding,
+        ]
+        .concat()
     };
-    preface().into_iter().chain(streams().take(110).flat_map(request)).collect()
+    preface()
+        .into_iter()
+        .chain(streams().take(110).flat_map(request))
+        .collect()
 }
 
 /// Requests for the outcomes of a batch that will never come.
 fn endless_waits(count: usize) -> Vec<u8> {
     let (project, submitter, epoch) = (ProjectId(0), SubmitterId(0), Epoch(u64::MAX));
-    let claims = vec![Claim { project, epoch, submitter, hash: Hash::ZERO }; MAX_CLAIMS / 2];
-    let body = encode(&OutcomesRequest { claims, wait_for: Some(epoch) });
+    let claims = vec![
+        Claim {
+            project,
+            epoch,
+            submitter,
+            hash: Hash::ZERO
+        };
+        MAX_CLAIMS / 2
+    ];
+    let body = encode(&OutcomesRequest {
+        claims,
+        wait_for: Some(epoch),
+    });
     let content_type = [&[0x0f, 0x10, BINARY.len() as u8], BINARY.as_bytes()].concat();
     let block = [head(POST, "/v1/outcomes"), content_type].concat();
     let request = |stream| {
-        [frame(HEADERS, END_HEADERS, stream, &block), frame(DATA, END_STREAM, stream, &body)]
-            .concat()
+        [
+            frame(HEADERS, END_HEADERS, stream, &block),
+            frame(DATA, END_STREAM, stream, &body),
+        ]
+        .concat()
     };
-    preface().into_iter().chain(streams().take(count).flat_map(request)).collect()
+    preface()
+        .into_iter()
+        .chain(streams().take(count).flat_map(request))
+        .collect()
 }

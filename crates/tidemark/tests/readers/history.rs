@@ -27,8 +27,19 @@ pub async fn invent(rig: &Rig) {
 fn contents(epoch: Epoch) -> Contents {
     let hash = Hash::ZERO;
     let entry = |number| {
-        let (project, submitter) = (ProjectId(number / SUBMITTERS_A_PROJECT), SubmitterId(number));
-        Entry { claim: Claim { project, epoch, submitter, hash }, listing: Listing::Counted }
+        let (project, submitter) = (
+            ProjectId(number / SUBMITTERS_A_PROJECT),
+            SubmitterId(number),
+        );
+        Entry {
+            claim: Claim {
+                project,
+                epoch,
+                submitter,
+                hash,
+            },
+            listing: Listing::Counted,
+        }
     };
     let result = |project| ProjectResult {
         project: ProjectId(project),

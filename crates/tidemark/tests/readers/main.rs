@@ -42,31 +42,56 @@ struct Worst {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn no_mix_of_readers_and_stalled_connections_costs_300_mb_or_keeps_honest_clients_out() {
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    let files = rustix::process::Rlimit { current: files.maximum, ..files };
+    let files = rustix::process::Rlimit {
+        current: files.maximum,
+        ..files
+    };
     rustix::process::setrlimit(rustix::process::Resource::Nofile, files).unwrap();
     let enough = files.maximum.is_none_or(|files| files >= 16_000);
-    assert!(enough, "this test needs a hard limit of 16,000 open files (ulimit -Hn)");
+    assert!(
+        enough,
+        "this test needs a hard limit of 16,000 open files (ulimit -Hn)"
+    );
 
     let rig = Rig::start().await;
     history::invent(&rig).await;
     rig.save().await;
-    let targets = [(Node::Validator(0), &rig.server(0)), (Node::Anchor, rig.client.anchor())];
+    let targets = [
+        (Node::Validator(0), &rig.server(0)),
+        (Node::Anchor, rig.client.anchor()),
+    ];
     for (node, server) in targets {
         let process = Process(rig.mesh.process_id(node).unwrap());
         let before = process.megabytes("VmRSS");
         let waits = Arc::<Waits>::default();
-        let honest = tokio::spawn(use_honestly(rig.client.clone(), server.clone(), waits.clone()));
+        let honest = tokio::spawn(use_honestly(
+            rig.client.clone(),
+            server.clone(),
+            waits.clone(),
+        ));
         let worst = attack(server, &process, before, &waits).await;
         honest.abort();
-        assert!(honest.await.is_err_and(|end| end.is_cancelled()), "an honest client was refused");
+        assert!(
+            honest.await.is_err_and(|end| end.is_cancelled()),
+            "an honest client was refused"
+        );
         assert!(
             worst.growth_mb <= MOST_GROWTH_MB && worst.wait_ms < LONGEST_WAIT_MS,
             "{node}: {worst:?}"
         );
 
-        let (start, kept) = (Instant::now(), || process.megabytes("VmRSS").saturating_sub(before));
-        until("the memory to come back", async || (kept() <= MOST_KEPT_MB).then_some(())).await;
-        println!("{node}: {} MB were left after {:?}", kept(), start.elapsed());
+        let (start, kept) = (Instant::now(), || {
+            process.megabytes("VmRSS").saturating_sub(before)
+        });
+        until("the memory to come back", async || {
+            (kept() <= MOST_KEPT_MB).then_some(())
+        })
+        .await;
+        println!(
+            "{node}: {} MB were left after {:?}",
+            kept(),
+            start.elapsed()
+        );
     }
 }
 
@@ -84,11 +109,17 @@ async fn attack(server: &Server, process: &Process, before: u64, waits: &Waits) 
     let attacks = attacks::all();
     for attack in &attacks {
         let sockets = attack.launch(address, attack.connections).await;
-        assert!(sockets.len() > attack.connections * 9 / 10, "{} did not connect", attack.name);
+        assert!(
+            sockets.len() > attack.connections * 9 / 10,
+            "{} did not connect",
+            attack.name
+        );
         sleep(HOLD).await;
         report(attack.name);
     }
-    let together = attacks.iter().map(|attack| attack.launch(address, attack.connections / 5));
+    let together = attacks
+        .iter()
+        .map(|attack| attack.launch(address, attack.connections / 5));
     let _sockets = futures_util::future::join_all(together).await;
     sleep(2 * HOLD).await;
     report("all of them together");
@@ -99,11 +130,15 @@ async fn attack(server: &Server, process: &Process, before: u64, waits: &Waits) 
 async fn use_honestly(client: Client, server: Server, waits: Arc<Waits>) {
     let submitter = client.submitter(submitter_key(SEED, 0)).await.unwrap();
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    let submit = format!("{}/v1/submission?sole=true", client.validator(ValidatorId(0)).url());
+    let submit = format!(
+        "{}/v1/submission?sole=true",
+        client.validator(ValidatorId(0)).url()
+    );
     loop {
         let submission = submitter.sign(ProjectId(0), client.current_epoch(), Hash(rand::random()));
         let requests = [
-            http.post(&submit).body(serde_json::to_vec(&submission).unwrap()),
+            http.post(&submit)
+                .body(serde_json::to_vec(&submission).unwrap()),
             http.get(format!(
                 "{}/v1/batches/{}",
                 server.url(),
@@ -127,7 +162,13 @@ impl Process {
     fn megabytes(&self, field: &str) -> u64 {
         let status = fs::read_to_string(format!("/proc/{}/status", self.0)).unwrap();
         let line = status.lines().find(|line| line.starts_with(field)).unwrap();
-        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() * 1024 / 1_000_000
+        line.split_whitespace()
+            .nth(1)
+            .unwrap()
+            .parse::<u64>()
+            .unwrap()
+            * 1024
+            / 1_000_000
     }
 
     /// The most that it has held since this was last called.

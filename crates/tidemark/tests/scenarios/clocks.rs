@@ -9,7 +9,13 @@ const HOUR_MS: i64 = 3_600_000;
 const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
 
 fn step(at_ms: u64, validators: &[usize], by_ms: i64) -> Fault {
-    Fault { at_ms, action: Action::StepClock { validators: validators.into(), by_ms } }
+    Fault {
+        at_ms,
+        action: Action::StepClock {
+            validators: validators.into(),
+            by_ms,
+        },
+    }
 }
 
 /// The audit has found no early batch. Nor may any client have noticed the steps: one that was
@@ -19,7 +25,11 @@ fn assert_no_client_noticed(run: &Run) {
     let without_receipt = genuine.filter(|sent| !matches!(sent.outcome, Outcome::Receipt { .. }));
     assert_eq!(without_receipt.count(), 0, "{}", run.report["refusals"]);
     let refused = run.report["refused_by_validators"].as_object().unwrap();
-    assert_eq!(Vec::from_iter(refused.keys()), ["bad_signature"], "{refused:?}");
+    assert_eq!(
+        Vec::from_iter(refused.keys()),
+        ["bad_signature"],
+        "{refused:?}"
+    );
     assert!(run.figure("/on_time_share") >= 0.999);
     assert!(run.figure("/lag_ms/max") < EPOCH_MS as f64 / 2.0);
     assert_eq!(run.gaps(), 0);
@@ -29,17 +39,19 @@ fn assert_no_client_noticed(run: &Run) {
 /// Whatever the first two did while they were wrong then adds up with what the others do.
 #[test]
 fn any_f_clocks_stepped_and_put_right_and_then_f_others_cost_nothing() {
-    let amounts = [2_000, YEAR_MS, -2_000, 30_000, -YEAR_MS, HOUR_MS, -30_000, 5_000];
+    let amounts = [
+        2_000, YEAR_MS, -2_000, 30_000, -YEAR_MS, HOUR_MS, -30_000, 5_000,
+    ];
     let mut scenario = Scenario::calm("stepped-clocks", 13);
     let mut pairs = (0..).map(|nth| [2 * nth % 7, (2 * nth + 1) % 7]);
     // Each round is a little longer than an epoch, so the steps fall at ever different points in one.
     for (round, by_ms) in (0..).zip(amounts) {
         for at_ms in [0, 2_300].map(|ms| EPOCH_MS + 5_300 * round + ms) {
             let pair = pairs.next().unwrap();
-            scenario
-                .spec
-                .faults
-                .extend([step(at_ms, &pair, by_ms), step(at_ms + 2_000, &pair, -by_ms)]);
+            scenario.spec.faults.extend([
+                step(at_ms, &pair, by_ms),
+                step(at_ms + 2_000, &pair, -by_ms),
+            ]);
         }
     }
     assert_no_client_noticed(&scenario.run(&[]));

@@ -46,16 +46,27 @@ async fn a_day_long_outage_is_anchored_as_gaps_and_receipts_flow_within_two_epoc
     let returned = Instant::now();
     let mesh = scenario.start(day.next()).await;
     let client = mesh.client().unwrap();
-    let submitter = client.submitter(submitter_key(DEFAULT_SEED, 0)).await.unwrap();
+    let submitter = client
+        .submitter(submitter_key(DEFAULT_SEED, 0))
+        .await
+        .unwrap();
 
-    let submission = submitter.sign(ProjectId(0), client.current_epoch(), client.genesis().hash());
+    let submission = submitter.sign(
+        ProjectId(0),
+        client.current_epoch(),
+        client.genesis().hash(),
+    );
     let receipt = submitter.submit(&[submission]).await.remove(0).unwrap();
     let (mut batches, mut gaps) = (client.follow(Epoch(0)), 0);
     for _ in 0..day.0 {
         gaps += u64::from(batches.next().await.unwrap().batch.header.is_gap());
     }
     assert!(client.anchor().anchor_status().await.unwrap().next >= day);
-    assert!(returned.elapsed() < Duration::from_secs(24), "it took {:?}", returned.elapsed());
+    assert!(
+        returned.elapsed() < Duration::from_secs(24),
+        "it took {:?}",
+        returned.elapsed()
+    );
     assert_eq!(gaps, day.0 - u64::from(client.genesis().limits().window));
 
     client.follow(receipt.deadline()).next().await.unwrap();

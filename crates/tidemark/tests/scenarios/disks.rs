@@ -9,10 +9,19 @@ fn assert_recovered_and_voting(run: &Run) {
     run.assert_all_but_a_thousandth_receipted();
     run.assert_whole_history_at(&[0, 1]);
     for log in ["logs/validator-0.log", "logs/validator-1.log"] {
-        assert!(run.read(log).contains("whole again"), "{log} shows no recovery");
+        assert!(
+            run.read(log).contains("whole again"),
+            "{log} shows no recovery"
+        );
     }
     let last_fault_ms = run.record.conditions.faults.last().unwrap().at_ms;
-    assert!(last_fault_ms < run.record.genesis.start_ms(run.record.measured.end.minus(1)));
+    assert!(
+        last_fault_ms
+            < run
+                .record
+                .genesis
+                .start_ms(run.record.measured.end.minus(1))
+    );
 }
 
 #[test]

@@ -31,7 +31,10 @@ fn colluding_liars_break_nothing_and_do_not_halt_the_mesh() {
     let bars = &run.record.batches.last().unwrap().header.schedule.bars;
     let barred: ValidatorSet = bars.iter().map(|bar| bar.lane).collect();
     assert!(!barred.is_empty(), "no fork was caught");
-    assert!(barred.is_subset(run.record.conditions.liars), "{barred:?} were barred");
+    assert!(
+        barred.is_subset(run.record.conditions.liars),
+        "{barred:?} were barred"
+    );
 }
 
 #[test]

@@ -32,8 +32,16 @@ impl Scenario {
     /// Quarry's traffic with no faults: from 150 submissions a second on two cores, to 600.
     pub fn calm(name: &str, epochs: u64) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let spec = Workload::Quarry.spec(7, epochs).scaled(0.0025 * cores.clamp(2, 8) as f64);
-        Self { spec: Spec { name: name.to_owned(), epoch_ms: EPOCH_MS, ..spec } }
+        let spec = Workload::Quarry
+            .spec(7, epochs)
+            .scaled(0.0025 * cores.clamp(2, 8) as f64);
+        Self {
+            spec: Spec {
+                name: name.to_owned(),
+                epoch_ms: EPOCH_MS,
+                ..spec
+            },
+        }
     }
 
     /// The same with the faults in `scripts/NAME.json`.
@@ -48,16 +56,39 @@ impl Scenario {
     pub fn run(self, options: &[&str]) -> Run {
         let folder = fresh_folder(&self.spec.name);
         let (trace, epochs) = (folder.join("trace"), self.spec.epochs);
-        Trace::generate(Workload::Quarry, self.spec, DEFAULT_SEED).save(&trace).unwrap();
+        Trace::generate(Workload::Quarry, self.spec, DEFAULT_SEED)
+            .save(&trace)
+            .unwrap();
         let mut bench = Command::new(PROGRAM);
-        bench.args(["bench", "--json", "--trace"]).arg(trace).arg("--out").arg(&folder);
+        bench
+            .args(["bench", "--json", "--trace"])
+            .arg(trace)
+            .arg("--out")
+            .arg(&folder);
         let output = bench.args(options).output().unwrap();
-        eprintln!("{}see {}", String::from_utf8_lossy(&output.stderr), folder.display());
+        eprintln!(
+            "{}see {}",
+            String::from_utf8_lossy(&output.stderr),
+            folder.display()
+        );
 
         let report: Value = serde_json::from_slice(&output.stdout).expect("there is a report");
-        assert!(output.status.success(), "{:#} {:#}", report["violations"], report["failures"]);
-        let run = Run { report, record: Record::open(&[folder.join("record")]).unwrap(), folder };
-        assert_eq!(run.figure("/epochs"), epochs as f64, "every epoch is anchored");
+        assert!(
+            output.status.success(),
+            "{:#} {:#}",
+            report["violations"],
+            report["failures"]
+        );
+        let run = Run {
+            report,
+            record: Record::open(&[folder.join("record")]).unwrap(),
+            folder,
+        };
+        assert_eq!(
+            run.figure("/epochs"),
+            epochs as f64,
+            "every epoch is anchored"
+        );
         assert_eq!(run.figure("/unsettled"), 0.0, "every receipt is judged");
         assert!(run.figure("/receipted") > 0.0);
         run
@@ -66,9 +97,14 @@ impl Scenario {
     /// Starts the mesh alone, with `first` about to begin, for a test that plays the client itself.
     pub async fn start(self, first: Epoch) -> Mesh {
         let (folder, spec) = (fresh_folder(&self.spec.name), &self.spec);
-        let network = Network::found(&folder, spec, DEFAULT_SEED, || Mesh::genesis_ms(spec, first));
+        let network = Network::found(&folder, spec, DEFAULT_SEED, || {
+            Mesh::genesis_ms(spec, first)
+        });
         let conditions = Some(Conditions::default());
-        let setup = Setup { conditions, ..Setup::plain(PROGRAM.into(), folder.join("logs")) };
+        let setup = Setup {
+            conditions,
+            ..Setup::plain(PROGRAM.into(), folder.join("logs"))
+        };
         Mesh::start(network.unwrap(), setup).await.unwrap()
     }
 }
@@ -89,14 +125,23 @@ impl Run {
 
     /// One field of each item of a list in the report.
     pub fn series(&self, list: &str, field: &str) -> Vec<f64> {
-        let items = self.report[list].as_array().expect("the report has this list");
-        items.iter().map(|item| item[field].as_f64().expect("each item has this field")).collect()
+        let items = self.report[list]
+            .as_array()
+            .expect("the report has this list");
+        items
+            .iter()
+            .map(|item| item[field].as_f64().expect("each item has this field"))
+            .collect()
     }
 
     #[track_caller]
     pub fn assert_all_but_a_thousandth_receipted(&self) {
         let share = self.figure("/receipted") / self.figure("/sent");
-        assert!(share >= 0.999, "{share} were receipted; the rest: {}", self.report["refusals"]);
+        assert!(
+            share >= 0.999,
+            "{share} were receipted; the rest: {}",
+            self.report["refusals"]
+        );
     }
 
     /// The audit has checked the time; this checks that there was something to time.
@@ -114,12 +159,19 @@ impl Run {
             let lacks = |report: &&Report| matches!(report, Report::NotFinal(who, epoch) if who.0 == index && *epoch <= last);
             let has_last = |report: &Report| matches!(report, Report::Final(who, seen) if who.0 == index && seen.epoch == last);
             assert_eq!(self.record.reports.iter().find(lacks), None);
-            assert!(self.record.reports.iter().any(has_last), "validator {index} lacks {last}");
+            assert!(
+                self.record.reports.iter().any(has_last),
+                "validator {index} lacks {last}"
+            );
         }
     }
 
     pub fn gaps(&self) -> usize {
-        self.record.batches.iter().filter(|batch| batch.header.is_gap()).count()
+        self.record
+            .batches
+            .iter()
+            .filter(|batch| batch.header.is_gap())
+            .count()
     }
 
     /// A file that the run kept.

@@ -57,18 +57,35 @@ fn a_mesh_split_in_two_pauses_then_resumes_with_gaps_for_what_it_missed() {
 async fn a_client_that_asks_just_as_the_quorum_is_lost_is_refused_within_two_seconds() {
     let mesh = Scenario::calm("refused", 1).start(Epoch(1)).await;
     let client = mesh.client().unwrap();
-    let submitter = client.submitter(submitter_key(DEFAULT_SEED, 0)).await.unwrap();
+    let submitter = client
+        .submitter(submitter_key(DEFAULT_SEED, 0))
+        .await
+        .unwrap();
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
 
-    mesh.links.as_ref().unwrap().change(|now| now.sides = vec![vec![0, 1, 2, 3]]);
+    mesh.links
+        .as_ref()
+        .unwrap()
+        .change(|now| now.sides = vec![vec![0, 1, 2, 3]]);
     let cut = Instant::now();
     let ask = async |url: &String| {
-        let submission =
-            submitter.sign(ProjectId(0), client.current_epoch(), client.genesis().hash());
-        let request = SubmitRequest { submissions: vec![submission], sole: true };
-        let post =
-            http.post(format!("{url}/v1/submissions")).header("content-type", "application/json");
-        let reply = post.body(serde_json::to_vec(&request).unwrap()).send().await.unwrap();
+        let submission = submitter.sign(
+            ProjectId(0),
+            client.current_epoch(),
+            client.genesis().hash(),
+        );
+        let request = SubmitRequest {
+            submissions: vec![submission],
+            sole: true,
+        };
+        let post = http
+            .post(format!("{url}/v1/submissions"))
+            .header("content-type", "application/json");
+        let reply = post
+            .body(serde_json::to_vec(&request).unwrap())
+            .send()
+            .await
+            .unwrap();
         let reply: SubmitReply = serde_json::from_slice(&reply.bytes().await.unwrap()).unwrap();
         reply
             .into_answers(&request.submissions)
@@ -79,7 +96,11 @@ async fn a_client_that_asks_just_as_the_quorum_is_lost_is_refused_within_two_sec
             .map(|refusal| refusal.code)
     };
     let refusals = futures_util::future::join_all(mesh.directory.validators.iter().map(ask)).await;
-    assert!(cut.elapsed() < Duration::from_secs(2), "refused after {:?}", cut.elapsed());
+    assert!(
+        cut.elapsed() < Duration::from_secs(2),
+        "refused after {:?}",
+        cut.elapsed()
+    );
     assert_eq!(refusals, [Some(RefusalCode::NoQuorum); 7]);
     clear_away(mesh);
 }
@@ -94,10 +115,16 @@ fn lag_and_memory_stay_level_for_fifty_agreements_that_each_outlast_an_epoch() {
         (mean(&series[10..30]), mean(&series[30..]))
     };
     let (early, late) = halves(run.series("lag_by_epoch", "lag_ms"));
-    assert!(early >= 1.2 * EPOCH_MS as f64, "agreements took only {early} ms");
+    assert!(
+        early >= 1.2 * EPOCH_MS as f64,
+        "agreements took only {early} ms"
+    );
     assert!(late <= 1.1 * early, "lag grew from {early} ms to {late} ms");
     let (early, late) = halves(run.series("usage_by_epoch", "rss_mb"));
-    assert!(late <= 1.1 * early, "memory grew from {early} MB to {late} MB");
+    assert!(
+        late <= 1.1 * early,
+        "memory grew from {early} MB to {late} MB"
+    );
     assert_eq!(run.gaps(), 0);
     run.assert_all_but_a_thousandth_receipted();
 }

@@ -31,20 +31,33 @@ async fn start(name: &str, epochs: u64) -> (Mesh, Trace) {
 }
 
 async fn start_with(name: &str, epochs: u64, newcomers: Vec<usize>) -> (Mesh, Trace) {
-    let spec = Spec { validators: 4, epoch_ms: 2_000, ..Scenario::calm(name, epochs).spec };
-    let (folder, trace) =
-        (fresh_folder(name), Trace::generate(Workload::Quarry, spec, DEFAULT_SEED));
+    let spec = Spec {
+        validators: 4,
+        epoch_ms: 2_000,
+        ..Scenario::calm(name, epochs).spec
+    };
+    let (folder, trace) = (
+        fresh_folder(name),
+        Trace::generate(Workload::Quarry, spec, DEFAULT_SEED),
+    );
     let start_ms = || Mesh::genesis_ms(&trace.spec, Epoch(1));
     let network = Network::found_for(&folder, &trace, DEFAULT_SEED, start_ms).unwrap();
-    let setup = Setup { newcomers, ..Setup::plain(PROGRAM.into(), folder.join("logs")) };
+    let setup = Setup {
+        newcomers,
+        ..Setup::plain(PROGRAM.into(), folder.join("logs"))
+    };
     let mesh = Mesh::start(network, setup).await;
     (mesh.unwrap(), trace)
 }
 
 async fn run(mesh: &Mesh, line: &str) -> Output {
     let mut command = std::process::Command::new(PROGRAM);
-    command.args(line.split(' ')).current_dir(&mesh.network.folder);
-    tokio::task::spawn_blocking(move || command.output().unwrap()).await.unwrap()
+    command
+        .args(line.split(' '))
+        .current_dir(&mesh.network.folder);
+    tokio::task::spawn_blocking(move || command.output().unwrap())
+        .await
+        .unwrap()
 }
 
 /// Has the orders carried out, and gives the epoch from which each amendment is in force.
@@ -53,11 +66,17 @@ async fn apply(mesh: &Mesh, orders: &str) -> Vec<Epoch> {
     let output = run(mesh, "registry apply orders --key registrar.key --json").await;
     assert!(output.status.success(), "{output:?}");
     let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
-    lines.filter_map(|line| line.unwrap()["in_force"].as_u64()).map(Epoch).collect()
+    lines
+        .filter_map(|line| line.unwrap()["in_force"].as_u64())
+        .map(Epoch)
+        .collect()
 }
 
 async fn until_begun(client: &Client, epoch: Epoch) {
-    sleep(Duration::from_millis(client.genesis().start_ms(epoch).saturating_sub(unix_ms()))).await;
+    sleep(Duration::from_millis(
+        client.genesis().start_ms(epoch).saturating_sub(unix_ms()),
+    ))
+    .await;
 }
 
 /// What becomes of a submission for the epoch in progress.
@@ -75,11 +94,17 @@ async fn vote(client: &Client, submitter: &Submitter, project: &str) -> Result<F
 async fn amend_and_vote(mesh: &Mesh, client: &Client) {
     let key = |index| submitter_key(NEWCOMERS_SEED, index);
     let mut orders = String::from("project near restricted\nproject far open\n");
-    orders
-        .extend(registry(NEWCOMERS_SEED, NEWCOMERS).iter().map(|key| format!("add {key} near\n")));
+    orders.extend(
+        registry(NEWCOMERS_SEED, NEWCOMERS)
+            .iter()
+            .map(|key| format!("add {key} near\n")),
+    );
     let began = client.current_epoch();
     let in_force = apply(mesh, &orders).await;
-    assert!(in_force.len() == 2 && in_force[0] <= began.plus(5), "{in_force:?} from {began}");
+    assert!(
+        in_force.len() == 2 && in_force[0] <= began.plus(5),
+        "{in_force:?} from {began}"
+    );
     assert_eq!(apply(mesh, &orders).await, []);
 
     // This one has to get the registry from its peers, and the mesh will need its acks.
@@ -90,8 +115,10 @@ async fn amend_and_vote(mesh: &Mesh, client: &Client) {
 
     until_begun(client, in_force[1]).await;
     let last = client.submitter(key(NEWCOMERS - 1)).await.unwrap();
-    let (first, founder) =
-        (client.submitter(key(0)).await.unwrap(), submitter_key(DEFAULT_SEED, 0));
+    let (first, founder) = (
+        client.submitter(key(0)).await.unwrap(),
+        submitter_key(DEFAULT_SEED, 0),
+    );
     let founder = client.submitter(founder).await.unwrap();
     let votes = tokio::join!(
         vote(client, &last, "near"),
@@ -100,12 +127,26 @@ async fn amend_and_vote(mesh: &Mesh, client: &Client) {
         vote(client, &founder, "near"),
     );
     let not_assigned = Err(RefusalCode::NotAssigned);
-    assert_eq!(votes, (Ok(Fate::Backed), Ok(Fate::Backed), not_assigned, not_assigned));
+    assert_eq!(
+        votes,
+        (
+            Ok(Fate::Backed),
+            Ok(Fate::Backed),
+            not_assigned,
+            not_assigned
+        )
+    );
 
     let new_key = key(NEWCOMERS).public();
-    let in_force =
-        apply(mesh, &format!("replace {} {new_key}\nrevoke {}\nretire far", last.id(), first.id()))
-            .await;
+    let in_force = apply(
+        mesh,
+        &format!(
+            "replace {} {new_key}\nrevoke {}\nretire far",
+            last.id(),
+            first.id()
+        ),
+    )
+    .await;
     mesh.until_ready(wiped, PATIENCE).await.unwrap();
     mesh.kill(&[killed]);
     until_begun(client, in_force[0]).await;
@@ -116,17 +157,33 @@ async fn amend_and_vote(mesh: &Mesh, client: &Client) {
         vote(client, &renewed, "far"),
         vote(client, &first, "near"),
     );
-    assert_eq!(votes, (Ok(Fate::Backed), Err(RefusalCode::Retired), Err(RefusalCode::Revoked)));
-    assert_eq!(vote(client, &last, "near").await, Err(RefusalCode::BadSignature));
+    assert_eq!(
+        votes,
+        (
+            Ok(Fate::Backed),
+            Err(RefusalCode::Retired),
+            Err(RefusalCode::Revoked)
+        )
+    );
+    assert_eq!(
+        vote(client, &last, "near").await,
+        Err(RefusalCode::BadSignature)
+    );
 
     mesh.launch(killed).unwrap();
     mesh.until_ready(killed, PATIENCE).await.unwrap();
     for node in [wiped, killed, Node::Anchor] {
-        let result = mesh.get(node, "/v1/batches/latest/results/near").await.unwrap();
+        let result = mesh
+            .get(node, "/v1/batches/latest/results/near")
+            .await
+            .unwrap();
         assert!(result.contains("\"proof\""), "{node}: {result}");
     }
     let shown = run(mesh, &format!("registry show --submitter {new_key}")).await;
-    assert!(String::from_utf8_lossy(&shown.stdout).contains("assigned to near"), "{shown:?}");
+    assert!(
+        String::from_utf8_lossy(&shown.stdout).contains("assigned to near"),
+        "{shown:?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -135,25 +192,46 @@ async fn the_registry_changes_under_load_and_survives_a_restart_and_a_lost_disk(
     let (client, kept) = (mesh.client().unwrap(), mesh.network.folder.join("record"));
     let others = (trace.spec.submitters..).take((SPARE_SUBMITTERS + NEWCOMERS) as usize);
     let plan = mesh.plan(trace, DEFAULT_SEED, mesh.next_whole_epoch());
-    let load =
-        load::run(Plan { record: Some(kept.clone()), ..plan }, tokio::sync::mpsc::channel(1).0);
-    tokio::join!(load, amend_and_vote(&mesh, &client)).0.unwrap();
+    let load = load::run(
+        Plan {
+            record: Some(kept.clone()),
+            ..plan
+        },
+        tokio::sync::mpsc::channel(1).0,
+    );
+    tokio::join!(load, amend_and_vote(&mesh, &client))
+        .0
+        .unwrap();
 
     record::collect(&client, &kept).await.unwrap();
     let other_submitters = others.map(SubmitterId).collect();
-    Conditions { other_submitters, ..Default::default() }.save(&kept).unwrap();
+    Conditions {
+        other_submitters,
+        ..Default::default()
+    }
+    .save(&kept)
+    .unwrap();
     let record = Record::open(&[kept]).unwrap();
-    assert_eq!((mesh.deaths(), audit::violations(&record)), (Vec::new(), Vec::new()));
+    assert_eq!(
+        (mesh.deaths(), audit::violations(&record)),
+        (Vec::new(), Vec::new())
+    );
     let figures = audit::figures(&record);
-    assert!(figures.receipted as f64 >= 0.999 * figures.sent as f64, "{:?}", figures.refusals);
+    assert!(
+        figures.receipted as f64 >= 0.999 * figures.sent as f64,
+        "{:?}",
+        figures.refusals
+    );
     clear_away(mesh);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_bad_amendment_gets_its_own_error_and_changes_nothing() {
     let (mesh, _) = start("bad-amendments", 0).await;
-    let (client, registrar) =
-        (mesh.client().unwrap(), read_key(&mesh.network.registrar_key()).unwrap());
+    let (client, registrar) = (
+        mesh.client().unwrap(),
+        read_key(&mesh.network.registrar_key()).unwrap(),
+    );
     let (genesis, stranger) = (client.genesis(), SecretKey::from_seed([7; 32]));
     let revoking = |numbers: std::ops::Range<u32>| {
         let revoked = |number| Registration {
@@ -161,8 +239,10 @@ async fn each_bad_amendment_gets_its_own_error_and_changes_nothing() {
             key: None,
             projects: [].into(),
         };
-        let change =
-            RegistryChange { projects: Vec::new(), submitters: numbers.map(revoked).collect() };
+        let change = RegistryChange {
+            projects: Vec::new(),
+            submitters: numbers.map(revoked).collect(),
+        };
         genesis.draft(Change::Registry(change), Epoch(1000))
     };
     let signed = |amendment: Amendment| amendment.sign(genesis, [&registrar]);
@@ -180,14 +260,38 @@ async fn each_bad_amendment_gets_its_own_error_and_changes_nothing() {
 
     let bad: [(SignedAmendment, Code); 7] = [
         (
-            SignedAmendment { amendment: revoking(1..2), ..good.clone() },
+            SignedAmendment {
+                amendment: revoking(1..2),
+                ..good.clone()
+            },
             RefusalCode::BadSignature.into(),
         ),
-        (revoking(1..2).sign(genesis, [&stranger]), RequestCode::Unauthorized.into()),
-        (revoking(1..2).sign(genesis, []), RequestCode::TooFewSignatures.into()),
-        (signed(Amendment { expires: Epoch(0), ..revoking(1..2) }), RequestCode::Expired.into()),
-        (signed(Amendment { number: 2, ..revoking(1..2) }), RequestCode::OutOfOrder.into()),
-        (signed(revoking(1_000_000..1_000_001)), RequestCode::InvalidAmendment.into()),
+        (
+            revoking(1..2).sign(genesis, [&stranger]),
+            RequestCode::Unauthorized.into(),
+        ),
+        (
+            revoking(1..2).sign(genesis, []),
+            RequestCode::TooFewSignatures.into(),
+        ),
+        (
+            signed(Amendment {
+                expires: Epoch(0),
+                ..revoking(1..2)
+            }),
+            RequestCode::Expired.into(),
+        ),
+        (
+            signed(Amendment {
+                number: 2,
+                ..revoking(1..2)
+            }),
+            RequestCode::OutOfOrder.into(),
+        ),
+        (
+            signed(revoking(1_000_000..1_000_001)),
+            RequestCode::InvalidAmendment.into(),
+        ),
         (signed(revoking(0..117_000)), RefusalCode::TooLarge.into()),
     ];
     for (amendment, code) in &bad {
@@ -204,7 +308,17 @@ async fn each_bad_amendment_gets_its_own_error_and_changes_nothing() {
     // It was handed to one validator only, and that is enough.
     let mut batches = client.follow(client.current_epoch());
     let applied = async {
-        while batches.next().await.unwrap().batch.header.schedule.newest().editions.registry.number
+        while batches
+            .next()
+            .await
+            .unwrap()
+            .batch
+            .header
+            .schedule
+            .newest()
+            .editions
+            .registry
+            .number
             == 0
         {}
         batches.next().await.unwrap();
@@ -212,7 +326,10 @@ async fn each_bad_amendment_gets_its_own_error_and_changes_nothing() {
     tokio::time::timeout(PATIENCE, applied).await.unwrap();
     assert_eq!(answer(&good).await, Some(RequestCode::Replayed.into()));
     assert_eq!(answer(&rival).await, Some(RequestCode::Stale.into()));
-    assert_eq!(client.membership().await.unwrap().editions().registry.hash, good.amendment.hash());
+    assert_eq!(
+        client.membership().await.unwrap().editions().registry.hash,
+        good.amendment.hash()
+    );
     clear_away(mesh);
 }
 
@@ -220,8 +337,11 @@ async fn each_bad_amendment_gets_its_own_error_and_changes_nothing() {
 async fn a_rescue_brings_the_registry_back_after_every_disk_is_lost() {
     let (mesh, _) = start("registry-rescue", 0).await;
     let (client, key) = (mesh.client().unwrap(), submitter_key(NEWCOMERS_SEED, 0));
-    let in_force =
-        apply(&mesh, &format!("project near restricted\nadd {} near", key.public())).await;
+    let in_force = apply(
+        &mesh,
+        &format!("project near restricted\nadd {} near", key.public()),
+    )
+    .await;
     until_begun(&client, in_force[0].next()).await;
 
     let validators = Vec::from_iter((0..4).map(Node::Validator));
@@ -235,9 +355,15 @@ async fn a_rescue_brings_the_registry_back_after_every_disk_is_lost() {
         .await;
         assert!(output.status.success(), "{output:?}");
     }
-    validators.iter().for_each(|&node| mesh.launch(node).unwrap());
+    validators
+        .iter()
+        .for_each(|&node| mesh.launch(node).unwrap());
     // A rescued validator packs nothing in the epochs in which it might have packed before.
-    client.follow(client.current_epoch().plus(5)).next().await.unwrap();
+    client
+        .follow(client.current_epoch().plus(5))
+        .next()
+        .await
+        .unwrap();
     assert_eq!(
         vote(&client, &client.submitter(key).await.unwrap(), "near").await,
         Ok(Fate::Backed)
@@ -259,11 +385,20 @@ async fn keys_that_flood_every_lane_add_little_to_the_batches() {
     for epoch in (0..EPOCHS).map(|nth| first.plus(nth)) {
         until_begun(&client, epoch).await;
         let flood = |url: &String| {
-            let claim =
-                |_| tidemark_types::Claim { project, epoch, submitter, hash: Hash(rand::random()) };
-            let submissions: Vec<_> = (0..64).map(claim).map(|it| it.sign(genesis, &key)).collect();
+            let claim = |_| tidemark_types::Claim {
+                project,
+                epoch,
+                submitter,
+                hash: Hash(rand::random()),
+            };
+            let submissions: Vec<_> = (0..64)
+                .map(claim)
+                .map(|it| it.sign(genesis, &key))
+                .collect();
             let body = serde_json::json!({ "submissions": submissions, "sole": true });
-            http.post(format!("{url}/v1/submissions")).body(body.to_string()).send()
+            http.post(format!("{url}/v1/submissions"))
+                .body(body.to_string())
+                .send()
         };
         futures_util::future::join_all(mesh.directory.validators.iter().map(flood)).await;
     }
@@ -282,12 +417,22 @@ async fn keys_that_flood_every_lane_add_little_to_the_batches() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_registry_outlives_its_whole_committee_and_its_registrar() {
     let (mesh, _) = start_with("registry-handover", 0, (4..8).collect()).await;
-    let (client, key) = (mesh.client().unwrap(), |index| submitter_key(NEWCOMERS_SEED, index));
-    apply(&mesh, &format!("project near restricted\nadd {} near", key(0).public())).await;
+    let (client, key) = (mesh.client().unwrap(), |index| {
+        submitter_key(NEWCOMERS_SEED, index)
+    });
+    apply(
+        &mesh,
+        &format!("project near restricted\nadd {} near", key(0).public()),
+    )
+    .await;
 
     let (nodes, successor) = (Vec::from_iter((0..8).map(Node::Validator)), key(9));
     let registrar = Some(successor.public());
-    mesh.amend(&nodes[..4], &nodes[4..], |council| council.registrar = registrar).await.unwrap();
+    mesh.amend(&nodes[..4], &nodes[4..], |council| {
+        council.registrar = registrar
+    })
+    .await
+    .unwrap();
     mesh.kill(&nodes[..4]);
     let dismissed = run(&mesh, "registry apply orders --key registrar.key").await;
     assert!(
@@ -297,7 +442,11 @@ async fn the_registry_outlives_its_whole_committee_and_its_registrar() {
 
     fs::remove_file(mesh.network.registrar_key()).unwrap();
     write_key(&mesh.network.registrar_key(), &successor).unwrap();
-    until_begun(&client, apply(&mesh, &format!("add {} near", key(1).public())).await[0]).await;
+    until_begun(
+        &client,
+        apply(&mesh, &format!("add {} near", key(1).public())).await[0],
+    )
+    .await;
     for index in 0..2 {
         // Each of these clients knows only the genesis, and none of its validators is left.
         let client = mesh.client().unwrap();

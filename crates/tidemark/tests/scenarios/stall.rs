@@ -20,11 +20,15 @@ const RECOVERED: usize = SLOW.end + 2;
 /// On 32 cores the busiest of the seven takes as many submissions as the busiest of 25 does under
 /// the full load. A smaller machine gets its share of that.
 fn scenario() -> Scenario {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from).min(32);
+    let cores = std::thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(32);
     let spec = Workload::Quarry.spec(VALIDATORS, RECOVERED as u64 + 1);
     let mut spec = spec.scaled(0.68 * cores as f64 / 32.0);
-    let stretch =
-        |epoch, by_ms| Fault { at_ms: epoch as u64 * EPOCH_MS, action: Action::Stretch { by_ms } };
+    let stretch = |epoch, by_ms| Fault {
+        at_ms: epoch as u64 * EPOCH_MS,
+        action: Action::Stretch { by_ms },
+    };
     spec.name = format!("stall-on-{cores}-cores");
     spec.faults = vec![stretch(SLOW.start, STRETCH_MS), stretch(SLOW.end, 0)];
     Scenario { spec }
@@ -39,9 +43,14 @@ fn a_mesh_whose_agreements_take_fifteen_seconds_settles_serves_everyone_and_reco
     let sum = |series: &[f64]| series.iter().sum::<f64>();
 
     for epoch in SETTLED {
-        let (lag_epochs, share) =
-            (lags_ms[epoch] / EPOCH_MS as f64, receipted[epoch] / sent[epoch]);
-        assert!((1.0..2.0).contains(&lag_epochs), "the lags were {lags_ms:?}");
+        let (lag_epochs, share) = (
+            lags_ms[epoch] / EPOCH_MS as f64,
+            receipted[epoch] / sent[epoch],
+        );
+        assert!(
+            (1.0..2.0).contains(&lag_epochs),
+            "the lags were {lags_ms:?}"
+        );
         assert!(share >= 0.99, "{share} were receipted in epoch {epoch}");
     }
     let (early, late) = lags_ms[SETTLED].split_at(SETTLED.len() / 2);
@@ -51,9 +60,15 @@ fn a_mesh_whose_agreements_take_fifteen_seconds_settles_serves_everyone_and_reco
     let deliveries_per_s = run.series("usage_by_epoch", "deliveries_per_s");
     let deliveries = sum(&deliveries_per_s[SETTLED]) * (EPOCH_MS / 1000) as f64;
     let copies = deliveries / sum(&sent[SETTLED]) / (VALIDATORS - 1) as f64;
-    assert!(copies <= 1.25, "each validator was sent each submission {copies} times");
+    assert!(
+        copies <= 1.25,
+        "each validator was sent each submission {copies} times"
+    );
 
-    assert!(lags_ms[RECOVERED - 1..].iter().all(|&ms| ms < 1_500.0), "the lags were {lags_ms:?}");
+    assert!(
+        lags_ms[RECOVERED - 1..].iter().all(|&ms| ms < 1_500.0),
+        "the lags were {lags_ms:?}"
+    );
     assert!(run.figure(&format!("/clients_by_epoch/{RECOVERED}/receipt_p99_ms")) < 1_000.0);
     assert!(receipted[RECOVERED] >= 0.999 * sent[RECOVERED]);
     // Of the rest, one in a hundred is late on purpose and five are sent in the last moment.

@@ -47,14 +47,23 @@ impl CompactReply {
     pub fn new(sent: &[Submission], answers: Vec<Result<Receipt, Refusal>>) -> Self {
         let (mut parcels, mut last_path) = (Vec::<Arc<AckedParcel>>::new(), Vec::new());
         let shorten = |(sent, answer): (&Submission, Result<Receipt, Refusal>)| match answer {
-            Ok(Receipt::Acked { submission, index, path, parcel }) => {
-                let known = parcels.iter().position(|other| other.header == parcel.header);
+            Ok(Receipt::Acked {
+                submission,
+                index,
+                path,
+                parcel,
+            }) => {
+                let known = parcels
+                    .iter()
+                    .position(|other| other.header == parcel.header);
                 let place = known.unwrap_or_else(|| {
                     parcels.push(parcel);
                     parcels.len() - 1
                 });
                 let from_the_root = path.iter().rev().zip(last_path.iter().rev());
-                let shared = from_the_root.take_while(|(ours, last)| ours == last).count();
+                let shared = from_the_root
+                    .take_while(|(ours, last)| ours == last)
+                    .count();
                 last_path = path;
                 CompactOutcome::Acked {
                     parcel: place as u16,
@@ -65,9 +74,14 @@ impl CompactReply {
                 }
             }
             Ok(Receipt::Listed { proof, batch, .. }) => CompactOutcome::Listed { proof, batch },
-            Err(Refusal { code, retry_after_ms, .. }) => {
-                CompactOutcome::Refused { code, retry_after_ms }
-            }
+            Err(Refusal {
+                code,
+                retry_after_ms,
+                ..
+            }) => CompactOutcome::Refused {
+                code,
+                retry_after_ms,
+            },
         };
         let outcomes = sent.iter().zip(answers).map(shorten).collect();
         Self { parcels, outcomes }
@@ -85,21 +99,41 @@ impl CompactReply {
         let mut last_path = Vec::new();
         let restore = |(outcome, sent): (_, &Submission)| {
             Ok(match outcome {
-                CompactOutcome::Acked { parcel, index, mut path, shared, signature } => {
+                CompactOutcome::Acked {
+                    parcel,
+                    index,
+                    mut path,
+                    shared,
+                    signature,
+                } => {
                     let from = last_path.len().checked_sub(shared.into());
                     path.extend_from_slice(&last_path[from.ok_or(Invalid::Encoding)?..]);
                     last_path.clone_from(&path);
-                    let parcel = self.parcels.get(usize::from(parcel)).ok_or(Invalid::Encoding)?;
+                    let parcel = self
+                        .parcels
+                        .get(usize::from(parcel))
+                        .ok_or(Invalid::Encoding)?;
                     let signature = signature.unwrap_or(sent.signature);
                     let submission = Submission { signature, ..*sent };
-                    Ok(Receipt::Acked { submission, index, path, parcel: parcel.clone() })
+                    Ok(Receipt::Acked {
+                        submission,
+                        index,
+                        path,
+                        parcel: parcel.clone(),
+                    })
                 }
-                CompactOutcome::Listed { proof, batch } => {
-                    Ok(Receipt::Listed { claim: sent.claim, proof, batch })
-                }
-                CompactOutcome::Refused { code, retry_after_ms } => {
-                    Err(Refusal { retry_after_ms, ..code.into() })
-                }
+                CompactOutcome::Listed { proof, batch } => Ok(Receipt::Listed {
+                    claim: sent.claim,
+                    proof,
+                    batch,
+                }),
+                CompactOutcome::Refused {
+                    code,
+                    retry_after_ms,
+                } => Err(Refusal {
+                    retry_after_ms,
+                    ..code.into()
+                }),
             })
         };
         self.outcomes.into_iter().zip(sent).map(restore).collect()

@@ -57,7 +57,9 @@ impl ClaimProof {
     pub fn new(batch: &FinalBatch, claim: &Claim) -> Option<(Self, bool)> {
         let entries = batch.prove_entry(claim)?;
         let mut shown = entries.0.iter().flat_map(|page| &page.items);
-        let listing = shown.find(|entry| entry.claim == *claim).map(|entry| entry.listing);
+        let listing = shown
+            .find(|entry| entry.claim == *claim)
+            .map(|entry| entry.listing);
         let results = match listing {
             Some(Listing::Counted) => batch.prove_result(claim.project),
             _ => RangeProof(Vec::new()),

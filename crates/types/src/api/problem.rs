@@ -130,7 +130,10 @@ impl Problem {
     /// The same problem, which may be gone after a wait.
     #[must_use]
     pub fn retry_after(self, ms: u64) -> Self {
-        Self { retry_after_ms: Some(ms), ..self }
+        Self {
+            retry_after_ms: Some(ms),
+            ..self
+        }
     }
 
     /// Whether this is the reason.
@@ -140,14 +143,30 @@ impl Problem {
 
     /// The refusal of a submission, if that is what this is.
     pub fn refusal(&self) -> Option<Refusal> {
-        let Code::Refusal(code) = self.code else { return None };
-        Some(Refusal { code, retry_after_ms: self.retry_after_ms, busy: self.busy })
+        let Code::Refusal(code) = self.code else {
+            return None;
+        };
+        Some(Refusal {
+            code,
+            retry_after_ms: self.retry_after_ms,
+            busy: self.busy,
+        })
     }
 }
 
 impl From<Refusal> for Problem {
-    fn from(Refusal { code, retry_after_ms, busy }: Refusal) -> Self {
-        Self { retry_after_ms, busy, ..Self::new(code, code.to_string()) }
+    fn from(
+        Refusal {
+            code,
+            retry_after_ms,
+            busy,
+        }: Refusal,
+    ) -> Self {
+        Self {
+            retry_after_ms,
+            busy,
+            ..Self::new(code, code.to_string())
+        }
     }
 }
 

@@ -86,7 +86,12 @@ data! {
 impl BatchReply {
     /// The reply for a batch, with or without its results.
     pub fn new(batch: SignedHeader, results: Option<Vec<ProjectResult>>) -> Self {
-        Self { epoch: batch.header.epoch, hash: batch.header.hash(), batch, results }
+        Self {
+            epoch: batch.header.epoch,
+            hash: batch.header.hash(),
+            batch,
+            results,
+        }
     }
 
     /// Checks every field against the signatures.
@@ -96,12 +101,17 @@ impl BatchReply {
             return Err(Invalid::Contents);
         }
         self.batch.verify(genesis)?;
-        self.results.as_ref().map_or(Ok(()), |results| header.verify_results(results))
+        self.results
+            .as_ref()
+            .map_or(Ok(()), |results| header.verify_results(results))
     }
 }
 
 impl From<&FinalBatch> for Offer {
     fn from(batch: &FinalBatch) -> Self {
-        Self { batch: SignedHeader::clone(&batch.signed), results: batch.results.to_vec() }
+        Self {
+            batch: SignedHeader::clone(&batch.signed),
+            results: batch.results.to_vec(),
+        }
     }
 }

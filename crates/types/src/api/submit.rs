@@ -69,14 +69,27 @@ impl SubmitReply {
     /// Adds the next submission's outcome.
     pub fn push(&mut self, answer: Result<Receipt, Problem>) {
         let outcome = match answer {
-            Ok(Receipt::Acked { submission, index, path, parcel }) => {
-                let known = self.parcels.iter().position(|other| other.0.header == parcel.header);
+            Ok(Receipt::Acked {
+                submission,
+                index,
+                path,
+                parcel,
+            }) => {
+                let known = self
+                    .parcels
+                    .iter()
+                    .position(|other| other.0.header == parcel.header);
                 let parcel = known.unwrap_or_else(|| {
                     self.parcels.push(Base64(parcel));
                     self.parcels.len() - 1
                 });
                 let signature = submission.signature;
-                Outcome::Acked { parcel, index, path: Base64(path), signature }
+                Outcome::Acked {
+                    parcel,
+                    index,
+                    path: Base64(path),
+                    signature,
+                }
             }
             Ok(Receipt::Listed { proof, batch, .. }) => Outcome::Listed { proof, batch },
             Err(problem) => Outcome::Refused(problem),
@@ -95,13 +108,22 @@ impl SubmitReply {
         }
         let answer = |(outcome, &Submission { claim, .. })| {
             Ok(match outcome {
-                Outcome::Acked { parcel, index, path, signature } => Ok(Receipt::Acked {
+                Outcome::Acked {
+                    parcel,
+                    index,
+                    path,
+                    signature,
+                } => Ok(Receipt::Acked {
                     submission: Submission { claim, signature },
                     index,
                     path: path.0,
                     parcel: self.parcels.get(parcel).ok_or(Invalid::Encoding)?.0.clone(),
                 }),
-                Outcome::Listed { proof, batch } => Ok(Receipt::Listed { claim, proof, batch }),
+                Outcome::Listed { proof, batch } => Ok(Receipt::Listed {
+                    claim,
+                    proof,
+                    batch,
+                }),
                 Outcome::Refused(problem) => Err(problem),
             })
         };

@@ -124,9 +124,20 @@ mod tests {
     #[test]
     fn the_costliest_entry_takes_just_what_is_allowed_for() {
         let (project, submitter) = (ProjectId(u32::MAX), SubmitterId(u32::MAX));
-        let claim = Claim { project, epoch: Epoch(u64::MAX), submitter, hash: Hash::ZERO };
+        let claim = Claim {
+            project,
+            epoch: Epoch(u64::MAX),
+            submitter,
+            hash: Hash::ZERO,
+        };
         let mut bytes = Vec::new();
-        write(&Entries::from_iter([Entry { claim, listing: Listing::Conflict }]), &mut bytes);
+        write(
+            &Entries::from_iter([Entry {
+                claim,
+                listing: Listing::Conflict,
+            }]),
+            &mut bytes,
+        );
         assert_eq!(bytes.len(), MOST_ENTRY_BYTES);
     }
 }

@@ -60,7 +60,10 @@ impl Entries {
         &self,
         places: Range<usize>,
     ) -> impl ExactSizeIterator<Item = Entry> + DoubleEndedIterator + Clone {
-        let rows = self.rows.get(places.start..places.end.min(self.len())).unwrap_or_default();
+        let rows = self
+            .rows
+            .get(places.start..places.end.min(self.len()))
+            .unwrap_or_default();
         rows.iter().map(|row| self.entry(row))
     }
 
@@ -71,7 +74,8 @@ impl Entries {
 
     /// The place of the entry with this claim, or else the place where it would be.
     pub fn position(&self, claim: &Claim) -> Result<usize, usize> {
-        self.rows.binary_search_by(|row| self.entry(row).claim.cmp(claim))
+        self.rows
+            .binary_search_by(|row| self.entry(row).claim.cmp(claim))
     }
 
     /// What a header holds of this list.
@@ -86,8 +90,21 @@ impl Entries {
     }
 
     fn entry(&self, row: &Row) -> Entry {
-        let Statement { hash, listing, project, epoch } = self.statements[row.statement as usize];
-        Entry { claim: Claim { project, epoch, submitter: row.submitter, hash }, listing }
+        let Statement {
+            hash,
+            listing,
+            project,
+            epoch,
+        } = self.statements[row.statement as usize];
+        Entry {
+            claim: Claim {
+                project,
+                epoch,
+                submitter: row.submitter,
+                hash,
+            },
+            listing,
+        }
     }
 }
 
@@ -128,16 +145,40 @@ impl EntriesBuilder {
     /// Adds the next entry.
     #[inline]
     pub fn push(&mut self, entry: Entry) {
-        let Entry { claim: Claim { project, epoch, submitter, hash }, listing } = entry;
-        let statement = Statement { hash, listing, project, epoch };
-        let mut recent = self.statements.iter().enumerate().rev().take(RECENT_STATEMENTS);
-        let place = recent.find(|(_, known)| **known == statement).map(|(place, _)| place);
+        let Entry {
+            claim:
+                Claim {
+                    project,
+                    epoch,
+                    submitter,
+                    hash,
+                },
+            listing,
+        } = entry;
+        let statement = Statement {
+            hash,
+            listing,
+            project,
+            epoch,
+        };
+        let mut recent = self
+            .statements
+            .iter()
+            .enumerate()
+            .rev()
+            .take(RECENT_STATEMENTS);
+        let place = recent
+            .find(|(_, known)| **known == statement)
+            .map(|(place, _)| place);
         let place = place.unwrap_or_else(|| {
             self.statements.push(statement);
             self.statements.len() - 1
         });
         let statement = place.try_into().expect("lane limits keep a batch small");
-        self.rows.push(Row { submitter, statement });
+        self.rows.push(Row {
+            submitter,
+            statement,
+        });
 
         self.page.push(entry);
         if self.page.len() == PAGE {
@@ -150,7 +191,11 @@ impl EntriesBuilder {
         if !self.page.is_empty() {
             self.close_page();
         }
-        Entries { rows: self.rows, statements: self.statements, tree: self.tree.finish() }
+        Entries {
+            rows: self.rows,
+            statements: self.statements,
+            tree: self.tree.finish(),
+        }
     }
 
     fn close_page(&mut self) {
@@ -173,7 +218,11 @@ mod tests {
                 submitter: SubmitterId(2 * i + 1),
                 hash: Hash([(i % hashes) as u8; 32]),
             },
-            listing: if i.is_multiple_of(11) { Listing::Conflict } else { Listing::Counted },
+            listing: if i.is_multiple_of(11) {
+                Listing::Conflict
+            } else {
+                Listing::Counted
+            },
         };
         (0..count).map(entry).collect()
     }
@@ -187,8 +236,14 @@ mod tests {
             assert_eq!(entries.commitment(), plain.commitment());
             for Entry { claim, .. } in plain.iter() {
                 for submitter in claim.submitter.0 - 1..=claim.submitter.0 + 1 {
-                    let claim = Claim { submitter: SubmitterId(submitter), ..*claim };
-                    assert_eq!(entries.prove(&claim), plain.prove(|entry| entry.claim.cmp(&claim)));
+                    let claim = Claim {
+                        submitter: SubmitterId(submitter),
+                        ..*claim
+                    };
+                    assert_eq!(
+                        entries.prove(&claim),
+                        plain.prove(|entry| entry.claim.cmp(&claim))
+                    );
                 }
             }
         }
@@ -203,6 +258,9 @@ mod tests {
     #[test]
     fn a_range_stops_at_the_end() {
         let entries: Entries = plain(20, 1).into_iter().collect();
-        assert_eq!((entries.range(15..99).len(), entries.range(21..99).len()), (5, 0));
+        assert_eq!(
+            (entries.range(15..99).len(), entries.range(21..99).len()),
+            (5, 0)
+        );
     }
 }

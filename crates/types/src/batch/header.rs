@@ -127,7 +127,9 @@ impl BatchHeader {
 
     /// Checks that `results` are all of this batch's results.
     pub fn verify_results(&self, results: &[ProjectResult]) -> Result<(), Invalid> {
-        (Commitment::of(results) == self.results).then_some(()).ok_or(Invalid::Contents)
+        (Commitment::of(results) == self.results)
+            .then_some(())
+            .ok_or(Invalid::Contents)
     }
 
     /// The result that a proof shows for a project.
@@ -137,7 +139,9 @@ impl BatchHeader {
         proof: &RangeProof<ProjectResult>,
     ) -> Result<ProjectResult, Invalid> {
         let found = proof.find(&self.results, |result| result.project.cmp(&project))?;
-        Ok(found.copied().unwrap_or(ProjectResult::unsubmitted(project)))
+        Ok(found
+            .copied()
+            .unwrap_or(ProjectResult::unsubmitted(project)))
     }
 
     /// The entry that a proof shows for a claim, or that there is none.
@@ -146,7 +150,9 @@ impl BatchHeader {
         claim: &Claim,
         proof: &RangeProof<Entry>,
     ) -> Result<Option<Entry>, Invalid> {
-        Ok(proof.find(&self.entries, |entry| entry.claim.cmp(claim))?.copied())
+        Ok(proof
+            .find(&self.entries, |entry| entry.claim.cmp(claim))?
+            .copied())
     }
 }
 
@@ -155,14 +161,24 @@ impl SignedHeader {
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
         let membership = &genesis.at(self.header.epoch).membership;
         let named = self.header.schedule.open.first().map_or(0, Terms::era);
-        let verdict = self.signatures.verify(membership, Domain::Batch, self.header.hash());
-        verdict.map_err(|why| if named > genesis.newest().number() { Invalid::Era } else { why })
+        let verdict = self
+            .signatures
+            .verify(membership, Domain::Batch, self.header.hash());
+        verdict.map_err(|why| {
+            if named > genesis.newest().number() {
+                Invalid::Era
+            } else {
+                why
+            }
+        })
     }
 
     /// The most that this batch's compact form can take, whichever quorum's signatures it has.
     pub fn most_bytes(&self) -> usize {
-        let result =
-            ProjectResult { hash: Some(Hash::ZERO), ..ProjectResult::unsubmitted(ProjectId(0)) };
+        let result = ProjectResult {
+            hash: Some(Hash::ZERO),
+            ..ProjectResult::unsubmitted(ProjectId(0))
+        };
         let signatures = Committee::SIZES.end() * size_of::<Signature>();
         let outline = encode(&(self, Vec::<ProjectResult>::new())).len() + signatures;
         outline

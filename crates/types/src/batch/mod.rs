@@ -54,7 +54,12 @@ data! {
 impl ProjectResult {
     /// How a project that a batch leaves out reads.
     pub fn unsubmitted(project: ProjectId) -> Self {
-        Self { project, hash: None, backers: 0, submitters: 0 }
+        Self {
+            project,
+            hash: None,
+            backers: 0,
+            submitters: 0,
+        }
     }
 }
 
@@ -83,15 +88,26 @@ pub struct FinalBatch {
 impl Batch {
     /// Makes the batch final.
     pub fn with_signatures(self, signatures: Quorum) -> FinalBatch {
-        let signed = Arc::new(SignedHeader { header: self.header, signatures });
-        FinalBatch { signed, results: self.results, entries: self.entries }
+        let signed = Arc::new(SignedHeader {
+            header: self.header,
+            signatures,
+        });
+        FinalBatch {
+            signed,
+            results: self.results,
+            entries: self.entries,
+        }
     }
 }
 
 impl FinalBatch {
     /// The batch as the anchor log knows it: without its entries. Only a rescue keeps one.
     pub fn hollow(signed: SignedHeader, results: Vec<ProjectResult>) -> Self {
-        Self { signed: Arc::new(signed), results: Paged::new(results), entries: Entries::default() }
+        Self {
+            signed: Arc::new(signed),
+            results: Paged::new(results),
+            entries: Entries::default(),
+        }
     }
 
     /// Whether the batch had entries that were lost with more than f disks.
@@ -161,7 +177,11 @@ impl FinalBatch {
         check(&signed)?;
         let entries =
             compact::read(bytes, signed.header.entries.count as usize).ok_or(Invalid::Encoding)?;
-        let batch = Self { signed: Arc::new(signed), results: Paged::new(results), entries };
+        let batch = Self {
+            signed: Arc::new(signed),
+            results: Paged::new(results),
+            entries,
+        };
         let whole = batch.is_hollow() || batch.entries.commitment() == batch.header().entries;
         (whole && batch.results.commitment() == batch.header().results)
             .then_some(batch)

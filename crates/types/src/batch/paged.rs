@@ -50,7 +50,10 @@ impl Commitment {
     }
 
     pub(super) fn with(count: usize, tree: &Tree) -> Self {
-        Self { count: count.try_into().expect("lane limits keep a batch small"), root: tree.root() }
+        Self {
+            count: count.try_into().expect("lane limits keep a batch small"),
+            root: tree.root(),
+        }
     }
 }
 
@@ -64,7 +67,10 @@ pub struct Paged<T> {
 impl<T: BorshSerialize + Clone> Paged<T> {
     /// Builds the tree over items that are already sorted.
     pub fn new(items: Vec<T>) -> Self {
-        Self { tree: Tree::new(items.chunks(PAGE)), items }
+        Self {
+            tree: Tree::new(items.chunks(PAGE)),
+            items,
+        }
     }
 
     /// What a header holds of this list.
@@ -75,7 +81,12 @@ impl<T: BorshSerialize + Clone> Paged<T> {
     /// Proves the presence or absence of the item that `compare` calls equal.
     pub fn prove(&self, compare: impl FnMut(&T) -> Ordering) -> RangeProof<T> {
         let items = |places: Range<usize>| self.items[places].to_vec();
-        prove(&self.tree, self.items.len(), self.items.binary_search_by(compare), items)
+        prove(
+            &self.tree,
+            self.items.len(),
+            self.items.binary_search_by(compare),
+            items,
+        )
     }
 }
 
@@ -86,7 +97,9 @@ pub(super) fn prove<T>(
     found: Result<usize, usize>,
     items: impl Fn(Range<usize>) -> Vec<T>,
 ) -> RangeProof<T> {
-    let Some(last) = count.checked_sub(1) else { return RangeProof(Vec::new()) };
+    let Some(last) = count.checked_sub(1) else {
+        return RangeProof(Vec::new());
+    };
     let (from, to) = match found {
         Ok(at) => (at, at),
         Err(at) => (at.saturating_sub(1), at.min(last)),
@@ -130,7 +143,11 @@ impl<T: BorshSerialize> RangeProof<T> {
             || items().any(|item| compare(item).is_lt());
         let above = self.0.last().is_some_and(|page| page.index + 1 == pages)
             || items().any(|item| compare(item).is_gt());
-        if pages == 0 || (unbroken && below && above) { Ok(None) } else { Err(Invalid::Coverage) }
+        if pages == 0 || (unbroken && below && above) {
+            Ok(None)
+        } else {
+            Err(Invalid::Coverage)
+        }
     }
 }
 
@@ -160,7 +177,15 @@ mod tests {
     fn no_choice_of_other_pages_proves_a_listed_key_absent() {
         let list = odd_numbers(64);
         let page = |index: u32| list.prove(|item| item.cmp(&(32 * index + 1))).0.remove(0);
-        for others in [vec![], vec![0], vec![2], vec![0, 2], vec![2, 0], vec![2, 3], vec![0, 3]] {
+        for others in [
+            vec![],
+            vec![0],
+            vec![2],
+            vec![0, 2],
+            vec![2, 0],
+            vec![2, 3],
+            vec![0, 3],
+        ] {
             let proof = RangeProof(others.into_iter().map(page).collect());
             assert_eq!(
                 proof.find(&list.commitment(), |item| item.cmp(&41)),

@@ -11,7 +11,10 @@ fn secret(seed: u8) -> SecretKey {
 const REGISTRAR: u8 = 9;
 
 fn members(seeds: impl IntoIterator<Item = u8>) -> Vec<Member> {
-    let member = |seed| Member { name: format!("v{seed}"), key: secret(seed).public() };
+    let member = |seed| Member {
+        name: format!("v{seed}"),
+        key: secret(seed).public(),
+    };
     let mut members = Vec::from_iter(seeds.into_iter().map(member));
     members.sort_by_key(|member| member.key);
     members
@@ -44,7 +47,10 @@ fn adding(numbers: std::ops::Range<u32>, seed: u8) -> Change {
         projects: [].into(),
     };
     let submitters = numbers.clone().map(register).collect();
-    Change::Registry(RegistryChange { projects: Vec::new(), submitters })
+    Change::Registry(RegistryChange {
+        projects: Vec::new(),
+        submitters,
+    })
 }
 
 fn signed(before: &Membership, change: Change, seeds: &[u8]) -> SignedAmendment {
@@ -62,43 +68,83 @@ fn an_amendment_applies_once_in_its_place_and_before_it_expires() {
     let first = signed(&start, adding(0..1, 20), &[REGISTRAR]);
     let rival = signed(&start, adding(0..1, 21), &[REGISTRAR]);
     let after = start.judge(&first, Epoch(5)).unwrap();
-    assert_eq!((start.registry().submitter_count(), after.registry().submitter_count()), (0, 1));
+    assert_eq!(
+        (
+            start.registry().submitter_count(),
+            after.registry().submitter_count()
+        ),
+        (0, 1)
+    );
 
-    assert_eq!(start.judge(&first, Epoch(6)).err(), Some(AmendmentError::Expired(Epoch(5))));
+    assert_eq!(
+        start.judge(&first, Epoch(6)).err(),
+        Some(AmendmentError::Expired(Epoch(5)))
+    );
     assert_eq!(error(&after, &first), AmendmentError::Replayed(1));
     assert_eq!(error(&after, &rival), AmendmentError::Stale(1));
     let second = signed(&after, adding(1..2, 22), &[REGISTRAR]);
-    assert_eq!(error(&start, &second), AmendmentError::Early { number: 2, next: 1 });
-    assert_eq!(error(&start.apply(&rival.amendment).unwrap(), &second), AmendmentError::Stale(1));
+    assert_eq!(
+        error(&start, &second),
+        AmendmentError::Early { number: 2, next: 1 }
+    );
+    assert_eq!(
+        error(&start.apply(&rival.amendment).unwrap(), &second),
+        AmendmentError::Stale(1)
+    );
 }
 
 #[test]
 fn only_the_registrar_of_this_network_can_amend_the_registry() {
     let (start, registrar) = (genesis(0), secret(REGISTRAR));
     let by = |seeds| error(&start, &signed(&start, adding(0..1, 20), seeds));
-    assert_eq!(by(&[0, 1, 2, 3]), AmendmentError::Unauthorized(secret(0).public()));
-    assert_eq!(by(&[]), AmendmentError::TooFewSignatures { signed: 0, needed: 1 });
+    assert_eq!(
+        by(&[0, 1, 2, 3]),
+        AmendmentError::Unauthorized(secret(0).public())
+    );
+    assert_eq!(
+        by(&[]),
+        AmendmentError::TooFewSignatures {
+            signed: 0,
+            needed: 1
+        }
+    );
 
-    let elsewhere = start.draft(adding(0..1, 20), Epoch(5)).sign(&genesis(1), [&registrar]);
+    let elsewhere = start
+        .draft(adding(0..1, 20), Epoch(5))
+        .sign(&genesis(1), [&registrar]);
     let mut altered = signed(&start, adding(0..1, 20), &[REGISTRAR]);
     altered.amendment.expires = Epoch(6);
     for forged in [elsewhere, altered] {
-        assert_eq!(error(&start, &forged), AmendmentError::Forged(registrar.public()));
+        assert_eq!(
+            error(&start, &forged),
+            AmendmentError::Forged(registrar.public())
+        );
     }
 }
 
 #[test]
 fn a_quorum_dismisses_the_registrar_however_many_amendments_it_makes_meanwhile() {
     let start = genesis(0);
-    let dismissal = Change::Committee(Council { registrar: None, ..start.council().clone() });
+    let dismissal = Change::Committee(Council {
+        registrar: None,
+        ..start.council().clone()
+    });
     let by = |seeds| signed(&start, dismissal.clone(), seeds);
     assert_eq!(
         error(&start, &by(&[0, 1])),
-        AmendmentError::TooFewSignatures { signed: 2, needed: 3 }
+        AmendmentError::TooFewSignatures {
+            signed: 2,
+            needed: 3
+        }
     );
-    assert_eq!(error(&start, &by(&[0, 1, 1])), AmendmentError::Unauthorized(secret(1).public()));
+    assert_eq!(
+        error(&start, &by(&[0, 1, 1])),
+        AmendmentError::Unauthorized(secret(1).public())
+    );
 
-    let busy = start.judge(&signed(&start, adding(0..1, 20), &[REGISTRAR]), Epoch(0)).unwrap();
+    let busy = start
+        .judge(&signed(&start, adding(0..1, 20), &[REGISTRAR]), Epoch(0))
+        .unwrap();
     let after = busy.judge(&by(&[0, 1, 3]), Epoch(0)).unwrap();
     let more = signed(&after, adding(1..2, 21), &[REGISTRAR]);
     assert_eq!(error(&after, &more), AmendmentError::NoRegistrar);
@@ -108,37 +154,67 @@ fn a_quorum_dismisses_the_registrar_however_many_amendments_it_makes_meanwhile()
 fn an_amendment_that_is_too_large_or_has_one_bad_record_is_refused_whole() {
     let start = genesis(0);
     let of = |numbers| signed(&start, adding(numbers, 20), &[REGISTRAR]);
-    assert!(matches!(error(&start, &of(0..120_000)), AmendmentError::Oversized(_)));
-    assert_eq!(error(&start, &of(1..2)), RegistryError::NoSubmitter(SubmitterId(1)).into());
+    assert!(matches!(
+        error(&start, &of(0..120_000)),
+        AmendmentError::Oversized(_)
+    ));
+    assert_eq!(
+        error(&start, &of(1..2)),
+        RegistryError::NoSubmitter(SubmitterId(1)).into()
+    );
 }
 
 /// A council of the validators with these seeds, with an address for each and a new coin.
 fn council_of(before: &Membership, seeds: impl IntoIterator<Item = u8>) -> Council {
     let validators = members(seeds);
-    let contact = |it: &Member| Contact { name: it.name.clone(), peer: "".into(), api: "".into() };
+    let contact = |it: &Member| Contact {
+        name: it.name.clone(),
+        peer: "".into(),
+        api: "".into(),
+    };
     let contacts = validators.iter().map(contact).collect();
-    Council { validators, contacts, coin: vec![1], ..before.council().clone() }
+    Council {
+        validators,
+        contacts,
+        coin: vec![1],
+        ..before.council().clone()
+    }
 }
 
 #[test]
 fn a_new_committee_needs_a_quorum_of_each_committee_and_every_newcomer() {
     let start = genesis(0);
     let by = |next: &Council, seeds| {
-        start.judge(&signed(&start, Change::Committee(next.clone()), seeds), Epoch(0)).err()
+        start
+            .judge(
+                &signed(&start, Change::Committee(next.clone()), seeds),
+                Epoch(0),
+            )
+            .err()
     };
     let grown = &council_of(&start, [0, 1, 2, 3, 10, 11, 12]);
     assert_eq!(by(grown, &[0, 1, 2, 10, 11, 12]), None);
-    assert_eq!(by(grown, &[0, 1, 2, 3, 10, 11]), Some(AmendmentError::NotReady(1)));
-    let too_few = AmendmentError::TooFewSignatures { signed: 2, needed: 3 };
+    assert_eq!(
+        by(grown, &[0, 1, 2, 3, 10, 11]),
+        Some(AmendmentError::NotReady(1))
+    );
+    let too_few = AmendmentError::TooFewSignatures {
+        signed: 2,
+        needed: 3,
+    };
     assert_eq!(by(grown, &[0, 1, 10, 11, 12]), Some(too_few));
 
     // Nobody needs the word of a validator that is being removed.
     assert_eq!(by(&council_of(&start, [0, 1, 2, 10]), &[0, 1, 2, 10]), None);
 
     // A quorum agrees, but three of them are leaving, and the two that are ready are too few.
-    let start =
-        start.apply(&signed(&start, Change::Committee(grown.clone()), &[]).amendment).unwrap();
-    let shrunk = Council { coin: vec![2], ..council_of(&start, [0, 1, 2, 3]) };
+    let start = start
+        .apply(&signed(&start, Change::Committee(grown.clone()), &[]).amendment)
+        .unwrap();
+    let shrunk = Council {
+        coin: vec![2],
+        ..council_of(&start, [0, 1, 2, 3])
+    };
     let signed = signed(&start, Change::Committee(shrunk), &[0, 1, 10, 11, 12]);
     assert_eq!(error(&start, &signed), AmendmentError::NotReady(1));
 }
@@ -154,12 +230,22 @@ fn a_council_that_breaks_a_rule_is_refused_with_that_rule() {
         (|next| next.coin.clear(), "needs a new coin"),
         (|next| next.coin = vec![0; Council::MOST_BYTES], "32 KiB"),
         (|next| next.contacts.clear(), "needs an address"),
-        (|next| next.validators.iter_mut().for_each(|it| it.name = "v3".into()), "a new name"),
+        (
+            |next| {
+                next.validators
+                    .iter_mut()
+                    .for_each(|it| it.name = "v3".into())
+            },
+            "a new name",
+        ),
     ];
     for (spoil, words) in breaks {
         let mut next = council_of(&start, [0, 1, 2, 10]);
         spoil(&mut next);
-        let why = error(&start, &signed(&start, Change::Committee(next), &[0, 1, 2, 10]));
+        let why = error(
+            &start,
+            &signed(&start, Change::Committee(next), &[0, 1, 2, 10]),
+        );
         assert!(why.to_string().contains(words), "{why}");
     }
 }
@@ -176,7 +262,10 @@ fn header(era: &Membership, epoch: u64, handover: Option<Council>, seeds: &[u8])
         let amendment = era.draft(Change::Committee(council.clone()), Epoch(epoch));
         open[2].editions = era.apply(&amendment).unwrap().editions();
     }
-    let nothing = Commitment { count: 0, root: Hash::ZERO };
+    let nothing = Commitment {
+        count: 0,
+        root: Hash::ZERO,
+    };
     let header = BatchHeader {
         epoch: Epoch(epoch),
         previous: Hash::ZERO,
@@ -184,14 +273,24 @@ fn header(era: &Membership, epoch: u64, handover: Option<Council>, seeds: &[u8])
         entries: nothing,
         totals: Default::default(),
         digests: ValidatorSet::EMPTY,
-        schedule: Schedule { agreements: epoch + 1, open, ..Schedule::at_genesis(era) },
+        schedule: Schedule {
+            agreements: epoch + 1,
+            open,
+            ..Schedule::at_genesis(era)
+        },
         handover: handover.map(Arc::new),
     };
     let mut keys = Vec::from_iter(seeds.iter().copied().map(secret));
     keys.sort_by_key(SecretKey::public);
     let signatures = Quorum {
-        signers: keys.iter().filter_map(|key| era.validator_with(&key.public())).collect(),
-        signatures: keys.iter().map(|key| key.sign(era, Domain::Batch, &header.hash())).collect(),
+        signers: keys
+            .iter()
+            .filter_map(|key| era.validator_with(&key.public()))
+            .collect(),
+        signatures: keys
+            .iter()
+            .map(|key| key.sign(era, Domain::Batch, &header.hash()))
+            .collect(),
     };
     SignedHeader { header, signatures }
 }
@@ -205,14 +304,20 @@ fn a_reader_follows_a_handover_and_holds_each_epoch_to_its_own_committee() {
         Err(Invalid::Quorum)
     );
     let handover = header(&stale, 5, Some(next), &[0, 1, 2]);
-    assert_eq!((reader.follow(&handover), reader.follow(&handover)), (Ok(true), Ok(false)));
+    assert_eq!(
+        (reader.follow(&handover), reader.follow(&handover)),
+        (Ok(true), Ok(false))
+    );
 
     let era = reader.newest();
     assert_eq!((era.first_epoch, era.agreements_before), (Epoch(8), 8));
     let old = |epoch| header(&stale, epoch, None, &[0, 1, 2]);
     let new = |epoch| header(&era.membership, epoch, None, &[10, 11, 12]);
     let holds = |signed: SignedHeader| signed.verify(&reader).is_ok();
-    assert_eq!([old(7), new(7), old(8), new(8)].map(holds), [true, false, false, true]);
+    assert_eq!(
+        [old(7), new(7), old(8), new(8)].map(holds),
+        [true, false, false, true]
+    );
     assert_eq!(new(8).verify(&stale), Err(Invalid::Era));
 }
 
@@ -220,9 +325,20 @@ fn a_reader_follows_a_handover_and_holds_each_epoch_to_its_own_committee() {
 #[test]
 fn what_validators_sign_in_one_era_means_nothing_to_a_reader_of_the_one_before() {
     let (stale, mut reader) = (genesis(0), genesis(0));
-    let same = Council { version: 2, ..stale.council().clone() };
-    reader.follow(&header(&stale, 5, Some(same), &[0, 1, 2])).unwrap();
+    let same = Council {
+        version: 2,
+        ..stale.council().clone()
+    };
+    reader
+        .follow(&header(&stale, 5, Some(same), &[0, 1, 2]))
+        .unwrap();
     let (key, later) = (secret(0), &reader.newest().membership);
-    let passes = |domain| key.public().verify(&stale, domain, &7, &key.sign(later, domain, &7));
-    assert_eq!([Domain::Ack, Domain::Batch, Domain::Submission].map(passes), [false, false, true]);
+    let passes = |domain| {
+        key.public()
+            .verify(&stale, domain, &7, &key.sign(later, domain, &7))
+    };
+    assert_eq!(
+        [Domain::Ack, Domain::Batch, Domain::Submission].map(passes),
+        [false, false, true]
+    );
 }

@@ -35,7 +35,12 @@ fn submissions(network: &Network) -> Vec<Value> {
 
 fn amendments(network: &Network) -> Vec<Value> {
     let signed = network::amendment(&network.genesis);
-    assert!(network.genesis.judge(&signed, signed.amendment.expires).is_ok());
+    assert!(
+        network
+            .genesis
+            .judge(&signed, signed.amendment.expires)
+            .is_ok()
+    );
     let mut case = hashed(&signed.amendment, signed.amendment.hash());
     case["signatures"] = json!(signed.signatures);
     vec![case]
@@ -53,16 +58,31 @@ fn trees() -> Vec<Value> {
 fn sections() -> Vec<(&'static str, Vec<Value>)> {
     let network = Network::new();
     let parcel = &network.parcel;
-    let certificate = Certificate { parcel: parcel.header.hash(), acks: parcel.acks.clone() };
-    let headers = network.batches.iter().map(|batch| hashed(batch.header(), batch.header().hash()));
+    let certificate = Certificate {
+        parcel: parcel.header.hash(),
+        acks: parcel.acks.clone(),
+    };
+    let headers = network
+        .batches
+        .iter()
+        .map(|batch| hashed(batch.header(), batch.header().hash()));
     vec![
-        ("genesis", vec![hashed(network.genesis.charter(), network.genesis.hash())]),
+        (
+            "genesis",
+            vec![hashed(network.genesis.charter(), network.genesis.hash())],
+        ),
         ("submissions", submissions(&network)),
         ("signatures", zip215::vectors(&network.genesis)),
         ("amendments", amendments(&network)),
         ("trees", trees()),
-        ("certificates", vec![hashed(&certificate, certificate.hash())]),
-        ("parcel_headers", vec![hashed(&parcel.header, parcel.header.hash())]),
+        (
+            "certificates",
+            vec![hashed(&certificate, certificate.hash())],
+        ),
+        (
+            "parcel_headers",
+            vec![hashed(&parcel.header, parcel.header.hash())],
+        ),
         ("batch_headers", headers.collect()),
         ("receipts", proofs::receipts(&network)),
         ("batches", proofs::batches(&network)),
@@ -89,7 +109,10 @@ fn the_published_vectors_are_what_this_crate_signs_hashes_and_accepts() {
     let parse = |text: &str| serde_json::from_str::<Value>(text).unwrap();
     let published = parse(&std::fs::read_to_string(path).unwrap());
     for (name, cases) in parse(&vectors).as_object().unwrap() {
-        assert!(published[name] == *cases, "the format of {name} has changed");
+        assert!(
+            published[name] == *cases,
+            "the format of {name} has changed"
+        );
     }
 }
 
@@ -104,9 +127,16 @@ fn the_page_of_formats_names_every_tag_in_the_workspace() {
         } else if path.extension().is_some_and(|extension| extension == "rs")
             && !path.ends_with(file!())
         {
-            for rest in std::fs::read_to_string(&path).unwrap().split("\"tidemark/v1/").skip(1) {
+            for rest in std::fs::read_to_string(&path)
+                .unwrap()
+                .split("\"tidemark/v1/")
+                .skip(1)
+            {
                 let name = rest.split('"').next().unwrap();
-                assert!(page.contains(&format!("(\"{name}\",")), "{name}, from {path:?}");
+                assert!(
+                    page.contains(&format!("(\"{name}\",")),
+                    "{name}, from {path:?}"
+                );
                 tags += 1;
             }
         }

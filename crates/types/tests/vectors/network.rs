@@ -11,7 +11,9 @@ pub struct Network {
 }
 
 pub fn validators() -> Vec<SecretKey> {
-    let mut keys: Vec<_> = (0..4).map(|index| SecretKey::from_seed([0xa0 + index; 32])).collect();
+    let mut keys: Vec<_> = (0..4)
+        .map(|index| SecretKey::from_seed([0xa0 + index; 32]))
+        .collect();
     keys.sort_by_key(SecretKey::public);
     keys
 }
@@ -27,7 +29,11 @@ pub fn registrar() -> SecretKey {
 /// Adds a project and a submitter, retires a project, and revokes a key.
 pub fn amendment(genesis: &Genesis) -> SignedAmendment {
     let projects = vec![
-        Project { project: ProjectId(0), name: None, access: Access::Retired },
+        Project {
+            project: ProjectId(0),
+            name: None,
+            access: Access::Retired,
+        },
         Project {
             project: ProjectId(20),
             name: Some("btc-usd".into()),
@@ -35,15 +41,24 @@ pub fn amendment(genesis: &Genesis) -> SignedAmendment {
         },
     ];
     let submitters = vec![
-        Registration { submitter: SubmitterId(3), key: None, projects: [].into() },
+        Registration {
+            submitter: SubmitterId(3),
+            key: None,
+            projects: [].into(),
+        },
         Registration {
             submitter: SubmitterId(5),
             key: Some(submitter(5).public()),
             projects: [ProjectId(2), ProjectId(20)].into(),
         },
     ];
-    let change = Change::Registry(RegistryChange { projects, submitters });
-    genesis.draft(change, Epoch(50)).sign(genesis, [&registrar()])
+    let change = Change::Registry(RegistryChange {
+        projects,
+        submitters,
+    });
+    genesis
+        .draft(change, Epoch(50))
+        .sign(genesis, [&registrar()])
 }
 
 /// A claim about epoch 0.
@@ -57,7 +72,10 @@ pub fn claim(project: u32, submitter: u32, content: &str) -> Claim {
 }
 
 pub fn genesis() -> Genesis {
-    let member = |(name, key): (&str, SecretKey)| Member { name: name.into(), key: key.public() };
+    let member = |(name, key): (&str, SecretKey)| Member {
+        name: name.into(),
+        key: key.public(),
+    };
     let charter = Charter {
         start_ms: 1_800_000_000_000,
         epoch_ms: 12_000,
@@ -94,17 +112,33 @@ pub fn genesis() -> Genesis {
 /// Acks by `signers`, of whom the `checkers` say "valid". Nothing sees to it that they are enough.
 pub fn acks(genesis: &Genesis, signers: &[u8], checkers: &[u8], parcel: Hash) -> Acks {
     let set = |ids: &[u8]| ids.iter().copied().map(ValidatorId).collect();
-    let domain = |signer| if checkers.contains(signer) { Domain::Ack } else { Domain::Stored };
-    let signatures =
-        signers.iter().flat_map(|it| sign(genesis, &[*it], domain(it), parcel).signatures);
-    Acks { signers: set(signers), signatures: signatures.collect(), checkers: set(checkers) }
+    let domain = |signer| {
+        if checkers.contains(signer) {
+            Domain::Ack
+        } else {
+            Domain::Stored
+        }
+    };
+    let signatures = signers
+        .iter()
+        .flat_map(|it| sign(genesis, &[*it], domain(it), parcel).signatures);
+    Acks {
+        signers: set(signers),
+        signatures: signatures.collect(),
+        checkers: set(checkers),
+    }
 }
 
 pub fn sign(genesis: &Genesis, signers: &[u8], domain: Domain, hash: Hash) -> Quorum {
     let keys = validators();
     let signers: ValidatorSet = signers.iter().copied().map(ValidatorId).collect();
-    let signatures = signers.iter().map(|signer| keys[signer.index()].sign(genesis, domain, &hash));
-    Quorum { signers, signatures: signatures.collect() }
+    let signatures = signers
+        .iter()
+        .map(|signer| keys[signer.index()].sign(genesis, domain, &hash));
+    Quorum {
+        signers,
+        signatures: signatures.collect(),
+    }
 }
 
 impl Network {
@@ -126,17 +160,26 @@ impl Network {
             shown: Some(Hash::of(b"a certificate")),
             closes: false,
         };
-        let parcel =
-            AckedParcel { header, acks: acks(&genesis, &[0, 2, 3], &[0, 2], header.hash()) };
+        let parcel = AckedParcel {
+            header,
+            acks: acks(&genesis, &[0, 2, 3], &[0, 2], header.hash()),
+        };
 
         // Project 1 has a majority, in project 2 a conflict spoils one, and from 4 on each has a
         // lone submitter. Both lists fill two pages.
         let entry = |listing| move |claim| Entry { claim, listing };
-        let mut entries: Vec<_> =
-            submissions.iter().map(|s| s.claim).map(entry(Listing::Counted)).collect();
+        let mut entries: Vec<_> = submissions
+            .iter()
+            .map(|s| s.claim)
+            .map(entry(Listing::Counted))
+            .collect();
         entries.push(entry(Listing::Counted)(claim(2, 0, "a")));
         entries.extend([claim(2, 1, "a"), claim(2, 1, "b")].map(entry(Listing::Conflict)));
-        entries.extend((4..20).map(|project| claim(project, 0, "a")).map(entry(Listing::Counted)));
+        entries.extend(
+            (4..20)
+                .map(|project| claim(project, 0, "a"))
+                .map(entry(Listing::Counted)),
+        );
         entries.sort_by_key(|entry| entry.claim);
         let result = |project, backers, submitters| ProjectResult {
             project: ProjectId(project),
@@ -150,7 +193,12 @@ impl Network {
         let first = batch(&genesis, Epoch(0), genesis.hash(), results, entries);
         let late = vec![entry(Listing::Late)(claim(3, 4, "a"))];
         let second = batch(&genesis, Epoch(1), first.header().hash(), Vec::new(), late);
-        Self { genesis, submissions, parcel, batches: vec![first, second] }
+        Self {
+            genesis,
+            submissions,
+            parcel,
+            batches: vec![first, second],
+        }
     }
 }
 
@@ -161,21 +209,43 @@ fn batch(
     results: Vec<ProjectResult>,
     entries: Vec<Entry>,
 ) -> FinalBatch {
-    let listed = |listing| entries.iter().filter(|entry| entry.listing == listing).count() as u32;
+    let listed = |listing| {
+        entries
+            .iter()
+            .filter(|entry| entry.listing == listing)
+            .count() as u32
+    };
     let totals = Totals {
         late: listed(Listing::Late),
         conflict: listed(Listing::Conflict),
-        no_consensus: results.iter().filter(|result| result.hash.is_none()).count() as u32,
+        no_consensus: results
+            .iter()
+            .filter(|result| result.hash.is_none())
+            .count() as u32,
     };
     let forker = ValidatorId(1);
-    let amended = genesis.apply(&amendment(genesis).amendment).unwrap().editions();
+    let amended = genesis
+        .apply(&amendment(genesis).amendment)
+        .unwrap()
+        .editions();
     let terms = |ahead| {
         let epoch = epoch.plus(ahead);
         let barred = (epoch >= Epoch(3)).then_some(forker).into_iter().collect();
-        let editions = if epoch >= Epoch(4) { amended } else { genesis.editions() };
-        Terms { epoch, barred, editions }
+        let editions = if epoch >= Epoch(4) {
+            amended
+        } else {
+            genesis.editions()
+        };
+        Terms {
+            epoch,
+            barred,
+            editions,
+        }
     };
-    let (results, entries) = (Paged::new(results), tidemark_types::Entries::from_iter(entries));
+    let (results, entries) = (
+        Paged::new(results),
+        tidemark_types::Entries::from_iter(entries),
+    );
     let header = BatchHeader {
         handover: None,
         epoch,
@@ -189,9 +259,17 @@ fn batch(
             open: (1..=3).map(terms).collect(),
             order: [2, 0, 3, 1].map(ValidatorId).into(),
             handicaps_ms: vec![0, 1250, 0, 700],
-            bars: vec![Bar { lane: forker, until: Epoch(7200) }],
+            bars: vec![Bar {
+                lane: forker,
+                until: Epoch(7200),
+            }],
         },
     };
     let signatures = sign(genesis, &[0, 1, 3], Domain::Batch, header.hash());
-    Batch { header, results, entries }.with_signatures(signatures)
+    Batch {
+        header,
+        results,
+        entries,
+    }
+    .with_signatures(signatures)
 }

@@ -9,7 +9,12 @@ use tidemark_types::*;
 use crate::network::{Network, acks, claim, sign};
 
 pub fn receipts(network: &Network) -> Vec<Value> {
-    let Network { genesis, submissions, parcel, batches } = network;
+    let Network {
+        genesis,
+        submissions,
+        parcel,
+        batches,
+    } = network;
     let path = |index| Tree::new(submissions).path(index);
     let acked = |submission, index, path, parcel| Receipt::Acked {
         submission,
@@ -24,11 +29,17 @@ pub fn receipts(network: &Network) -> Vec<Value> {
     let set = |ids: &[u8]| ids.iter().copied().map(ValidatorId).collect();
     let with = |acks| under(parcel.header, acks);
     let signed = |signers: &[u8], signatures: &[u8]| {
-        with(Acks { signers: set(signers), ..acks(genesis, signatures, &[0, 2], hash) })
+        with(Acks {
+            signers: set(signers),
+            ..acks(genesis, signatures, &[0, 2], hash)
+        })
     };
     // One of the three signers has said "valid", and these are listed as having said so.
     let vouched = |checkers: &[u8]| {
-        with(Acks { checkers: set(checkers), ..acks(genesis, &[0, 2, 3], &[2], hash) })
+        with(Acks {
+            checkers: set(checkers),
+            ..acks(genesis, &[0, 2, 3], &[2], hash)
+        })
     };
     let as_a_batch = sign(genesis, &[0, 2, 3], Domain::Batch, hash).signatures;
     let listed = |claim| Receipt::Listed {
@@ -39,37 +50,76 @@ pub fn receipts(network: &Network) -> Vec<Value> {
 
     let cases = [
         (true, "acked by a quorum", placed(2, path(2))),
-        (true, "acked by everyone", signed(&[0, 1, 2, 3], &[0, 1, 2, 3])),
-        (true, "the odd last leaf", acked(submissions[4], 4, path(4), parcel.clone())),
+        (
+            true,
+            "acked by everyone",
+            signed(&[0, 1, 2, 3], &[0, 1, 2, 3]),
+        ),
+        (
+            true,
+            "the odd last leaf",
+            acked(submissions[4], 4, path(4), parcel.clone()),
+        ),
         (true, "listed in a final batch", listed(claim(1, 0, "a"))),
         (false, "a proof of absence", listed(claim(1, 0, "b"))),
         (false, "one ack short", signed(&[0, 2], &[0, 2])),
         (false, "one checker short", vouched(&[2])),
         (false, "a checker that only stored", vouched(&[0, 2])),
         (false, "a checker that did not sign", vouched(&[1, 2])),
-        (false, "more signers than signatures", signed(&[0, 2, 3], &[0, 2])),
+        (
+            false,
+            "more signers than signatures",
+            signed(&[0, 2, 3], &[0, 2]),
+        ),
         (false, "one ack twice", signed(&[0, 2, 3], &[0, 2, 2])),
-        (false, "a signer outside the genesis", signed(&[0, 2, 4], &[0, 2, 3])),
+        (
+            false,
+            "a signer outside the genesis",
+            signed(&[0, 2, 4], &[0, 2, 3]),
+        ),
         (
             false,
             "signatures of another domain",
-            with(Acks { signatures: as_a_batch, ..parcel.acks.clone() }),
+            with(Acks {
+                signatures: as_a_batch,
+                ..parcel.acks.clone()
+            }),
         ),
         (
             false,
             "another epoch",
-            under(ParcelHeader { epoch: Epoch(1), ..parcel.header }, parcel.acks.clone()),
+            under(
+                ParcelHeader {
+                    epoch: Epoch(1),
+                    ..parcel.header
+                },
+                parcel.acks.clone(),
+            ),
         ),
-        (false, "another claim", of(Submission { claim: claim(1, 2, "b"), ..submissions[2] })),
+        (
+            false,
+            "another claim",
+            of(Submission {
+                claim: claim(1, 2, "b"),
+                ..submissions[2]
+            }),
+        ),
         (
             false,
             "another signature",
-            of(Submission { claim: submissions[2].claim, ..submissions[1] }),
+            of(Submission {
+                claim: submissions[2].claim,
+                ..submissions[1]
+            }),
         ),
         (false, "another index", placed(3, path(2))),
         (false, "an index past the count", placed(10, path(2))),
         (false, "a path too short", placed(2, path(2)[..2].into())),
-        (false, "a path too long", placed(2, [path(2), vec![Hash::ZERO]].concat())),
+        (
+            false,
+            "a path too long",
+            placed(2, [path(2), vec![Hash::ZERO]].concat()),
+        ),
     ];
     let case = |(valid, why, receipt): (bool, &str, Receipt)| {
         assert_eq!(receipt.verify(genesis).is_ok(), valid, "{why}");
@@ -93,7 +143,9 @@ pub fn batches(network: &Network) -> Vec<Value> {
         (false, "a result changed", batch, &guessed),
     ];
     let case = |(valid, why, batch, results): (bool, &str, &SignedHeader, &[ProjectResult])| {
-        let verdict = batch.verify(&network.genesis).and(batch.header.verify_results(results));
+        let verdict = batch
+            .verify(&network.genesis)
+            .and(batch.header.verify_results(results));
         assert_eq!(verdict.is_ok(), valid, "{why}");
         json!({ "why": why, "valid": valid, "batch": batch, "results": results })
     };
@@ -113,7 +165,13 @@ pub fn results(network: &Network) -> Vec<Value> {
         ("absent, before the first", 0, 0, proof(0), none(0)),
         ("absent, between two", 0, 3, proof(3), none(3)),
         ("absent, after the last", 0, 20, proof(20), none(20)),
-        ("absent from an empty list", 1, 1, RangeProof(Vec::new()), none(1)),
+        (
+            "absent from an empty list",
+            1,
+            1,
+            RangeProof(Vec::new()),
+            none(1),
+        ),
         ("no pages", 0, 1, RangeProof(Vec::new()), None),
         ("only the page before", 0, 18, proof(1), None),
         ("only the page after", 0, 17, proof(19), None),
@@ -121,7 +179,11 @@ pub fn results(network: &Network) -> Vec<Value> {
     ];
     let case = |(why, epoch, project, proof, result): (&str, usize, u32, RangeProof<_>, _)| {
         let header = network.batches[epoch].header();
-        assert_eq!(header.result(ProjectId(project), &proof).ok(), result, "{why}");
+        assert_eq!(
+            header.result(ProjectId(project), &proof).ok(),
+            result,
+            "{why}"
+        );
         json!({ "why": why, "epoch": epoch, "project": project, "proof": proof, "result": result })
     };
     cases.map(case).into()
@@ -142,17 +204,46 @@ pub fn fates(network: &Network) -> Vec<Value> {
     let cases = [
         sound("its hash won", backed, &[0], Fate::Backed),
         sound("another hash won", claim(1, 3, "b"), &[0], Fate::Outvoted),
-        sound("one of two is no majority", claim(2, 0, "a"), &[0], Fate::NoConsensus),
-        sound("its submitter signed two", claim(2, 1, "b"), &[0], Fate::Conflict),
+        sound(
+            "one of two is no majority",
+            claim(2, 0, "a"),
+            &[0],
+            Fate::NoConsensus,
+        ),
+        sound(
+            "its submitter signed two",
+            claim(2, 1, "b"),
+            &[0],
+            Fate::Conflict,
+        ),
         sound("listed in the next batch", late, &[0, 1], Fate::Late),
         sound("the next batch may yet list it", late, &[0], Fate::Pending),
-        sound("its place is between two pages", claim(11, 1, "a"), &[0, 1], Fate::Absent),
-        ("the batch that lists it is skipped", backed, proofs(backed, &[1]), None),
-        ("pages that hide it", backed, proofs(claim(19, 1, "a"), &[0, 1]), None),
+        sound(
+            "its place is between two pages",
+            claim(11, 1, "a"),
+            &[0, 1],
+            Fate::Absent,
+        ),
+        (
+            "the batch that lists it is skipped",
+            backed,
+            proofs(backed, &[1]),
+            None,
+        ),
+        (
+            "pages that hide it",
+            backed,
+            proofs(claim(19, 1, "a"), &[0, 1]),
+            None,
+        ),
         ("a batch that no quorum signed", backed, unsigned, None),
     ];
     let case = |(why, claim, proofs, fate): (&str, Claim, Vec<FateProof>, Option<Fate>)| {
-        assert_eq!(Fate::verify(&network.genesis, &claim, &proofs).ok(), fate, "{why}");
+        assert_eq!(
+            Fate::verify(&network.genesis, &claim, &proofs).ok(),
+            fate,
+            "{why}"
+        );
         json!({ "why": why, "claim": claim, "proofs": proofs, "fate": fate })
     };
     cases.map(case).into()

@@ -32,7 +32,12 @@ struct Case {
 
 fn case(why: &'static str, key: [u8; 32], r: [u8; 32], s: [u8; 32], valid: bool) -> Case {
     let signature = Signature([r, s].concat().try_into().unwrap());
-    Case { why, key: PublicKey(key), signature, valid }
+    Case {
+        why,
+        key: PublicKey(key),
+        signature,
+        valid,
+    }
 }
 
 /// Every encoding of a point of small order: eight canonical, and six not.
@@ -48,8 +53,15 @@ fn small_order() -> Vec<[u8; 32]> {
             y
         }
     };
-    let ys = EIGHT_TORSION.iter().map(|point| point.compress().0).chain(past_the_prime);
-    let mut all: Vec<_> = ys.clone().map(with_sign(0)).chain(ys.map(with_sign(0x80))).collect();
+    let ys = EIGHT_TORSION
+        .iter()
+        .map(|point| point.compress().0)
+        .chain(past_the_prime);
+    let mut all: Vec<_> = ys
+        .clone()
+        .map(with_sign(0))
+        .chain(ys.map(with_sign(0x80)))
+        .collect();
     all.sort_unstable();
     all.dedup();
     assert_eq!(all.len(), 14);
@@ -71,14 +83,18 @@ fn cases(genesis: &Genesis) -> Vec<Case> {
     let message = message(genesis, Domain::Batch, &PAYLOAD);
     let (secret, nonce) = (Scalar::from(0x5ec2e7u64), Scalar::from(0x2027u64));
     let point = |scalar, torsion: usize| {
-        (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[torsion]).compress().0
+        (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[torsion])
+            .compress()
+            .0
     };
     let respond = |key: [u8; 32], r: [u8; 32], nonce: Scalar| {
         let challenge = Sha512::digest([&r, &key, &*message].concat());
         nonce + Scalar::from_bytes_mod_order_wide(&challenge.into()) * secret
     };
     let mut encodings = (2..).map(|y| std::array::from_fn(|index| if index == 0 { y } else { 0 }));
-    let off_curve = encodings.find(|y| CompressedEdwardsY(*y).decompress().is_none()).unwrap();
+    let off_curve = encodings
+        .find(|y| CompressedEdwardsY(*y).decompress().is_none())
+        .unwrap();
 
     let (key, r) = (point(secret, 0), point(nonce, 0));
     let s = respond(key, r, nonce);
@@ -91,7 +107,13 @@ fn cases(genesis: &Genesis) -> Vec<Case> {
             respond(key, off_curve, Scalar::ZERO).to_bytes(),
             false,
         ),
-        case("the key is not on the curve", off_curve, r, nonce.to_bytes(), false),
+        case(
+            "the key is not on the curve",
+            off_curve,
+            r,
+            nonce.to_bytes(),
+            false,
+        ),
     ];
     for (key_torsion, r_torsion) in (0..8).flat_map(|key| (0..8).map(move |r| (key, r))) {
         let (key, r) = (point(secret, key_torsion), point(nonce, r_torsion));
@@ -102,7 +124,13 @@ fn cases(genesis: &Genesis) -> Vec<Case> {
             _ => "the key is of mixed order",
         };
         cases.push(case(why, key, r, s.to_bytes(), true));
-        cases.push(case("s is off by one", key, r, (s + Scalar::ONE).to_bytes(), false));
+        cases.push(case(
+            "s is off by one",
+            key,
+            r,
+            (s + Scalar::ONE).to_bytes(),
+            false,
+        ));
     }
     for r in small_order() {
         cases.push(case(
@@ -113,8 +141,20 @@ fn cases(genesis: &Genesis) -> Vec<Case> {
             true,
         ));
         for key in small_order() {
-            cases.push(case("R and the key are of small order", key, r, [0; 32], true));
-            cases.push(case("s is the group's order", key, r, unreduced(Scalar::ZERO), false));
+            cases.push(case(
+                "R and the key are of small order",
+                key,
+                r,
+                [0; 32],
+                true,
+            ));
+            cases.push(case(
+                "s is the group's order",
+                key,
+                r,
+                unreduced(Scalar::ZERO),
+                false,
+            ));
         }
     }
     cases
@@ -124,13 +164,25 @@ fn cases(genesis: &Genesis) -> Vec<Case> {
 pub fn vectors(genesis: &Genesis) -> Vec<Value> {
     let message = const_hex::encode(message(genesis, Domain::Batch, &PAYLOAD));
     let cases = cases(genesis);
-    let earlier =
-        |index: usize| cases[..index].iter().filter(|other| other.why == cases[index].why).count();
+    let earlier = |index: usize| {
+        cases[..index]
+            .iter()
+            .filter(|other| other.why == cases[index].why)
+            .count()
+    };
     let published = cases
         .iter()
         .enumerate()
         .filter(|&(index, case)| earlier(index) < if case.valid { 14 } else { 2 });
-    let vector = |(_, Case { why, key, signature, valid }): (_, &Case)| json!({ "why": why, "valid": valid, "key": key, "message": message, "signature": signature });
+    let vector = |(
+        _,
+        Case {
+            why,
+            key,
+            signature,
+            valid,
+        },
+    ): (_, &Case)| json!({ "why": why, "valid": valid, "key": key, "message": message, "signature": signature });
     published.map(vector).collect()
 }
 
@@ -149,8 +201,14 @@ fn each_edge_case_gets_the_verdict_of_the_reference() {
     for case in cases(&genesis) {
         let reference = ed25519_zebra::VerificationKey::try_from(case.key.0)
             .and_then(|key| key.verify(&case.signature.0.into(), &message));
-        let ours = case.key.verify(&genesis, Domain::Batch, &PAYLOAD, &case.signature);
-        assert_eq!((ours, reference.is_ok()), (case.valid, case.valid), "{case:?}");
+        let ours = case
+            .key
+            .verify(&genesis, Domain::Batch, &PAYLOAD, &case.signature);
+        assert_eq!(
+            (ours, reference.is_ok()),
+            (case.valid, case.valid),
+            "{case:?}"
+        );
     }
 }
 
@@ -161,17 +219,29 @@ fn each_edge_case_gets_the_same_verdict_in_a_batch_of_any_size() {
     let valid: Vec<_> = cases.iter().filter(|case| case.valid).collect();
     for (index, case) in cases.iter().enumerate() {
         for size in [2, 3, 8, 17, 64, 400] {
-            let mut batch: Vec<_> = valid.iter().copied().cycle().skip(index).take(size).collect();
+            let mut batch: Vec<_> = valid
+                .iter()
+                .copied()
+                .cycle()
+                .skip(index)
+                .take(size)
+                .collect();
             batch[index % size] = case;
             for arithmetic in ARITHMETICS {
                 let passes = checks(&genesis, batch.clone()).using(arithmetic).all_pass();
-                assert_eq!(passes, case.valid, "{case:?} among {size}, by {arithmetic:?}");
+                assert_eq!(
+                    passes, case.valid,
+                    "{case:?} among {size}, by {arithmetic:?}"
+                );
             }
         }
     }
     let expected: Vec<_> = cases.iter().map(|case| case.valid).collect();
     for arithmetic in ARITHMETICS {
-        assert_eq!(checks(&genesis, &cases).using(arithmetic).verdicts(), expected);
+        assert_eq!(
+            checks(&genesis, &cases).using(arithmetic).verdicts(),
+            expected
+        );
     }
 }
 
@@ -180,12 +250,23 @@ fn each_edge_case_gets_the_same_verdict_in_a_batch_of_any_size() {
 fn two_forgeries_do_not_cancel_in_a_batch() {
     let (genesis, key) = (network::genesis(), SecretKey::from_seed([1; 32]));
     let genuine = key.sign(&genesis, Domain::Batch, &PAYLOAD).0;
-    let (r, s) = (*genuine.first_chunk().unwrap(), *genuine.last_chunk().unwrap());
+    let (r, s) = (
+        *genuine.first_chunk().unwrap(),
+        *genuine.last_chunk().unwrap(),
+    );
     let off_by = |error: Scalar| {
         let s = Scalar::from_bytes_mod_order(s) + error;
-        case("s is off", key.public().0, r, s.to_bytes(), error == Scalar::ZERO)
+        case(
+            "s is off",
+            key.public().0,
+            r,
+            s.to_bytes(),
+            error == Scalar::ZERO,
+        )
     };
-    let errors = [Scalar::ONE, -Scalar::ONE].into_iter().chain([Scalar::ZERO; 6]);
+    let errors = [Scalar::ONE, -Scalar::ONE]
+        .into_iter()
+        .chain([Scalar::ZERO; 6]);
     let cases: Vec<_> = errors.map(off_by).collect();
     for arithmetic in ARITHMETICS {
         assert!(!checks(&genesis, &cases).using(arithmetic).all_pass());
@@ -199,13 +280,25 @@ fn a_change_to_any_bit_of_a_key_or_a_signature_fails_its_batch() {
     let genuine = |seed| {
         let key = SecretKey::from_seed([seed; 32]);
         let signature = key.sign(&genesis, Domain::Batch, &PAYLOAD);
-        Case { why: "a bit is changed", key: key.public(), signature, valid: true }
+        Case {
+            why: "a bit is changed",
+            key: key.public(),
+            signature,
+            valid: true,
+        }
     };
     let batch = [1, 1, 2, 3, 4, 5].map(genuine);
     for (bit, arithmetic) in (0..8 * 96).flat_map(|bit| ARITHMETICS.map(|it| (bit, it))) {
         let mut batch = batch;
         let Case { key, signature, .. } = &mut batch[bit % 6];
-        *key.0.iter_mut().chain(&mut signature.0).nth(bit / 8).unwrap() ^= 1 << (bit % 8);
-        assert!(!checks(&genesis, &batch).using(arithmetic).all_pass(), "{bit}, {arithmetic:?}");
+        *key.0
+            .iter_mut()
+            .chain(&mut signature.0)
+            .nth(bit / 8)
+            .unwrap() ^= 1 << (bit % 8);
+        assert!(
+            !checks(&genesis, &batch).using(arithmetic).all_pass(),
+            "{bit}, {arithmetic:?}"
+        );
     }
 }

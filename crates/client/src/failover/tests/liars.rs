@@ -34,7 +34,9 @@ async fn a_first_validator_that_answers_just_before_each_hedge_cannot_put_the_he
     for share in [0.5, 0.9, 0.99] {
         for _ in 0..120 {
             let wait = experience.lock().hedge(committee()).mul_f32(share);
-            Mesh::new(move |_| Response::Receipt(wait)).request(HOME, &experience).await;
+            Mesh::new(move |_| Response::Receipt(wait))
+                .request(HOME, &experience)
+                .await;
             assert_eq!(experience.lock().hedge(committee()), PROMPT);
         }
     }
@@ -72,7 +74,10 @@ async fn liars_cannot_pretend_that_a_slow_spell_goes_on() {
         requests(&slow, &experience, 3).await;
         assert!(experience.lock().hedge(committee()) > ms(6_500));
         let records = requests(&healed, &experience, 20).await;
-        let honest_first = records.iter().position(|record| record.asked[0].0 >= 8).unwrap();
+        let honest_first = records
+            .iter()
+            .position(|record| record.asked[0].0 >= 8)
+            .unwrap();
         assert!(honest_first < 9 && Figures::of(&records[honest_first..]).worst <= ms(2_000));
     }
 }
@@ -102,14 +107,21 @@ async fn silence_has_a_second_validator_asked_at_700_ms_and_f_plus_one_at_1300()
         Response::Hang
     });
     mesh.request(HOME, &newcomer(0)).await;
-    assert_eq!(*times.lock(), [0, 700, 1300, 1300, 1300, 1300, 1300, 1300, 1300]);
+    assert_eq!(
+        *times.lock(),
+        [0, 700, 1300, 1300, 1300, 1300, 1300, 1300, 1300]
+    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_mesh_that_is_busy_all_over_is_soon_asked_only_once_for_each_request() {
     let records = requests(&Mesh::new(|_| Response::Busy), &newcomer(0), 5).await;
     let asked: Vec<_> = records.iter().map(|record| record.asked.len()).collect();
-    assert_eq!(asked.iter().sum::<usize>(), 5 + 8 + 5, "first tries, free ones and the budget");
+    assert_eq!(
+        asked.iter().sum::<usize>(),
+        5 + 8 + 5,
+        "first tries, free ones and the budget"
+    );
     assert_eq!(asked[2..], [1, 1, 1]);
 }
 
@@ -117,7 +129,13 @@ async fn a_mesh_that_is_busy_all_over_is_soon_asked_only_once_for_each_request()
 async fn a_mesh_that_proves_a_jam_is_asked_once_and_then_at_random() {
     let records = requests(&Mesh::new(|_| Response::Jammed), &newcomer(0), 20).await;
     assert!(records.iter().all(|record| record.asked.len() == 1));
-    assert!(records.iter().filter(|record| record.asked == [HOME]).count() < 5);
+    assert!(
+        records
+            .iter()
+            .filter(|record| record.asked == [HOME])
+            .count()
+            < 5
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -23,8 +23,17 @@ const BEAT_MS: u64 = 40;
 
 /// Round trips in milliseconds between regions. Validator `i` is in region `i` modulo their number.
 static ROUND_TRIPS: LazyLock<Vec<Vec<u64>>> = LazyLock::new(|| {
-    let row = |line: &str| line.split(',').skip(1).map(|ms| ms.parse().unwrap()).collect();
-    include_str!("../../../../../data/world-rtt.csv").lines().skip(1).map(row).collect()
+    let row = |line: &str| {
+        line.split(',')
+            .skip(1)
+            .map(|ms| ms.parse().unwrap())
+            .collect()
+    };
+    include_str!("../../../../../data/world-rtt.csv")
+        .lines()
+        .skip(1)
+        .map(row)
+        .collect()
 });
 
 pub fn ms(ms: u64) -> Duration {
@@ -100,13 +109,23 @@ impl Mesh {
     pub fn new(script: impl FnMut(&mut Visit) -> Response + Send + 'static) -> Self {
         let script: Box<Script> = Box::new(script);
         let script = Arc::new(Mutex::new((SmallRng::seed_from_u64(0), script)));
-        Self { script, started_at: Instant::now() }
+        Self {
+            script,
+            started_at: Instant::now(),
+        }
     }
 
     /// Makes one request, as a client that is next to `home`.
     pub async fn request(&self, home: ValidatorId, experience: &Arc<Mutex<Experience>>) -> Record {
-        let record = Record { home, ..Record::default() };
-        let mut request = Request { mesh: self, started_at: Instant::now(), record };
+        let record = Record {
+            home,
+            ..Record::default()
+        };
+        let mut request = Request {
+            mesh: self,
+            started_at: Instant::now(),
+            record,
+        };
         let (first, patience) = (ValidatorSet::of(home), Options::default().patience);
         failover::run(&mut request, committee(), first, experience, patience).await;
         request.record
@@ -132,7 +151,13 @@ impl Mesh {
         }
         let mut records = Vec::new();
         for requests in by_epoch {
-            records.push(join_all(requests).await.into_iter().map(Result::unwrap).collect());
+            records.push(
+                join_all(requests)
+                    .await
+                    .into_iter()
+                    .map(Result::unwrap)
+                    .collect(),
+            );
         }
         records
     }
@@ -149,16 +174,44 @@ impl Errand for Request<'_> {
 
     fn ask(&mut self, validator: ValidatorId, _: bool) -> BoxFuture<'static, Heard> {
         let (rng, script) = &mut *self.mesh.script.lock();
-        let response = script(&mut Visit { validator, at: self.mesh.started_at.elapsed(), rng });
+        let response = script(&mut Visit {
+            validator,
+            at: self.mesh.started_at.elapsed(),
+            rng,
+        });
         self.record.asked.push(validator);
         let failure = Heard::default();
         let (work, heard) = match response {
-            Response::Receipt(work) => (work, Heard { receipt: true, ..failure }),
-            Response::Busy => (ms(0), Heard { busy: true, retry_after: ms(500), ..failure }),
-            Response::Jammed => {
-                (ms(0), Heard { busy: true, jammed: Some(committee().everyone()), ..failure })
-            }
-            Response::Refusal(retry_after) => (ms(0), Heard { retry_after, ..failure }),
+            Response::Receipt(work) => (
+                work,
+                Heard {
+                    receipt: true,
+                    ..failure
+                },
+            ),
+            Response::Busy => (
+                ms(0),
+                Heard {
+                    busy: true,
+                    retry_after: ms(500),
+                    ..failure
+                },
+            ),
+            Response::Jammed => (
+                ms(0),
+                Heard {
+                    busy: true,
+                    jammed: Some(committee().everyone()),
+                    ..failure
+                },
+            ),
+            Response::Refusal(retry_after) => (
+                ms(0),
+                Heard {
+                    retry_after,
+                    ..failure
+                },
+            ),
             Response::Hang => return Box::pin(std::future::pending()),
         };
         self.record.packed += usize::from(heard.receipt);
@@ -175,7 +228,11 @@ impl Errand for Request<'_> {
     }
 
     fn time_wanted(&mut self) -> Duration {
-        if self.record.wait.is_some() { Duration::ZERO } else { Duration::MAX }
+        if self.record.wait.is_some() {
+            Duration::ZERO
+        } else {
+            Duration::MAX
+        }
     }
 }
 
@@ -198,7 +255,10 @@ impl Figures {
         let records: Vec<_> = records.into_iter().collect();
         let total = |of: fn(&Record) -> usize| records.iter().map(|&r| of(r) as f64).sum::<f64>();
         let (count, receipts) = (total(|_| 1), total(|record| record.wait.is_some().into()));
-        let mut waits: Vec<_> = records.iter().map(|r| r.wait.unwrap_or(Duration::MAX)).collect();
+        let mut waits: Vec<_> = records
+            .iter()
+            .map(|r| r.wait.unwrap_or(Duration::MAX))
+            .collect();
         waits.sort_unstable();
         Self {
             receipted: receipts / count,
@@ -212,7 +272,9 @@ impl Figures {
     /// The figures of each epoch, which are also printed.
     pub fn by_epoch(records: &[Vec<Record>]) -> Vec<Self> {
         let figures: Vec<_> = records.iter().map(Self::of).collect();
-        (0..).zip(&figures).for_each(|(epoch, figures)| println!("{epoch:2} {figures:.2?}"));
+        (0..)
+            .zip(&figures)
+            .for_each(|(epoch, figures)| println!("{epoch:2} {figures:.2?}"));
         figures
     }
 }

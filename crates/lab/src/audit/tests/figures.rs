@@ -5,7 +5,10 @@ use crate::audit::{Spread, figures};
 use crate::record::OutcomeWait;
 
 fn refused(claim: Claim, at_ms: u64, code: RefusalCode) -> Sent {
-    Sent { outcome: Outcome::Refused(code), ..receipted(claim, at_ms) }
+    Sent {
+        outcome: Outcome::Refused(code),
+        ..receipted(claim, at_ms)
+    }
 }
 
 #[test]
@@ -14,7 +17,14 @@ fn lag_counts_from_the_cutoff() {
     record.anchored[4].at_ms += 700;
     let figures = figures(&record);
     assert_eq!(figures.epochs, 10);
-    assert_eq!(figures.lag_ms, Some(Spread { p50: 200.0, p99: 900.0, max: 900.0 }));
+    assert_eq!(
+        figures.lag_ms,
+        Some(Spread {
+            p50: 200.0,
+            p99: 900.0,
+            max: 900.0
+        })
+    );
 }
 
 #[test]
@@ -22,7 +32,10 @@ fn retries_and_forgeries_are_not_counted_as_sent() {
     let mut record = honest();
     let forged = refused(claim(3, 0, 6, RED), at(3, 0), RefusalCode::BadSignature);
     record.sends.extend([
-        Sent { forged: true, ..forged },
+        Sent {
+            forged: true,
+            ..forged
+        },
         refused(record.sends[0].claim, at(0, 50), RefusalCode::Busy),
         refused(claim(0, 0, 7, RED), at(9, 0), RefusalCode::TooLate),
     ]);
@@ -35,9 +48,16 @@ fn retries_and_forgeries_are_not_counted_as_sent() {
 fn the_two_shares_divide_at_500_ms_and_leave_out_what_was_sent_after_the_cutoff() {
     let mut record = honest();
     for (submitter, ms) in [(5, 500), (6, 501), (7, 1_000)] {
-        record.sends.push(refused(claim(3, 0, submitter, RED), at(3, ms), RefusalCode::Busy));
+        record.sends.push(refused(
+            claim(3, 0, submitter, RED),
+            at(3, ms),
+            RefusalCode::Busy,
+        ));
     }
-    entries(&mut record, 4).push(Entry { claim: claim(3, 0, 5, RED), listing: Listing::Late });
+    entries(&mut record, 4).push(Entry {
+        claim: claim(3, 0, 5, RED),
+        listing: Listing::Late,
+    });
     record.sends[0].at_ms = at(0, 999);
     let sound = figures(&record).sound;
     assert_eq!(sound.on_time_share, Some(79.0 / 80.0));
@@ -59,17 +79,36 @@ fn each_submission_counts_in_the_epoch_in_which_it_was_first_sent() {
         refused(claim(4, 0, 6, RED), at(4, 0), RefusalCode::Busy),
         refused(late, at(4, 900), RefusalCode::Busy),
         Sent {
-            outcome: Outcome::Receipt { wait_us: 70_000, deadline: Epoch(5) },
+            outcome: Outcome::Receipt {
+                wait_us: 70_000,
+                deadline: Epoch(5),
+            },
             ..receipted(late, at(5, 0))
         },
     ]);
-    entries(&mut record, 5).push(Entry { claim: late, listing: Listing::Late });
+    entries(&mut record, 5).push(Entry {
+        claim: late,
+        listing: Listing::Late,
+    });
     let figures = figures(&record);
     let rows = figures.clients_by_epoch.iter();
-    let rows: Vec<_> =
-        rows.map(|it| (it.sent, it.receipted, it.on_time, it.receipt_p99_ms)).collect();
-    assert_eq!(rows[3..6], [(8, 8, 8, Some(50.0)), (10, 9, 8, Some(70.0)), (8, 8, 8, Some(50.0))]);
-    assert!(figures.to_string().contains("max 70 ms, for the 98.780% receipted"), "{figures}");
+    let rows: Vec<_> = rows
+        .map(|it| (it.sent, it.receipted, it.on_time, it.receipt_p99_ms))
+        .collect();
+    assert_eq!(
+        rows[3..6],
+        [
+            (8, 8, 8, Some(50.0)),
+            (10, 9, 8, Some(70.0)),
+            (8, 8, 8, Some(50.0))
+        ]
+    );
+    assert!(
+        figures
+            .to_string()
+            .contains("max 70 ms, for the 98.780% receipted"),
+        "{figures}"
+    );
 }
 
 #[test]
@@ -79,13 +118,23 @@ fn the_report_says_when_the_load_ran_late_for_more_than_a_few_submitters() {
         lateness_us: 101_000,
         ..receipted(claim(2, 0, submitter, RED), at(2, 0))
     };
-    record.sends.extend((3..200).map(|submitter| Sent { lateness_us: 0, ..late(submitter) }));
+    record.sends.extend((3..200).map(|submitter| Sent {
+        lateness_us: 0,
+        ..late(submitter)
+    }));
     record.sends.extend([late(0); 1_000]);
-    assert!(!figures(&record).load_too_late, "one flooder has only itself to blame");
+    assert!(
+        !figures(&record).load_too_late,
+        "one flooder has only itself to blame"
+    );
     record.sends.extend([late(1), late(2)]);
     let figures = figures(&record);
     assert!(figures.load_too_late);
-    assert!(figures.to_string().contains("THE LOAD RAN TOO LATE TO TRUST in 1 of 10 epochs"));
+    assert!(
+        figures
+            .to_string()
+            .contains("THE LOAD RAN TOO LATE TO TRUST in 1 of 10 epochs")
+    );
 }
 
 #[test]
@@ -94,14 +143,20 @@ fn submitters_that_gave_up_on_their_outcomes_are_counted_beside_the_waits() {
     assert_eq!(figures(&record).outcome_ms, None);
     record.outcome_waits = vec![OutcomeWait::Held { after_ms: 800 }, OutcomeWait::GaveUp];
     let figures = figures(&record);
-    assert_eq!((figures.outcome_ms.unwrap().max, figures.outcomes_missed), (800.0, 1));
+    assert_eq!(
+        (figures.outcome_ms.unwrap().max, figures.outcomes_missed),
+        (800.0, 1)
+    );
 }
 
 #[test]
 fn clients_of_faulty_validators_are_reported_apart() {
     let mut record = honest();
     record.conditions.faulty = ValidatorSet::of(ValidatorId(2));
-    record.sends[2].outcome = Outcome::Receipt { wait_us: 1_500_000, deadline: Epoch(0) };
+    record.sends[2].outcome = Outcome::Receipt {
+        wait_us: 1_500_000,
+        deadline: Epoch(0),
+    };
     let figures = figures(&record);
     assert_eq!(figures.sound.receipt_ms.unwrap().max, 50.0);
     assert_eq!(figures.others.unwrap().receipt_ms.unwrap().max, 1_500.0);

@@ -34,9 +34,24 @@ const VOTES: [(u32, u32, Hash, Listing); 8] = [
     (2, 1, BLUE, Listing::Conflict),
 ];
 const RESULTS: [ProjectResult; 3] = [
-    ProjectResult { project: ProjectId(0), hash: Some(RED), backers: 2, submitters: 3 },
-    ProjectResult { project: ProjectId(1), hash: None, backers: 1, submitters: 2 },
-    ProjectResult { project: ProjectId(2), hash: None, backers: 1, submitters: 2 },
+    ProjectResult {
+        project: ProjectId(0),
+        hash: Some(RED),
+        backers: 2,
+        submitters: 3,
+    },
+    ProjectResult {
+        project: ProjectId(1),
+        hash: None,
+        backers: 1,
+        submitters: 2,
+    },
+    ProjectResult {
+        project: ProjectId(2),
+        hash: None,
+        backers: 1,
+        submitters: 2,
+    },
 ];
 
 /// The time this far into an epoch.
@@ -46,15 +61,30 @@ fn at(epoch: u64, ms: u64) -> u64 {
 
 fn claim(epoch: u64, project: u32, submitter: u32, hash: Hash) -> Claim {
     let (project, submitter) = (ProjectId(project), SubmitterId(submitter));
-    Claim { project, epoch: Epoch(epoch), submitter, hash }
+    Claim {
+        project,
+        epoch: Epoch(epoch),
+        submitter,
+        hash,
+    }
 }
 
 /// A send that was receipted 50 ms later, for the epoch then in progress.
 fn receipted(claim: Claim, at_ms: u64) -> Sent {
     let deadline = Epoch((at_ms - at(0, 0)) / EPOCH_MS);
-    let outcome = Outcome::Receipt { wait_us: 50_000, deadline };
+    let outcome = Outcome::Receipt {
+        wait_us: 50_000,
+        deadline,
+    };
     let first = ValidatorId(claim.submitter.0 as u8 % 4);
-    Sent { claim, forged: false, first, at_ms, lateness_us: 0, outcome }
+    Sent {
+        claim,
+        forged: false,
+        first,
+        at_ms,
+        lateness_us: 0,
+        outcome,
+    }
 }
 
 fn genesis() -> Genesis {
@@ -64,7 +94,13 @@ fn genesis() -> Genesis {
         start_ms: at(0, 0),
         epoch_ms: EPOCH_MS as u32,
         limits: Limits::for_submitters(8),
-        validators: keys.into_iter().map(|key| Member { name: key.to_string(), key }).collect(),
+        validators: keys
+            .into_iter()
+            .map(|key| Member {
+                name: key.to_string(),
+                key,
+            })
+            .collect(),
         coin: Vec::new(),
         projects: 3,
         submitters: registry(1, 8),
@@ -96,7 +132,9 @@ fn honest() -> Record {
             claim: claim(epoch, project, submitter, hash),
             listing,
         });
-        record.sends.extend(entries.map(|entry| receipted(entry.claim, at(epoch, 100))));
+        record
+            .sends
+            .extend(entries.map(|entry| receipted(entry.claim, at(epoch, 100))));
         let header = BatchHeader {
             handover: None,
             epoch: Epoch(epoch),
@@ -109,9 +147,19 @@ fn honest() -> Record {
         };
         previous = header.hash();
         let at_ms = at(epoch + 1, LAG_MS);
-        let seen = Sighting { at_ms, epoch: header.epoch, hash: previous, signed: true };
+        let seen = Sighting {
+            at_ms,
+            epoch: header.epoch,
+            hash: previous,
+            signed: true,
+        };
         record.anchored.push(seen);
-        record.reports.extend(genesis.committee().members().map(|by| Report::Final(by, seen)));
+        record.reports.extend(
+            genesis
+                .committee()
+                .members()
+                .map(|by| Report::Final(by, seen)),
+        );
         record.batches.push(Batch {
             header,
             results: RESULTS.into(),
@@ -133,7 +181,10 @@ fn play(record: &mut Record, at_ms: u64, action: Action) {
 fn found(doctor: impl FnOnce(&mut Record)) -> Vec<Kind> {
     let mut record = honest();
     doctor(&mut record);
-    let mut kinds: Vec<_> = super::violations(&record).iter().map(|found| found.kind).collect();
+    let mut kinds: Vec<_> = super::violations(&record)
+        .iter()
+        .map(|found| found.kind)
+        .collect();
     kinds.dedup();
     kinds
 }

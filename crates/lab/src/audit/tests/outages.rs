@@ -7,11 +7,15 @@ use crate::audit::figures;
 use crate::record::Recovery;
 
 fn kill(validators: &[usize]) -> Action {
-    Action::Kill { validators: validators.into() }
+    Action::Kill {
+        validators: validators.into(),
+    }
 }
 
 fn restart(validators: &[usize]) -> Action {
-    Action::Restart { validators: validators.into() }
+    Action::Restart {
+        validators: validators.into(),
+    }
 }
 
 /// The harm lasts from 3.5 s to 5.5 s.
@@ -21,7 +25,10 @@ fn harm(record: &mut Record, harm: Action, repair: Action) {
 }
 
 fn refuse_until(record: &mut Record, until_ms: u64) {
-    for sent in record.sends.iter_mut().filter(|sent| (at(3, 500)..until_ms).contains(&sent.at_ms))
+    for sent in record
+        .sends
+        .iter_mut()
+        .filter(|sent| (at(3, 500)..until_ms).contains(&sent.at_ms))
     {
         sent.outcome = Outcome::Refused(RefusalCode::NoQuorum);
     }
@@ -61,36 +68,74 @@ fn carrying_on_is_caught_however_the_quorum_was_lost() {
     let validators = || vec![0, 1];
     for (lost, back) in [
         (kill(&[0, 1]), restart(&[0, 1])),
-        (Action::Pause { validators: validators() }, Action::Resume { validators: validators() }),
-        (Action::Partition { sides: vec![vec![0, 1], vec![2, 3]] }, Action::Heal),
-        (Action::Partition { sides: vec![vec![0, 1]] }, Action::Heal),
+        (
+            Action::Pause {
+                validators: validators(),
+            },
+            Action::Resume {
+                validators: validators(),
+            },
+        ),
+        (
+            Action::Partition {
+                sides: vec![vec![0, 1], vec![2, 3]],
+            },
+            Action::Heal,
+        ),
+        (
+            Action::Partition {
+                sides: vec![vec![0, 1]],
+            },
+            Action::Heal,
+        ),
     ] {
         let kinds = found(|record| harm(record, lost, back));
-        assert_eq!(kinds, [Kind::ReceiptWithoutQuorum, Kind::BatchWithoutQuorum]);
+        assert_eq!(
+            kinds,
+            [Kind::ReceiptWithoutQuorum, Kind::BatchWithoutQuorum]
+        );
     }
 }
 
 #[test]
 fn carrying_on_with_a_quorum_left_is_fine() {
     assert_eq!(found(|record| harm(record, kill(&[0]), restart(&[0]))), []);
-    let one_cut_off = Action::Partition { sides: vec![vec![3]] };
+    let one_cut_off = Action::Partition {
+        sides: vec![vec![3]],
+    };
     assert_eq!(found(|record| harm(record, one_cut_off, Action::Heal)), []);
 }
 
 #[test]
 fn slow_receipts_and_slow_batches_after_healing_are_each_caught() {
-    assert_eq!(after_outage(|record| anchor_nothing_until(record, at(7, 500))), []);
-    assert_eq!(after_outage(|record| anchor_nothing_until(record, at(7, 501))), [Kind::SlowResume]);
-    assert_eq!(after_outage(|record| refuse_until(record, at(8, 0))), [Kind::SlowResume]);
+    assert_eq!(
+        after_outage(|record| anchor_nothing_until(record, at(7, 500))),
+        []
+    );
+    assert_eq!(
+        after_outage(|record| anchor_nothing_until(record, at(7, 501))),
+        [Kind::SlowResume]
+    );
+    assert_eq!(
+        after_outage(|record| refuse_until(record, at(8, 0))),
+        [Kind::SlowResume]
+    );
 }
 
 #[test]
 fn a_receipt_from_before_the_outage_that_arrives_after_it_is_no_sign_of_resuming() {
     let kinds = after_outage(|record| {
         refuse_until(record, at(8, 0));
-        let earlier = record.sends.iter_mut().rfind(|sent| sent.at_ms < at(3, 500)).unwrap();
+        let earlier = record
+            .sends
+            .iter_mut()
+            .rfind(|sent| sent.at_ms < at(3, 500))
+            .unwrap();
         let wait_us = 1000 * (at(5, 510) - earlier.at_ms) as u32;
-        earlier.outcome = Outcome::Receipt { wait_us, deadline: Epoch(5) };
+        earlier.outcome = Outcome::Receipt {
+            wait_us,
+            deadline: Epoch(5),
+        };
     });
     assert_eq!(kinds, [Kind::SlowResume]);
 }
@@ -119,14 +164,26 @@ fn liars_and_lost_disks_do_not_count_toward_a_quorums_return() {
         })
     };
     fn wipe(record: &mut Record) {
-        play(record, at(1, 0), Action::Wipe { validators: vec![2] });
+        play(
+            record,
+            at(1, 0),
+            Action::Wipe {
+                validators: vec![2],
+            },
+        );
     }
     assert_eq!(slow_after(|_| {}), [Kind::SlowResume]);
-    assert_eq!(slow_after(|record| record.conditions.liars = ValidatorSet::of(ValidatorId(2))), []);
+    assert_eq!(
+        slow_after(|record| record.conditions.liars = ValidatorSet::of(ValidatorId(2))),
+        []
+    );
     assert_eq!(slow_after(wipe), []);
     let whole_again = slow_after(|record| {
         wipe(record);
-        record.recoveries.push(Recovery { validator: ValidatorId(2), at_ms: at(3, 0) });
+        record.recoveries.push(Recovery {
+            validator: ValidatorId(2),
+            at_ms: at(3, 0),
+        });
     });
     assert_eq!(whole_again, [Kind::SlowResume]);
 }

@@ -10,11 +10,18 @@ fn extra() -> Claim {
 }
 
 fn list_late(record: &mut Record, batch: usize, claim: Claim) {
-    entries(record, batch).push(Entry { claim, listing: Listing::Late });
+    entries(record, batch).push(Entry {
+        claim,
+        listing: Listing::Late,
+    });
 }
 
 fn rival_report(record: &mut Record, signed: bool) {
-    let rival = Sighting { hash: RED, signed, ..record.anchored[4] };
+    let rival = Sighting {
+        hash: RED,
+        signed,
+        ..record.anchored[4]
+    };
     record.reports.push(Report::Final(ValidatorId(2), rival));
 }
 
@@ -25,17 +32,26 @@ fn an_honest_record_breaks_no_promise() {
 
 #[test]
 fn a_validator_that_reports_another_batch_is_caught() {
-    assert_eq!(found(|record| rival_report(record, true)), [Kind::RivalBatches]);
+    assert_eq!(
+        found(|record| rival_report(record, true)),
+        [Kind::RivalBatches]
+    );
 }
 
 #[test]
 fn an_anchor_log_that_rewrites_a_batch_is_caught() {
-    assert_eq!(found(|record| record.anchored[4].hash = RED), [Kind::RivalBatches]);
+    assert_eq!(
+        found(|record| record.anchored[4].hash = RED),
+        [Kind::RivalBatches]
+    );
 }
 
 #[test]
 fn a_batch_without_a_quorums_signatures_is_caught() {
-    assert_eq!(found(|record| record.anchored[4].signed = false), [Kind::UnsignedBatch]);
+    assert_eq!(
+        found(|record| record.anchored[4].signed = false),
+        [Kind::UnsignedBatch]
+    );
 }
 
 #[test]
@@ -55,7 +71,9 @@ fn a_receipted_submission_must_be_listed_by_its_deadline() {
     let listed_in = |batch: Option<usize>| {
         found(|record| {
             record.sends.push(receipted(extra(), at(4, 100)));
-            batch.into_iter().for_each(|batch| list_late(record, batch, extra()));
+            batch
+                .into_iter()
+                .for_each(|batch| list_late(record, batch, extra()));
         })
     };
     assert_eq!(listed_in(Some(4)), []);
@@ -66,7 +84,10 @@ fn a_receipted_submission_must_be_listed_by_its_deadline() {
 #[test]
 fn a_refused_submission_may_be_listed_or_not() {
     let outcome = Outcome::Refused(RefusalCode::NoQuorum);
-    let refused = Sent { outcome, ..receipted(extra(), at(4, 100)) };
+    let refused = Sent {
+        outcome,
+        ..receipted(extra(), at(4, 100))
+    };
     assert_eq!(found(|record| record.sends.push(refused)), []);
     let listed = found(|record| {
         record.sends.push(refused);
@@ -80,7 +101,10 @@ fn a_late_mark_that_is_missing_or_undeserved_or_ahead_of_time_is_caught() {
     let listed = |batch, listing| {
         found(|record| {
             record.sends.push(receipted(extra(), at(4, 100)));
-            entries(record, batch).push(Entry { claim: extra(), listing });
+            entries(record, batch).push(Entry {
+                claim: extra(),
+                listing,
+            });
         })
     };
     assert_eq!(listed(4, Listing::Counted), [Kind::WrongLateMark]);
@@ -93,17 +117,29 @@ fn a_late_mark_that_is_missing_or_undeserved_or_ahead_of_time_is_caught() {
 
 #[test]
 fn a_submission_listed_twice_is_caught_in_one_batch_or_two() {
-    assert_eq!(found(|record| list_late(record, 4, claim(3, 0, 0, RED))), [Kind::ListedTwice]);
-    assert_eq!(found(|record| entries(record, 3).extend_from_within(..1)), [Kind::ListedTwice]);
+    assert_eq!(
+        found(|record| list_late(record, 4, claim(3, 0, 0, RED))),
+        [Kind::ListedTwice]
+    );
+    assert_eq!(
+        found(|record| entries(record, 3).extend_from_within(..1)),
+        [Kind::ListedTwice]
+    );
 }
 
 #[test]
 fn a_forgery_that_is_listed_or_receipted_is_caught() {
-    let forgery = Sent { forged: true, ..receipted(extra(), at(4, 100)) };
+    let forgery = Sent {
+        forged: true,
+        ..receipted(extra(), at(4, 100))
+    };
     let receipted = found(|record| record.sends.push(forgery));
     assert_eq!(receipted, [Kind::ReceiptNotHonoured, Kind::ForgeryAccepted]);
     let listed = found(|record| {
-        record.sends.push(Sent { outcome: Outcome::Unanswered, ..forgery });
+        record.sends.push(Sent {
+            outcome: Outcome::Unanswered,
+            ..forgery
+        });
         list_late(record, 4, extra());
     });
     assert_eq!(listed, [Kind::ForgeryAccepted]);
@@ -112,13 +148,22 @@ fn a_forgery_that_is_listed_or_receipted_is_caught() {
 #[test]
 fn a_forged_copy_does_not_discredit_the_real_submission() {
     let outcome = Outcome::Refused(RefusalCode::BadSignature);
-    let copy = found(|record| record.sends.push(Sent { forged: true, outcome, ..record.sends[0] }));
+    let copy = found(|record| {
+        record.sends.push(Sent {
+            forged: true,
+            outcome,
+            ..record.sends[0]
+        })
+    });
     assert_eq!(copy, []);
 }
 
 #[test]
 fn an_invented_entry_is_caught_unless_others_hold_its_key() {
-    assert_eq!(found(|record| list_late(record, 4, extra())), [Kind::NeverSent]);
+    assert_eq!(
+        found(|record| list_late(record, 4, extra())),
+        [Kind::NeverSent]
+    );
     let declared = found(|record| {
         record.conditions.other_submitters.push(extra().submitter);
         list_late(record, 4, extra());
@@ -141,21 +186,39 @@ fn every_kind_of_wrong_result_is_caught() {
         |results| results[0].hash = None,
         |results| results[0].backers = 3,
         |results| results[1].hash = Some(RED),
-        |results| results[2] = ProjectResult { hash: Some(RED), submitters: 1, ..results[2] },
+        |results| {
+            results[2] = ProjectResult {
+                hash: Some(RED),
+                submitters: 1,
+                ..results[2]
+            }
+        },
         |results| results.truncate(2),
         |results| results.push(results[2]),
         |results| results.push(ProjectResult::unsubmitted(ProjectId(3))),
     ];
     for doctor in doctors {
-        assert_eq!(found(|record| doctor(&mut record.batches[3].results)), [Kind::WrongResult]);
+        assert_eq!(
+            found(|record| doctor(&mut record.batches[3].results)),
+            [Kind::WrongResult]
+        );
     }
 }
 
 #[test]
 fn an_anchor_log_that_skips_or_swaps_epochs_is_caught() {
-    assert_eq!(found(|record| _ = record.anchored.remove(4)), [Kind::OutOfOrder]);
-    assert_eq!(found(|record| record.anchored.swap(4, 5)), [Kind::OutOfOrder]);
-    assert_eq!(found(|record| _ = record.batches.remove(4)), [Kind::OutOfOrder]);
+    assert_eq!(
+        found(|record| _ = record.anchored.remove(4)),
+        [Kind::OutOfOrder]
+    );
+    assert_eq!(
+        found(|record| record.anchored.swap(4, 5)),
+        [Kind::OutOfOrder]
+    );
+    assert_eq!(
+        found(|record| _ = record.batches.remove(4)),
+        [Kind::OutOfOrder]
+    );
 }
 
 /// Changes the last header, and has everyone agree on the change.
@@ -169,7 +232,10 @@ fn with_last_header(change: impl FnOnce(&mut BatchHeader)) -> Vec<Kind> {
 
 #[test]
 fn a_broken_link_is_caught() {
-    assert_eq!(with_last_header(|header| header.previous = RED), [Kind::OutOfOrder]);
+    assert_eq!(
+        with_last_header(|header| header.previous = RED),
+        [Kind::OutOfOrder]
+    );
 }
 
 #[test]
@@ -182,17 +248,32 @@ fn a_gap_with_contents_is_caught() {
 
 #[test]
 fn an_anchored_batch_that_is_gone_afterwards_is_caught() {
-    assert_eq!(found(|record| record.batches.truncate(9)), [Kind::BatchLost]);
-    assert_eq!(found(|record| record.batches[4].entries = None), [Kind::BatchLost]);
+    assert_eq!(
+        found(|record| record.batches.truncate(9)),
+        [Kind::BatchLost]
+    );
+    assert_eq!(
+        found(|record| record.batches[4].entries = None),
+        [Kind::BatchLost]
+    );
 }
 
 #[test]
 fn a_validator_may_deny_a_batch_that_it_reported_only_if_it_lost_its_disk() {
     let denial = Report::NotFinal(ValidatorId(1), Epoch(5));
-    assert_eq!(found(|record| record.reports.push(denial)), [Kind::BatchLost]);
+    assert_eq!(
+        found(|record| record.reports.push(denial)),
+        [Kind::BatchLost]
+    );
     let wiped = found(|record| {
         record.reports.push(denial);
-        play(record, at(9, 0), Action::Wipe { validators: vec![1] });
+        play(
+            record,
+            at(9, 0),
+            Action::Wipe {
+                validators: vec![1],
+            },
+        );
     });
     assert_eq!(wiped, []);
 }
@@ -211,7 +292,14 @@ fn found_of_early_batch(steps: &[(u64, &[usize], i64)], doctor: fn(&mut Record))
     found(|record| {
         record.anchored[5].at_ms = at(5, 700);
         for &(at_ms, validators, by_ms) in steps {
-            play(record, at_ms, Action::StepClock { validators: validators.into(), by_ms });
+            play(
+                record,
+                at_ms,
+                Action::StepClock {
+                    validators: validators.into(),
+                    by_ms,
+                },
+            );
         }
         doctor(record);
     })
@@ -219,8 +307,11 @@ fn found_of_early_batch(steps: &[(u64, &[usize], i64)], doctor: fn(&mut Record))
 
 #[test]
 fn a_batch_before_its_cutoff_is_caught_however_wrong_f_clocks_are_at_a_time() {
-    let in_turn: [(_, &[_], _); 3] =
-        [(at(1, 0), &[0], 60_000), (at(2, 0), &[0], -60_000), (at(3, 0), &[1], 60_000)];
+    let in_turn: [(_, &[_], _); 3] = [
+        (at(1, 0), &[0], 60_000),
+        (at(2, 0), &[0], -60_000),
+        (at(3, 0), &[1], 60_000),
+    ];
     assert_eq!(found_of_early_batch(&[], |_| {}), [Kind::EarlyBatch]);
     assert_eq!(found_of_early_batch(&in_turn, |_| {}), [Kind::EarlyBatch]);
 }
@@ -232,8 +323,14 @@ fn a_batch_may_be_as_early_as_f_plus_one_clocks_have_been_and_no_earlier() {
     assert!(is_excused(&[], |record| record.conditions.clock_skew_ms = 300));
     assert!(!is_excused(&[], |record| record.conditions.clock_skew_ms = 299));
     assert!(is_excused(&[(at(1, 0), &[0, 1], 300)], |_| {}));
-    assert!(!is_excused(&[(at(1, 0), &[0], 60_000), (at(1, 0), &[1], 299)], |_| {}));
-    assert!(is_excused(&[(at(1, 0), &[0, 1], 60_000), (at(2, 0), &[0, 1], -60_000)], |_| {}));
+    assert!(!is_excused(
+        &[(at(1, 0), &[0], 60_000), (at(1, 0), &[1], 299)],
+        |_| {}
+    ));
+    assert!(is_excused(
+        &[(at(1, 0), &[0, 1], 60_000), (at(2, 0), &[0, 1], -60_000)],
+        |_| {}
+    ));
     assert!(!is_excused(&[(at(5, 701), &[0, 1], 60_000)], |_| {}));
     let liar = |record: &mut Record| _ = record.conditions.liars.insert(ValidatorId(3));
     assert!(is_excused(&[(at(1, 0), &[0], 300)], liar));

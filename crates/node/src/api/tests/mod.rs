@@ -37,11 +37,17 @@ impl Fixture {
     fn keeping(keep_epochs: Option<u64>) -> Self {
         let mut keys: Vec<_> = (0..4).map(|i| SecretKey::from_seed([i; 32])).collect();
         keys.sort_by_key(SecretKey::public);
-        let member = |key: &SecretKey| Member { name: key.public().to_string(), key: key.public() };
+        let member = |key: &SecretKey| Member {
+            name: key.public().to_string(),
+            key: key.public(),
+        };
         let charter = Charter {
             start_ms: 0,
             epoch_ms: 1000,
-            limits: Limits { late_window: 2, ..Limits::for_submitters(4) },
+            limits: Limits {
+                late_window: 2,
+                ..Limits::for_submitters(4)
+            },
             validators: keys.iter().map(member).collect(),
             coin: Vec::new(),
             projects: 10,
@@ -52,10 +58,18 @@ impl Fixture {
         };
         let genesis = Arc::new(Genesis::new(charter).unwrap());
         let scratch = TempDir::new().unwrap();
-        let config = Config { data_dir: scratch.path().into(), keep_epochs, ..Config::default() };
+        let config = Config {
+            data_dir: scratch.path().into(),
+            keep_epochs,
+            ..Config::default()
+        };
         let (folder, history) = disk::open(&config, &genesis, keys[0].public()).unwrap();
         let report = Arc::new(Report::new(genesis, Some(keys[0].public()), 1));
-        let handle = Handle { inbox: Arc::default(), history, report };
+        let handle = Handle {
+            inbox: Arc::default(),
+            history,
+            report,
+        };
 
         let listener = tidemark_http::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
@@ -70,7 +84,14 @@ impl Fixture {
             std::future::pending(),
         ));
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        let fixture = Self { handle, reader, keys, url, http, _folder: (folder, scratch) };
+        let fixture = Self {
+            handle,
+            reader,
+            keys,
+            url,
+            http,
+            _folder: (folder, scratch),
+        };
         fixture.enter(Phase::Serving, true);
         fixture
     }
@@ -105,23 +126,36 @@ impl Fixture {
 
     /// Waits for what the API asks of the protocol.
     async fn turn(&self) -> Turn {
-        let (inbox, deadline) =
-            (self.handle.inbox.clone(), Instant::now() + Duration::from_secs(60));
-        tokio::task::spawn_blocking(move || inbox.take(deadline)).await.unwrap().unwrap()
+        let (inbox, deadline) = (
+            self.handle.inbox.clone(),
+            Instant::now() + Duration::from_secs(60),
+        );
+        tokio::task::spawn_blocking(move || inbox.take(deadline))
+            .await
+            .unwrap()
+            .unwrap()
     }
 
     fn quorum(&self, domain: Domain, hash: Hash) -> Quorum {
-        let sign =
-            |id: ValidatorId| (id, self.keys[id.index()].sign(self.genesis(), domain, &hash));
+        let sign = |id: ValidatorId| {
+            (
+                id,
+                self.keys[id.index()].sign(self.genesis(), domain, &hash),
+            )
+        };
         let signatures = self.genesis().committee().members().map(sign).collect();
         Quorum::gather(self.genesis(), &signatures).unwrap()
     }
 
     /// The next batch, not yet archived.
     fn batch(&self, entries: &[(Claim, Listing)], results: &[ProjectResult]) -> FinalBatch {
-        let entries = entries.iter().map(|&(claim, listing)| Entry { claim, listing });
-        let (entries, results) =
-            (tidemark_types::Entries::from_iter(entries), Paged::new(results.to_vec()));
+        let entries = entries
+            .iter()
+            .map(|&(claim, listing)| Entry { claim, listing });
+        let (entries, results) = (
+            tidemark_types::Entries::from_iter(entries),
+            Paged::new(results.to_vec()),
+        );
         let header = BatchHeader {
             handover: None,
             epoch: self.handle.history.next(),
@@ -133,7 +167,12 @@ impl Fixture {
             schedule: Schedule::at_genesis(self.genesis()),
         };
         let signatures = self.quorum(Domain::Batch, header.hash());
-        Batch { header, results, entries }.with_signatures(signatures)
+        Batch {
+            header,
+            results,
+            entries,
+        }
+        .with_signatures(signatures)
     }
 
     fn archive(&self, batch: FinalBatch) {
@@ -141,7 +180,11 @@ impl Fixture {
     }
 
     async fn request(&self, path: &str) -> reqwest::Response {
-        self.http.get(format!("{}{path}", self.url)).send().await.unwrap()
+        self.http
+            .get(format!("{}{path}", self.url))
+            .send()
+            .await
+            .unwrap()
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Problem> {
@@ -149,7 +192,12 @@ impl Fixture {
     }
 
     async fn post(&self, path: &str, body: impl ToString) -> reqwest::Response {
-        self.http.post(format!("{}{path}", self.url)).body(body.to_string()).send().await.unwrap()
+        self.http
+            .post(format!("{}{path}", self.url))
+            .body(body.to_string())
+            .send()
+            .await
+            .unwrap()
     }
 }
 
@@ -166,5 +214,10 @@ async fn parse<T: DeserializeOwned>(response: reqwest::Response) -> Result<T, Pr
 /// A claim for epoch 0.
 fn claim(project: u32, submitter: u32, content: u8) -> Claim {
     let (project, submitter) = (ProjectId(project), SubmitterId(submitter));
-    Claim { project, epoch: Epoch(0), submitter, hash: Hash([content; 32]) }
+    Claim {
+        project,
+        epoch: Epoch(0),
+        submitter,
+        hash: Hash([content; 32]),
+    }
 }

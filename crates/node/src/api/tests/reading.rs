@@ -7,10 +7,19 @@ impl Fixture {
     async fn fate(&self, claim: Claim) -> Fate {
         // No protocol is running to say whether it holds a pending claim.
         self.handle.inbox.close();
-        let Claim { project, epoch, submitter, hash } = claim;
+        let Claim {
+            project,
+            epoch,
+            submitter,
+            hash,
+        } = claim;
         let path = format!("/v1/submissions/{epoch}/{project}/{submitter}/{hash}");
         let FateReply { fate, proofs, .. } = self.get(&path).await.unwrap();
-        let proved = if fate == Fate::Unknown { Fate::Pending } else { fate };
+        let proved = if fate == Fate::Unknown {
+            Fate::Pending
+        } else {
+            fate
+        };
         assert_eq!(Fate::verify(self.genesis(), &claim, &proofs), Ok(proved));
         fate
     }
@@ -34,22 +43,43 @@ async fn every_fate_comes_with_its_proof_however_old_the_batch() {
             backers: 2,
             submitters: 3,
         },
-        ProjectResult { project: ProjectId(1), hash: None, backers: 1, submitters: 2 },
+        ProjectResult {
+            project: ProjectId(1),
+            hash: None,
+            backers: 1,
+            submitters: 2,
+        },
     ];
     let (late, never) = (claim(0, 3, 1), claim(0, 3, 2));
 
-    api.archive(api.batch(&listed.map(|(claim, listing, _)| (claim, listing)), &results));
+    api.archive(api.batch(
+        &listed.map(|(claim, listing, _)| (claim, listing)),
+        &results,
+    ));
     api.archive(api.batch(&[], &[]));
-    assert_eq!((api.fate(late).await, api.fate(never).await), (Fate::Pending, Fate::Pending));
+    assert_eq!(
+        (api.fate(late).await, api.fate(never).await),
+        (Fate::Pending, Fate::Pending)
+    );
     api.archive(api.batch(&[(late, Listing::Late)], &[]));
     for _ in 0..3 {
-        assert_eq!((api.fate(late).await, api.fate(never).await), (Fate::Late, Fate::Absent));
+        assert_eq!(
+            (api.fate(late).await, api.fate(never).await),
+            (Fate::Late, Fate::Absent)
+        );
         for (claim, _, fate) in listed {
             assert_eq!(api.fate(claim).await, fate);
         }
         api.archive(api.batch(&[], &[]));
     }
-    assert_eq!(api.fate(Claim { epoch: Epoch(u64::MAX), ..never }).await, Fate::Pending);
+    assert_eq!(
+        api.fate(Claim {
+            epoch: Epoch(u64::MAX),
+            ..never
+        })
+        .await,
+        Fate::Pending
+    );
 }
 
 #[tokio::test]
@@ -61,8 +91,18 @@ async fn a_validator_that_may_lack_batches_serves_what_it_has_and_denies_nothing
         assert_eq!(api.fate(claim(0, 0, 1)).await, Fate::Conflict);
         assert_eq!(api.fate(claim(0, 1, 1)).await, Fate::Unknown);
         assert!(api.get::<BatchReply>("/v1/batches/0").await.is_ok());
-        for path in ["/v1/batches/1", "/v1/batches/latest", "/v1/batches/1/binary", "/readyz"] {
-            assert!(api.get::<()>(path).await.unwrap_err().is(RefusalCode::Recovering));
+        for path in [
+            "/v1/batches/1",
+            "/v1/batches/latest",
+            "/v1/batches/1/binary",
+            "/readyz",
+        ] {
+            assert!(
+                api.get::<()>(path)
+                    .await
+                    .unwrap_err()
+                    .is(RefusalCode::Recovering)
+            );
         }
     }
 }
@@ -72,7 +112,12 @@ async fn without_a_quorum_a_validator_is_live_and_not_ready() {
     let api = Fixture::start();
     assert_eq!(api.request("/readyz").await.status(), 200);
     api.enter(Phase::Serving, false);
-    assert!(api.get::<()>("/readyz").await.unwrap_err().is(RefusalCode::NoQuorum));
+    assert!(
+        api.get::<()>("/readyz")
+            .await
+            .unwrap_err()
+            .is(RefusalCode::NoQuorum)
+    );
     assert_eq!(api.request("/livez").await.status(), 200);
 }
 
@@ -80,18 +125,28 @@ async fn without_a_quorum_a_validator_is_live_and_not_ready() {
 async fn a_hollow_batch_never_proves_a_submission_absent() {
     let api = Fixture::start();
     let lost = api.batch(&[(claim(0, 0, 1), Listing::Counted)], &[]);
-    api.archive(FinalBatch::hollow(SignedHeader::clone(&lost.signed), Vec::new()));
+    api.archive(FinalBatch::hollow(
+        SignedHeader::clone(&lost.signed),
+        Vec::new(),
+    ));
     for _ in 0..3 {
         api.archive(api.batch(&[], &[]));
         assert_eq!(api.fate(claim(0, 0, 1)).await, Fate::Unknown);
     }
-    assert!(api.get::<()>("/v1/batches/0/entries").await.unwrap_err().is(RequestCode::EntriesLost));
+    assert!(
+        api.get::<()>("/v1/batches/0/entries")
+            .await
+            .unwrap_err()
+            .is(RequestCode::EntriesLost)
+    );
 }
 
 #[tokio::test]
 async fn entries_can_be_read_in_pages_or_all_at_once() {
     let api = Fixture::start();
-    let entries: Vec<_> = (0..25_000).map(|i| (claim(0, i, 1), Listing::Counted)).collect();
+    let entries: Vec<_> = (0..25_000)
+        .map(|i| (claim(0, i, 1), Listing::Counted))
+        .collect();
     let batch = api.batch(&entries, &[]);
     api.archive(batch.clone());
 
@@ -104,18 +159,31 @@ async fn entries_can_be_read_in_pages_or_all_at_once() {
     }
     assert_eq!(read, batch.entries.to_vec());
 
-    let bytes = api.request("/v1/batches/0/binary").await.bytes().await.unwrap();
+    let bytes = api
+        .request("/v1/batches/0/binary")
+        .await
+        .bytes()
+        .await
+        .unwrap();
     assert_eq!(FinalBatch::from_untrusted(api.genesis(), &bytes), Ok(batch));
 }
 
 #[tokio::test]
 async fn the_description_defines_every_schema_that_it_names() {
-    let text = Fixture::start().request("/openapi.json").await.text().await.unwrap();
+    let text = Fixture::start()
+        .request("/openapi.json")
+        .await
+        .text()
+        .await
+        .unwrap();
     let description: serde_json::Value = serde_json::from_str(&text).unwrap();
     let references: Vec<_> = text.split("\"$ref\":\"#").skip(1).collect();
     assert!(!references.is_empty());
     for reference in references.iter().filter_map(|rest| rest.split('"').next()) {
-        assert!(description.pointer(reference).is_some(), "{reference} is not defined");
+        assert!(
+            description.pointer(reference).is_some(),
+            "{reference} is not defined"
+        );
     }
 }
 
@@ -129,21 +197,47 @@ async fn a_batch_that_is_not_kept_or_not_fetched_yet_is_called_that_on_every_rou
     }
     api.handle.history.drop_unwanted(Epoch(102)).unwrap();
     let fate = |epoch| format!("/v1/submissions/{epoch}/0/0/{}", Hash::ZERO);
-    for (epoch, code) in [(0, RequestCode::NotKept.into()), (99, RefusalCode::Recovering.into())] {
+    for (epoch, code) in [
+        (0, RequestCode::NotKept.into()),
+        (99, RefusalCode::Recovering.into()),
+    ] {
         let routes = ["", "/results/0", "/entries", "/binary"];
         let routes = routes.map(|rest| format!("/v1/batches/{epoch}{rest}"));
-        for route in routes.into_iter().chain([format!("/v1/stream?from={epoch}")]) {
-            assert_eq!(api.get::<()>(&route).await.unwrap_err().code, code, "{route}");
+        for route in routes
+            .into_iter()
+            .chain([format!("/v1/stream?from={epoch}")])
+        {
+            assert_eq!(
+                api.get::<()>(&route).await.unwrap_err().code,
+                code,
+                "{route}"
+            );
         }
-        let claims = [Claim { epoch: Epoch(epoch), ..claim(0, 0, 0) }];
-        let reply = api.post("/v1/outcomes", serde_json::json!({ "claims": claims })).await;
+        let claims = [Claim {
+            epoch: Epoch(epoch),
+            ..claim(0, 0, 0)
+        }];
+        let reply = api
+            .post("/v1/outcomes", serde_json::json!({ "claims": claims }))
+            .await;
         assert_eq!(parse::<()>(reply).await.unwrap_err().code, code);
     }
-    assert!(api.get::<()>(&fate(0)).await.unwrap_err().is(RequestCode::NotKept));
+    assert!(
+        api.get::<()>(&fate(0))
+            .await
+            .unwrap_err()
+            .is(RequestCode::NotKept)
+    );
     // It has two of the three batches that could list this one, and neither does.
-    assert_eq!(api.get::<FateReply>(&fate(99)).await.unwrap().fate, Fate::Unknown);
+    assert_eq!(
+        api.get::<FateReply>(&fate(99)).await.unwrap().fate,
+        Fate::Unknown
+    );
 
     let status = api.handle.status();
-    assert_eq!((status.state, status.history.missing), (tidemark_types::api::State::Voting, 18));
+    assert_eq!(
+        (status.state, status.history.missing),
+        (tidemark_types::api::State::Voting, 18)
+    );
     assert!(api.request("/readyz").await.status().is_success());
 }

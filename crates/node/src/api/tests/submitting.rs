@@ -16,14 +16,19 @@ impl Fixture {
         &self,
         submissions: &[Submission],
     ) -> impl Future<Output = reqwest::Response> + use<> {
-        let body = encode(&SubmitRequest { submissions: submissions.to_vec(), sole: true });
+        let body = encode(&SubmitRequest {
+            submissions: submissions.to_vec(),
+            sole: true,
+        });
         let request = self.http.post(format!("{}/v1/submissions", self.url));
         let sending = request.header("content-type", BINARY).body(body).send();
         async { sending.await.unwrap() }
     }
 
     fn counted_busy(&self, reason: &str, times: u32) -> bool {
-        self.handle.metrics().contains(&format!("busy_total{{reason=\"{reason}\"}} {times}\n"))
+        self.handle
+            .metrics()
+            .contains(&format!("busy_total{{reason=\"{reason}\"}} {times}\n"))
     }
 
     /// Packs the next request into one parcel and gives its receipts. Says whether it was `sole`.
@@ -43,14 +48,28 @@ impl Fixture {
             shown: None,
             closes: false,
         };
-        let Quorum { signers, signatures } = self.quorum(Domain::Ack, header.hash());
-        let acks = tidemark_types::Acks { signers, signatures, checkers: signers };
+        let Quorum {
+            signers,
+            signatures,
+        } = self.quorum(Domain::Ack, header.hash());
+        let acks = tidemark_types::Acks {
+            signers,
+            signatures,
+            checkers: signers,
+        };
         let parcel = Arc::new(AckedParcel { header, acks });
         let receipt = |(submission, index)| {
             let path = tree.path(index as usize);
-            Ok(Receipt::Acked { submission, index, path, parcel: parcel.clone() })
+            Ok(Receipt::Acked {
+                submission,
+                index,
+                path,
+                parcel: parcel.clone(),
+            })
         };
-        call.answer.send(call.submissions.into_iter().zip(0..).map(receipt).collect()).unwrap();
+        call.answer
+            .send(call.submissions.into_iter().zip(0..).map(receipt).collect())
+            .unwrap();
         call.sole
     }
 }
@@ -63,7 +82,10 @@ async fn malformed_items_fail_alone_and_the_rest_share_one_copy_of_their_acks() 
     items[0] = json!([[[null]]]);
     items[3]["claim"]["epoch"] = json!(-1);
 
-    let request = api.post("/v1/submissions", json!({"submissions": items, "sole": true}));
+    let request = api.post(
+        "/v1/submissions",
+        json!({"submissions": items, "sole": true}),
+    );
     let (response, sole) = tokio::join!(request, api.pack());
     let reply: SubmitReply = parse(response).await.unwrap();
     assert!(sole);
@@ -71,43 +93,69 @@ async fn malformed_items_fail_alone_and_the_rest_share_one_copy_of_their_acks() 
 
     let answers = reply.into_answers(&sent).unwrap();
     for bad in [0, 3] {
-        assert!(answers[bad].as_ref().unwrap_err().is(RefusalCode::Malformed));
+        assert!(
+            answers[bad]
+                .as_ref()
+                .unwrap_err()
+                .is(RefusalCode::Malformed)
+        );
     }
     for good in [1, 2, 4] {
         let receipt = answers[good].as_ref().unwrap();
-        assert_eq!((receipt.claim(), receipt.verify(api.genesis())), (&sent[good].claim, Ok(())));
+        assert_eq!(
+            (receipt.claim(), receipt.verify(api.genesis())),
+            (&sent[good].claim, Ok(()))
+        );
     }
 }
 
 #[tokio::test]
 async fn one_submission_gets_a_whole_receipt_and_may_name_its_content_by_cid() {
     let api = Fixture::start();
-    let claim = Claim { hash: Hash::of(b"hello world"), ..claim(0, 0, 0) };
+    let claim = Claim {
+        hash: Hash::of(b"hello world"),
+        ..claim(0, 0, 0)
+    };
     let mut body = json!(claim.sign(api.genesis(), &api.keys[0]));
     body["claim"]["hash"] = json!("bafkreifzjut3te2nhyekklss27nh3k72ysco7y32koao5eei66wof36n5e");
 
     let (response, sole) = tokio::join!(api.post("/v1/submission", body), api.pack());
     let receipt: Receipt = parse(response).await.unwrap();
-    assert_eq!((receipt.claim(), receipt.verify(api.genesis()), sole), (&claim, Ok(()), false));
+    assert_eq!(
+        (receipt.claim(), receipt.verify(api.genesis()), sole),
+        (&claim, Ok(()), false)
+    );
 }
 
 #[tokio::test]
 async fn a_refusal_has_its_status_and_says_when_to_retry() {
     let api = Fixture::start();
     let refusal = RefusalCode::TooEarly.retry_after(1500);
-    let refuse = async { api.turn().await.calls.remove(0).answer.send(vec![Err(refusal)]) };
+    let refuse = async {
+        api.turn()
+            .await
+            .calls
+            .remove(0)
+            .answer
+            .send(vec![Err(refusal)])
+    };
     let (response, _) = tokio::join!(api.post("/v1/submission", json!(api.submission(0))), refuse);
 
     assert_eq!(response.status(), 425);
     assert_eq!(response.headers()["retry-after"], "2");
-    assert_eq!(parse::<()>(response).await.unwrap_err().refusal(), Some(refusal));
+    assert_eq!(
+        parse::<()>(response).await.unwrap_err().refusal(),
+        Some(refusal)
+    );
 }
 
 #[tokio::test]
 async fn a_request_that_is_unreadable_or_too_long_is_refused_whole_and_briefly() {
     let api = Fixture::start();
     let problem = async |body: String| {
-        parse::<()>(api.post("/v1/submissions", body).await).await.unwrap_err()
+        parse::<()>(api.post("/v1/submissions", body).await)
+            .await
+            .unwrap_err()
     };
     let long = json!({"submissions": "x".repeat(100_000)}).to_string();
     for body in [String::new(), "{}".into(), "[".repeat(100_000), long] {
@@ -121,13 +169,24 @@ async fn a_request_that_is_unreadable_or_too_long_is_refused_whole_and_briefly()
 #[tokio::test]
 async fn only_a_first_receipt_is_useful_and_only_the_clients_own_faults_are_waste() {
     let (api, receipted) = (Fixture::start(), Receipted::new());
-    let (response, _) =
-        tokio::join!(api.post("/v1/submission", json!(api.submission(0))), api.pack());
+    let (response, _) = tokio::join!(
+        api.post("/v1/submission", json!(api.submission(0))),
+        api.pack()
+    );
     let receipt = Ok(parse::<Receipt>(response).await.unwrap());
-    assert_eq!([(); 2].map(|()| receipted.judge(&receipt)), [Worth::Useful, Worth::Wasted]);
+    assert_eq!(
+        [(); 2].map(|()| receipted.judge(&receipt)),
+        [Worth::Useful, Worth::Wasted]
+    );
     let judge = |code: RefusalCode| receipted.judge(&Err(code.into()));
-    assert_eq!([RefusalCode::BadSignature, RefusalCode::OverQuota].map(judge), [Worth::Wasted; 2]);
-    assert_eq!([RefusalCode::Busy, RefusalCode::NoQuorum].map(judge), [Worth::Neither; 2]);
+    assert_eq!(
+        [RefusalCode::BadSignature, RefusalCode::OverQuota].map(judge),
+        [Worth::Wasted; 2]
+    );
+    assert_eq!(
+        [RefusalCode::Busy, RefusalCode::NoQuorum].map(judge),
+        [Worth::Neither; 2]
+    );
 }
 
 #[tokio::test]
@@ -142,12 +201,25 @@ async fn with_every_reader_stuck_receipts_and_the_newest_batch_still_go_out() {
         releases.push(release);
     }
 
-    let (response, _) =
-        tokio::join!(api.post("/v1/submission", json!(api.submission(0))), api.pack());
+    let (response, _) = tokio::join!(
+        api.post("/v1/submission", json!(api.submission(0))),
+        api.pack()
+    );
     assert_eq!(response.status(), 200);
-    let line = api.request("/v1/stream?from=1").await.chunk().await.unwrap().unwrap();
+    let line = api
+        .request("/v1/stream?from=1")
+        .await
+        .chunk()
+        .await
+        .unwrap()
+        .unwrap();
     assert!(line.starts_with(br#"{"epoch":1,"#));
-    assert!(api.get::<()>("/v1/batches/0").await.unwrap_err().is(RefusalCode::Busy));
+    assert!(
+        api.get::<()>("/v1/batches/0")
+            .await
+            .unwrap_err()
+            .is(RefusalCode::Busy)
+    );
     assert!(api.counted_busy("readers", 1));
 }
 
@@ -157,21 +229,52 @@ async fn a_binary_reply_gives_the_same_receipts_in_far_fewer_bytes() {
     let sent: Vec<_> = (0..100).map(|project| api.submission(project)).collect();
     let request = api.post("/v1/submissions", json!({"submissions": sent}));
     let text = tokio::join!(request, api.pack()).0.bytes().await.unwrap();
-    let binary = tokio::join!(api.post_binary(&sent), api.pack()).0.bytes().await.unwrap();
-    assert!(binary.len() * 5 < text.len(), "{} against {}", binary.len(), text.len());
+    let binary = tokio::join!(api.post_binary(&sent), api.pack())
+        .0
+        .bytes()
+        .await
+        .unwrap();
+    assert!(
+        binary.len() * 5 < text.len(),
+        "{} against {}",
+        binary.len(),
+        text.len()
+    );
 
-    let expected =
-        serde_json::from_slice::<SubmitReply>(&text).unwrap().into_answers(&sent).unwrap();
-    let mut answers: Vec<_> = expected.into_iter().map(|answer| Ok(answer.unwrap())).collect();
-    assert_eq!(decode::<CompactReply>(&binary).unwrap().into_answers(&sent).unwrap(), answers);
+    let expected = serde_json::from_slice::<SubmitReply>(&text)
+        .unwrap()
+        .into_answers(&sent)
+        .unwrap();
+    let mut answers: Vec<_> = expected
+        .into_iter()
+        .map(|answer| Ok(answer.unwrap()))
+        .collect();
+    assert_eq!(
+        decode::<CompactReply>(&binary)
+            .unwrap()
+            .into_answers(&sent)
+            .unwrap(),
+        answers
+    );
 
     // A refusal among the receipts, and a claim that was packed with another signature.
     answers[1] = Err(RefusalCode::TooEarly.retry_after(5));
     let mut resent = sent.clone();
     resent[2].signature = sent[3].signature;
     let reply = encode(&CompactReply::new(&resent, answers.clone()));
-    assert_eq!(decode::<CompactReply>(&reply).unwrap().into_answers(&resent).unwrap(), answers);
-    assert_eq!(api.post_binary(&[sent[0]; MAX_SUBMISSIONS + 1]).await.status(), 413);
+    assert_eq!(
+        decode::<CompactReply>(&reply)
+            .unwrap()
+            .into_answers(&resent)
+            .unwrap(),
+        answers
+    );
+    assert_eq!(
+        api.post_binary(&[sent[0]; MAX_SUBMISSIONS + 1])
+            .await
+            .status(),
+        413
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -182,7 +285,12 @@ async fn once_the_protocol_is_full_requests_are_refused_without_it_until_one_is_
     let waiting = api.turn().await.calls.remove(0);
     let refuse = async |reason: BusyReason| {
         let answer = async {
-            api.turn().await.calls.remove(0).answer.send(vec![Err(reason.retry_after(70))])
+            api.turn()
+                .await
+                .calls
+                .remove(0)
+                .answer
+                .send(vec![Err(reason.retry_after(70))])
         };
         assert_eq!(tokio::join!(api.post_binary(&one), answer).0.status(), 200);
     };
@@ -193,10 +301,15 @@ async fn once_the_protocol_is_full_requests_are_refused_without_it_until_one_is_
     let problem = parse::<()>(api.post_binary(&one).await).await.unwrap_err();
     assert_eq!(problem.refusal(), Some(RefusalCode::Busy.retry_after(70)));
     assert!(
-        ["lane_full", "too_many_waiting", "at_the_door"].iter().all(|it| api.counted_busy(it, 1))
+        ["lane_full", "too_many_waiting", "at_the_door"]
+            .iter()
+            .all(|it| api.counted_busy(it, 1))
     );
 
     api.pack_call(waiting);
     tokio::task::yield_now().await;
-    assert_eq!(tokio::join!(api.post_binary(&one), api.pack()).0.status(), 200);
+    assert_eq!(
+        tokio::join!(api.post_binary(&one), api.pack()).0.status(),
+        200
+    );
 }

@@ -23,7 +23,11 @@ struct Table {
 impl Table {
     /// They have just entered `round`, with these estimates.
     fn new(founders: &Founders, epoch: Epoch, round: Round, estimates: [bool; 3]) -> Self {
-        let coin = |id: usize| Coin { key: founders.coins[id].clone(), epoch, subject: SUBJECT };
+        let coin = |id: usize| Coin {
+            key: founders.coins[id].clone(),
+            epoch,
+            subject: SUBJECT,
+        };
         let seats = std::array::from_fn(|id| {
             let mut voice = Voice::new(ValidatorId(id as u8), founders.genesis.committee());
             let mut agreement = Agreement::new(coin(id));
@@ -31,7 +35,10 @@ impl Table {
             voice.ballot.cast(SUBJECT, Vote::Bval(round, estimates[id]));
             (agreement, voice)
         });
-        Self { seats, liars_coin: coin(LIAR.index()) }
+        Self {
+            seats,
+            liars_coin: coin(LIAR.index()),
+        }
     }
 
     fn said(&self, seat: usize) -> Vec<Vote> {
@@ -94,9 +101,13 @@ impl Table {
         }
         if round == FIRST_REAL_COIN {
             assert!((0..2).all(|seat| self.said(seat).contains(&Vote::Conf(round, View::Both))));
-            [0, 1].into_iter().for_each(|seat| self.push(seat, Vote::Conf(round, View::Both)));
+            [0, 1]
+                .into_iter()
+                .for_each(|seat| self.push(seat, Vote::Conf(round, View::Both)));
         }
-        let coin = self.peek(round).expect("two honest shares and the liar's make a coin");
+        let coin = self
+            .peek(round)
+            .expect("two honest shares and the liar's make a coin");
         self.push(2, Vote::Bval(round, !coin));
         self.push(2, Vote::Aux(round, !coin));
         self.push(2, Vote::Conf(round, View::Only(!coin)));
@@ -122,7 +133,11 @@ fn a_liar_learns_a_real_coin_too_late_to_keep_the_honest_apart() {
         let mut table = Table::new(&founders, epoch, FIRST_REAL_COIN, [false, false, true]);
         let coin = table.split(FIRST_REAL_COIN, false);
         for seat in 0..3 {
-            assert!(table.said(seat).contains(&Vote::Bval(FIRST_REAL_COIN + 1, coin)));
+            assert!(
+                table
+                    .said(seat)
+                    .contains(&Vote::Bval(FIRST_REAL_COIN + 1, coin))
+            );
         }
     }
 }
@@ -130,7 +145,9 @@ fn a_liar_learns_a_real_coin_too_late_to_keep_the_honest_apart() {
 #[test]
 fn a_value_is_relayed_in_a_round_already_left() {
     let mut table = Table::new(&Founders::new(4), Epoch(0), 3, [false, false, true]);
-    [1, 0].into_iter().for_each(|seat| table.push(seat, Vote::Bval(3, false)));
+    [1, 0]
+        .into_iter()
+        .for_each(|seat| table.push(seat, Vote::Bval(3, false)));
     table.push(0, Vote::Aux(3, false));
     assert!(table.said(0).contains(&Vote::Bval(4, false)));
 
@@ -142,7 +159,9 @@ fn a_value_is_relayed_in_a_round_already_left() {
 #[test]
 fn a_value_accepted_late_sways_a_validator_only_once_someone_honest_backs_it() {
     let mut table = Table::new(&Founders::new(4), Epoch(0), 3, [false, false, true]);
-    [1, 0].into_iter().for_each(|seat| table.push(seat, Vote::Bval(3, false)));
+    [1, 0]
+        .into_iter()
+        .for_each(|seat| table.push(seat, Vote::Bval(3, false)));
     table.push(0, Vote::Aux(3, false));
     table.push(0, Vote::Bval(3, true));
     table.hear(0, LIAR, Vote::Aux(4, true));
@@ -155,7 +174,9 @@ fn a_value_accepted_late_sways_a_validator_only_once_someone_honest_backs_it() {
 #[test]
 fn a_value_that_the_coin_went_against_is_not_carried_over() {
     let mut table = Table::new(&Founders::new(4), Epoch(0), 1, [false, false, true]);
-    [0, 1].into_iter().for_each(|seat| table.push(seat, Vote::Bval(1, false)));
+    [0, 1]
+        .into_iter()
+        .for_each(|seat| table.push(seat, Vote::Bval(1, false)));
     table.push(0, Vote::Bval(1, true));
     table.push(0, Vote::Aux(1, false));
     assert_eq!(table.seats[0].0.decision(), Some(false));
@@ -164,19 +185,31 @@ fn a_value_that_the_coin_went_against_is_not_carried_over() {
     table.hear(0, LIAR, Vote::Aux(2, true));
     table.hear(0, ValidatorId(1), Vote::Aux(2, false));
     assert!(table.said(0).iter().all(|vote| vote.round() < Some(3)));
-    assert!(!table.said(0).iter().any(|vote| matches!(vote, Vote::Conf(..))));
+    assert!(
+        !table
+            .said(0)
+            .iter()
+            .any(|vote| matches!(vote, Vote::Conf(..)))
+    );
 }
 
 #[test]
 fn a_validator_that_decides_alone_goes_on_voting_until_the_others_have_decided() {
     let mut table = Table::new(&Founders::new(4), Epoch(0), 3, [true, true, false]);
-    [0, 1].into_iter().for_each(|seat| table.push(seat, Vote::Bval(3, true)));
-    [1, 0, 2].into_iter().for_each(|seat| table.push(seat, Vote::Bval(3, false)));
+    [0, 1]
+        .into_iter()
+        .for_each(|seat| table.push(seat, Vote::Bval(3, true)));
+    [1, 0, 2]
+        .into_iter()
+        .for_each(|seat| table.push(seat, Vote::Bval(3, false)));
     table.push(0, Vote::Aux(3, true));
     let decisions = |table: &Table| table.seats.each_ref().map(|(seat, _)| seat.decision());
     assert_eq!(decisions(&table), [Some(true), None, None]);
 
-    (0..3).cycle().take(30).for_each(|seat| table.deliver(seat, |_| true));
+    (0..3)
+        .cycle()
+        .take(30)
+        .for_each(|seat| table.deliver(seat, |_| true));
     assert_eq!(decisions(&table), [Some(true); 3]);
 }
 
@@ -189,8 +222,16 @@ fn a_zero_counts_in_the_first_round_even_for_those_who_may_not_cast_one() {
         agreement.admit(value);
         agreement.advance(voice);
     }
-    (0..3).cycle().take(30).for_each(|seat| table.deliver(seat, |_| true));
-    assert!(table.seats.iter().all(|(seat, _)| seat.decision() == Some(true)));
+    (0..3)
+        .cycle()
+        .take(30)
+        .for_each(|seat| table.deliver(seat, |_| true));
+    assert!(
+        table
+            .seats
+            .iter()
+            .all(|(seat, _)| seat.decision() == Some(true))
+    );
 }
 
 #[test]
@@ -201,5 +242,8 @@ fn votes_for_far_rounds_are_not_kept() {
         agreement.hear(LIAR, Vote::Aux(round, true)).unwrap();
         agreement.hear(LIAR, Vote::Aux(round, false)).is_err()
     };
-    assert_eq!((0..=Round::MAX).filter(|round| is_kept(*round)).count(), 1 + ROUNDS_AHEAD);
+    assert_eq!(
+        (0..=Round::MAX).filter(|round| is_kept(*round)).count(),
+        1 + ROUNDS_AHEAD
+    );
 }

@@ -24,8 +24,17 @@ impl<'a> Spin<'a> {
         let committee = founders.genesis.committee();
         let liars = committee.members().skip(committee.quorum()).collect();
         let (honest, marks) = Default::default();
-        let mut spin = Self { founders, epoch, liars, honest, marks };
-        committee.members().take(committee.quorum() - 1).for_each(|id| spin.start(id));
+        let mut spin = Self {
+            founders,
+            epoch,
+            liars,
+            honest,
+            marks,
+        };
+        committee
+            .members()
+            .take(committee.quorum() - 1)
+            .for_each(|id| spin.start(id));
         spin
     }
 
@@ -33,13 +42,26 @@ impl<'a> Spin<'a> {
         let members = Vec::from_iter(self.founders.genesis.committee().members());
         let mut subset = self.founders.subset(id, self.epoch);
         subset.rank(&members);
-        members.iter().for_each(|owner| subset.offer(*owner, Hash([owner.0; 32])));
+        members
+            .iter()
+            .for_each(|owner| subset.offer(*owner, Hash([owner.0; 32])));
         self.honest.insert(id, subset);
     }
 
     fn reply(&self, liar: ValidatorId, heard: &Ballot) -> Ballot {
-        let Ballot { echoes, nevers, readies, votes, .. } = heard.clone();
-        let mut reply = Ballot { echoes, nevers, readies, ..Ballot::default() };
+        let Ballot {
+            echoes,
+            nevers,
+            readies,
+            votes,
+            ..
+        } = heard.clone();
+        let mut reply = Ballot {
+            echoes,
+            nevers,
+            readies,
+            ..Ballot::default()
+        };
         for (vote, subjects) in votes {
             for subject in subjects.iter() {
                 if let Vote::Conf(round, _) = vote {
@@ -57,10 +79,16 @@ impl<'a> Spin<'a> {
 
     /// Everyone repeats itself, and then ballots are delivered until nobody has more to say.
     fn settle(&mut self) {
-        let repeats = self.honest.iter().map(|(id, it)| (*id, it.repeat().unwrap_or_default()));
+        let repeats = self
+            .honest
+            .iter()
+            .map(|(id, it)| (*id, it.repeat().unwrap_or_default()));
         let mut mail = VecDeque::from_iter(repeats);
         while let Some((from, ballot)) = mail.pop_front() {
-            let replies = self.liars.iter().map(|liar| (liar, self.reply(liar, &ballot)));
+            let replies = self
+                .liars
+                .iter()
+                .map(|liar| (liar, self.reply(liar, &ballot)));
             let replies = Vec::from_iter(replies);
             for (id, subset) in &mut self.honest {
                 if *id == from {
@@ -78,7 +106,10 @@ impl<'a> Spin<'a> {
     }
 
     fn last_round(&self) -> Round {
-        let votes = self.honest.values().flat_map(|it| it.repeat().unwrap().votes.into_keys());
+        let votes = self
+            .honest
+            .values()
+            .flat_map(|it| it.repeat().unwrap().votes.into_keys());
         votes.filter_map(Vote::round).max().unwrap()
     }
 }
@@ -91,7 +122,11 @@ fn liars_cannot_keep_a_decided_agreement_playing_rounds() {
             let mut spin = Spin::new(&founders, epoch);
             spin.settle();
             // Nothing splits the votes here, so each value's second round is its last.
-            assert!(spin.last_round() <= 4, "round {} of {epoch}", spin.last_round());
+            assert!(
+                spin.last_round() <= 4,
+                "round {} of {epoch}",
+                spin.last_round()
+            );
             assert!(!spin.marks.contains(&Mark::RealCoin));
 
             // The liars leave and the missing validator returns. It needs the others' old votes.
@@ -111,10 +146,15 @@ fn a_bad_coin_share_is_blamed_on_its_sender_once() {
     subset.restore(Note::Said(Box::new(casting(Vote::Bval(round, true), both))));
     let mut faults = Vec::new();
     for (peer, epoch) in [(3, Epoch(1)), (2, Epoch(0)), (1, Epoch(0))] {
-        let votes =
-            [Vote::Bval(round, true), Vote::Aux(round, true), Vote::Conf(round, View::Only(true))];
-        let mut ballot =
-            Ballot { votes: votes.map(|vote| (vote, both)).into(), ..Ballot::default() };
+        let votes = [
+            Vote::Bval(round, true),
+            Vote::Aux(round, true),
+            Vote::Conf(round, View::Only(true)),
+        ];
+        let mut ballot = Ballot {
+            votes: votes.map(|vote| (vote, both)).into(),
+            ..Ballot::default()
+        };
         for subject in both.iter() {
             ballot.cast(
                 subject,
@@ -125,7 +165,14 @@ fn a_bad_coin_share_is_blamed_on_its_sender_once() {
         faults.extend(subset.step().faults);
     }
     assert_eq!(faults, [(ValidatorId(3), Fault::BadCoinShare)]);
-    assert!(subset.repeat().unwrap().votes.keys().any(|vote| vote.round() == Some(round + 1)));
+    assert!(
+        subset
+            .repeat()
+            .unwrap()
+            .votes
+            .keys()
+            .any(|vote| vote.round() == Some(round + 1))
+    );
 }
 
 /// A ballot with everything in it that is allowed, which is more than any one validator can say.
@@ -133,15 +180,29 @@ fn fullest_ballot(founders: &Founders) -> Ballot {
     let Founders { genesis, keys, .. } = founders;
     let (committee, owner, pick) = (genesis.committee(), ValidatorId(0), Hash::ZERO);
     let hashes = BTreeMap::from_iter(committee.members().map(|id| (id, pick)));
-    let signatures = keys.iter().map(|key| key.sign(genesis, Domain::Echo, &pick)).collect();
-    let quorum = Quorum { signers: committee.everyone(), signatures };
+    let signatures = keys
+        .iter()
+        .map(|key| key.sign(genesis, Domain::Echo, &pick))
+        .collect();
+    let quorum = Quorum {
+        signers: committee.everyone(),
+        signatures,
+    };
     let mut ballot = Ballot {
-        picks: committee.members().take(MOST_PICKS).map(|id| (id, Pick(hashes.clone()))).collect(),
+        picks: committee
+            .members()
+            .take(MOST_PICKS)
+            .map(|id| (id, Pick(hashes.clone())))
+            .collect(),
         echoes: hashes.clone(),
         nevers: committee.everyone(),
         readies: hashes,
         endorsement: Some(Endorsement::sign(genesis, &keys[0], Epoch(0), owner, pick)),
-        endorsed: Some(Endorsed { owner, pick, quorum }),
+        endorsed: Some(Endorsed {
+            owner,
+            pick,
+            quorum,
+        }),
         votes: BTreeMap::new(),
     };
     for subject in committee.members() {
@@ -164,7 +225,10 @@ fn fullest_ballot(founders: &Founders) -> Ballot {
 }
 
 fn casting(vote: Vote, subjects: ValidatorSet) -> Ballot {
-    Ballot { votes: [(vote, subjects)].into(), ..Ballot::default() }
+    Ballot {
+        votes: [(vote, subjects)].into(),
+        ..Ballot::default()
+    }
 }
 
 #[test]
@@ -172,8 +236,14 @@ fn the_fullest_ballot_and_its_note_fit_the_bound_which_is_half_a_mebibyte_at_mos
     for size in [4, 25, 100] {
         let founders = Founders::new(size);
         let note = Note::Said(Box::new(fullest_ballot(&founders)));
-        let (bytes, most) = (encode(&note).len(), Ballot::most_bytes(founders.genesis.committee()));
-        assert!(most * 9 / 10 < bytes && bytes <= most, "{bytes} bytes against {most}");
+        let (bytes, most) = (
+            encode(&note).len(),
+            Ballot::most_bytes(founders.genesis.committee()),
+        );
+        assert!(
+            most * 9 / 10 < bytes && bytes <= most,
+            "{bytes} bytes against {most}"
+        );
     }
     assert!(Ballot::most_bytes(Committee::new(100).unwrap()) < 512 << 10);
 }
@@ -189,7 +259,10 @@ fn a_vote_that_no_honest_validator_casts_is_a_fault() {
         casting(Vote::Coin(3, [0; 48]), one),
         casting(Vote::Coin(2, [0; 48]), two),
     ] {
-        assert_eq!(subset.receive(ValidatorId(1), ballot), Err(Fault::MalformedBallot));
+        assert_eq!(
+            subset.receive(ValidatorId(1), ballot),
+            Err(Fault::MalformedBallot)
+        );
     }
 }
 
@@ -197,6 +270,13 @@ fn a_vote_that_no_honest_validator_casts_is_a_fault() {
 fn a_ballot_is_charged_for_its_signatures_and_coin_shares() {
     let Ballot { endorsed, .. } = fullest_ballot(&Founders::new(25));
     assert!(Ballot::default().cost_us() < 50);
-    assert!(Ballot { endorsed, ..Ballot::default() }.cost_us() > 25 * 10);
+    assert!(
+        Ballot {
+            endorsed,
+            ..Ballot::default()
+        }
+        .cost_us()
+            > 25 * 10
+    );
     assert!(casting(Vote::Coin(2, [0; 48]), ValidatorSet(1)).cost_us() > 1000);
 }

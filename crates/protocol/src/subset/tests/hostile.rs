@@ -33,7 +33,11 @@ impl Network for Storm {
             self.cut = (sides[0], sides[1], now + rng.random_range(1..200));
         }
         let (senders, receivers, heals) = self.cut;
-        let held = if senders.contains(from) && receivers.contains(to) { heals - now } else { 0 };
+        let held = if senders.contains(from) && receivers.contains(to) {
+            heals - now
+        } else {
+            0
+        };
         (!rng.random_bool(self.loss)).then(|| held + (1 << rng.random_range(0..8)))
     }
 }
@@ -53,7 +57,11 @@ fn play(founders: &Founders, seed: u64) -> (bool, Vec<Mark>) {
         rng: ChaCha8Rng::from_rng(rng),
         loss: if rng.random() { 0.0 } else { 0.2 },
         liars,
-        liars_leave: if rng.random() { Time::MAX } else { rng.random_range(0..1500) },
+        liars_leave: if rng.random() {
+            Time::MAX
+        } else {
+            rng.random_range(0..1500)
+        },
         cut: Default::default(),
     };
     let blackout = rng.random_bool(0.3).then(|| rng.random_range(0..1500));
@@ -68,10 +76,17 @@ fn play(founders: &Founders, seed: u64) -> (bool, Vec<Mark>) {
             Some(1) => vec![Conduct::Twin(side)],
             Some(2 | 3) => vec![Conduct::Mirror],
             Some(4 | 5) => vec![Conduct::Mirror, Conduct::Twin(side)],
-            Some(_) => vec![Conduct::Twin(side), Conduct::Twin(committee.everyone() - side)],
+            Some(_) => vec![
+                Conduct::Twin(side),
+                Conduct::Twin(committee.everyone() - side),
+            ],
         };
         for conduct in conducts {
-            let ranks = if rng.random_bool(0.2) { rng.random_range(0..1500) } else { 0 };
+            let ranks = if rng.random_bool(0.2) {
+                rng.random_range(0..1500)
+            } else {
+                0
+            };
             mesh.join(id, conduct, [rng.random_range(0..500), ranks], &restarts);
             // These draws come from a generator of their own, so that they change no other.
             mesh.wait_for(ValidatorSet(moods.random()), moods.random_range(0..4) * 400);
@@ -93,10 +108,18 @@ fn four_validators_agree_through_every_rare_path() {
     };
     let runs = play_all(4, 0..12_000);
     assert!(runs.iter().any(|(signed_twice, _)| *signed_twice));
-    for mark in
-        [ReadyAmplified, PickAbandoned, FavouriteSkipped, LateBvalRelay, RealCoin, BadCoinShare]
-    {
-        assert!(runs.iter().any(|(_, marks)| marks.contains(&mark)), "no run reached {mark:?}");
+    for mark in [
+        ReadyAmplified,
+        PickAbandoned,
+        FavouriteSkipped,
+        LateBvalRelay,
+        RealCoin,
+        BadCoinShare,
+    ] {
+        assert!(
+            runs.iter().any(|(_, marks)| marks.contains(&mark)),
+            "no run reached {mark:?}"
+        );
     }
 }
 

@@ -61,14 +61,32 @@ impl<'a> Run<'a> {
         let faulty: ValidatorSet = drawn.into_iter().skip(spared).take(count).collect();
         let mut world = World::new(founders.genesis.committee());
         if trouble == Trouble::Slow {
-            faulty.iter().for_each(|id| world.lateness[id.index()] = rng.random_range(0..600));
+            faulty
+                .iter()
+                .for_each(|id| world.lateness[id.index()] = rng.random_range(0..600));
         }
-        Self { founders, rng, world, trouble, faulty, order, last: None }
+        Self {
+            founders,
+            rng,
+            world,
+            trouble,
+            faulty,
+            order,
+            last: None,
+        }
     }
 
     /// Plays an epoch, and returns its lag.
     fn epoch(&mut self) -> Time {
-        let Self { founders, rng, world, trouble, faulty, order, last } = self;
+        let Self {
+            founders,
+            rng,
+            world,
+            trouble,
+            faulty,
+            order,
+            last,
+        } = self;
         let favourite = order.validators[0];
         let committee = founders.genesis.committee();
         let unruly = match trouble {
@@ -83,9 +101,17 @@ impl<'a> Run<'a> {
                 world.lateness[favourite.index()] = rng.random_range(0..400);
             }
         }
-        let reachable = if *trouble == Trouble::Crashed { honest } else { committee.everyone() };
-        let mut mesh =
-            Mesh::new(founders, Epoch(rng.random()), order.validators.clone(), world.clone());
+        let reachable = if *trouble == Trouble::Crashed {
+            honest
+        } else {
+            committee.everyone()
+        };
+        let mut mesh = Mesh::new(
+            founders,
+            Epoch(rng.random()),
+            order.validators.clone(),
+            world.clone(),
+        );
         for id in committee.members() {
             let seals = world.seals(id, honest);
             if honest.contains(id) {
@@ -104,10 +130,16 @@ impl<'a> Run<'a> {
             lag_ms: u32::MAX,
             distance_ms: 1,
         };
-        let hint = |id, last| world.hint(id, last, honest).unwrap_or_else(|| slander(last));
+        let hint = |id, last| {
+            world
+                .hint(id, last, honest)
+                .unwrap_or_else(|| slander(last))
+        };
         let owners = played.outcome.digests.iter().map(|(owner, _)| *owner);
         let hints = owners.map(|id| last.as_ref().map(|last| hint(id, last)).unwrap_or_default());
-        *order = played.outcome.next_order(order.clone(), &Vec::from_iter(hints), committee);
+        *order = played
+            .outcome
+            .next_order(order.clone(), &Vec::from_iter(hints), committee);
         last.insert(played).lag
     }
 }
@@ -132,13 +164,21 @@ fn worst_lags(count: usize, trouble: Trouble, favourite: Favourite) -> [Time; 3]
 
 #[test]
 fn with_all_up_the_lag_is_half_a_second() {
-    assert!(worst_lags(0, Trouble::Crashed, Favourite::Sound).iter().all(|lag| *lag < 500));
+    assert!(
+        worst_lags(0, Trouble::Crashed, Favourite::Sound)
+            .iter()
+            .all(|lag| *lag < 500)
+    );
 }
 
 #[test]
 fn eight_faulty_validators_cannot_slow_a_sound_favourite_much() {
     for trouble in [Trouble::Crashed, Trouble::Slow, Trouble::Splitting] {
-        assert!(worst_lags(8, trouble, Favourite::Sound).iter().all(|lag| *lag < 800));
+        assert!(
+            worst_lags(8, trouble, Favourite::Sound)
+                .iter()
+                .all(|lag| *lag < 800)
+        );
     }
 }
 
@@ -159,6 +199,10 @@ fn a_slow_favourite_has_lost_its_seat_after_two_epochs() {
 #[test]
 fn a_lying_favourite_does_not_hold_up_an_epoch_for_long() {
     for trouble in [Trouble::Splitting, Trouble::TakingTurns] {
-        assert!(worst_lags(8, trouble, Favourite::Faulty).iter().all(|lag| *lag < 2000));
+        assert!(
+            worst_lags(8, trouble, Favourite::Faulty)
+                .iter()
+                .all(|lag| *lag < 2000)
+        );
     }
 }

@@ -61,7 +61,11 @@ struct Node {
 
 impl Node {
     fn is_finished(&self) -> bool {
-        let favourite = self.subset.order.first().map(|it| &self.subset.candidates[it.index()]);
+        let favourite = self
+            .subset
+            .order
+            .first()
+            .map(|it| &self.subset.candidates[it.index()]);
         favourite.is_some_and(|it| it.agreement.decision().is_some())
             && self.subset.outcome().is_some()
     }
@@ -134,7 +138,9 @@ impl<'a, N: Network> Mesh<'a, N> {
         self.schedule(seals, node, Event::Seal);
         self.schedule(ranks, node, Event::Rank);
         self.schedule(seals + REPEAT_EVERY, node, Event::Repeat);
-        restarts.iter().for_each(|at| self.schedule(*at, node, Event::Restart));
+        restarts
+            .iter()
+            .for_each(|at| self.schedule(*at, node, Event::Restart));
     }
 
     /// Has the node that joined last wait for the picks of `owners`, until `patience` has passed.
@@ -150,25 +156,47 @@ impl<'a, N: Network> Mesh<'a, N> {
             let ((now, node), events) = self.events.pop_first().expect("repeats never end");
             assert!(now < GIVE_UP, "epoch {} is stuck", self.epoch);
             self.now = now;
-            events.into_iter().for_each(|event| self.handle(node, event));
+            events
+                .into_iter()
+                .for_each(|event| self.handle(node, event));
             self.step(node);
             if self.nodes[node].is_finished() && self.honest().all(Node::is_finished) {
                 break;
             }
         }
-        let outcome = self.honest().find_map(|node| node.subset.outcome()).unwrap();
+        let outcome = self
+            .honest()
+            .find_map(|node| node.subset.outcome())
+            .unwrap();
         let liars = self.committee.size() - self.honest().count();
         assert!(outcome.digests.len() >= self.committee.quorum());
         assert!(outcome.digests.is_sorted_by(|a, b| a.0 < b.0));
-        assert_eq!(self.marks.contains(&Mark::BadCoinShare), !self.blamed.is_empty());
+        assert_eq!(
+            self.marks.contains(&Mark::BadCoinShare),
+            !self.blamed.is_empty()
+        );
         for node in self.honest() {
             assert!(!self.blamed.contains(node.id));
-            assert!(outcome.digests.iter().all(|digest| node.held.contains(digest)));
-            assert_eq!(node.subset.outcome().as_ref(), Some(&outcome), "epoch {}", self.epoch);
+            assert!(
+                outcome
+                    .digests
+                    .iter()
+                    .all(|digest| node.held.contains(digest))
+            );
+            assert_eq!(
+                node.subset.outcome().as_ref(),
+                Some(&outcome),
+                "epoch {}",
+                self.epoch
+            );
             assert!(node.signed.len() <= 2);
             for (_, rival) in node.signed.iter().filter(|(_, signed)| *signed != outcome) {
                 let signers = self.signatures(rival).len() + liars;
-                assert!(signers < self.committee.quorum(), "epoch {} has two batches", self.epoch);
+                assert!(
+                    signers < self.committee.quorum(),
+                    "epoch {} has two batches",
+                    self.epoch
+                );
             }
         }
         outcome
@@ -177,7 +205,10 @@ impl<'a, N: Network> Mesh<'a, N> {
     /// When each honest validator signed `outcome`.
     pub fn signatures(&self, outcome: &Outcome) -> Vec<(ValidatorId, Time)> {
         let signed = |node: &Node| {
-            node.signed.iter().find(|(_, signed)| signed == outcome).map(|(at, _)| (node.id, *at))
+            node.signed
+                .iter()
+                .find(|(_, signed)| signed == outcome)
+                .map(|(at, _)| (node.id, *at))
         };
         self.honest().filter_map(signed).collect()
     }
@@ -188,7 +219,9 @@ impl<'a, N: Network> Mesh<'a, N> {
     }
 
     fn honest(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().filter(|node| node.conduct == Conduct::Honest)
+        self.nodes
+            .iter()
+            .filter(|node| node.conduct == Conduct::Honest)
     }
 
     fn handle(&mut self, index: usize, event: Event) {
@@ -208,16 +241,26 @@ impl<'a, N: Network> Mesh<'a, N> {
             Event::Repeat => {
                 node.fetching.clear();
                 let digest = node.digest.map(|digest| Event::Digest(id, digest));
-                let ballots = node.subset.repeat().map(|said| Event::Ballot(id, said.into()));
-                digest.into_iter().chain(ballots).for_each(|said| self.send(index, everyone, said));
+                let ballots = node
+                    .subset
+                    .repeat()
+                    .map(|said| Event::Ballot(id, said.into()));
+                digest
+                    .into_iter()
+                    .chain(ballots)
+                    .for_each(|said| self.send(index, everyone, said));
                 self.schedule(self.now + REPEAT_EVERY, index, Event::Repeat);
             }
             Event::Restart => {
                 let order = node.subset.order.clone();
                 node.subset = self.founders.subset(id, self.epoch);
-                node.journal.iter().for_each(|note| node.subset.restore(note.clone()));
+                node.journal
+                    .iter()
+                    .for_each(|note| node.subset.restore(note.clone()));
                 node.subset.rank(&order);
-                node.held.iter().for_each(|(owner, hash)| node.subset.offer(*owner, *hash));
+                node.held
+                    .iter()
+                    .for_each(|(owner, hash)| node.subset.offer(*owner, *hash));
             }
             Event::Digest(..) if conduct == Conduct::Mirror => {}
             Event::Digest(owner, hash) => {
@@ -225,11 +268,18 @@ impl<'a, N: Network> Mesh<'a, N> {
                 node.subset.offer(owner, hash);
             }
             Event::Ballot(from, ballot) if conduct == Conduct::Mirror => {
-                self.send(index, ValidatorSet::of(from) & honest, Event::Ballot(id, ballot));
+                self.send(
+                    index,
+                    ValidatorSet::of(from) & honest,
+                    Event::Ballot(id, ballot),
+                );
             }
             Event::Ballot(from, ballot) => {
                 let verdict = node.subset.receive(from, Rc::unwrap_or_clone(ballot));
-                assert!(verdict.is_ok() || !honest.contains(from), "{from} is honest: {verdict:?}");
+                assert!(
+                    verdict.is_ok() || !honest.contains(from),
+                    "{from} is honest: {verdict:?}"
+                );
             }
         }
     }
@@ -252,7 +302,11 @@ impl<'a, N: Network> Mesh<'a, N> {
             self.fetch(index, hash, holders - asked);
         }
         if let Some(ballot) = step.ballot {
-            self.send(index, self.committee.everyone(), Event::Ballot(id, ballot.into()));
+            self.send(
+                index,
+                self.committee.everyone(),
+                Event::Ballot(id, ballot.into()),
+            );
         }
     }
 

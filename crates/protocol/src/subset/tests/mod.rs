@@ -39,7 +39,10 @@ impl Founders {
         keys.sort_by_key(SecretKey::public);
         let size = NonZeroU32::new(size).unwrap();
         let (sharing, shares) = deal_anonymous::<MinSig, N3f1>(rng, Mode::NonZeroCounter, size);
-        let member = |key: &SecretKey| Member { name: key.public().to_string(), key: key.public() };
+        let member = |key: &SecretKey| Member {
+            name: key.public().to_string(),
+            key: key.public(),
+        };
         let genesis = Genesis::new(Charter {
             start_ms: 0,
             epoch_ms: 12_000,
@@ -55,12 +58,25 @@ impl Founders {
         .unwrap();
         let shares: Vec<_> = shares.iter().map(|share| share.encode().to_vec()).collect();
         let coin = |me: ValidatorId| CoinKey::new(&genesis, me, &shares[me.index()]).unwrap();
-        let coins = genesis.committee().members().map(coin).map(Arc::new).collect();
-        Self { genesis: Arc::new(genesis), keys, shares, coins }
+        let coins = genesis
+            .committee()
+            .members()
+            .map(coin)
+            .map(Arc::new)
+            .collect();
+        Self {
+            genesis: Arc::new(genesis),
+            keys,
+            shares,
+            coins,
+        }
     }
 
     fn subset(&self, me: ValidatorId, epoch: Epoch) -> Subset {
-        let (key, coin) = (self.keys[me.index()].clone(), self.coins[me.index()].clone());
+        let (key, coin) = (
+            self.keys[me.index()].clone(),
+            self.coins[me.index()].clone(),
+        );
         Subset::new(self.genesis.clone(), epoch, key, coin)
     }
 }
@@ -75,7 +91,11 @@ fn a_coin_share_is_refused_unless_the_genesis_lists_it_for_this_validator() {
     assert_eq!(error(b"share"), Some(CoinKeyError::Malformed));
 
     let coin = theirs.genesis.charter().coin.clone();
-    let muddled = Genesis::new(Charter { coin, ..ours.genesis.charter().clone() }).unwrap();
+    let muddled = Genesis::new(Charter {
+        coin,
+        ..ours.genesis.charter().clone()
+    })
+    .unwrap();
     let error = CoinKey::new(&muddled, ValidatorId(1), &theirs.shares[1]).err();
     assert_eq!(error, Some(CoinKeyError::BadSharing));
 }

@@ -34,16 +34,27 @@ struct Attacker {
 
 impl Attacker {
     fn new(liars: [u8; 8]) -> Self {
-        let (founders, liars) = (Founders::new(25), liars.into_iter().map(ValidatorId).collect());
+        let (founders, liars) = (
+            Founders::new(25),
+            liars.into_iter().map(ValidatorId).collect(),
+        );
         let members = Vec::from_iter(founders.genesis.committee().members());
         let rehearsed = in_parallel(&members, |favourite| rehearse(&founders, liars, *favourite));
-        Self { founders, liars, rehearsed }
+        Self {
+            founders,
+            liars,
+            rehearsed,
+        }
     }
 
     fn plan(&self, strategy: Strategy, order: &Order, fair_lag_ms: u32) -> Plan {
         let committee = self.founders.genesis.committee();
         let (favourite, honest) = (order.validators[0], committee.everyone() - self.liars);
-        let best_rival_ms = honest.iter().map(|id| order.handicaps_ms[id.index()]).min().unwrap();
+        let best_rival_ms = honest
+            .iter()
+            .map(|id| order.handicaps_ms[id.index()])
+            .min()
+            .unwrap();
         let keeps_seat = |played: &Played| {
             let mut reports = Vec::from_iter(played.finals.values().copied());
             reports.sort_unstable();
@@ -52,22 +63,37 @@ impl Attacker {
         };
         let squats = strategy == Strategy::Squat && self.liars.contains(favourite);
         let plans = &self.rehearsed[favourite.index()];
-        let chosen = plans.iter().rfind(|(_, played)| !squats || keeps_seat(played));
+        let chosen = plans
+            .iter()
+            .rfind(|(_, played)| !squats || keeps_seat(played));
         chosen.unwrap_or(&plans[0]).0.clone()
     }
 
     /// What a digest says of the `last` epoch. Liars praise their own and slander the rest.
     fn hint(&self, world: &World, owner: ValidatorId, last: &Played) -> Hint {
-        let answering = answering(self.founders.genesis.committee(), self.liars, last.favourite);
-        let (lag_ms, distance_ms) =
-            if self.liars.contains(last.favourite) { (0, u32::MAX) } else { (u32::MAX, 1) };
-        let lie = Hint { favourite: Some(last.favourite), lag_ms, distance_ms };
+        let answering = answering(
+            self.founders.genesis.committee(),
+            self.liars,
+            last.favourite,
+        );
+        let (lag_ms, distance_ms) = if self.liars.contains(last.favourite) {
+            (0, u32::MAX)
+        } else {
+            (u32::MAX, 1)
+        };
+        let lie = Hint {
+            favourite: Some(last.favourite),
+            lag_ms,
+            distance_ms,
+        };
         world.hint(owner, last, answering).unwrap_or(lie)
     }
 
     /// Plays from genesis, and returns each epoch's lag.
     fn lags(&self, strategy: Strategy) -> Vec<Time> {
-        let Self { founders, liars, .. } = self;
+        let Self {
+            founders, liars, ..
+        } = self;
         let committee = founders.genesis.committee();
         let (world, honest) = (World::new(committee), committee.everyone() - *liars);
         let mut distances = Vec::from_iter(honest.iter().map(|id| world.distance(id, honest)));
@@ -80,8 +106,15 @@ impl Attacker {
             let plan = self.plan(strategy, &order, fair_lag_ms);
             let played = Plot::play(founders, Epoch(epoch), &order.validators, *liars, plan);
             let hint = |(owner, _): &(_, _)| last.as_ref().map(|it| self.hint(&world, *owner, it));
-            let hints = played.outcome.digests.iter().map(hint).map(Option::unwrap_or_default);
-            order = played.outcome.next_order(order.clone(), &Vec::from_iter(hints), committee);
+            let hints = played
+                .outcome
+                .digests
+                .iter()
+                .map(hint)
+                .map(Option::unwrap_or_default);
+            order = played
+                .outcome
+                .next_order(order.clone(), &Vec::from_iter(hints), committee);
             last.insert(played).lag
         };
         (0..EPOCHS).map(play).collect()
@@ -96,12 +129,24 @@ fn rehearse(
 ) -> Vec<(Plan, Played)> {
     let mut order = Vec::from_iter(founders.genesis.committee().members());
     order.sort_by_key(|id| (*id != favourite, liars.contains(*id)));
-    let play = |plan: Plan| (plan.clone(), Plot::play(founders, Epoch(0), &order, liars, plan));
-    let (rng, is_lying) =
-        (&mut ChaCha8Rng::seed_from_u64(favourite.0.into()), liars.contains(favourite));
+    let play = |plan: Plan| {
+        (
+            plan.clone(),
+            Plot::play(founders, Epoch(0), &order, liars, plan),
+        )
+    };
+    let (rng, is_lying) = (
+        &mut ChaCha8Rng::seed_from_u64(favourite.0.into()),
+        liars.contains(favourite),
+    );
 
     let confidants = founders.genesis.committee().everyone();
-    let merely_late = |at| Plan { at, confidants, is_secret: false, ..Plan::SILENCE };
+    let merely_late = |at| Plan {
+        at,
+        confidants,
+        is_secret: false,
+        ..Plan::SILENCE
+    };
     let late = (0..1500).step_by(50).filter(|_| is_lying).map(merely_late);
     let mut tried = Vec::from_iter(late.chain([Plan::SILENCE]).map(play));
     for rehearsal in 0..REHEARSALS {

@@ -10,11 +10,18 @@ const LIAR: ValidatorId = ValidatorId(3);
 const ORDER: [ValidatorId; 4] = [LIAR, ValidatorId(0), ValidatorId(1), ValidatorId(2)];
 
 fn pick(digests: u8) -> Pick {
-    Pick((0..digests).map(|owner| (ValidatorId(owner), Hash([owner; 32]))).collect())
+    Pick(
+        (0..digests)
+            .map(|owner| (ValidatorId(owner), Hash([owner; 32])))
+            .collect(),
+    )
 }
 
 fn showing(pick: Pick) -> Ballot {
-    Ballot { picks: [(LIAR, pick)].into(), ..Ballot::default() }
+    Ballot {
+        picks: [(LIAR, pick)].into(),
+        ..Ballot::default()
+    }
 }
 
 /// A validator that holds the first three digests, after replaying `notes`.
@@ -22,7 +29,10 @@ fn start(founders: &Founders, id: u8, epoch: u64, notes: Vec<Note>) -> Subset {
     let mut subset = founders.subset(ValidatorId(id), Epoch(epoch));
     notes.into_iter().for_each(|note| subset.restore(note));
     subset.rank(&ORDER);
-    pick(3).0.into_iter().for_each(|(owner, digest)| subset.offer(owner, digest));
+    pick(3)
+        .0
+        .into_iter()
+        .for_each(|(owner, digest)| subset.offer(owner, digest));
     subset
 }
 
@@ -40,7 +50,10 @@ fn a_pick_is_echoed_only_once_all_its_digests_are_held() {
     let mut subset = start(&Founders::new(4), 0, 0, Vec::new());
     subset.receive(LIAR, showing(pick(4))).unwrap();
     assert!(!subset.step().ballot.unwrap().echoes.contains_key(&LIAR));
-    assert_eq!(subset.wanted(), [(Hash([3; 32]), ValidatorSet::of(LIAR))].into());
+    assert_eq!(
+        subset.wanted(),
+        [(Hash([3; 32]), ValidatorSet::of(LIAR))].into()
+    );
 
     subset.offer(LIAR, Hash([3; 32]));
     assert_eq!(subset.step().ballot.unwrap().echoes[&LIAR], pick(4).hash());
@@ -51,8 +64,14 @@ fn one_who_sees_a_quorum_endorse_may_sign_and_passes_on_the_proof_and_the_pick()
     let founders = Founders::new(4);
     let mut subset = start(&founders, 0, 0, Vec::new());
     subset.receive(LIAR, showing(pick(3))).unwrap();
-    subset.receive(ValidatorId(1), endorsing(&founders, 1, 0)).unwrap();
-    let SubsetStep { mut notes, ballot: echo, .. } = subset.step();
+    subset
+        .receive(ValidatorId(1), endorsing(&founders, 1, 0))
+        .unwrap();
+    let SubsetStep {
+        mut notes,
+        ballot: echo,
+        ..
+    } = subset.step();
     assert_eq!(subset.outcome(), None);
 
     subset.receive(LIAR, endorsing(&founders, 3, 0)).unwrap();
@@ -84,7 +103,9 @@ fn a_pick_echoed_before_a_restart_is_still_the_only_one_and_can_still_be_shown()
     assert_eq!(subset.step().ballot, None);
 
     for id in [1, 2] {
-        subset.receive(ValidatorId(id), endorsing(&founders, id, 0)).unwrap();
+        subset
+            .receive(ValidatorId(id), endorsing(&founders, id, 0))
+            .unwrap();
     }
     let _ = subset.step();
     assert_eq!(subset.outcome().unwrap().digests, pick(3).digests());
@@ -96,8 +117,13 @@ fn a_pick_that_was_kept_from_us_is_echoed_once_someone_honest_has_echoed_it() {
     let founders = Founders::new(4);
     let mut subset = start(&founders, 0, 0, Vec::new());
     let mut echoes_after = |id| {
-        subset.receive(ValidatorId(id), endorsing(&founders, id, 0)).unwrap();
-        subset.step().ballot.is_some_and(|ballot| ballot.echoes.contains_key(&LIAR))
+        subset
+            .receive(ValidatorId(id), endorsing(&founders, id, 0))
+            .unwrap();
+        subset
+            .step()
+            .ballot
+            .is_some_and(|ballot| ballot.echoes.contains_key(&LIAR))
     };
     assert_eq!([echoes_after(1), echoes_after(2)], [false, true]);
 }
@@ -121,13 +147,21 @@ fn no_vote_is_cast_against_a_pick_while_it_is_awaited() {
     subset.wait_for(ValidatorSet::of(LIAR));
     let rivals = [1, 2].map(ValidatorId);
     let readies = rivals.map(|owner| (owner, pick(3).hash())).into();
-    let mut ballot = Ballot { readies, ..Ballot::default() };
+    let mut ballot = Ballot {
+        readies,
+        ..Ballot::default()
+    };
     ballot.cast(rivals[0], Vote::Done(true));
-    rivals.iter().for_each(|from| subset.receive(*from, ballot.clone()).unwrap());
+    rivals
+        .iter()
+        .for_each(|from| subset.receive(*from, ballot.clone()).unwrap());
     let opposes = |subset: &mut Subset| {
         let Ballot { nevers, votes, .. } = subset.step().ballot.unwrap();
-        [nevers, votes.get(&Vote::Aux(0, false)).copied().unwrap_or_default()]
-            .map(|against| against.contains(LIAR))
+        [
+            nevers,
+            votes.get(&Vote::Aux(0, false)).copied().unwrap_or_default(),
+        ]
+        .map(|against| against.contains(LIAR))
     };
     assert_eq!(opposes(&mut subset), [false; 2]);
 
@@ -140,14 +174,20 @@ fn agreements_behind_the_winner_are_left_only_once_a_quorum_is_done_with_it() {
     let founders = Founders::new(4);
     let mut subset = start(&founders, 0, 0, Vec::new());
     let mut answers = |subject: ValidatorId, vote| {
-        let ballot =
-            Ballot { votes: [(vote, ValidatorSet::of(subject))].into(), ..Ballot::default() };
+        let ballot = Ballot {
+            votes: [(vote, ValidatorSet::of(subject))].into(),
+            ..Ballot::default()
+        };
         for id in [1, 2, 3] {
-            subset.receive(ValidatorId(id), endorsing(&founders, id, 0)).unwrap();
+            subset
+                .receive(ValidatorId(id), endorsing(&founders, id, 0))
+                .unwrap();
             subset.receive(ValidatorId(id), ballot.clone()).unwrap();
         }
         let votes = subset.step().ballot.unwrap_or_default().votes;
-        votes.get(&Vote::Done(true)).is_some_and(|subjects| subjects.contains(subject))
+        votes
+            .get(&Vote::Done(true))
+            .is_some_and(|subjects| subjects.contains(subject))
     };
     assert!(answers(LIAR, Vote::Aux(0, true)));
     assert!(answers(ORDER[2], Vote::Done(true)));
@@ -165,22 +205,38 @@ fn two_who_are_led_to_decide_for_different_picks_do_not_strand_the_third() {
             let subjects = ValidatorSet(hears_of[to]);
             for from in (0..3).filter(|from| *from != to) {
                 let ballot = about(subjects, subsets[from].repeat().unwrap_or_default());
-                subsets[to].receive(ValidatorId(from as u8), ballot).unwrap();
+                subsets[to]
+                    .receive(ValidatorId(from as u8), ballot)
+                    .unwrap();
             }
             if with_liar {
-                let echoes = subjects.iter().map(|owner| (owner, pick(3).hash())).collect();
-                let mut ballot =
-                    Ballot { readies: Clone::clone(&echoes), echoes, ..Ballot::default() };
-                ballot.votes.extend((to < 2).then_some((Vote::Aux(0, true), subjects)));
+                let echoes = subjects
+                    .iter()
+                    .map(|owner| (owner, pick(3).hash()))
+                    .collect();
+                let mut ballot = Ballot {
+                    readies: Clone::clone(&echoes),
+                    echoes,
+                    ..Ballot::default()
+                };
+                ballot
+                    .votes
+                    .extend((to < 2).then_some((Vote::Aux(0, true), subjects)));
                 subsets[to].receive(LIAR, ballot).unwrap();
             }
             let _ = subsets[to].step();
         }
         subsets.each_ref().map(|subset| {
-            (subset.those(|it| it.agreement.decision() == Some(true)).0, subset.outcome())
+            (
+                subset.those(|it| it.agreement.decision() == Some(true)).0,
+                subset.outcome(),
+            )
         })
     };
-    assert_eq!(exchange([0b01, 0b10, 0b11], true), [(0b01, None), (0b10, None), (0, None)]);
+    assert_eq!(
+        exchange([0b01, 0b10, 0b11], true),
+        [(0b01, None), (0b10, None), (0, None)]
+    );
     let [a, b, c] = exchange([0b1111; 3], false).map(|(_, outcome)| outcome.unwrap());
     assert!(a == b && b == c);
 }
@@ -190,7 +246,10 @@ fn about(subjects: ValidatorSet, mut ballot: Ballot) -> Ballot {
     ballot.picks.retain(|owner, _| subjects.contains(*owner));
     ballot.echoes.retain(|owner, _| subjects.contains(*owner));
     ballot.readies.retain(|owner, _| subjects.contains(*owner));
-    ballot.votes.values_mut().for_each(|all| *all = *all & subjects);
+    ballot
+        .votes
+        .values_mut()
+        .for_each(|all| *all = *all & subjects);
     ballot
 }
 
@@ -198,33 +257,65 @@ fn about(subjects: ValidatorSet, mut ballot: Ballot) -> Ballot {
 fn an_endorsement_by_another_or_for_another_epoch_is_a_fault() {
     let founders = Founders::new(4);
     let mut subset = start(&founders, 0, 0, Vec::new());
-    assert_eq!(subset.receive(LIAR, endorsing(&founders, 1, 0)), Err(Fault::BadEndorsement));
-    assert_eq!(subset.receive(LIAR, endorsing(&founders, 3, 1)), Err(Fault::BadEndorsement));
+    assert_eq!(
+        subset.receive(LIAR, endorsing(&founders, 1, 0)),
+        Err(Fault::BadEndorsement)
+    );
+    assert_eq!(
+        subset.receive(LIAR, endorsing(&founders, 3, 1)),
+        Err(Fault::BadEndorsement)
+    );
 
     let mut later = start(&founders, 0, 1, Vec::new());
     for id in 1..4 {
-        later.receive(ValidatorId(id), endorsing(&founders, id, 1)).unwrap();
+        later
+            .receive(ValidatorId(id), endorsing(&founders, id, 1))
+            .unwrap();
     }
-    let replay = Ballot { endorsed: later.step().ballot.unwrap().endorsed, ..Ballot::default() };
+    let replay = Ballot {
+        endorsed: later.step().ballot.unwrap().endorsed,
+        ..Ballot::default()
+    };
     assert_eq!(subset.receive(LIAR, replay), Err(Fault::BadEndorsement));
 }
 
 #[test]
 fn a_ballot_that_is_malformed_or_goes_against_an_earlier_one_is_a_fault() {
     let mut subset = start(&Founders::new(4), 0, 0, Vec::new());
-    let echo = |owner, hash| Ballot { echoes: [(owner, hash)].into(), ..Ballot::default() };
-    let never = |nevers| Ballot { nevers, ..Ballot::default() };
+    let echo = |owner, hash| Ballot {
+        echoes: [(owner, hash)].into(),
+        ..Ballot::default()
+    };
+    let never = |nevers| Ballot {
+        nevers,
+        ..Ballot::default()
+    };
     assert_eq!(subset.receive(LIAR, echo(LIAR, Hash::ZERO)), Ok(()));
     assert_eq!(subset.receive(LIAR, echo(LIAR, Hash::ZERO)), Ok(()));
     for ballot in [echo(LIAR, Hash([1; 32])), never(ValidatorSet::of(LIAR))] {
-        assert_eq!(subset.receive(LIAR, ballot), Err(Fault::ContradictoryBallot));
+        assert_eq!(
+            subset.receive(LIAR, ballot),
+            Err(Fault::ContradictoryBallot)
+        );
     }
 
     let strangers = ValidatorSet(u128::MAX);
-    let votes = Ballot { votes: [(Vote::Done(true), strangers)].into(), ..Ballot::default() };
+    let votes = Ballot {
+        votes: [(Vote::Done(true), strangers)].into(),
+        ..Ballot::default()
+    };
     let stranger = echo(ValidatorId(4), Hash::ZERO);
-    for ballot in [votes, never(strangers), stranger, showing(pick(2)), showing(pick(5))] {
+    for ballot in [
+        votes,
+        never(strangers),
+        stranger,
+        showing(pick(2)),
+        showing(pick(5)),
+    ] {
         assert_eq!(subset.receive(LIAR, ballot), Err(Fault::MalformedBallot));
     }
-    assert_eq!(subset.receive(ValidatorId(4), Ballot::default()), Err(Fault::MalformedBallot));
+    assert_eq!(
+        subset.receive(ValidatorId(4), Ballot::default()),
+        Err(Fault::MalformedBallot)
+    );
 }

@@ -57,11 +57,27 @@ impl Plan {
     pub fn vary(&self, rng: &mut ChaCha8Rng, is_favourite_lying: bool) -> Self {
         let (fresh, old) = (Self::draw(rng, is_favourite_lying), self.clone());
         match rng.random_range(0..5) {
-            0 => Self { at: fresh.at, ..old },
-            1 => Self { confidants: fresh.confidants, ..old },
-            2 => Self { backing: fresh.backing, ..old },
-            3 => Self { hurries_rivals: fresh.hurries_rivals, is_secret: fresh.is_secret, ..old },
-            _ => Self { steering: fresh.steering, ..old },
+            0 => Self {
+                at: fresh.at,
+                ..old
+            },
+            1 => Self {
+                confidants: fresh.confidants,
+                ..old
+            },
+            2 => Self {
+                backing: fresh.backing,
+                ..old
+            },
+            3 => Self {
+                hurries_rivals: fresh.hurries_rivals,
+                is_secret: fresh.is_secret,
+                ..old
+            },
+            _ => Self {
+                steering: fresh.steering,
+                ..old
+            },
         }
     }
 }
@@ -137,21 +153,46 @@ impl<'a> Plot<'a> {
 
     fn all_say(&mut self, at: Time, to: ValidatorSet, ballot: Ballot) {
         let ballot = Rc::new(ballot);
-        let lie = |liar| Lie { at, to, event: Event::Ballot(liar, ballot.clone()) };
+        let lie = |liar| Lie {
+            at,
+            to,
+            event: Event::Ballot(liar, ballot.clone()),
+        };
         self.lies.extend(self.liars.iter().map(lie));
     }
 
     fn hand_out_digests(&mut self) {
-        let Plan { at, confidants, is_secret, hurries_rivals, .. } = self.plan;
+        let Plan {
+            at,
+            confidants,
+            is_secret,
+            hurries_rivals,
+            ..
+        } = self.plan;
         let favourite = ValidatorSet::of(self.favourite);
-        let fed = if is_secret { confidants | favourite } else { self.everyone() };
-        let hurried =
-            if hurries_rivals { self.everyone() - favourite } else { ValidatorSet::EMPTY };
+        let fed = if is_secret {
+            confidants | favourite
+        } else {
+            self.everyone()
+        };
+        let hurried = if hurries_rivals {
+            self.everyone() - favourite
+        } else {
+            ValidatorSet::EMPTY
+        };
         for liar in self.liars.iter() {
             let digest =
                 |is_for_favourite| Event::Digest(liar, Self::digest(liar, is_for_favourite));
-            self.lies.push(Lie { at, to: fed, event: digest(true) });
-            self.lies.push(Lie { at: 0, to: hurried, event: digest(false) });
+            self.lies.push(Lie {
+                at,
+                to: fed,
+                event: digest(true),
+            });
+            self.lies.push(Lie {
+                at: 0,
+                to: hurried,
+                event: digest(false),
+            });
         }
     }
 
@@ -166,13 +207,23 @@ impl<'a> Plot<'a> {
         self.digests.push((owner, hash));
         let quorum = self.founders.genesis.committee().quorum();
         if self.liars.contains(self.favourite) && self.digests.len() + self.liars.len() == quorum {
-            let ours = self.liars.iter().map(|liar| (liar, Self::digest(liar, true)));
+            let ours = self
+                .liars
+                .iter()
+                .map(|liar| (liar, Self::digest(liar, true)));
             let pick = Pick(ours.chain(self.digests.iter().copied()).collect());
             let at = self.plan.at.max(now);
             self.back_favourite(at, pick.hash());
-            let showing = Ballot { picks: [(self.favourite, pick)].into(), ..Ballot::default() };
+            let showing = Ballot {
+                picks: [(self.favourite, pick)].into(),
+                ..Ballot::default()
+            };
             let event = Event::Ballot(self.favourite, showing.into());
-            self.lies.push(Lie { at, to: self.plan.confidants, event });
+            self.lies.push(Lie {
+                at,
+                to: self.plan.confidants,
+                event,
+            });
         }
     }
 
@@ -180,9 +231,17 @@ impl<'a> Plot<'a> {
         let (to, after) = self.plan.backing;
         for liar in self.liars.iter() {
             let Founders { genesis, keys, .. } = self.founders;
-            let signed =
-                Endorsement::sign(genesis, &keys[liar.index()], self.epoch, self.favourite, pick);
-            let ballot = Ballot { endorsement: Some(signed), ..backing(self.favourite, pick) };
+            let signed = Endorsement::sign(
+                genesis,
+                &keys[liar.index()],
+                self.epoch,
+                self.favourite,
+                pick,
+            );
+            let ballot = Ballot {
+                endorsement: Some(signed),
+                ..backing(self.favourite, pick)
+            };
             self.lies.push(Lie {
                 at: made_at + after,
                 to,
@@ -211,12 +270,17 @@ impl<'a> Plot<'a> {
     /// Tries to leave the honest validators split at the end of a round. Where the coin is known,
     /// most of their votes go against it.
     fn steer(&mut self, now: Time, round: Round) {
-        let Some(seed) = self.plan.steering.filter(|_| self.rounds.insert(round)) else { return };
+        let Some(seed) = self.plan.steering.filter(|_| self.rounds.insert(round)) else {
+            return;
+        };
         let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ u64::from(round));
         let coin = fixed_coin(round).unwrap_or_else(|| rng.random());
         let victims = some_validators(rng);
         let rest = some_validators(rng) - victims;
-        let mut votes = vec![(victims, Vote::Aux(round, !coin)), (rest, Vote::Aux(round, coin))];
+        let mut votes = vec![
+            (victims, Vote::Aux(round, !coin)),
+            (rest, Vote::Aux(round, coin)),
+        ];
         if round > 0 {
             votes.push((some_validators(rng) | victims, Vote::Bval(round, !coin)));
             votes.push((some_validators(rng), Vote::Bval(round, coin)));
@@ -239,11 +303,19 @@ pub fn answering(
     liars: ValidatorSet,
     favourite: ValidatorId,
 ) -> ValidatorSet {
-    if liars.contains(favourite) { committee.everyone() - liars } else { committee.everyone() }
+    if liars.contains(favourite) {
+        committee.everyone() - liars
+    } else {
+        committee.everyone()
+    }
 }
 
 fn backing(owner: ValidatorId, pick: Hash) -> Ballot {
-    Ballot { echoes: [(owner, pick)].into(), readies: [(owner, pick)].into(), ..Ballot::default() }
+    Ballot {
+        echoes: [(owner, pick)].into(),
+        readies: [(owner, pick)].into(),
+        ..Ballot::default()
+    }
 }
 
 impl Network for Plot<'_> {

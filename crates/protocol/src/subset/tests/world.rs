@@ -34,10 +34,19 @@ pub struct Played {
 
 impl World {
     pub fn new(committee: Committee) -> Self {
-        let row = |line: &str| line.split(',').skip(1).map(|ms| ms.parse().unwrap()).collect();
+        let row = |line: &str| {
+            line.split(',')
+                .skip(1)
+                .map(|ms| ms.parse().unwrap())
+                .collect()
+        };
         let table = include_str!("../../../../../data/world-rtt.csv");
         let round_trips = table.lines().skip(1).map(row).collect();
-        Self { committee, round_trips, lateness: vec![0; committee.size()] }
+        Self {
+            committee,
+            round_trips,
+            lateness: vec![0; committee.size()],
+        }
     }
 
     fn hop(&self, from: ValidatorId, to: ValidatorId) -> Time {
@@ -47,7 +56,10 @@ impl World {
 
     /// When what each validator sent at its time reaches `to`, earliest first.
     pub fn arrivals(&self, sent: &[(ValidatorId, Time)], to: ValidatorId) -> Vec<Time> {
-        let mut times: Vec<_> = sent.iter().map(|(from, at)| at + self.hop(*from, to)).collect();
+        let mut times: Vec<_> = sent
+            .iter()
+            .map(|(from, at)| at + self.hop(*from, to))
+            .collect();
         times.sort_unstable();
         times
     }
@@ -55,7 +67,10 @@ impl World {
     /// When a validator seals its digest, if only `closing` close their lanes.
     pub fn seals(&self, id: ValidatorId, closing: ValidatorSet) -> Time {
         let closed = self.arrivals(&Vec::from_iter(closing.iter().map(|id| (id, 0))), id);
-        let all_closed = closed.get(self.committee.size() - 1).copied().unwrap_or(Time::MAX);
+        let all_closed = closed
+            .get(self.committee.size() - 1)
+            .copied()
+            .unwrap_or(Time::MAX);
         all_closed.min(closed[self.committee.quorum() - 1] + GRACE)
     }
 
@@ -65,13 +80,24 @@ impl World {
         let signatures = mesh.signatures(&outcome);
         let is_final = |id| self.arrivals(&signatures, id)[self.committee.quorum() - 1];
         let finals = BTreeMap::from_iter(signatures.iter().map(|(id, _)| (*id, is_final(*id))));
-        let lag = finals.iter().map(|(id, at)| at + self.hop(*id, ANCHOR)).min().unwrap();
-        Played { favourite, outcome, lag, finals }
+        let lag = finals
+            .iter()
+            .map(|(id, at)| at + self.hop(*id, ANCHOR))
+            .min()
+            .unwrap();
+        Played {
+            favourite,
+            outcome,
+            lag,
+            finals,
+        }
     }
 
     /// A validator's round trip to its nearest quorum, if only `answering` answer its heartbeats.
     pub fn distance(&self, id: ValidatorId, answering: ValidatorSet) -> Time {
-        let round_trips = answering.iter().map(|peer| self.hop(id, peer) + self.hop(peer, id));
+        let round_trips = answering
+            .iter()
+            .map(|peer| self.hop(id, peer) + self.hop(peer, id));
         let mut round_trips = Vec::from_iter(round_trips);
         round_trips.sort_unstable();
         round_trips[self.committee.quorum() - 1]
@@ -103,7 +129,10 @@ pub fn in_parallel<I: Sync, O: Send>(inputs: &[I], work: impl Fn(&I) -> O + Sync
     thread::scope(|scope| {
         let chunks = inputs.chunks(inputs.len().div_ceil(THREADS));
         let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(|| work(chunk))));
-        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap())
+            .collect()
     })
 }
 

@@ -40,7 +40,10 @@ impl Judge {
     pub fn new(scenario: &Scenario, genesis: &Arc<Genesis>) -> Self {
         let record = blank_record(scenario, &Founding::of(&Scenario::quiet(4, 0, 0)));
         Self {
-            record: Record { genesis: genesis.clone(), ..record },
+            record: Record {
+                genesis: genesis.clone(),
+                ..record
+            },
             outcome: crate::Outcome::default(),
             liars: scenario.liars(),
             forgetful: ValidatorSet::EMPTY,
@@ -62,16 +65,25 @@ impl Judge {
     pub fn can_afford_to_lose(&self, machine: ValidatorId, terms: &[Term]) -> bool {
         let unsound = self.unsound() | ValidatorSet::of(machine);
         !self.liars.contains(machine)
-            && terms.iter().all(|term| (term.members & unsound).len() <= term.faults())
+            && terms
+                .iter()
+                .all(|term| (term.members & unsound).len() <= term.faults())
     }
 
     /// The disk that is left has records of no era after `last_seat`. A quorum has stored the first
     /// incarnation of any later seat that acted, so the machine has no excuse for its acts in those eras.
     pub fn loses_disk(&mut self, machine: ValidatorId, last_seat: Option<u64>) -> Acts {
-        if last_seat.is_some() { &mut self.rolled_back } else { &mut self.forgetful }
-            .insert(machine);
+        if last_seat.is_some() {
+            &mut self.rolled_back
+        } else {
+            &mut self.forgetful
+        }
+        .insert(machine);
         let acted = self.acted.get(&machine).into_iter().flatten();
-        acted.copied().filter(|(_, era)| Some(*era) > last_seat).collect()
+        acted
+            .copied()
+            .filter(|(_, era)| Some(*era) > last_seat)
+            .collect()
     }
 
     pub fn stands(&mut self, machine: ValidatorId, status: &ProcessStatus, newest_era: u64) {
@@ -94,8 +106,9 @@ impl World<'_> {
     pub(super) fn run_errand(&mut self) {
         let (now, at_ms, dice) = (self.agenda.now(), self.unix_ms(), &mut self.dice);
         let cutoff = (now / EPOCH_MS + 1) * EPOCH_MS;
-        let next_at =
-            (now + dice.roll(1..=EPOCH_MS / 2)).min(cutoff - dice.magnitude(300)).max(now + 50);
+        let next_at = (now + dice.roll(1..=EPOCH_MS / 2))
+            .min(cutoff - dice.magnitude(300))
+            .max(now + 50);
         if next_at < self.scenario.last_errand_at() {
             self.agenda.add(next_at, Due::Errand);
         }
@@ -103,13 +116,19 @@ impl World<'_> {
         let (founding, present) = (&self.operators.founding, self.genesis.epoch_at(at_ms));
         let submitter =
             SubmitterId(dice.roll(0..=u64::from(founding.honest_submitters) - 1) as u32);
-        let (project, epoch) =
-            (ProjectId(dice.roll(0..=2) as u32), present.minus(dice.pick(&[0, 0, 0, 1, 2])));
+        let (project, epoch) = (
+            ProjectId(dice.roll(0..=2) as u32),
+            present.minus(dice.pick(&[0, 0, 0, 1, 2])),
+        );
         // A client whose clock is ahead names the next epoch, which may be the next committee's.
         let is_early = cutoff - now < 500 && self.scenario.traffic.untimely > 0;
         let epoch = if is_early { present.next() } else { epoch };
-        let claim =
-            Claim { project, epoch, submitter, hash: Hash::tagged("snapshot", &(project, epoch)) };
+        let claim = Claim {
+            project,
+            epoch,
+            submitter,
+            hash: Hash::tagged("snapshot", &(project, epoch)),
+        };
         let submission = claim.sign(&self.genesis, &founding.submitters[submitter.0 as usize]);
 
         let era = self.genesis.at(present);
@@ -118,7 +137,10 @@ impl World<'_> {
             return;
         }
         // With no blows at all, only a leaver may refuse, and only once its era is ending.
-        let stays = self.operators.machines_of(&self.genesis.newest().membership).contains(to);
+        let stays = self
+            .operators
+            .machines_of(&self.genesis.newest().membership)
+            .contains(to);
         let is_untroubled =
             self.scenario.blows.is_empty() && self.scenario.weather == Default::default();
         let in_good_time = (EPOCH_MS / 6..EPOCH_MS * 2 / 3).contains(&(now % EPOCH_MS));
@@ -131,13 +153,25 @@ impl World<'_> {
 
         let (sends, outcome) = (&mut self.judge.record.sends, Outcome::Unanswered);
         let ticket = Ticket(sends.len() as u64);
-        sends.push(Sent { claim, forged: false, first: to, at_ms, lateness_us: 0, outcome });
+        sends.push(Sent {
+            claim,
+            forged: false,
+            first: to,
+            at_ms,
+            lateness_us: 0,
+            outcome,
+        });
         self.judge.open.insert((to, ticket), owed);
-        self.log.note(to, format_args!("is given {ticket:?}: {claim:?}"));
+        self.log
+            .note(to, format_args!("is given {ticket:?}: {claim:?}"));
         self.soon(
             0,
             to,
-            Local::Submit(Request { ticket, submissions: vec![submission], sole: true }),
+            Local::Submit(Request {
+                ticket,
+                submissions: vec![submission],
+                sole: true,
+            }),
         );
     }
 
@@ -145,8 +179,10 @@ impl World<'_> {
         let (owed, now_ms) = (self.judge.open.remove(&(id, ticket)), self.unix_ms());
         let (Some(owed), [answer]) = (owed, &answers[..]) else {
             if self.judge.trusts(id) {
-                self.log
-                    .fail(Rule::Replies, format_args!("the reply to {ticket:?} fits no request"));
+                self.log.fail(
+                    Rule::Replies,
+                    format_args!("the reply to {ticket:?} fits no request"),
+                );
             }
             return;
         };
@@ -155,29 +191,40 @@ impl World<'_> {
             Ok(receipt)
                 if *receipt.claim() == sent.claim && receipt.verify(&self.genesis).is_ok() =>
             {
-                let wait_us = ((now_ms - sent.at_ms) * 1000).try_into().unwrap_or(u32::MAX);
-                sent.outcome = Outcome::Receipt { wait_us, deadline: receipt.deadline() };
+                let wait_us = ((now_ms - sent.at_ms) * 1000)
+                    .try_into()
+                    .unwrap_or(u32::MAX);
+                sent.outcome = Outcome::Receipt {
+                    wait_us,
+                    deadline: receipt.deadline(),
+                };
                 self.judge.outcome.receipts += 1;
             }
             Err(refusal) if !owed => sent.outcome = Outcome::Refused(refusal.code),
             _ if self.judge.liars.contains(id) => {}
-            _ => self
-                .log
-                .fail(Rule::Replies, format_args!("v{id} answers {ticket:?} with {answer:?}")),
+            _ => self.log.fail(
+                Rule::Replies,
+                format_args!("v{id} answers {ticket:?} with {answer:?}"),
+            ),
         }
     }
 
     pub(super) fn observe(&mut self, id: ValidatorId, era: u64, event: Event) {
         self.log.note(id, format_args!("in era {era}: {event:?}"));
-        let machine = |accused| self.operators.machine_of(&self.era(era).membership, accused);
+        let machine = |accused| {
+            self.operators
+                .machine_of(&self.era(era).membership, accused)
+        };
         match event {
             _ if !self.judge.trusts(id) => {}
             Event::Mark(mark) => *self.judge.outcome.marks.entry(mark).or_default() += 1,
             Event::Fault(accused, _) | Event::Forked(accused, _)
                 if machine(accused).is_some_and(|accused| self.judge.trusts(accused)) =>
             {
-                self.log
-                    .fail(Rule::NoSlander, format_args!("v{id} reports {event:?} in era {era}"));
+                self.log.fail(
+                    Rule::NoSlander,
+                    format_args!("v{id} reports {event:?} in era {era}"),
+                );
             }
             _ => {}
         }
@@ -186,7 +233,11 @@ impl World<'_> {
     /// Looks at a packet as it leaves.
     pub(super) fn watch(&mut self, id: ValidatorId, Envelope { era, packet, .. }: &Envelope) {
         let me = self.operators.seat_of(&self.era(*era).membership, id);
-        for message in packet.messages.iter().filter(|_| !self.judge.liars.contains(id)) {
+        for message in packet
+            .messages
+            .iter()
+            .filter(|_| !self.judge.liars.contains(id))
+        {
             let (epoch, word) = match message {
                 Message::Parcel(parcel, _) => {
                     let header = parcel.header();
@@ -199,18 +250,30 @@ impl World<'_> {
                 _ => continue,
             };
             let acts = format_args!("v{id} acts in epoch {epoch} of era {era}");
-            self.judge.acted.entry(id).or_default().insert((epoch, *era));
+            self.judge
+                .acted
+                .entry(id)
+                .or_default()
+                .insert((epoch, *era));
             if self.genesis.at(epoch).number() != *era {
-                self.log.fail(Rule::Agreement, format_args!("{acts}, which is another era's"));
+                self.log.fail(
+                    Rule::Agreement,
+                    format_args!("{acts}, which is another era's"),
+                );
             }
             if self.machines[id.index()].forgotten.contains(&(epoch, *era)) {
-                self.log
-                    .fail(Rule::Recovery, format_args!("{acts}, as it did on a disk that it lost"));
+                self.log.fail(
+                    Rule::Recovery,
+                    format_args!("{acts}, as it did on a disk that it lost"),
+                );
             }
             if let Some((place, hash)) = word.filter(|_| self.judge.trusts(id))
                 && *self.judge.said.entry((id, epoch, place)).or_insert(hash) != hash
             {
-                self.log.fail(Rule::OneVoice, format_args!("{acts}, and contradicts itself"));
+                self.log.fail(
+                    Rule::OneVoice,
+                    format_args!("{acts}, and contradicts itself"),
+                );
             }
         }
     }
@@ -219,8 +282,14 @@ impl World<'_> {
     pub(super) fn report(&mut self, id: ValidatorId, batch: &Arc<FinalBatch>) {
         let (epoch, hash) = (batch.epoch(), batch.header().hash());
         let signed = batch.signed.verify(&self.genesis).is_ok();
-        let seen = Sighting { at_ms: self.unix_ms(), epoch, hash, signed };
-        self.log.note(id, format_args!("archives batch {epoch} as {hash:?}"));
+        let seen = Sighting {
+            at_ms: self.unix_ms(),
+            epoch,
+            hash,
+            signed,
+        };
+        self.log
+            .note(id, format_args!("archives batch {epoch} as {hash:?}"));
         self.judge.record.reports.push(Report::Final(id, seen));
         if signed && epoch.0 == self.anchor_log.len() as u64 {
             self.judge.record.anchored.push(seen);
@@ -228,7 +297,9 @@ impl World<'_> {
             self.anchor_log.push(batch.clone());
             let named = batch.header().schedule.newest().era();
             let followed = Arc::make_mut(&mut self.genesis).follow(&batch.signed);
-            let machines = self.operators.machines_of(&self.genesis.newest().membership);
+            let machines = self
+                .operators
+                .machines_of(&self.genesis.newest().membership);
             let barred = batch
                 .header()
                 .schedule
@@ -236,40 +307,67 @@ impl World<'_> {
                 .iter()
                 .map(|bar| machines.iter().nth(bar.lane.index()));
             if barred.flatten().any(|machine| self.judge.trusts(machine)) {
-                self.log.fail(Rule::NoSlander, format_args!("batch {epoch} bars an honest lane"));
+                self.log.fail(
+                    Rule::NoSlander,
+                    format_args!("batch {epoch} bars an honest lane"),
+                );
             }
             if followed.is_err() || self.genesis.newest().number() != named {
-                self.log.fail(Rule::Agreement, format_args!("no reader can follow batch {epoch}"));
+                self.log.fail(
+                    Rule::Agreement,
+                    format_args!("no reader can follow batch {epoch}"),
+                );
             }
         }
     }
 
     /// Something that is still owed, long after the storm.
     pub(super) fn unfinished(&self) -> Option<(Rule, String)> {
-        let Judge { open, liars, record, .. } = &self.judge;
+        let Judge {
+            open,
+            liars,
+            record,
+            ..
+        } = &self.judge;
         if let Some((id, ticket)) = open.keys().find(|(id, _)| !liars.contains(*id)) {
             return Some((Rule::Replies, format!("v{id} has not answered {ticket:?}")));
         }
         let newest = self.genesis.newest();
         let owed = record.measured.end.next().max(newest.first_epoch.next());
-        (self.operators.machines_of(&newest.membership) - *liars).iter().find_map(|id| {
-            let status = self.status(id).expect("every machine in office is up after the storm");
-            let seat = status.seat.map(|(era, seat)| (era, seat.phase));
-            let is_done =
-                status.next_epoch >= owed && seat == Some((newest.number(), Phase::Serving));
-            let what = format!("v{id} is {seat:?}, with {} of {owed} batches", status.next_epoch);
-            (!is_done).then_some((Rule::Recovery, what))
-        })
+        (self.operators.machines_of(&newest.membership) - *liars)
+            .iter()
+            .find_map(|id| {
+                let status = self
+                    .status(id)
+                    .expect("every machine in office is up after the storm");
+                let seat = status.seat.map(|(era, seat)| (era, seat.phase));
+                let is_done =
+                    status.next_epoch >= owed && seat == Some((newest.number(), Phase::Serving));
+                let what = format!(
+                    "v{id} is {seat:?}, with {} of {owed} batches",
+                    status.next_epoch
+                );
+                (!is_done).then_some((Rule::Recovery, what))
+            })
     }
 
     pub(super) fn conclude(mut self) -> crate::Outcome {
         self.judge.record.ended_ms = self.unix_ms();
         // The audit is told of no faults, so it takes every outage for a delay. Receipts in the calm are checked above.
         let is_delay = |kind| matches!(kind, Kind::SlowResume | Kind::Stalled);
-        for wrong in audit::violations(&self.judge.record).iter().filter(|it| !is_delay(it.kind)) {
-            self.log.fail(Rule::Audit(wrong.kind), format_args!("{wrong}"));
+        for wrong in audit::violations(&self.judge.record)
+            .iter()
+            .filter(|it| !is_delay(it.kind))
+        {
+            self.log
+                .fail(Rule::Audit(wrong.kind), format_args!("{wrong}"));
         }
         let (batches, handovers) = (self.anchor_log.len(), self.genesis.eras().len() - 1);
-        crate::Outcome { failures: self.log.failures, batches, handovers, ..self.judge.outcome }
+        crate::Outcome {
+            failures: self.log.failures,
+            batches,
+            handovers,
+            ..self.judge.outcome
+        }
     }
 }

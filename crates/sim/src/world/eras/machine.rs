@@ -82,20 +82,35 @@ impl Machine {
 
     pub fn learn(&mut self, header: &SignedHeader) {
         if self.genesis.is_news(header) {
-            Arc::make_mut(&mut self.genesis).follow(header).expect("it is the next handover");
+            Arc::make_mut(&mut self.genesis)
+                .follow(header)
+                .expect("it is the next handover");
         }
     }
 
     pub fn batches_from(&self, first: Epoch) -> Vec<Arc<FinalBatch>> {
-        self.platter.archive.range(first..).map(|(_, batch)| batch.clone()).collect()
+        self.platter
+            .archive
+            .range(first..)
+            .map(|(_, batch)| batch.clone())
+            .collect()
     }
 
     /// The amendments that its last batch names, if it has them all.
     pub fn amendments_named(&self) -> Vec<Arc<SignedAmendment>> {
         let mut log = AmendmentLog::default();
-        self.platter.journal.iter().filter_map(Record::amendment).for_each(|it| _ = log.insert(it));
-        let named = self.platter.last_batch().map(|it| it.header().schedule.newest().editions);
-        named.and_then(|named| log.path(self.genesis.editions(), named).ok()).unwrap_or_default()
+        self.platter
+            .journal
+            .iter()
+            .filter_map(Record::amendment)
+            .for_each(|it| _ = log.insert(it));
+        let named = self
+            .platter
+            .last_batch()
+            .map(|it| it.header().schedule.newest().editions);
+        named
+            .and_then(|named| log.path(self.genesis.editions(), named).ok())
+            .unwrap_or_default()
     }
 
     /// The last era in which its journal shows that it has had a seat.
@@ -112,7 +127,10 @@ fn standing_in(record: &Record) -> Option<u64> {
 impl World<'_> {
     fn clocks(&self, id: ValidatorId) -> Now {
         let unix_ms = self.unix_ms() + self.machines[id.index()].clock_ahead_ms;
-        Now { unix_ms: unix_ms - self.scenario.skew_ms / 2, steady_ms: self.agenda.now() }
+        Now {
+            unix_ms: unix_ms - self.scenario.skew_ms / 2,
+            steady_ms: self.agenda.now(),
+        }
     }
 
     pub(super) fn status(&self, id: ValidatorId) -> Option<ProcessStatus> {
@@ -136,7 +154,13 @@ impl World<'_> {
         let recent = machine.platter.recent(self.genesis.limits().late_window);
         let seats = Seats::new(setup, recent, machine.platter.journal.clone(), make);
         let (linked, inbox) = (Vec::new(), Vec::new());
-        machine.process = Some(Process { seats, linked, inbox, step_at: 0, syncing: None });
+        machine.process = Some(Process {
+            seats,
+            linked,
+            inbox,
+            step_at: 0,
+            syncing: None,
+        });
         machine.life += 1;
         self.soon(0, id, Local::Step);
     }
@@ -147,21 +171,35 @@ impl World<'_> {
                 Box::new(Validator::new(setup, recent, records))
             });
         };
-        let (seed, submitters) = (self.scenario.seed, self.operators.founding.liars_submitters());
+        let (seed, submitters) = (
+            self.scenario.seed,
+            self.operators.founding.liars_submitters(),
+        );
         let liars = self.scenario.liars().iter();
-        let liars: Vec<_> = liars.map(|liar| self.operators.keys[liar.index()].public()).collect();
+        let liars: Vec<_> = liars
+            .map(|liar| self.operators.keys[liar.index()].public())
+            .collect();
         Box::new(move |setup: Setup, recent, records| {
-            let accomplices =
-                liars.iter().filter_map(|it| setup.genesis.validator_with(it)).collect();
+            let accomplices = liars
+                .iter()
+                .filter_map(|it| setup.genesis.validator_with(it))
+                .collect();
             let (submitters, plan) = (submitters.clone(), Plan::Only(attacks.clone()));
-            let plot = Plot { seed, accomplices, from: Epoch(0), submitters, plan };
+            let plot = Plot {
+                seed,
+                accomplices,
+                from: Epoch(0),
+                submitters,
+                plan,
+            };
             Box::new(Liar::new(plot, setup, recent, records))
         })
     }
 
     pub(super) fn soon(&mut self, delay_ms: u64, id: ValidatorId, local: Local) {
         let life = self.machines[id.index()].life;
-        self.agenda.add(self.agenda.now() + delay_ms, Due::Local(id, life, local));
+        self.agenda
+            .add(self.agenda.now() + delay_ms, Due::Local(id, life, local));
     }
 
     pub(super) fn happen(&mut self, id: ValidatorId, life: u64, local: Local) {
@@ -185,7 +223,10 @@ impl World<'_> {
 
     fn step(&mut self, id: ValidatorId) {
         let (now, weather) = (self.clocks(id), self.network.weather(self.agenda.now()));
-        let process = self.machines[id.index()].process.as_mut().expect("it is up");
+        let process = self.machines[id.index()]
+            .process
+            .as_mut()
+            .expect("it is up");
         for local in mem::take(&mut process.inbox) {
             match local {
                 Local::Input(era, input) => process.seats.handle(now, era, input),
@@ -215,14 +256,20 @@ impl World<'_> {
             let delay_ms = self.dice.magnitude(weather.job_ms);
             self.soon(delay_ms, id, Local::Input(era, Input::Done(job.run())));
         }
-        let sync_ms = if has_writes { self.dice.magnitude(weather.sync_ms) } else { 0 };
+        let sync_ms = if has_writes {
+            self.dice.magnitude(weather.sync_ms)
+        } else {
+            0
+        };
         self.soon(sync_ms, id, Local::Synced);
     }
 
     fn finish_sync(&mut self, id: ValidatorId) {
         let machine = &mut self.machines[id.index()];
-        let (last_seat, ambush) =
-            (machine.ambush.and_then(|_| machine.last_seat()), machine.ambush);
+        let (last_seat, ambush) = (
+            machine.ambush.and_then(|_| machine.last_seat()),
+            machine.ambush,
+        );
         let process = machine.process.as_mut().expect("it is up");
         let (writes, _) = process.syncing.as_ref().expect("a sync is under way");
         let is_delicate = !writes.batches.is_empty()
@@ -230,14 +277,18 @@ impl World<'_> {
         if let Some(aftermath) = ambush.filter(|_| is_delicate && self.dice.percent(50)) {
             self.crash(id, aftermath);
             let at = self.agenda.now() + self.dice.magnitude(200);
-            return self.agenda.add(at.min(self.scenario.calm_at), Due::Revive(id));
+            return self
+                .agenda
+                .add(at.min(self.scenario.calm_at), Due::Revive(id));
         }
 
         let (writes, outputs) = process.syncing.take().expect("a sync is under way");
         let (eras, step_at) = (Vec::from_iter(process.seats.eras()), process.step_at);
         let linked = mem::replace(&mut process.linked, eras.clone());
         self.write(id, &writes);
-        eras.into_iter().filter(|era| !linked.contains(era)).for_each(|era| self.link(id, era));
+        eras.into_iter()
+            .filter(|era| !linked.contains(era))
+            .for_each(|era| self.link(id, era));
         outputs
             .into_iter()
             .for_each(|(era, events, output)| self.release(id, era, &events, output));
@@ -248,11 +299,18 @@ impl World<'_> {
 
     /// Tells a new seat, and its peers, of their connections.
     fn link(&mut self, id: ValidatorId, era: u64) {
-        self.log.note(id, format_args!("takes its seat in era {era}"));
+        self.log
+            .note(id, format_args!("takes its seat in era {era}"));
         let membership = &self.era(era).membership;
-        let me = self.operators.seat_of(membership, id).expect("it has a seat");
+        let me = self
+            .operators
+            .seat_of(membership, id)
+            .expect("it has a seat");
         for peer in membership.committee().members().filter(|peer| *peer != me) {
-            let machine = self.operators.machine_of(membership, peer).expect("it is a member");
+            let machine = self
+                .operators
+                .machine_of(membership, peer)
+                .expect("it is a member");
             let delay_ms = self.dice.magnitude(200);
             self.soon(delay_ms, id, Local::Input(era, Input::Connected(peer)));
             self.soon(delay_ms, machine, Local::Input(era, Input::Connected(me)));
@@ -268,21 +326,36 @@ impl World<'_> {
                 machine.forgotten.clone(),
             ));
         }
-        writes.batches.iter().for_each(|batch| machine.learn(&batch.signed));
+        writes
+            .batches
+            .iter()
+            .for_each(|batch| machine.learn(&batch.signed));
         machine.platter.write(writes, &mut self.dice);
-        writes.batches.iter().for_each(|batch| self.report(id, batch));
+        writes
+            .batches
+            .iter()
+            .for_each(|batch| self.report(id, batch));
     }
 
     fn release(&mut self, id: ValidatorId, era: u64, events: &[Event], output: Output) {
-        events.iter().for_each(|event| self.observe(id, era, *event));
+        events
+            .iter()
+            .for_each(|event| self.observe(id, era, *event));
         let archive = &self.machines[id.index()].platter.archive;
         let read = |epoch| archive.get(&epoch).map(|batch| batch.to_bytes());
-        let served: Vec<_> = output.serves.iter().map(|serve| serve.answer(read)).collect();
+        let served: Vec<_> = output
+            .serves
+            .iter()
+            .map(|serve| serve.answer(read))
+            .collect();
         for envelope in output.packets.into_iter().chain(served) {
             self.watch(id, &envelope);
             self.send(id, envelope);
         }
-        output.replies.into_iter().for_each(|reply| self.hear(id, reply));
+        output
+            .replies
+            .into_iter()
+            .for_each(|reply| self.hear(id, reply));
     }
 
     pub(super) fn set_paused(&mut self, id: ValidatorId, paused: bool) {
@@ -307,11 +380,18 @@ impl World<'_> {
         }
         let machine = &mut self.machines[id.index()];
         (machine.genesis, machine.platter, machine.forgotten) = match aftermath {
-            Aftermath::Wiped => (machine.backups[0].0.clone(), Platter::default(), Acts::new()),
+            Aftermath::Wiped => (
+                machine.backups[0].0.clone(),
+                Platter::default(),
+                Acts::new(),
+            ),
             _ => self.dice.pick(&machine.backups),
         };
         let left = machine.last_seat();
-        self.log.note(id, format_args!("is {aftermath:?}, and last remembers era {left:?}"));
+        self.log.note(
+            id,
+            format_args!("is {aftermath:?}, and last remembers era {left:?}"),
+        );
         machine.forgotten.extend(self.judge.loses_disk(id, left));
     }
 

@@ -80,9 +80,15 @@ impl<'a> World<'a> {
     }
 
     pub fn run(mut self) -> Outcome {
-        self.everyone().iter().for_each(|machine| self.start(machine));
+        self.everyone()
+            .iter()
+            .for_each(|machine| self.start(machine));
         let (blows, calm_at) = (&self.scenario.blows, self.scenario.calm_at);
-        for (index, blow) in blows.iter().enumerate().filter(|(_, it)| it.span.start < calm_at) {
+        for (index, blow) in blows
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.span.start < calm_at)
+        {
             self.agenda.add(blow.span.start, Due::Begin(index));
             self.agenda.add(blow.span.end.min(calm_at), Due::End(index));
         }
@@ -95,7 +101,12 @@ impl<'a> World<'a> {
             self.log.now = self.agenda.now();
             match due {
                 Due::Local(machine, life, local) => self.happen(machine, life, local),
-                Due::Arrival { from, to, era, packet } => self.arrive((from, to), era, packet),
+                Due::Arrival {
+                    from,
+                    to,
+                    era,
+                    packet,
+                } => self.arrive((from, to), era, packet),
                 Due::Begin(blow) => self.deal(&blows[blow].harm, true),
                 Due::End(blow) => self.deal(&blows[blow].harm, false),
                 Due::Revive(machine) => self.revive(machine),
@@ -103,7 +114,9 @@ impl<'a> World<'a> {
                 Due::Round if self.is_over() => break,
                 Due::Round => {
                     self.operate();
-                    self.everyone().iter().for_each(|machine| self.follow(machine));
+                    self.everyone()
+                        .iter()
+                        .for_each(|machine| self.follow(machine));
                     self.agenda.add(self.agenda.now() + FOLLOW_MS, Due::Round);
                 }
             }
@@ -125,17 +138,24 @@ impl<'a> World<'a> {
 
     /// Begins a blow, or ends it.
     fn deal(&mut self, harm: &Harm, begins: bool) {
-        self.log.note_mesh(format_args!("{}: {harm:?}", if begins { "begins" } else { "ends" }));
+        self.log.note_mesh(format_args!(
+            "{}: {harm:?}",
+            if begins { "begins" } else { "ends" }
+        ));
         match *harm {
             Harm::Crash(victims, aftermath) if begins => {
-                victims.iter().for_each(|machine| self.crash(machine, aftermath));
+                victims
+                    .iter()
+                    .for_each(|machine| self.crash(machine, aftermath));
             }
             Harm::Crash(victims, _) => victims.iter().for_each(|machine| self.revive(machine)),
             Harm::Ambush(victim, _, aftermath) => {
                 self.machines[victim.index()].ambush = begins.then_some(aftermath);
             }
             Harm::Pause(victims) | Harm::Suspend(victims) => {
-                victims.iter().for_each(|machine| self.set_paused(machine, begins));
+                victims
+                    .iter()
+                    .for_each(|machine| self.set_paused(machine, begins));
             }
             Harm::Partition(side) if begins => self.network.partitions.push(side),
             Harm::Partition(side) => {
@@ -148,9 +168,20 @@ impl<'a> World<'a> {
         }
     }
 
-    fn send(&mut self, from: ValidatorId, Envelope { era, to, channel, mut packet }: Envelope) {
+    fn send(
+        &mut self,
+        from: ValidatorId,
+        Envelope {
+            era,
+            to,
+            channel,
+            mut packet,
+        }: Envelope,
+    ) {
         let genesis = self.genesis.in_era(&self.era(era));
-        let Some(to) = self.operators.machine_of(&genesis, to) else { return };
+        let Some(to) = self.operators.machine_of(&genesis, to) else {
+            return;
+        };
         let (sent, mut bytes) = (packet.messages.len(), 0);
         packet.messages.retain(|message| {
             let encoded = encode(message);
@@ -158,12 +189,28 @@ impl<'a> World<'a> {
             encoded.len() <= Message::most_bytes(&genesis, &encoded)
         });
         if packet.messages.len() < sent && self.judge.trusts(from) {
-            self.log.fail(Rule::Bounded, format_args!("v{from} sends v{to} too large a message"));
+            self.log.fail(
+                Rule::Bounded,
+                format_args!("v{from} sends v{to} too large a message"),
+            );
         }
         let now = self.agenda.now();
         if self.network.connects(from, to) && self.network.has_room(now, (from, to, channel)) {
-            for at in self.network.arrivals(now, (from, to, channel), bytes).into_iter().flatten() {
-                self.agenda.add(at, Due::Arrival { from, to, era, packet: packet.clone() });
+            for at in self
+                .network
+                .arrivals(now, (from, to, channel), bytes)
+                .into_iter()
+                .flatten()
+            {
+                self.agenda.add(
+                    at,
+                    Due::Arrival {
+                        from,
+                        to,
+                        era,
+                        packet: packet.clone(),
+                    },
+                );
             }
         }
     }
@@ -178,8 +225,11 @@ impl<'a> World<'a> {
     /// What a process's follower does. It reads the anchor log, which the storm does not reach, and
     /// honest validators that are up.
     fn follow(&mut self, id: ValidatorId) {
-        let Some(status) = self.status(id) else { return };
-        self.judge.stands(id, &status, self.genesis.newest().number());
+        let Some(status) = self.status(id) else {
+            return;
+        };
+        self.judge
+            .stands(id, &status, self.genesis.newest().number());
         let known = self.machines[id.index()].genesis.newest().number();
         let is_ready = status
             .seat
@@ -194,13 +244,19 @@ impl<'a> World<'a> {
         if status.wants_batches && source.is_up() {
             let amendments = source.amendments_named().into_iter().map(News::Amendment);
             // A source that has skipped lacks what we want, and then we skip too.
-            let mut batches = source.batches_from(status.next_epoch).into_iter().peekable();
-            let skip = batches.next_if(|first| first.epoch() > status.next_epoch).map(News::Skip);
+            let mut batches = source
+                .batches_from(status.next_epoch)
+                .into_iter()
+                .peekable();
+            let skip = batches
+                .next_if(|first| first.epoch() > status.next_epoch)
+                .map(News::Skip);
             let batches = skip.into_iter().chain(batches.map(News::Batch));
             let held = self.machines[id.index()].amendments_named();
             let is_new = |news: &News| !matches!(news, News::Amendment(it) if held.contains(it));
             let news: Vec<_> = amendments.filter(is_new).chain(batches).collect();
-            news.into_iter().for_each(|news| self.soon(0, id, Local::News(news)));
+            news.into_iter()
+                .for_each(|news| self.soon(0, id, Local::News(news)));
         }
     }
 
@@ -208,12 +264,19 @@ impl<'a> World<'a> {
     fn is_over(&mut self) -> bool {
         // A validator that forgot just before a handover sits out the new era's first window too.
         let patience_ms = u64::from(2 * self.genesis.limits().window + 3) * EPOCH_MS;
-        let Some(waited_ms) = self.agenda.now().checked_sub(self.scenario.last_errand_at()) else {
+        let Some(waited_ms) = self
+            .agenda
+            .now()
+            .checked_sub(self.scenario.last_errand_at())
+        else {
             return false;
         };
-        let Some((rule, what)) = self.unfinished() else { return true };
+        let Some((rule, what)) = self.unfinished() else {
+            return true;
+        };
         if waited_ms > patience_ms {
-            self.log.fail(rule, format_args!("long after the storm, {what}"));
+            self.log
+                .fail(rule, format_args!("long after the storm, {what}"));
         }
         false
     }

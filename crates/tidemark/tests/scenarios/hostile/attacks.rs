@@ -73,9 +73,15 @@ impl Answers {
 
     fn note(&self, reply: &[u8]) {
         let tail = String::from_utf8_lossy(&reply[reply.len().saturating_sub(400)..]);
-        let code = tail.rsplit_once(r#""code":""#).and_then(|(_, rest)| rest.split('"').next());
+        let code = tail
+            .rsplit_once(r#""code":""#)
+            .and_then(|(_, rest)| rest.split('"').next());
         // A TLS alert takes seven bytes, and tells nothing.
-        self.count(code.unwrap_or(if reply.len() <= 7 { "closed" } else { "accepted" }));
+        self.count(code.unwrap_or(if reply.len() <= 7 {
+            "closed"
+        } else {
+            "accepted"
+        }));
     }
 
     fn count(&self, answer: &str) {
@@ -104,18 +110,38 @@ impl Attack {
     /// What it sends in `epoch`: bodies, or for some attacks the bytes of whole connections.
     pub fn prepare(self, genesis: &Genesis, epoch: Epoch) -> Vec<Vec<u8>> {
         let spare = genesis.charter().submitters.len() as u32 - SPARE_SUBMITTERS;
-        let keys: Vec<_> =
-            (0..HOSTILE_KEYS).map(|key| submitter_key(DEFAULT_SEED, spare + key)).collect();
+        let keys: Vec<_> = (0..HOSTILE_KEYS)
+            .map(|key| submitter_key(DEFAULT_SEED, spare + key))
+            .collect();
         let sign = |key: usize, nth: usize, forged: bool| {
             let (project, submitter) = (ProjectId(0), SubmitterId(spare + key as u32));
             let hash = content_hash(project, epoch, nth as u64);
-            let claim = Claim { project, epoch, submitter, hash };
-            let signed = if forged { Claim { hash: Hash::ZERO, ..claim } } else { claim };
-            Submission { claim, signature: signed.sign(genesis, &keys[key]).signature }
+            let claim = Claim {
+                project,
+                epoch,
+                submitter,
+                hash,
+            };
+            let signed = if forged {
+                Claim {
+                    hash: Hash::ZERO,
+                    ..claim
+                }
+            } else {
+                claim
+            };
+            Submission {
+                claim,
+                signature: signed.sign(genesis, &keys[key]).signature,
+            }
         };
         let body = |size: usize, item: &dyn Fn(usize) -> Submission| {
             let submissions = (0..size).map(item).collect();
-            serde_json::to_vec(&SubmitRequest { submissions, sole: true }).unwrap()
+            serde_json::to_vec(&SubmitRequest {
+                submissions,
+                sole: true,
+            })
+            .unwrap()
         };
         let forgeries = |size| body(size, &|nth| sign(4, nth, true));
         let post = |length: usize, body: &[u8]| {
@@ -136,7 +162,10 @@ impl Attack {
             Self::FreshForgers => vec![whole(forgeries(MAX_SUBMISSIONS))],
             Self::PettyForgers => vec![whole(forgeries(1))],
             Self::Strangers => {
-                vec![whole(forgeries(1)), [&b"\xc0\0\0\0\x01\x08"[..], &[1; 1200]].concat()]
+                vec![
+                    whole(forgeries(1)),
+                    [&b"\xc0\0\0\0\x01\x08"[..], &[1; 1200]].concat(),
+                ]
             }
             Self::Idle => vec![b"GET /livez HTTP/1.1\r\n\r\n".to_vec()],
             Self::Slow => vec![post(1_000_000, &[b' '; 60_000])],
@@ -166,10 +195,17 @@ impl Attack {
         let mut attackers = JoinSet::new();
         for &target in targets {
             let api = target.api;
-            let http = || reqwest::Client::builder().no_proxy().http2_prior_knowledge().build();
+            let http = || {
+                reqwest::Client::builder()
+                    .no_proxy()
+                    .http2_prior_knowledge()
+                    .build()
+            };
             let connections: Vec<_> = (0..CONNECTIONS).map(|_| http().unwrap()).collect();
-            let (key, socket) =
-                (SecretKey::from_seed([9; 32]), UdpSocket::bind("127.0.0.1:0").unwrap());
+            let (key, socket) = (
+                SecretKey::from_seed([9; 32]),
+                UdpSocket::bind("127.0.0.1:0").unwrap(),
+            );
             let junk = Arc::new(socket.try_clone().unwrap());
             let stranger = Arc::new(PeerPort::new(genesis, &key, socket).unwrap());
             for nth in 0..width {
@@ -205,7 +241,11 @@ async fn post(
     to: SocketAddr,
     body: bytes::Bytes,
 ) -> reqwest::Result<Vec<u8>> {
-    let reply = http.post(format!("http://{to}/v1/submissions")).body(body).send().await?;
+    let reply = http
+        .post(format!("http://{to}/v1/submissions"))
+        .body(body)
+        .send()
+        .await?;
     Ok(reply.bytes().await?.into())
 }
 
@@ -231,7 +271,10 @@ async fn intrude(stranger: &PeerPort, target: Target, seen: &Answers) -> Vec<u8>
     {
         let _closed = tokio::join!(control.write_u8(0), bulk.write_u8(0));
     }
-    connection.read_datagram().await.map_or(Vec::new(), |_| b"a heartbeat came".to_vec())
+    connection
+        .read_datagram()
+        .await
+        .map_or(Vec::new(), |_| b"a heartbeat came".to_vec())
 }
 
 async fn connect(to: SocketAddr) -> io::Result<TcpStream> {

@@ -68,8 +68,15 @@ async fn hostile_clients_get_clear_errors_and_cost_honest_ones_little() {
         (Idle, 1, 2, "connected"),
         (Slow, 1, 2, "connected"),
     ];
-    let rounds = plan.map(|(attack, targets, epochs, _)| Round { attack, targets, epochs });
-    let spec = Spec { epoch_ms: EPOCH_MS, ..Scenario::calm("hostile", 0).spec };
+    let rounds = plan.map(|(attack, targets, epochs, _)| Round {
+        attack,
+        targets,
+        epochs,
+    });
+    let spec = Spec {
+        epoch_ms: EPOCH_MS,
+        ..Scenario::calm("hostile", 0).spec
+    };
     let costs = besiege(PROGRAM, spec, &rounds).await;
     costs.iter().for_each(|cost| eprintln!("{cost}"));
 
@@ -77,15 +84,27 @@ async fn hostile_clients_get_clear_errors_and_cost_honest_ones_little() {
         let count = |answer| cost.answers.get(answer).copied().unwrap_or(0);
         assert!(count(expected) > 0, "{cost}");
         // A client turns to another validator after 700 ms, which would hide the harm.
-        assert!(cost.load.receipted == 1.0 && cost.load.p50_ms < 500, "{cost}");
-        assert!(cost.lag_ms < EPOCH_MS as i64 && cost.rss_mb < 1024, "{cost}");
+        assert!(
+            cost.load.receipted == 1.0 && cost.load.p50_ms < 500,
+            "{cost}"
+        );
+        assert!(
+            cost.lag_ms < EPOCH_MS as i64 && cost.rss_mb < 1024,
+            "{cost}"
+        );
         match attack {
             DenseForgeries | FreshForgers | FloodingKey | Replays => {
                 // The limits in `docs/api.md`, with a second for the attack's end.
                 let ration = 4096 + 5000 * (EPOCH_MS / 1000 + 1);
                 let served = count("bad_signature") + count("over_quota") + count("accepted");
-                assert!(256 * served <= targets as u64 * ration && count("busy") > 0, "{cost}");
-                assert!(cost.newcomers.iter().all(|waits| waits.receipted == 1.0), "{cost}");
+                assert!(
+                    256 * served <= targets as u64 * ration && count("busy") > 0,
+                    "{cost}"
+                );
+                assert!(
+                    cost.newcomers.iter().all(|waits| waits.receipted == 1.0),
+                    "{cost}"
+                );
             }
             Strangers => assert!(cost.answers.keys().eq(["closed", "connected"]), "{cost}"),
             Idle | Slow => assert!(count("connected") >= CROWD as u64, "{cost}"),
@@ -100,11 +119,32 @@ async fn hostile_clients_get_clear_errors_and_cost_honest_ones_little() {
 async fn what_each_attack_costs_at_five_thousand_submissions_a_second() {
     let program = std::env::var("TIDEMARK").unwrap_or(PROGRAM.into());
     for targets in [1, VALIDATORS] {
-        let rest = Round { attack: Attack::None, targets, epochs: 1 };
-        let rounds = Attack::ALL.map(|attack| [Round { attack, targets, epochs: 2 }, rest]);
+        let rest = Round {
+            attack: Attack::None,
+            targets,
+            epochs: 1,
+        };
+        let rounds = Attack::ALL.map(|attack| {
+            [
+                Round {
+                    attack,
+                    targets,
+                    epochs: 2,
+                },
+                rest,
+            ]
+        });
         let spec = Workload::Quarry.spec(VALIDATORS, 0).scaled(1. / 6.);
-        let spec = Spec { name: "hostile-costs".into(), epoch_ms: 4_000, ..spec };
-        for cost in besiege(&program, spec, rounds.as_flattened()).await.iter().step_by(2) {
+        let spec = Spec {
+            name: "hostile-costs".into(),
+            epoch_ms: 4_000,
+            ..spec
+        };
+        for cost in besiege(&program, spec, rounds.as_flattened())
+            .await
+            .iter()
+            .step_by(2)
+        {
             println!("at {targets} of {VALIDATORS}, {cost}");
         }
     }
@@ -113,7 +153,11 @@ async fn what_each_attack_costs_at_five_thousand_submissions_a_second() {
 /// Plays the rounds in turn beside the load, and fails the test unless the audit passes.
 async fn besiege(program: &str, spec: Spec, rounds: &[Round]) -> Vec<Cost> {
     let epochs = rounds.iter().map(|round| round.epochs).sum();
-    let spec = Spec { validators: VALIDATORS, epochs, ..spec };
+    let spec = Spec {
+        validators: VALIDATORS,
+        epochs,
+        ..spec
+    };
     let folder = fresh_folder(&spec.name);
     let start_ms = || Mesh::genesis_ms(&spec, Epoch(1));
     let network = Network::found(&folder, &spec, DEFAULT_SEED, start_ms).unwrap();
@@ -122,23 +166,45 @@ async fn besiege(program: &str, spec: Spec, rounds: &[Round]) -> Vec<Cost> {
     let mesh = Mesh::start(network, setup).await.unwrap();
 
     let (first, kept) = (mesh.next_whole_epoch(), folder.join("record"));
-    let other_submitters =
-        (0..SPARE_SUBMITTERS).map(|i| SubmitterId(spec.submitters + i)).collect();
-    let plan =
-        mesh.plan(Trace::generate(Workload::Quarry, spec, DEFAULT_SEED), DEFAULT_SEED, first);
+    let other_submitters = (0..SPARE_SUBMITTERS)
+        .map(|i| SubmitterId(spec.submitters + i))
+        .collect();
+    let plan = mesh.plan(
+        Trace::generate(Workload::Quarry, spec, DEFAULT_SEED),
+        DEFAULT_SEED,
+        first,
+    );
     let (progress, _) = tokio::sync::mpsc::channel(1);
-    let load = load::run(Plan { record: Some(kept.clone()), ..plan }, progress);
+    let load = load::run(
+        Plan {
+            record: Some(kept.clone()),
+            ..plan
+        },
+        progress,
+    );
     let (loaded, played) = tokio::join!(load, play(&mesh, first, rounds));
     loaded.unwrap();
 
-    record::collect(&mesh.client().unwrap(), &kept).await.unwrap();
-    Conditions { other_submitters, ..Default::default() }.save(&kept).unwrap();
+    record::collect(&mesh.client().unwrap(), &kept)
+        .await
+        .unwrap();
+    Conditions {
+        other_submitters,
+        ..Default::default()
+    }
+    .save(&kept)
+    .unwrap();
     let record = Record::open(&[kept]).unwrap();
     assert_eq!(mesh.deaths(), [""; 0]);
     assert_eq!(audit::violations(&record), []);
     let figures = audit::figures(&record);
     assert_eq!((figures.epochs as u64, figures.unsettled), (epochs, 0));
-    let costs = join_all(played.into_iter().map(|played| played.cost(&record, &figures))).await;
+    let costs = join_all(
+        played
+            .into_iter()
+            .map(|played| played.cost(&record, &figures)),
+    )
+    .await;
     clear_away(mesh);
     costs
 }
@@ -156,11 +222,23 @@ async fn play(mesh: &Mesh, mut epoch: Epoch, rounds: &[Round]) -> Vec<Played> {
     let targets: Vec<_> = (0..VALIDATORS).map(|index| target(mesh, index)).collect();
     let mut played = Vec::new();
     // On the reader's threads, their work would be taken for lag.
-    let hostile = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-    for &Round { attack, targets: aim, epochs } in rounds {
+    let hostile = Builder::new_multi_thread()
+        .worker_threads(2)
+        .enable_all()
+        .build()
+        .unwrap();
+    for &Round {
+        attack,
+        targets: aim,
+        epochs,
+    } in rounds
+    {
         let (answers, epochs) = (Answers::default(), epoch..Epoch(epoch.0 + epochs));
         let payloads = attack.prepare(genesis, epoch);
-        sleep(Duration::from_millis(genesis.start_ms(epoch).saturating_sub(unix_ms()))).await;
+        sleep(Duration::from_millis(
+            genesis.start_ms(epoch).saturating_sub(unix_ms()),
+        ))
+        .await;
         let _attackers = {
             let _entered = hostile.enter();
             attack.launch(genesis, payloads, &targets[..aim], &answers)
@@ -177,7 +255,13 @@ async fn play(mesh: &Mesh, mut epoch: Epoch, rounds: &[Round]) -> Vec<Played> {
             rss_mb = rss_mb.max(resident_mb(mesh));
         }
         epoch = epochs.end;
-        played.push(Played { attack, epochs, rss_mb, newcomers, answers });
+        played.push(Played {
+            attack,
+            epochs,
+            rss_mb,
+            newcomers,
+            answers,
+        });
     }
     hostile.shutdown_background();
     played
@@ -186,31 +270,47 @@ async fn play(mesh: &Mesh, mut epoch: Epoch, rounds: &[Round]) -> Vec<Played> {
 fn target(mesh: &Mesh, index: usize) -> Target {
     let config = fs::read_to_string(mesh.network.config(Node::Validator(index))).unwrap();
     let config: tidemark_node::Config = toml::from_str(&config).unwrap();
-    Target { api: config.api_listen, peer: config.peer_listen, validator: ValidatorId(index as u8) }
+    Target {
+        api: config.api_listen,
+        peer: config.peer_listen,
+        validator: ValidatorId(index as u8),
+    }
 }
 
 fn resident_mb(mesh: &Mesh) -> u64 {
     let process = mesh.process_id(Node::Validator(0)).expect("it runs");
     let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).expect("it runs");
+    let line = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmRSS:"))
+        .expect("it runs");
     line.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1024
 }
 
 impl Played {
     async fn cost(self, record: &Record, figures: &audit::Figures) -> Cost {
         let during = |at_ms| self.epochs.contains(&record.genesis.epoch_at(at_ms));
-        let sends = record.sends.iter().filter(|sent| !sent.forged && during(sent.at_ms));
+        let sends = record
+            .sends
+            .iter()
+            .filter(|sent| !sent.forged && during(sent.at_ms));
         let wait_ms = |outcome| match outcome {
             Outcome::Receipt { wait_us, .. } => wait_us / 1000,
             Outcome::Refused(_) | Outcome::Unanswered => u32::MAX,
         };
         let [near, far] = self.newcomers;
-        let lags = figures.lag_by_epoch.iter().filter(|lag| self.epochs.contains(&lag.epoch));
+        let lags = figures
+            .lag_by_epoch
+            .iter()
+            .filter(|lag| self.epochs.contains(&lag.epoch));
         Cost {
             attack: self.attack,
             load: Waits::of(sends.map(|sent| wait_ms(sent.outcome)).collect()),
             newcomers: [near.await, far.await].map(|waits| Waits::of(waits.unwrap())),
-            lag_ms: lags.map(|lag| lag.lag_ms).max().expect("every epoch is anchored"),
+            lag_ms: lags
+                .map(|lag| lag.lag_ms)
+                .max()
+                .expect("every epoch is anchored"),
             rss_mb: self.rss_mb,
             answers: self.answers.counts(),
         }
@@ -230,15 +330,35 @@ impl Waits {
 
 impl fmt::Display for Waits {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { receipted, p50_ms, p99_ms } = self;
-        write!(f, "{receipted:.3} receipted, p50 {p50_ms} ms, p99 {p99_ms} ms")
+        let Self {
+            receipted,
+            p50_ms,
+            p99_ms,
+        } = self;
+        write!(
+            f,
+            "{receipted:.3} receipted, p50 {p50_ms} ms, p99 {p99_ms} ms"
+        )
     }
 }
 
 impl fmt::Display for Cost {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { attack, load, newcomers: [near, far], lag_ms, rss_mb, answers } = self;
-        write!(f, "{attack:?}: {load}; newcomers {near}; from elsewhere {far}; ")?;
-        write!(f, "lag {lag_ms} ms, {rss_mb} MB; the attackers got {answers:?}")
+        let Self {
+            attack,
+            load,
+            newcomers: [near, far],
+            lag_ms,
+            rss_mb,
+            answers,
+        } = self;
+        write!(
+            f,
+            "{attack:?}: {load}; newcomers {near}; from elsewhere {far}; "
+        )?;
+        write!(
+            f,
+            "lag {lag_ms} ms, {rss_mb} MB; the attackers got {answers:?}"
+        )
     }
 }

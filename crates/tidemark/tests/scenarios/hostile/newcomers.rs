@@ -22,7 +22,9 @@ pub async fn ask(
     to: SocketAddr,
     until_ms: u64,
 ) -> Vec<u32> {
-    let http = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0);
+    let http = reqwest::Client::builder()
+        .no_proxy()
+        .pool_max_idle_per_host(0);
     let http = http.local_address(Some(from.into())).build().unwrap();
     let mut requests = JoinSet::new();
     while unix_ms() < until_ms {
@@ -31,10 +33,18 @@ pub async fn ask(
         let (project, epoch) = (ProjectId(0), genesis.epoch_at(unix_ms()));
         let sign = |_| {
             let hash = content_hash(project, epoch, rand::random());
-            let claim = Claim { project, epoch, submitter, hash };
+            let claim = Claim {
+                project,
+                epoch,
+                submitter,
+                hash,
+            };
             claim.sign(genesis, &submitter_key(DEFAULT_SEED, submitter.0))
         };
-        let request = SubmitRequest { submissions: (0..3).map(sign).collect(), sole: true };
+        let request = SubmitRequest {
+            submissions: (0..3).map(sign).collect(),
+            sole: true,
+        };
         let post = http.post(format!("http://{to}/v1/submissions"));
         let post = post.body(serde_json::to_vec(&request).unwrap());
         requests.spawn(async move {
@@ -42,9 +52,17 @@ pub async fn ask(
             let reply = post.send().await.ok()?.bytes().await.ok()?;
             let reply: SubmitReply = serde_json::from_slice(&reply).ok()?;
             let answers = reply.into_answers(&request.submissions).ok()?;
-            answers.iter().all(Result::is_ok).then(|| start.elapsed().as_millis() as u32)
+            answers
+                .iter()
+                .all(Result::is_ok)
+                .then(|| start.elapsed().as_millis() as u32)
         });
         sleep(Duration::from_millis(50)).await;
     }
-    requests.join_all().await.into_iter().map(|wait| wait.unwrap_or(u32::MAX)).collect()
+    requests
+        .join_all()
+        .await
+        .into_iter()
+        .map(|wait| wait.unwrap_or(u32::MAX))
+        .collect()
 }
