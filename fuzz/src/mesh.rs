@@ -40,7 +40,7 @@ pub struct Store {
     /// Its final batches.
     pub archive: Vec<Arc<FinalBatch>>,
     /// The records of each step.
-    pub journal: Vec<Vec<Record>>,
+    pub wal: Vec<Vec<Record>>,
 }
 
 impl Disk for Store {
@@ -48,7 +48,7 @@ impl Disk for Store {
 
     fn sync(&mut self, writes: &Writes) -> Result<(), Infallible> {
         self.archive.extend(writes.batches.iter().cloned());
-        self.journal.push(writes.records.clone());
+        self.wal.push(writes.records.clone());
         Ok(())
     }
 }
@@ -64,7 +64,7 @@ impl Store {
             workers: 2,
             tuning: Tuning::default(),
         };
-        Validator::new(setup, self.archive.clone(), self.journal.concat())
+        Validator::new(setup, self.archive.clone(), self.wal.concat())
     }
 }
 
@@ -95,7 +95,7 @@ impl Mesh {
         for me in GENESIS.committee().members() {
             let store = Store {
                 archive: Vec::new(),
-                journal: vec![vec![Record::first_start()]],
+                wal: vec![vec![Record::first_start()]],
             };
             mesh.validators.push(store.start(me, 0));
             mesh.stores.push(store);

@@ -21,7 +21,7 @@ pub static KEYS: LazyLock<Vec<SecretKey>> = LazyLock::new(|| {
 });
 
 /// Their coin.
-pub static COIN: LazyLock<tidemark_ceremony::Coin> =
+pub static COIN: LazyLock<tidemark_ceremony::CeremonyCoin> =
     LazyLock::new(|| tidemark_ceremony::in_memory(&KEYS));
 
 /// The network.

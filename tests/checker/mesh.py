@@ -27,7 +27,7 @@ from record import ANCHOR, Phase, Record, name
 CORES = len(os.sched_getaffinity(0))
 QUARRY_SUBMITTERS = 40_000
 OWN_SUBMITTERS = 64
-FRAME_HEADER = struct.Struct("<IQ")  # the length and the checksum of a frame of the journal
+FRAME_HEADER = struct.Struct("<IQ")  # the length and the checksum of a frame of the write-ahead log
 TETHER = ("setpriv", "--pdeathsig", "KILL")  # so that nothing outlives us, however we end
 
 Process = subprocess.Popen[str]
@@ -266,10 +266,10 @@ class Mesh:
         backup.rename(self.disk(server)) if backup else self.disk(server).mkdir()
         self.lose_disk(server)
 
-    def journal(self, server: int) -> dict[int, tuple[Path, range]]:
-        """Each live frame of the journal, by its place: the file that holds it, and its bytes there.
+    def wal(self, server: int) -> dict[int, tuple[Path, range]]:
+        """Each live frame of the write-ahead log, by its place: the file that holds it, and its bytes there.
 
-        The journal writes over its old files, so only a frame's checksum tells it from dead bytes.
+        The write-ahead log writes over its old files, so only a frame's checksum tells it from dead bytes.
         """
         frames = {}
         for path in sorted(self.disk(server).glob("journal/*.segment")):
@@ -286,13 +286,13 @@ class Mesh:
                     frames[start + at], at = (path, range(at, payload + length)), payload + length
         return frames
 
-    def journal_end(self, server: int) -> int:
-        return max(place + len(span) for place, (_, span) in self.journal(server).items())
+    def wal_end(self, server: int) -> int:
+        return max(place + len(span) for place, (_, span) in self.wal(server).items())
 
-    def damage_journal(self, server: int, draw: random.Random, places: range) -> None:
+    def damage_wal(self, server: int, draw: random.Random, places: range) -> None:
         """Flips a bit anywhere in the live frames at these places."""
-        frames = [frame for place, frame in self.journal(server).items() if place in places]
-        assert frames, f"the journal of {name(server)} has no live frame in {places}"
+        frames = [frame for place, frame in self.wal(server).items() if place in places]
+        assert frames, f"the write-ahead log of {name(server)} has no live frame in {places}"
         [(path, span)] = draw.choices(frames, weights=[len(span) for _, span in frames])
         flip_bit(path, draw.choice(span))
         self.lose_disk(server)

@@ -134,26 +134,26 @@ class Scenes:
         await self.await_whole(victims)
 
     async def damage(self) -> None:
-        """Damages fresh bytes of the journal, and then older ones alone, so neither hides the other."""
+        """Damages fresh bytes of the write-ahead log, and then older ones alone, so neither hides the other."""
         victims = self.some(self.f)
         draw = random.Random(f"damage {self.mesh.seed} {victims}")
         for age in ("fresh", "older"):
-            starts = await self.journal_ends(victims)
+            starts = await self.wal_ends(victims)
             await asyncio.sleep(self.genesis.length)
-            ends = await self.journal_ends(victims)
+            ends = await self.wal_ends(victims)
             await self.await_witnesses(victims)
             async with self.mesh.change(f"damage {age} bytes at {victims}"):
                 self.mesh.kill(victims)
                 for victim, start, end in zip(victims, starts, ends, strict=True):
                     places = range(start, end) if age == "fresh" else range(start)
-                    await asyncio.to_thread(self.mesh.damage_journal, victim, draw, places)
+                    await asyncio.to_thread(self.mesh.damage_wal, victim, draw, places)
                     if age == "fresh":
                         await asyncio.to_thread(self.mesh.damage_every_file, victim, self.draw)
                 await self.mesh.start(victims)
             await self.await_whole(victims)
 
-    async def journal_ends(self, servers: list[int]) -> list[int]:
-        return await asyncio.to_thread(lambda: [self.mesh.journal_end(s) for s in servers])
+    async def wal_ends(self, servers: list[int]) -> list[int]:
+        return await asyncio.to_thread(lambda: [self.mesh.wal_end(s) for s in servers])
 
     async def await_witnesses(self, victims: list[int]) -> None:
         """Waits until a quorum has written down how far each victim's journal has come by now.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 pub use config::Config;
-use tidemark_http::Limits;
+use tidemark_http::ServerLimits;
 use tidemark_types::BusyReason;
 use tidemark_types::api::MAX_OFFER_BYTES;
 use tidemark_types::files::read_genesis;
@@ -33,9 +33,9 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
     tracing::info!(%address, next = log.next().0, "the anchor log is listening");
 
     let (failure, mut failed) = mpsc::channel(1);
-    let limits = Limits {
+    let limits = ServerLimits {
         body_bytes: MAX_OFFER_BYTES,
-        ..Limits::default()
+        ..ServerLimits::default()
     };
     let busy = Arc::<routes::BusyCounts>::default();
     let router = routes::router(log, busy.clone(), failure);

@@ -46,12 +46,12 @@ pub struct Log {
     /// The amendments that the batches name.
     pub library: Library,
     /// Gone once a write has failed.
-    writer: Mutex<Option<Writer>>,
+    writer: Mutex<Option<LogWriter>>,
     next: watch::Sender<Epoch>,
     _folder: Folder,
 }
 
-struct Writer {
+struct LogWriter {
     /// What the next batch must name as its previous.
     tip: Hash,
     /// The rejected headers on record.
@@ -93,7 +93,7 @@ impl Log {
             .iter()
             .map(|rival| rival.rejected.header.hash())
             .collect();
-        *log.writer.get_mut() = Some(Writer { tip, rivals });
+        *log.writer.get_mut() = Some(LogWriter { tip, rivals });
         Ok(log)
     }
 
@@ -163,7 +163,7 @@ impl Log {
         outcome
     }
 
-    fn extend(&self, writer: &mut Writer, offers: &[Offer]) -> Result<(), Rejection> {
+    fn extend(&self, writer: &mut LogWriter, offers: &[Offer]) -> Result<(), Rejection> {
         let next = self.next();
         let (repeats, fresh) =
             offers.split_at(offers.partition_point(|offer| offer.batch.header.epoch < next));
@@ -246,7 +246,7 @@ impl Log {
     /// Rejects a header that contradicts the log, and keeps the pair if a quorum really signed it.
     fn reject_rival(
         &self,
-        writer: &mut Writer,
+        writer: &mut LogWriter,
         anchored: SignedHeader,
         rejected: &SignedHeader,
     ) -> Result<(), Rejection> {

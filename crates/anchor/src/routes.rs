@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::{Extension, Router};
 use parking_lot::Mutex;
-use tidemark_http::{Account, Json, Library, Pool, Reader, Result, Source, malformed};
+use tidemark_http::{Account, BatchReader, BatchSource, Json, Library, Pool, Result, malformed};
 use tidemark_types::api::{
     AnchorAmendmentsReply, AnchorReply, AnchorStatus, Offer, Problem, RequestCode, Rival,
 };
@@ -22,9 +22,9 @@ use crate::log::{Log, Rejection};
 /// How many requests were refused as `busy`, by the reason's name.
 pub type BusyCounts = Mutex<BTreeMap<&'static str, u64>>;
 
-struct Service {
+struct AnchorApi {
     log: Arc<Log>,
-    reader: Arc<Reader>,
+    reader: Arc<BatchReader>,
     /// Apart from the readers' pool, so that no amount of reading delays anchoring.
     offers: Pool,
     busy: Arc<BusyCounts>,
@@ -38,8 +38,8 @@ pub fn router(
     failure: mpsc::Sender<tidemark_store::Error>,
 ) -> Router {
     let log = Arc::new(log);
-    let reader = Reader::new(Batches(log.clone()));
-    let service = Service {
+    let reader = BatchReader::new(AnchoredBatches(log.clone()));
+    let service = AnchorApi {
         log,
         reader: reader.clone(),
         offers: Pool::new(2),
@@ -58,9 +58,9 @@ pub fn router(
     tidemark_http::name_the_era(tidemark_http::finish("Tidemark anchor log", routes), reader)
 }
 
-struct Batches(Arc<Log>);
+struct AnchoredBatches(Arc<Log>);
 
-impl Source for Batches {
+impl BatchSource for AnchoredBatches {
     fn genesis(&self) -> &Genesis {
         self.0.genesis()
     }
@@ -95,7 +95,7 @@ fn unreadable(error: tidemark_store::Error) -> Problem {
     )
 }
 
-impl Service {
+impl AnchorApi {
     fn explain(&self, rejection: Rejection) -> Problem {
         let fatal = rejection.is_fatal();
         match rejection {
@@ -146,7 +146,7 @@ impl Service {
     ),
 )]
 async fn offer(
-    State(service): State<Arc<Service>>,
+    State(service): State<Arc<AnchorApi>>,
     Extension(account): Extension<Account>,
     body: Bytes,
 ) -> Result<Json> {
@@ -177,7 +177,7 @@ async fn offer(
     ),
 )]
 async fn offer_amendments(
-    State(service): State<Arc<Service>>,
+    State(service): State<Arc<AnchorApi>>,
     Extension(account): Extension<Account>,
     body: Bytes,
 ) -> Result<Json> {
@@ -211,7 +211,7 @@ async fn offer_amendments(
     (status = "default", description = "`busy` or `unreadable`.", body = Problem),
 ))]
 async fn rivals(
-    State(service): State<Arc<Service>>,
+    State(service): State<Arc<AnchorApi>>,
     Extension(account): Extension<Account>,
 ) -> Result<Json> {
     let log = service.log.clone();
@@ -228,7 +228,7 @@ async fn rivals(
 #[utoipa::path(get, path = "/v1/status", responses(
     (status = 200, description = "The status.", body = AnchorStatus),
 ))]
-async fn status(State(service): State<Arc<Service>>) -> Json {
+async fn status(State(service): State<Arc<AnchorApi>>) -> Json {
     Json::of(&AnchorStatus {
         version: env!("CARGO_PKG_VERSION").into(),
         genesis: service.log.genesis().hash(),
@@ -245,7 +245,7 @@ async fn readyz() -> &'static str {
 
 /// Metrics, in Prometheus's text format.
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The metrics.", body = String)))]
-async fn metrics(State(service): State<Arc<Service>>) -> String {
+async fn metrics(State(service): State<Arc<AnchorApi>>) -> String {
     let log = &service.log;
     let gauges = [
         (

@@ -12,7 +12,7 @@ use commonware_cryptography::ed25519;
 use tidemark_types::{Hash, Signature, decode, encode};
 
 use crate::secrets::{self, Secrets};
-use crate::{Fault, Roster};
+use crate::{FileProblem, Roster};
 
 const TAG: &str = "tidemark/v1/ceremony";
 
@@ -20,43 +20,47 @@ const TAG: &str = "tidemark/v1/ceremony";
 pub type Letter = Vec<u8>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Envelope {
+struct SignedLetter {
     roster: Hash,
     parts: Vec<Vec<u8>>,
     signature: Signature,
 }
 
-pub(crate) fn write<M: Message>(secrets: &Secrets, roster: &Roster, parts: Vec<Vec<u8>>) -> Letter {
+pub(crate) fn write<M: LetterBody>(
+    secrets: &Secrets,
+    roster: &Roster,
+    parts: Vec<Vec<u8>>,
+) -> Letter {
     let signature = secrets.sign(TAG, &(M::FILE, roster.hash(), &parts));
-    encode(&Envelope {
+    encode(&SignedLetter {
         roster: roster.hash(),
         parts,
         signature,
     })
 }
 
-pub(crate) fn read<M: Message>(
+pub(crate) fn read<M: LetterBody>(
     roster: &Roster,
     sender: &ed25519::PublicKey,
     letter: &[u8],
-) -> Result<M, Fault> {
-    let envelope: Envelope = decode(letter).map_err(|_| Fault::Unsigned)?;
+) -> Result<M, FileProblem> {
+    let envelope: SignedLetter = decode(letter).map_err(|_| FileProblem::Unsigned)?;
     if !secrets::verify(
         sender,
         TAG,
         &(M::FILE, envelope.roster, &envelope.parts),
         &envelope.signature,
     ) {
-        return Err(Fault::Unsigned);
+        return Err(FileProblem::Unsigned);
     }
     if envelope.roster != roster.hash() {
-        return Err(Fault::OtherRoster);
+        return Err(FileProblem::OtherRoster);
     }
-    M::parse(roster, sender, &envelope.parts).ok_or(Fault::Wrong)
+    M::parse(roster, sender, &envelope.parts).ok_or(FileProblem::Wrong)
 }
 
 /// What a letter of one step holds.
-pub trait Message: Sized + Send {
+pub trait LetterBody: Sized + Send {
     /// What such a letter is called, in errors and as its file's extension.
     const FILE: &'static str;
 
@@ -71,7 +75,7 @@ pub struct Dealing {
     pub(crate) sealed: Vec<Vec<u8>>,
 }
 
-impl Message for Dealing {
+impl LetterBody for Dealing {
     const FILE: &'static str = "dealing";
 
     fn parse(roster: &Roster, _: &ed25519::PublicKey, parts: &[Vec<u8>]) -> Option<Self> {
@@ -89,7 +93,7 @@ impl Message for Dealing {
 /// An operator's word to each dealer that its share matches that dealer's commitment.
 pub struct Acceptance(pub(crate) Vec<PlayerAck<ed25519::PublicKey>>);
 
-impl Message for Acceptance {
+impl LetterBody for Acceptance {
     const FILE: &'static str = "acceptance";
 
     fn parse(roster: &Roster, _: &ed25519::PublicKey, parts: &[Vec<u8>]) -> Option<Self> {
@@ -105,7 +109,7 @@ impl Message for Acceptance {
 /// A dealer's commitment with everyone's ack of it, which shows that all saw the same one.
 pub struct Closing(pub(crate) DealerLog<MinSig, ed25519::PublicKey>);
 
-impl Message for Closing {
+impl LetterBody for Closing {
     const FILE: &'static str = "closing";
 
     fn parse(roster: &Roster, sender: &ed25519::PublicKey, parts: &[Vec<u8>]) -> Option<Self> {

@@ -24,8 +24,8 @@ mod roster;
 mod secrets;
 
 pub use card::Card;
-pub use letter::{Acceptance, Closing, Dealing, Letter, Message};
-pub use operator::{Operator, Outcome};
+pub use letter::{Acceptance, Closing, Dealing, Letter, LetterBody};
+pub use operator::{CeremonyOutput, Operator};
 use rayon::prelude::*;
 pub use roster::Roster;
 use tidemark_types::{GenesisError, SecretKey};
@@ -53,13 +53,13 @@ pub struct Blame {
     /// The kind of file.
     pub file: &'static str,
     /// What is wrong.
-    pub fault: Fault,
+    pub fault: FileProblem,
 }
 
 /// What can be wrong with a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is the documentation")]
-pub enum Fault {
+pub enum FileProblem {
     #[error("is missing")]
     Missing,
     #[error("is damaged, or was not signed by them")]
@@ -73,7 +73,7 @@ pub enum Fault {
 }
 
 /// The coin key, as a ceremony among all of a mesh's validators leaves it.
-pub struct Coin {
+pub struct CeremonyCoin {
     /// The public polynomial, for the charter.
     pub public: Vec<u8>,
     /// Each validator's secret share, in the order of the genesis.
@@ -85,12 +85,12 @@ pub struct Coin {
 /// # Panics
 ///
 /// Unless there are 4 to 100 distinct keys.
-pub fn in_memory(keys: &[SecretKey]) -> Coin {
+pub fn in_memory(keys: &[SecretKey]) -> CeremonyCoin {
     rehearse(keys).expect("a ceremony among enough honest operators succeeds")
 }
 
-fn rehearse(keys: &[SecretKey]) -> Result<Coin, Error> {
-    fn post<M: Message>(
+fn rehearse(keys: &[SecretKey]) -> Result<CeremonyCoin, Error> {
+    fn post<M: LetterBody>(
         roster: &Roster,
         operators: &[Operator],
         step: impl Fn(&Operator) -> Result<Letter, Error> + Sync + Send,
@@ -120,7 +120,7 @@ fn rehearse(keys: &[SecretKey]) -> Result<Coin, Error> {
         .par_iter()
         .map(|operator| operator.finish(&dealings, &closings));
     let outcomes = outcomes.collect::<Result<Vec<_>, _>>()?;
-    Ok(Coin {
+    Ok(CeremonyCoin {
         public: outcomes[0].coin.clone(),
         shares: outcomes.into_iter().map(|outcome| outcome.share).collect(),
     })

@@ -13,7 +13,7 @@ use tidemark_types::{Hash, SecretKey};
 
 use crate::roster::blame;
 use crate::secrets::Secrets;
-use crate::{Acceptance, Closing, Dealing, Error, Fault, Letter, Message, Roster, letter};
+use crate::{Acceptance, Closing, Dealing, Error, FileProblem, Letter, LetterBody, Roster, letter};
 
 /// One member of a roster, with its secrets.
 pub struct Operator<'a> {
@@ -23,7 +23,7 @@ pub struct Operator<'a> {
 }
 
 /// What an operator takes away from a ceremony.
-pub struct Outcome {
+pub struct CeremonyOutput {
     /// The coin's public polynomial, the same for everyone.
     pub coin: Vec<u8>,
     /// This operator's secret share.
@@ -79,7 +79,7 @@ impl<'a> Operator<'a> {
                 .map(|(player, Acceptance(acks))| {
                     dealer
                         .receive_player_ack(player.clone(), acks[self.index].clone())
-                        .map_err(|_| Fault::Wrong)
+                        .map_err(|_| FileProblem::Wrong)
                 });
         blame(self.roster.cards(), Acceptance::FILE, acks)?;
         let log = dealer.finalize::<N3f1>().encode().to_vec();
@@ -91,7 +91,11 @@ impl<'a> Operator<'a> {
     }
 
     /// Step 4: adds up the dealings.
-    pub fn finish(&self, dealings: &[Dealing], closings: &[Closing]) -> Result<Outcome, Error> {
+    pub fn finish(
+        &self,
+        dealings: &[Dealing],
+        closings: &[Closing],
+    ) -> Result<CeremonyOutput, Error> {
         let mut player = self.player();
         self.receive(&mut player, dealings)?;
         let mut logs = Logs::<_, _, N3f1>::new(self.roster.info.clone());
@@ -99,7 +103,7 @@ impl<'a> Operator<'a> {
             logs.record(dealer.clone(), log.clone());
         }
         match player.finalize(&mut rand::rng(), logs, &Sequential) {
-            Ok((output, share)) => Ok(Outcome {
+            Ok((output, share)) => Ok(CeremonyOutput {
                 coin: output.public().encode().to_vec(),
                 share: share.encode().to_vec(),
             }),
@@ -175,7 +179,7 @@ impl<'a> Operator<'a> {
         let acks = dealings
             .iter()
             .enumerate()
-            .map(|(dealer, dealing)| ack(dealer, dealing).ok_or(Fault::Wrong));
+            .map(|(dealer, dealing)| ack(dealer, dealing).ok_or(FileProblem::Wrong));
         blame(cards, Dealing::FILE, acks)
     }
 
@@ -192,7 +196,7 @@ impl<'a> Operator<'a> {
         };
         let verdicts = self.roster.identities.iter().map(|key| {
             if guilty(key) {
-                Err(Fault::Wrong)
+                Err(FileProblem::Wrong)
             } else {
                 Ok(())
             }

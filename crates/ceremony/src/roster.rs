@@ -5,7 +5,7 @@ use commonware_utils::{N3f1, ordered::Set};
 use rayon::prelude::*;
 use tidemark_types::{Committee, GenesisError, Hash, Member};
 
-use crate::{Blame, Card, Error, Fault, Letter, Message, card, letter};
+use crate::{Blame, Card, Error, FileProblem, Letter, LetterBody, card, letter};
 
 /// The checked cards of everyone in a ceremony, in the order of the genesis.
 #[derive(Debug)]
@@ -32,9 +32,9 @@ impl Roster {
                     .iter()
                     .filter(|other| other.name == card.name || other.key == card.key);
                 if alike.count() > 1 {
-                    Err(Fault::Repeated)
+                    Err(FileProblem::Repeated)
                 } else {
-                    card.signer().ok_or(Fault::Unsigned)
+                    card.signer().ok_or(FileProblem::Unsigned)
                 }
             }),
         )?;
@@ -85,7 +85,7 @@ impl Roster {
     }
 
     /// Checks and reads everyone's letter for one step, given in the order of [`Self::cards`].
-    pub fn open<M: Message>(&self, letters: &[Option<Letter>]) -> Result<Vec<M>, Error> {
+    pub fn open<M: LetterBody>(&self, letters: &[Option<Letter>]) -> Result<Vec<M>, Error> {
         let messages = self
             .identities
             .par_iter()
@@ -97,7 +97,7 @@ impl Roster {
                     letters
                         .get(index)
                         .and_then(Option::as_ref)
-                        .ok_or(Fault::Missing)?,
+                        .ok_or(FileProblem::Missing)?,
                 )
             });
         blame(&self.cards, M::FILE, messages.collect::<Vec<_>>())
@@ -108,7 +108,7 @@ impl Roster {
 pub(crate) fn blame<T>(
     cards: &[Card],
     file: &'static str,
-    results: impl IntoIterator<Item = Result<T, Fault>>,
+    results: impl IntoIterator<Item = Result<T, FileProblem>>,
 ) -> Result<Vec<T>, Error> {
     let (mut values, mut blamed) = (Vec::new(), Vec::new());
     for (card, result) in cards.iter().zip(results) {

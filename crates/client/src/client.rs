@@ -10,7 +10,7 @@ use tidemark_types::{
 };
 
 use crate::roster::KnownEras;
-use crate::{Directory, Error, Roster, Server};
+use crate::{Directory, EraRoster, Error, Server};
 
 /// Several seconds' worth of the parcels of a busy mesh.
 const REMEMBERED_QUORUMS: usize = 16_384;
@@ -40,7 +40,7 @@ pub struct Client {
     pub(crate) options: Options,
     pub(crate) known: Arc<KnownEras>,
     /// By era, as far as they have been needed.
-    pub(crate) rosters: Arc<Mutex<Vec<Arc<Roster>>>>,
+    pub(crate) rosters: Arc<Mutex<Vec<Arc<EraRoster>>>>,
     anchor: Server,
     /// Hashes of signed headers, signatures included, that have been verified.
     verified: Arc<Cache<Hash, ()>>,
@@ -104,7 +104,7 @@ impl Client {
             .map(server)
             .collect::<Result<_, _>>()?;
         Ok(Self {
-            rosters: Arc::new(Mutex::new(vec![Arc::new(Roster::founding(
+            rosters: Arc::new(Mutex::new(vec![Arc::new(EraRoster::founding(
                 &genesis, founders,
             ))])),
             anchor: server(&directory.anchor)?,

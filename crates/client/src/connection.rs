@@ -21,8 +21,8 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 /// without bound, and add to the swamp long after their senders had gone elsewhere.
 const MAX_UNANSWERED: usize = 1024;
 
-type Fault = Box<dyn std::error::Error + Send + Sync>;
-type Sender = SendRequest<Full<Bytes>>;
+type SendError = Box<dyn std::error::Error + Send + Sync>;
+type RequestSender = SendRequest<Full<Bytes>>;
 
 static CONNECTOR: LazyLock<HttpsConnector<HttpConnector>> = LazyLock::new(|| {
     let mut tcp = HttpConnector::new();
@@ -41,7 +41,7 @@ static CONNECTOR: LazyLock<HttpsConnector<HttpConnector>> = LazyLock::new(|| {
 });
 
 pub(crate) struct Connection {
-    open: Mutex<Option<Arc<Sender>>>,
+    open: Mutex<Option<Arc<RequestSender>>>,
     room: Semaphore,
 }
 
@@ -57,7 +57,7 @@ impl Connection {
     pub async fn request(
         &self,
         request: Request<Full<Bytes>>,
-    ) -> Result<Response<Incoming>, Fault> {
+    ) -> Result<Response<Incoming>, SendError> {
         let _room = self
             .room
             .try_acquire()
@@ -79,8 +79,8 @@ impl Connection {
     async fn sender(
         &self,
         uri: &Uri,
-        failed: Option<&Arc<Sender>>,
-    ) -> Result<(Arc<Sender>, bool), Fault> {
+        failed: Option<&Arc<RequestSender>>,
+    ) -> Result<(Arc<RequestSender>, bool), SendError> {
         let mut open = self.open.lock().await;
         open.take_if(|open| open.is_closed() || failed.is_some_and(|it| Arc::ptr_eq(it, open)));
         if let Some(sender) = &*open {
@@ -92,11 +92,14 @@ impl Connection {
     }
 }
 
-async fn send(sender: &Sender, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Fault> {
+async fn send(
+    sender: &RequestSender,
+    request: Request<Full<Bytes>>,
+) -> Result<Response<Incoming>, SendError> {
     Ok(sender.clone().send_request(request).await?)
 }
 
-async fn connect(uri: &Uri) -> Result<Sender, Fault> {
+async fn connect(uri: &Uri) -> Result<RequestSender, SendError> {
     let stream = CONNECTOR.clone().call(uri.clone()).await?;
     let mut builder = Builder::new(TokioExecutor::new());
     builder

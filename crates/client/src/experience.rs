@@ -33,7 +33,7 @@ pub struct Suspects(pub(crate) Arc<Mutex<Experience>>);
 
 /// How one validator dealt with one request.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Service {
+pub(crate) enum ServiceQuality {
     /// It gave a receipt within [`PROMPT`].
     Prompt,
     /// It gave a receipt, but later.
@@ -210,19 +210,19 @@ impl Experience {
 
     /// Notes how the caller's preferred validator did, in a request that began there.
     /// If it did badly, a few requests start elsewhere, twice as many each time.
-    pub fn note_home(&mut self, service: Service) {
+    pub fn note_home(&mut self, service: ServiceQuality) {
         let others_are_no_better = match service {
-            Service::Prompt => return (self.strikes, self.requests_away) = (0, 0),
-            Service::Busy => self.convalescence > 0 || self.strained.len() > 1,
-            Service::Overdue | Service::Failed => self.convalescence > 0,
+            ServiceQuality::Prompt => return (self.strikes, self.requests_away) = (0, 0),
+            ServiceQuality::Busy => self.convalescence > 0 || self.strained.len() > 1,
+            ServiceQuality::Overdue | ServiceQuality::Failed => self.convalescence > 0,
         };
         self.strikes = MOST_STRIKES.min(self.strikes + 1);
-        self.left_for_failing = service == Service::Failed && !others_are_no_better;
+        self.left_for_failing = service == ServiceQuality::Failed && !others_are_no_better;
         let again = self.strikes > 1;
         self.requests_away = if others_are_no_better {
             // One request elsewhere is enough to find out whether that is still so.
             again.into()
-        } else if service == Service::Overdue && !again {
+        } else if service == ServiceQuality::Overdue && !again {
             // One late receipt is no reason to leave: a missed cutoff is enough to cause it.
             0
         } else {

@@ -34,6 +34,6 @@ pub use experience::Suspects;
 pub use follow::Follower;
 pub use promise::Verdict;
 pub use registrar::{OrderError, plan_changes};
-pub use roster::Roster;
+pub use roster::EraRoster;
 pub use server::{BatchStream, Server};
 pub use submitter::Submitter;

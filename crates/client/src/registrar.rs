@@ -39,9 +39,9 @@ pub struct OrderError {
 /// The changes that carry out a file of orders, each small enough for one amendment. They must be
 /// applied in this order. If any line is bad, there are none.
 pub fn plan_changes(before: &Registry, orders: &str) -> Result<Vec<RegistryChange>, OrderError> {
-    let mut plan = Plan {
+    let mut plan = RegistryPlan {
         registry: before.clone(),
-        ..Plan::default()
+        ..RegistryPlan::default()
     };
     for (line, text) in (1..).zip(orders.lines()) {
         let words: Vec<_> = text
@@ -53,7 +53,7 @@ pub fn plan_changes(before: &Registry, orders: &str) -> Result<Vec<RegistryChang
         plan.obey(&words)
             .map_err(|Reason(reason)| OrderError { line, reason })?;
     }
-    let Plan {
+    let RegistryPlan {
         registry: after,
         projects,
         submitters,
@@ -112,13 +112,13 @@ impl From<RegistryError> for Reason {
 
 /// The registry as the orders so far would leave it, and the records that they have touched.
 #[derive(Default)]
-struct Plan {
+struct RegistryPlan {
     registry: Registry,
     projects: BTreeSet<ProjectId>,
     submitters: BTreeSet<SubmitterId>,
 }
 
-impl Plan {
+impl RegistryPlan {
     fn obey(&mut self, words: &[&str]) -> Result<(), Reason> {
         match *words {
             [] => Ok(()),

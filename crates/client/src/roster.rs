@@ -40,7 +40,7 @@ impl KnownEras {
 }
 
 /// One era's validators.
-pub struct Roster {
+pub struct EraRoster {
     /// The era.
     pub era: Arc<Era>,
     /// By validator.
@@ -49,7 +49,7 @@ pub struct Roster {
     places: Vec<ValidatorId>,
 }
 
-impl Roster {
+impl EraRoster {
     pub(crate) fn founding(genesis: &Genesis, servers: Vec<Server>) -> Self {
         let era = genesis.eras()[0].clone();
         Self {
@@ -131,17 +131,17 @@ impl Client {
     }
 
     /// The validators of the epoch in progress, as far as this client knows.
-    pub fn roster(&self) -> Arc<Roster> {
+    pub fn roster(&self) -> Arc<EraRoster> {
         self.roster_of(self.eras().at(self.current_epoch()).number())
     }
 
     /// The validators of the genesis.
-    pub fn founders(&self) -> Arc<Roster> {
+    pub fn founders(&self) -> Arc<EraRoster> {
         self.roster_of(0)
     }
 
     /// The validators of an era that this client knows.
-    pub(crate) fn roster_of(&self, era: u64) -> Arc<Roster> {
+    pub(crate) fn roster_of(&self, era: u64) -> Arc<EraRoster> {
         let mut rosters = self.rosters.lock();
         while rosters.len() as u64 <= era {
             let connect = |url: &str| Server::new(url, self.options.connections, Some(&self.known));

@@ -45,9 +45,9 @@ const LEAST_BYTES_A_SECOND: usize = 2 << 20;
 
 /// One validator or anchor log. What it says is passed on **unverified**.
 #[derive(Clone)]
-pub struct Server(Arc<Shared>);
+pub struct Server(Arc<ServerInner>);
 
-struct Shared {
+struct ServerInner {
     url: String,
     submissions: Uri,
     connections: Vec<Connection>,
@@ -88,7 +88,7 @@ impl Server {
             .ok_or_else(|| Error::Url(url.clone()))?;
         let connections = (0..connections.get()).map(|_| Connection::new()).collect();
         let (turn, known, learning) = (AtomicUsize::new(0), known.cloned(), Mutex::new(None));
-        Ok(Self(Arc::new(Shared {
+        Ok(Self(Arc::new(ServerInner {
             url,
             submissions,
             connections,

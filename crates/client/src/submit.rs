@@ -14,7 +14,7 @@ use tidemark_types::{
 use crate::failover::{self, Errand, Heard};
 use crate::item::Item;
 use crate::server::Submitted;
-use crate::{Client, Error, Failure, Roster, Suspects};
+use crate::{Client, EraRoster, Error, Failure, Suspects};
 
 impl Client {
     /// Gets a verified receipt for each submission, or the reason why not.
@@ -41,7 +41,7 @@ impl Client {
         suspects: &Suspects,
     ) -> Vec<Result<Receipt, Failure>> {
         let first = first & self.genesis().committee().everyone();
-        let first = |roster: &Roster| first.iter().map(|it| roster.successor(it)).collect();
+        let first = |roster: &EraRoster| first.iter().map(|it| roster.successor(it)).collect();
         self.submit_to(signer, submissions, &first, suspects).await
     }
 
@@ -50,7 +50,7 @@ impl Client {
         &self,
         signer: Option<(SubmitterId, PublicKey)>,
         submissions: &[Submission],
-        first: &(dyn Fn(&Roster) -> ValidatorSet + Sync),
+        first: &(dyn Fn(&EraRoster) -> ValidatorSet + Sync),
         suspects: &Suspects,
     ) -> Vec<Result<Receipt, Failure>> {
         let requests = submissions.chunks(MAX_SUBMISSIONS);
@@ -64,7 +64,7 @@ impl Client {
         &self,
         signer: Option<(SubmitterId, PublicKey)>,
         submissions: &[Submission],
-        first: &(dyn Fn(&Roster) -> ValidatorSet + Sync),
+        first: &(dyn Fn(&EraRoster) -> ValidatorSet + Sync),
         suspects: &Suspects,
     ) -> Vec<Result<Receipt, Failure>> {
         let (mut roster, patience) = (self.roster(), self.options.patience);
@@ -109,7 +109,7 @@ impl Client {
 /// As many submissions as fit in one request, on their way to receipts.
 struct Submitting<'a> {
     client: &'a Client,
-    roster: Arc<Roster>,
+    roster: Arc<EraRoster>,
     /// It dereferences to the roster's era.
     genesis: Genesis,
     items: Vec<Item<'a>>,

@@ -3,7 +3,7 @@ use tidemark_types::{
     ValidatorSet,
 };
 
-use crate::{Client, Error, Failure, Roster, Suspects};
+use crate::{Client, EraRoster, Error, Failure, Suspects};
 
 /// One snapshotter: its key, and what it has learned of the validators.
 pub struct Submitter {
@@ -53,7 +53,7 @@ impl Submitter {
     }
 
     /// The validator of a committee that it tries first.
-    pub fn home_in(&self, roster: &Roster) -> ValidatorId {
+    pub fn home_in(&self, roster: &EraRoster) -> ValidatorId {
         let drawn = ValidatorId((self.lot % roster.committee().size() as u32) as u8);
         self.preferred
             .map_or(drawn, |founder| roster.successor(founder))
@@ -72,7 +72,7 @@ impl Submitter {
 
     /// Gets a verified receipt for each submission, or the reason why not. Sending again is safe.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Result<Receipt, Failure>> {
-        let first = |roster: &Roster| ValidatorSet::of(self.home_in(roster));
+        let first = |roster: &EraRoster| ValidatorSet::of(self.home_in(roster));
         let signer = Some((self.id, self.key.public()));
         self.client
             .submit_to(signer, submissions, &first, &self.suspects)

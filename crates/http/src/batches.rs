@@ -22,7 +22,7 @@ use crate::{Account, Json, Library, Path, Pool, Query, Result, eras, stream};
 const POLL_MS: u64 = 250;
 
 /// Where a service keeps its final batches.
-pub trait Source: Send + Sync + 'static {
+pub trait BatchSource: Send + Sync + 'static {
     /// The network's genesis.
     fn genesis(&self) -> &Genesis;
 
@@ -80,8 +80,8 @@ impl PartialSchema for EpochOrLatest {
 impl ToSchema for EpochOrLatest {}
 
 /// Reads batches for clients, within bounds.
-pub struct Reader {
-    pub(crate) source: Box<dyn Source>,
+pub struct BatchReader {
+    pub(crate) source: Box<dyn BatchSource>,
     /// The schedule that the batches before an epoch leave.
     pub(crate) schedule: Mutex<(Epoch, Arc<Schedule>)>,
     /// For whatever reads the disk at a client's whim.
@@ -93,9 +93,9 @@ pub struct Reader {
     genesis: OnceLock<Json>,
 }
 
-impl Reader {
+impl BatchReader {
     /// A reader of this source.
-    pub fn new(source: impl Source) -> Arc<Self> {
+    pub fn new(source: impl BatchSource) -> Arc<Self> {
         Arc::new(Self {
             schedule: Mutex::new((Epoch(0), Arc::new(Schedule::at_genesis(source.genesis())))),
             source: Box::new(source),
@@ -191,7 +191,7 @@ impl Reader {
 }
 
 /// The routes for the genesis, the registry, batches, results and the stream.
-pub fn batch_routes(reader: Arc<Reader>) -> OpenApiRouter {
+pub fn batch_routes(reader: Arc<BatchReader>) -> OpenApiRouter {
     OpenApiRouter::new()
         .routes(routes!(genesis))
         .routes(routes!(eras::handovers))
@@ -221,7 +221,7 @@ impl Detail {
     (status = "default", description = "`busy`.", body = Problem),
 ))]
 async fn genesis(
-    State(reader): State<Arc<Reader>>,
+    State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
 ) -> Result<Json> {
     let this = reader.clone();
@@ -240,7 +240,7 @@ async fn genesis(
     (status = "default", description = "`not_final`, `not_kept`, `recovering` or `busy`.", body = Problem),
 ))]
 async fn batch(
-    State(reader): State<Arc<Reader>>,
+    State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
     Path(epoch): Path<EpochOrLatest>,
     Query(detail): Query<Detail>,
@@ -266,7 +266,7 @@ async fn batch(
     ),
 )]
 async fn result(
-    State(reader): State<Arc<Reader>>,
+    State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
     Path((epoch, project)): Path<(EpochOrLatest, String)>,
 ) -> Result<Json> {

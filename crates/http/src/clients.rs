@@ -24,11 +24,11 @@ use crate::footprint::Footprint;
 const SWEEP: usize = 16;
 
 /// Every open connection, and the memory held for them.
-pub(crate) struct Clients {
+pub(crate) struct ConnectionTable {
     max_connections: usize,
     max_held_bytes: usize,
     started: Instant,
-    open: Mutex<HashMap<u64, Arc<Client>>>,
+    open: Mutex<HashMap<u64, Arc<OpenConnection>>>,
     /// What is held for open connections.
     held_bytes: AtomicUsize,
     /// What is held for connections that were dropped, until their tasks have noticed.
@@ -37,7 +37,7 @@ pub(crate) struct Clients {
     crowding: Mutex<HashSet<IpAddr>>,
 }
 
-impl Clients {
+impl ConnectionTable {
     pub fn new(max_connections: usize, max_held_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
             max_connections,
@@ -51,15 +51,15 @@ impl Clients {
     }
 
     /// Lets a connection in, at the expense of others if need be.
-    pub fn admit(self: &Arc<Self>, address: IpAddr) -> Seat {
+    pub fn admit(self: &Arc<Self>, address: IpAddr) -> ConnectionSlot {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let now = Instant::now();
-        let client = Arc::new(Client {
+        let client = Arc::new(OpenConnection {
             id: NEXT_ID.fetch_add(1, Relaxed),
             address: owner_of(address),
             connected: now,
             clients: self.clone(),
-            state: Mutex::new(State {
+            state: Mutex::new(ConnectionState {
                 footprint: Footprint::new(now),
                 charged: 0,
                 charged_since: 0,
@@ -69,11 +69,11 @@ impl Clients {
         });
         let mut open = self.open.lock();
         if open.len() >= self.max_connections {
-            let weigh = |state: &State| (1, state.footprint.idle_micros(now));
+            let weigh = |state: &ConnectionState| (1, state.footprint.idle_micros(now));
             evict(&mut open, self.max_connections.div_ceil(SWEEP), weigh);
         }
         open.insert(client.id, client.clone());
-        Seat(client)
+        ConnectionSlot(client)
     }
 
     fn keep_to_budget(&self) {
@@ -87,7 +87,8 @@ impl Clients {
             // Another thread may have made room while this one waited for the lock.
             if let excess @ 1.. = excess() {
                 let now = Instant::now();
-                let weigh = |state: &State| (state.bytes(), state.burden(now, self.micros(now)));
+                let weigh =
+                    |state: &ConnectionState| (state.bytes(), state.burden(now, self.micros(now)));
                 let crowding = evict(&mut open, excess.max(self.max_held_bytes / SWEEP), weigh);
                 *self.crowding.lock() = crowding;
             }
@@ -103,12 +104,12 @@ impl Clients {
 /// and its burden. The address with the largest share pays first, its greatest burdens first.
 /// Gives the addresses that paid, and any other whose share alone was as much as is wanted.
 fn evict(
-    open: &mut HashMap<u64, Arc<Client>>,
+    open: &mut HashMap<u64, Arc<OpenConnection>>,
     mut wanted: usize,
-    weigh: impl Fn(&State) -> (usize, u128),
+    weigh: impl Fn(&ConnectionState) -> (usize, u128),
 ) -> HashSet<IpAddr> {
     let mut by_address = HashMap::<IpAddr, usize>::new();
-    let measure = |client: &Arc<Client>| {
+    let measure = |client: &Arc<OpenConnection>| {
         let (share, burden) = weigh(&client.state.lock());
         *by_address.entry(client.address).or_default() += share;
         (client.address, burden, share, client.id)
@@ -141,9 +142,9 @@ fn owner_of(address: IpAddr) -> IpAddr {
 }
 
 /// A connection's place in the table, given up when dropped.
-pub(crate) struct Seat(pub Arc<Client>);
+pub(crate) struct ConnectionSlot(pub Arc<OpenConnection>);
 
-impl Drop for Seat {
+impl Drop for ConnectionSlot {
     fn drop(&mut self) {
         self.0.clients.open.lock().remove(&self.0.id);
         self.0.close();
@@ -153,16 +154,16 @@ impl Drop for Seat {
 }
 
 /// One connection.
-pub(crate) struct Client {
+pub(crate) struct OpenConnection {
     pub id: u64,
     pub address: IpAddr,
     pub connected: Instant,
-    clients: Arc<Clients>,
-    state: Mutex<State>,
+    clients: Arc<ConnectionTable>,
+    state: Mutex<ConnectionState>,
     eviction: Notify,
 }
 
-struct State {
+struct ConnectionState {
     footprint: Footprint,
     /// The sum of its charges.
     charged: usize,
@@ -171,7 +172,7 @@ struct State {
     closed: bool,
 }
 
-impl State {
+impl ConnectionState {
     fn bytes(&self) -> usize {
         self.footprint.bytes() + self.charged
     }
@@ -184,7 +185,7 @@ impl State {
     }
 }
 
-impl Client {
+impl OpenConnection {
     /// Accounts for `bytes` held on this connection's behalf until the charge is dropped.
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
         let since = self.clients.micros(Instant::now());
@@ -212,7 +213,7 @@ impl Client {
     /// over its budget, a flood is not read, or it could come faster than it is forgotten. Others
     /// get a margin, since the flood would take any room before they could.
     pub fn may_be_read(&self) -> bool {
-        let Clients {
+        let ConnectionTable {
             held_bytes,
             lingering_bytes,
             max_held_bytes,
@@ -232,7 +233,7 @@ impl Client {
     }
 
     /// Every change to what a connection holds goes through here, which keeps the totals true.
-    fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+    fn update<T>(&self, change: impl FnOnce(&mut ConnectionState) -> T) -> T {
         let mut state = self.state.lock();
         let before = state.bytes();
         let outcome = change(&mut state);
@@ -266,7 +267,7 @@ impl Client {
 
 /// Memory held for a client.
 pub(crate) struct Charge {
-    client: Arc<Client>,
+    client: Arc<OpenConnection>,
     bytes: usize,
     since: u128,
 }

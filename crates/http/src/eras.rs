@@ -11,11 +11,11 @@ use tidemark_types::api::{ERA_HEADER, MAX_HANDOVERS_BYTES, Problem};
 use tidemark_types::{SignedHeader, encode};
 use utoipa::IntoParams;
 
-use crate::{Account, Json, Query, Reader, Result};
+use crate::{Account, BatchReader, Json, Query, Result};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(crate) struct Known {
+pub(crate) struct KnownEraQuery {
     /// The last era that the reader knows. By default, 0.
     after: Option<u64>,
 }
@@ -23,14 +23,14 @@ pub(crate) struct Known {
 /// The headers that changed the committee, oldest first, and about twenty at most.
 ///
 /// Each is signed by the committee that the one before it names, and the first by that of the genesis.
-#[utoipa::path(get, path = "/v1/handovers", params(Known), responses(
+#[utoipa::path(get, path = "/v1/handovers", params(KnownEraQuery), responses(
     (status = 200, description = "The headers.", body = Vec<SignedHeader>),
     (status = "default", description = "`busy`.", body = Problem),
 ))]
 pub(crate) async fn handovers(
-    State(reader): State<Arc<Reader>>,
+    State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
-    Query(known): Query<Known>,
+    Query(known): Query<KnownEraQuery>,
 ) -> Result<Json> {
     let genesis = reader.eras();
     let write = move || {
@@ -47,8 +47,8 @@ pub(crate) async fn handovers(
 }
 
 /// Has every reply name the newest era that is known here, once there is more than one.
-pub fn name_the_era(router: Router, reader: Arc<Reader>) -> Router {
-    let name = async |State(reader): State<Arc<Reader>>, mut response: Response| {
+pub fn name_the_era(router: Router, reader: Arc<BatchReader>) -> Router {
+    let name = async |State(reader): State<Arc<BatchReader>>, mut response: Response| {
         let era = reader.eras().newest().number();
         if era > 0 {
             response.headers_mut().insert(ERA_HEADER, era.into());

@@ -17,10 +17,10 @@ use tidemark_types::api::{Problem, RequestCode};
 use tokio::time::timeout;
 use tower_service::Service;
 
-use crate::clients::{Charge, Client};
+use crate::clients::{Charge, OpenConnection};
 use crate::footprint::Footprint;
 use crate::turns::Backlog;
-use crate::{Error, Limits};
+use crate::{Error, ServerLimits};
 
 /// Roughly what a request costs besides its head and its body: its task, and its stream's state.
 const OVERHEAD_BYTES: usize = 2048;
@@ -34,14 +34,14 @@ const DISCARD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A request that is open, from its first header until the last of its answer is handed over.
 pub(crate) struct Exchange {
-    client: Arc<Client>,
+    client: Arc<OpenConnection>,
     /// For the request, and then for what is left of it while the answer goes out.
     charge: Charge,
 }
 
 impl Exchange {
     /// Charges for a request at once, since many may be read before the first one's task runs.
-    pub fn open(client: Arc<Client>, request: &Request<Incoming>) -> Self {
+    pub fn open(client: Arc<OpenConnection>, request: &Request<Incoming>) -> Self {
         client.update_footprint(Footprint::request_began);
         let (headers, uri) = (request.headers(), request.uri());
         let fields = headers
@@ -63,9 +63,9 @@ impl Exchange {
         mut self,
         request: Box<Request<Incoming>>,
         router: &Router,
-        limits: &Limits,
+        limits: &ServerLimits,
         backlog: &Backlog,
-    ) -> Response<Answer> {
+    ) -> Response<ResponseBody> {
         // Boxed, so that a request that waits long in its handler keeps none of this.
         let reading = Box::pin(self.read(*request, limits, backlog));
         let response = match reading.await {
@@ -76,13 +76,13 @@ impl Exchange {
             }
             Err(problem) => Error(problem).into_response(),
         };
-        response.map(|body| Answer::new(body, self))
+        response.map(|body| ResponseBody::new(body, self))
     }
 
     async fn read(
         &mut self,
         request: Request<Incoming>,
-        limits: &Limits,
+        limits: &ServerLimits,
         backlog: &Backlog,
     ) -> Result<Box<Request<Body>>, Problem> {
         let (head, body) = request.into_parts();
@@ -153,7 +153,7 @@ impl Drop for Exchange {
 }
 
 /// A response's body on its way to the client.
-pub(crate) struct Answer {
+pub(crate) struct ResponseBody {
     body: Body,
     /// For a body that is already made. It may not be asked for until the client has room.
     unread: Option<Charge>,
@@ -161,7 +161,7 @@ pub(crate) struct Answer {
     exchange: Exchange,
 }
 
-impl Answer {
+impl ResponseBody {
     fn new(body: Body, mut exchange: Exchange) -> Self {
         exchange.charge = exchange.client.charge(OVERHEAD_BYTES);
         let unread = Some(exchange.client.charge(body.size_hint().lower() as usize));
@@ -186,7 +186,7 @@ impl AsRef<[u8]> for Charged {
     }
 }
 
-impl HttpBody for Answer {
+impl HttpBody for ResponseBody {
     type Data = Bytes;
     type Error = axum::Error;
 

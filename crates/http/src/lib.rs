@@ -1,7 +1,7 @@
 //! What the validator's and the anchor log's HTTP servers share.
 //!
 //! [`serve`] faces strangers, and bounds what each can make it hold; a [`Ration`] bounds the work
-//! that they can waste. [`batch_routes`] are the routes that both services have, over any [`Source`]
+//! that they can waste. [`batch_routes`] are the routes that both services have, over any [`BatchSource`]
 //! of batches. [`finish`] adds the OpenAPI description, which is generated from the same declarations
 //! that route the requests.
 
@@ -26,14 +26,14 @@ use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::middleware::from_fn_with_state;
 use axum::routing::get;
-pub use batches::{EpochOrLatest, Reader, Source, batch_routes};
+pub use batches::{BatchReader, BatchSource, EpochOrLatest, batch_routes};
 pub use eras::name_the_era;
 pub use library::Library;
 pub use line::{Line, Turn};
 pub use pool::Pool;
 pub use ration::{Account, Deposit, Ration};
 pub use reply::{Error, Format, Json, Path, Query, Result, malformed};
-pub use server::{Limits, listen, serve};
+pub use server::{ServerLimits, listen, serve};
 use tidemark_types::api::{Problem, RequestCode};
 use utoipa::openapi::Info;
 use utoipa_axum::router::OpenApiRouter;

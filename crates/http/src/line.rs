@@ -37,8 +37,8 @@ pub struct Line {
 pub struct Turn {
     _everyone: OwnedSemaphorePermit,
     _busy_addresses: Option<OwnedSemaphorePermit>,
-    _address: Place<IpAddr>,
-    _connection: Place<u64>,
+    _address: QueuePlace<IpAddr>,
+    _connection: QueuePlace<u64>,
 }
 
 impl Line {
@@ -98,7 +98,7 @@ impl<K> Default for Queues<K> {
 }
 
 impl<K: Copy + Eq + Hash> Queues<K> {
-    async fn wait(self: &Arc<Self>, key: K, width: u32, work: u32) -> Place<K> {
+    async fn wait(self: &Arc<Self>, key: K, width: u32, work: u32) -> QueuePlace<K> {
         let (queue, came_alone) = {
             let mut queues = self.0.lock();
             let empty = || (Arc::new(Semaphore::new(width as usize)), 0);
@@ -106,7 +106,7 @@ impl<K: Copy + Eq + Hash> Queues<K> {
             *requests += 1;
             (queue.clone(), *requests == 1)
         };
-        let mut place = Place {
+        let mut place = QueuePlace {
             queues: self.clone(),
             key,
             came_alone,
@@ -118,7 +118,7 @@ impl<K: Copy + Eq + Hash> Queues<K> {
 }
 
 /// A place in one key's queue. The queue is forgotten with its last place.
-struct Place<K: Copy + Eq + Hash> {
+struct QueuePlace<K: Copy + Eq + Hash> {
     queues: Arc<Queues<K>>,
     key: K,
     /// Whether the queue was empty when this place was taken.
@@ -126,7 +126,7 @@ struct Place<K: Copy + Eq + Hash> {
     _permit: Option<OwnedSemaphorePermit>,
 }
 
-impl<K: Copy + Eq + Hash> Drop for Place<K> {
+impl<K: Copy + Eq + Hash> Drop for QueuePlace<K> {
     fn drop(&mut self) {
         let mut queues = self.queues.0.lock();
         if let Some((queue, requests @ 2..)) = queues.remove(&self.key) {

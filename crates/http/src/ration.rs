@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::RETRY_MS;
-use crate::clients::{Client, Clients};
+use crate::clients::{ConnectionTable, OpenConnection};
 
 /// The most that the fund holds, and so the most that strangers can start at one blow.
 const FUND: i64 = 4096;
@@ -39,13 +39,13 @@ const GLANCE: Duration = Duration::from_millis(2);
 /// One connection's standing. Every request carries its connection's as an extension.
 #[derive(Clone)]
 pub struct Account {
-    pub(crate) client: Arc<Client>,
-    standing: Arc<Mutex<Standing>>,
+    pub(crate) client: Arc<OpenConnection>,
+    standing: Arc<Mutex<AccountState>>,
     stale: bool,
 }
 
 impl Account {
-    pub(crate) fn new(client: Arc<Client>) -> Self {
+    pub(crate) fn new(client: Arc<OpenConnection>) -> Self {
         Self {
             client,
             standing: Arc::default(),
@@ -67,12 +67,17 @@ impl Account {
 
     /// The account of a connection that no server has seen, for tests.
     pub fn stranger(address: IpAddr) -> Self {
-        Self::new(Clients::new(1, usize::MAX / 2).admit(address).0.clone())
+        Self::new(
+            ConnectionTable::new(1, usize::MAX / 2)
+                .admit(address)
+                .0
+                .clone(),
+        )
     }
 }
 
 #[derive(Default)]
-struct Standing {
+struct AccountState {
     /// Useful work, less wasted work.
     credit: i64,
     /// The deposits of requests in line or at work.
@@ -91,7 +96,7 @@ struct Fund {
     arrivals: u64,
     line: BTreeMap<Rank, Arc<Notify>>,
     /// How many in the line are from each address.
-    crowds: HashMap<IpAddr, u32>,
+    waiting_by_address: HashMap<IpAddr, u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,7 +104,7 @@ struct Rank {
     overdraft: i64,
     size: i64,
     /// The order of magnitude of its address's crowd, when it came.
-    crowd: u32,
+    same_address: u32,
     arrival: u64,
 }
 
@@ -123,7 +128,7 @@ impl Ration {
             refilled,
             arrivals: 0,
             line: BTreeMap::new(),
-            crowds: HashMap::new(),
+            waiting_by_address: HashMap::new(),
         };
         Self {
             per_second,
@@ -166,7 +171,7 @@ impl Ration {
     }
 
     async fn borrow(&self, address: IpAddr, overdraft: i64, size: i64) {
-        let (place, called) = Place::join(self, address, overdraft, size);
+        let (place, called) = RationPlace::join(self, address, overdraft, size);
         loop {
             match self.lend(place.rank, size) {
                 Some(true) => return,
@@ -192,28 +197,28 @@ impl Ration {
 }
 
 /// A place in the line, given up when dropped.
-struct Place<'a> {
+struct RationPlace<'a> {
     ration: &'a Ration,
     address: IpAddr,
     rank: Rank,
 }
 
-impl<'a> Place<'a> {
+impl<'a> RationPlace<'a> {
     /// The place, and the call that comes when it reaches the head.
     fn join(ration: &'a Ration, address: IpAddr, overdraft: i64, size: i64) -> (Self, Arc<Notify>) {
         let mut fund = ration.fund.lock();
         fund.arrivals += 1;
-        let crowd = fund
-            .crowds
+        let same_address = fund
+            .waiting_by_address
             .entry(address)
-            .and_modify(|crowd| *crowd += 1)
+            .and_modify(|same_address| *same_address += 1)
             .or_insert(1)
             .ilog2();
         let (overdraft, size) = (overdraft.max(SMALL), size.max(SMALL));
         let rank = Rank {
             overdraft,
             size,
-            crowd,
+            same_address,
             arrival: fund.arrivals,
         };
         (
@@ -227,12 +232,13 @@ impl<'a> Place<'a> {
     }
 }
 
-impl Drop for Place<'_> {
+impl Drop for RationPlace<'_> {
     fn drop(&mut self) {
         let mut fund = self.ration.fund.lock();
         fund.line.remove(&self.rank);
-        if let Some(crowd @ 2..) = fund.crowds.remove(&self.address) {
-            fund.crowds.insert(self.address, crowd - 1);
+        if let Some(same_address @ 2..) = fund.waiting_by_address.remove(&self.address) {
+            fund.waiting_by_address
+                .insert(self.address, same_address - 1);
         }
         if let Some(head) = fund.line.values().next() {
             head.notify_one();

@@ -14,9 +14,9 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::{Account, Json, Path, Query, RETRY_MS, Reader, Result};
+use crate::{Account, BatchReader, Json, Path, Query, RETRY_MS, Result};
 
-pub(crate) fn routes() -> OpenApiRouter<Arc<Reader>> {
+pub(crate) fn routes() -> OpenApiRouter<Arc<BatchReader>> {
     OpenApiRouter::new()
         .routes(routes!(registry))
         .routes(routes!(project))
@@ -24,7 +24,7 @@ pub(crate) fn routes() -> OpenApiRouter<Arc<Reader>> {
         .routes(routes!(amendments))
 }
 
-impl Reader {
+impl BatchReader {
     /// The schedule in this server's newest batch. It may block.
     pub fn schedule(&self) -> Result<Arc<Schedule>> {
         let (next, mut cached) = (*self.next().borrow(), self.schedule.lock());
@@ -79,7 +79,7 @@ impl Reader {
     (status = "default", description = "`recovering` or `busy`.", body = Problem),
 ))]
 async fn registry(
-    State(reader): State<Arc<Reader>>,
+    State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
 ) -> Result<Json> {
     let this = reader.clone();
@@ -112,7 +112,7 @@ async fn registry(
     ),
 )]
 async fn project(
-    State(reader): State<Arc<Reader>>,
+    State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
     Path(project): Path<String>,
 ) -> Result<Json> {
@@ -134,7 +134,7 @@ async fn project(
     ),
 )]
 async fn submitter(
-    State(reader): State<Arc<Reader>>,
+    State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
     Path(submitter): Path<String>,
 ) -> Result<Json> {
@@ -160,7 +160,7 @@ struct Reach {
     (status = "default", description = "`not_found` or `busy`.", body = Problem),
 ))]
 async fn amendments(
-    State(reader): State<Arc<Reader>>,
+    State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
     Path(last): Path<Hash>,
     Query(reach): Query<Reach>,

@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::Account;
-use crate::clients::{Client, Clients, Seat};
+use crate::clients::{ConnectionSlot, ConnectionTable, OpenConnection};
 use crate::exchange::Exchange;
 use crate::turns::{Backlog, Turns, has_hung_up};
 
@@ -36,7 +36,7 @@ const PARTING: Duration = Duration::from_secs(1);
 
 /// What clients may cost a server.
 #[derive(Clone, Copy, Debug)]
-pub struct Limits {
+pub struct ServerLimits {
     /// Open connections. Lowered to fit the process's limit on open files.
     pub connections: usize,
     /// One request's body.
@@ -52,7 +52,7 @@ pub struct Limits {
     pub idle_timeout: Duration,
 }
 
-impl Default for Limits {
+impl Default for ServerLimits {
     fn default() -> Self {
         Self {
             connections: 20_000,
@@ -82,11 +82,11 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 pub async fn serve(
     listener: TcpListener,
     router: Router,
-    limits: Limits,
+    limits: ServerLimits,
     count_busy: impl Fn(BusyReason) + Send + Sync + 'static,
     stop: impl Future<Output = ()>,
 ) {
-    let clients = Clients::new(
+    let clients = ConnectionTable::new(
         limits.connections.min(room_for_sockets()),
         limits.held_bytes,
     );
@@ -98,7 +98,7 @@ pub async fn serve(
         .max_header_list_size(MAX_HTTP2_HEAD_BYTES)
         .max_concurrent_streams(MAX_STREAMS);
     let (turns, stopping) = (Turns::start(&limits), watch::Sender::new(false));
-    let server = Arc::new(Server {
+    let server = Arc::new(ConnectionServer {
         http,
         router,
         limits,
@@ -141,17 +141,17 @@ fn room_for_sockets() -> usize {
     (files / 4 * 3) as usize
 }
 
-struct Server {
+struct ConnectionServer {
     http: Builder<TokioExecutor>,
     router: Router,
-    limits: Limits,
+    limits: ServerLimits,
     turns: Turns,
     count_busy: Box<dyn Fn(BusyReason) + Send + Sync>,
     stopping: watch::Sender<bool>,
 }
 
-impl Server {
-    async fn converse(self: Arc<Self>, socket: TcpStream, seat: Seat) {
+impl ConnectionServer {
+    async fn converse(self: Arc<Self>, socket: TcpStream, seat: ConnectionSlot) {
         // HTTP's state is large, and a client that has said nothing needs none of it.
         let mut byte = [0];
         let spoke = tokio::select! {
@@ -166,7 +166,7 @@ impl Server {
         }
     }
 
-    async fn speak_http(self: &Arc<Self>, socket: TcpStream, client: &Arc<Client>) {
+    async fn speak_http(self: &Arc<Self>, socket: TcpStream, client: &Arc<OpenConnection>) {
         let (account, backlog) = (Account::new(client.clone()), Arc::<Backlog>::default());
         let service = service_fn(|mut request: Request<_>| {
             request
@@ -216,7 +216,7 @@ impl Server {
 
     /// Resolves once the client has gone too long without progress. This one rule covers dripped
     /// headers, silence and unread answers, in both versions of HTTP.
-    async fn stalled(&self, client: &Client) {
+    async fn stalled(&self, client: &OpenConnection) {
         sleep_until(client.connected + self.limits.request_timeout).await;
         while let Some(progress) = client.progress()
             && progress.elapsed() < self.limits.idle_timeout

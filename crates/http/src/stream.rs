@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::batches::Detail;
-use crate::{Account, Query, Reader, Result};
+use crate::{Account, BatchReader, Query, Result};
 
 /// The longest silence, so that both ends can tell a quiet stream from a dead one.
 const HEARTBEAT: Duration = Duration::from_secs(5);
@@ -56,7 +56,7 @@ enum StreamLine {
     (status = "default", description = "`malformed`, `unknown_project`, `not_kept` or `recovering`.", body = Problem),
 ))]
 pub(crate) async fn stream(
-    State(reader): State<Arc<Reader>>,
+    State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
     Query(Selection { from, to, project }): Query<Selection>,
     Query(detail): Query<Detail>,
@@ -68,7 +68,7 @@ pub(crate) async fn stream(
     let epoch = from.unwrap_or_else(|| *reader.next().borrow());
     reader.source.require_kept(epoch)?;
     let last = to.unwrap_or(Epoch(u64::MAX));
-    let follower = Follower {
+    let follower = StreamCursor {
         reader,
         account,
         epoch,
@@ -93,8 +93,8 @@ pub(crate) async fn stream(
     ))
 }
 
-struct Follower {
-    reader: Arc<Reader>,
+struct StreamCursor {
+    reader: Arc<BatchReader>,
     account: Account,
     /// The first epoch not yet sent.
     epoch: Epoch,
@@ -103,7 +103,7 @@ struct Follower {
     results: bool,
 }
 
-impl Follower {
+impl StreamCursor {
     /// The next lines, or none if a heartbeat is due first.
     async fn advance(&mut self) -> Result<Option<Bytes>> {
         let Self {

@@ -18,8 +18,8 @@ use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::Limits;
-use crate::clients::Client;
+use crate::ServerLimits;
+use crate::clients::OpenConnection;
 
 /// How many requests may wait for their tasks to start before backlogged connections are left unread.
 const MOST_UNSTARTED: usize = 256;
@@ -66,7 +66,7 @@ pub(crate) struct Turns {
 
 impl Turns {
     /// Starts a task that calls one connection each time that the server has caught up.
-    pub fn start(limits: &Limits) -> Self {
+    pub fn start(limits: &ServerLimits) -> Self {
         // A connection that has closed keeps its place until it is called, so there is room for
         // as many again as can be open.
         let (line, mut waiting) = mpsc::channel::<oneshot::Sender<()>>(2 * limits.connections);
@@ -101,7 +101,7 @@ impl Turns {
     pub async fn pace(
         &self,
         socket: TcpStream,
-        client: Arc<Client>,
+        client: Arc<OpenConnection>,
         backlog: Arc<Backlog>,
     ) -> Paced {
         let is_backlogged = socket.peek(&mut vec![0; self.bytes]).await.ok() == Some(self.bytes);
@@ -140,7 +140,7 @@ pub(crate) fn has_hung_up(socket: &TcpStream) -> bool {
 /// A socket that is read in turns.
 pub(crate) struct Paced {
     socket: TcpStream,
-    client: Arc<Client>,
+    client: Arc<OpenConnection>,
     backlog: Arc<Backlog>,
     /// Whether the client is not taking what is written. It is then not read either, since each
     /// request would add an answer to those that wait.

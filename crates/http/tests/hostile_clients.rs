@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Bytes;
 use axum::routing::{get, post};
-use tidemark_http::{Limits, listen, serve};
+use tidemark_http::{ServerLimits, listen, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{self, sleep, timeout};
@@ -18,16 +18,16 @@ const SHORT: Duration = Duration::from_millis(300);
 /// Far longer than anything here should take, and far shorter than [`patient`] waits.
 const SOON: Duration = Duration::from_secs(20);
 
-fn patient() -> Limits {
+fn patient() -> ServerLimits {
     let hour = Duration::from_secs(3600);
-    Limits {
+    ServerLimits {
         request_timeout: hour,
         idle_timeout: hour,
-        ..Limits::default()
+        ..ServerLimits::default()
     }
 }
 
-async fn start(limits: Limits) -> SocketAddr {
+async fn start(limits: ServerLimits) -> SocketAddr {
     let router = Router::new()
         .route("/echo", post(|body: Bytes| async { body }))
         .route("/large", get(|| async { vec![b'x'; LARGE] }));
@@ -101,7 +101,7 @@ async fn a_body_announced_as_huge_is_refused_before_it_is_sent() {
 
 #[tokio::test]
 async fn a_body_that_grows_past_the_limit_is_refused() {
-    let address = start(Limits {
+    let address = start(ServerLimits {
         body_bytes: 10,
         ..patient()
     })
@@ -140,7 +140,7 @@ async fn huge_headers_are_refused() {
 
 #[tokio::test]
 async fn a_body_that_never_ends_gets_a_timeout() {
-    let address = start(Limits {
+    let address = start(ServerLimits {
         request_timeout: SHORT,
         ..patient()
     })
@@ -159,9 +159,9 @@ async fn a_body_that_never_ends_gets_a_timeout() {
 
 #[tokio::test]
 async fn a_body_that_the_server_is_slow_to_read_is_not_called_too_slow() {
-    let limits = Limits {
+    let limits = ServerLimits {
         turn_bytes: 1,
-        ..Limits::default()
+        ..ServerLimits::default()
     };
     let body = "x".repeat(32 << 10);
     let head = "POST /echo HTTP/1.1\r\nconnection: close\r\nexpect: 100-continue";
@@ -178,7 +178,7 @@ async fn a_body_that_the_server_is_slow_to_read_is_not_called_too_slow() {
 
 #[tokio::test]
 async fn dripping_headers_does_not_keep_a_connection_open() {
-    let address = start(Limits {
+    let address = start(ServerLimits {
         request_timeout: SHORT,
         ..patient()
     })
@@ -194,7 +194,7 @@ async fn dripping_headers_does_not_keep_a_connection_open() {
 
 #[tokio::test]
 async fn silent_connections_are_closed_whatever_they_began_with() {
-    let address = start(Limits {
+    let address = start(ServerLimits {
         request_timeout: SHORT,
         idle_timeout: SHORT,
         ..patient()
@@ -211,7 +211,7 @@ async fn silent_connections_are_closed_whatever_they_began_with() {
 
 #[tokio::test]
 async fn a_reader_that_stops_is_dropped() {
-    let address = start(Limits {
+    let address = start(ServerLimits {
         request_timeout: SHORT,
         idle_timeout: SHORT,
         ..patient()
@@ -229,7 +229,7 @@ async fn a_reader_that_stops_is_dropped() {
 
 #[tokio::test]
 async fn when_memory_is_short_the_oldest_slow_reader_goes_and_small_requests_stay() {
-    let address = start(Limits {
+    let address = start(ServerLimits {
         held_bytes: LARGE * 5 / 2,
         ..patient()
     })
@@ -248,7 +248,7 @@ async fn when_memory_is_short_the_oldest_slow_reader_goes_and_small_requests_sta
 
 #[tokio::test]
 async fn a_full_server_drops_idle_connections_and_not_busy_or_new_ones() {
-    let address = start(Limits {
+    let address = start(ServerLimits {
         connections: 32,
         ..patient()
     })
@@ -269,7 +269,7 @@ async fn a_full_server_drops_idle_connections_and_not_busy_or_new_ones() {
 #[cfg(target_os = "linux")] // Elsewhere loopback has one address.
 #[tokio::test]
 async fn a_full_server_drops_the_crowding_address_first() {
-    let address = start(Limits {
+    let address = start(ServerLimits {
         connections: 32,
         ..patient()
     })
@@ -277,11 +277,11 @@ async fn a_full_server_drops_the_crowding_address_first() {
     let socket = TcpSocket::new_v4().unwrap();
     socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
     let mut quiet = socket.connect(address).await.unwrap();
-    let mut crowd = Vec::new();
+    let mut connections = Vec::new();
     for _ in 0..200 {
-        crowd.push(send(address, "").await);
+        connections.push(send(address, "").await);
     }
-    until_closed(crowd.remove(0)).await;
+    until_closed(connections.remove(0)).await;
     echo(&mut quiet).await;
 }
 
@@ -294,7 +294,7 @@ async fn ten_thousand_idle_connections_lock_nobody_out() {
         files >= 16_000,
         "this test needs a hard limit of 16,000 open files (ulimit -Hn)"
     );
-    let address = start(Limits {
+    let address = start(ServerLimits {
         connections: files - 12_000,
         ..patient()
     })
@@ -325,7 +325,7 @@ async fn flood(address: SocketAddr) -> Vec<TcpStream> {
 }
 
 /// Starts a server that answers each request with the number that it served before.
-fn start_counting(listener: TcpListener, limits: Limits) -> Arc<AtomicUsize> {
+fn start_counting(listener: TcpListener, limits: ServerLimits) -> Arc<AtomicUsize> {
     let served = Arc::new(AtomicUsize::new(0));
     let counter = served.clone();
     let count = get(move || async move { counter.fetch_add(1, Ordering::Relaxed).to_string() });
@@ -341,7 +341,7 @@ fn start_counting(listener: TcpListener, limits: Limits) -> Arc<AtomicUsize> {
 }
 
 /// How many of a flood's requests are served before one more, which has a body of this size.
-async fn served_before_a_latecomer(limits: Limits, bytes: usize) -> usize {
+async fn served_before_a_latecomer(limits: ServerLimits, bytes: usize) -> usize {
     let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
     let address = listener.local_addr().unwrap();
     let _floods = flood(address).await;
@@ -360,7 +360,7 @@ async fn served_before_a_latecomer(limits: Limits, bytes: usize) -> usize {
 #[tokio::test]
 async fn a_flood_waits_in_its_own_sockets_while_others_go_ahead() {
     let without_turns = served_before_a_latecomer(
-        Limits {
+        ServerLimits {
             turn_bytes: 1 << 20,
             ..patient()
         },

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 
 use crate::interrupt;
 use crate::load::{self};
-use crate::mesh::{Mesh, Network, Node, SPARE_SUBMITTERS, Setup};
+use crate::mesh::{Mesh, MeshSetup, Network, Node, SPARE_SUBMITTERS};
 use crate::workload::{self, Spec, Trace, Workload};
 
 /// Submissions a second in the `quarry` workload, of which a devnet sends a share.
@@ -88,7 +88,7 @@ impl Args {
             let key = workload::submitter_key(seed, spec.submitters + spare);
             write_key(&self.dir.join(format!("submitter-{spare}.key")), &key)?;
         }
-        let setup = Setup::plain(std::env::current_exe()?, self.dir.join("logs"));
+        let setup = MeshSetup::plain(std::env::current_exe()?, self.dir.join("logs"));
         let mesh = Mesh::start(network, setup).await?;
         let first = mesh.next_whole_epoch();
         self.suggest(&mesh, first);

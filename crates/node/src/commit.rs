@@ -30,11 +30,11 @@ pub trait Sink: Disk<Error: std::error::Error + Send + Sync + 'static> + Send {
 
 /// Takes the driver's steps.
 pub struct Committer<'a, S: Sink> {
-    shared: &'a Shared<S>,
-    queue: SyncSender<Group<S>>,
+    shared: &'a CommitState<S>,
+    queue: SyncSender<SyncGroup<S>>,
 }
 
-struct Shared<S> {
+struct CommitState<S> {
     sink: Mutex<S>,
     /// The steps that were handed to the second thread, and that it has not yet released.
     handed_over: AtomicUsize,
@@ -42,7 +42,7 @@ struct Shared<S> {
 }
 
 /// Consecutive steps that share a sync.
-struct Group<S: Sink> {
+struct SyncGroup<S: Sink> {
     unsynced: Unsynced,
     attachments: Vec<S::Attachment>,
 }
@@ -52,7 +52,7 @@ pub fn with_committer<S: Sink>(
     sink: S,
     drive: impl FnOnce(Committer<'_, S>) -> Result<()>,
 ) -> Result<()> {
-    let shared = &Shared {
+    let shared = &CommitState {
         sink: Mutex::new(sink),
         handed_over: AtomicUsize::new(0),
         last_sync_was_slow: AtomicBool::new(false),
@@ -74,7 +74,7 @@ impl<S: Sink> Committer<'_, S> {
     /// driver must stop.
     pub fn commit(&mut self, unsynced: Unsynced, attachment: S::Attachment) -> Result<()> {
         let would_stall = unsynced.has_writes() && self.shared.last_sync_was_slow.load(SeqCst);
-        let step = Group {
+        let step = SyncGroup {
             unsynced,
             attachments: vec![attachment],
         };
@@ -89,8 +89,8 @@ impl<S: Sink> Committer<'_, S> {
     }
 }
 
-impl<S: Sink> Shared<S> {
-    fn sync_in_groups(&self, waiting: &Receiver<Group<S>>) -> Result<(), S::Error> {
+impl<S: Sink> CommitState<S> {
+    fn sync_in_groups(&self, waiting: &Receiver<SyncGroup<S>>) -> Result<(), S::Error> {
         let mut left_over = None;
         while let Some(mut group) = left_over.take().or_else(|| waiting.recv().ok()) {
             left_over = waiting
@@ -106,10 +106,10 @@ impl<S: Sink> Shared<S> {
 
     fn finish(
         &self,
-        Group {
+        SyncGroup {
             unsynced,
             attachments,
-        }: Group<S>,
+        }: SyncGroup<S>,
     ) -> Result<(), S::Error> {
         let mut sink = self.sink.lock();
         let started = unsynced.has_writes().then(Instant::now);
@@ -123,7 +123,7 @@ impl<S: Sink> Shared<S> {
     }
 }
 
-impl<S: Sink> Group<S> {
+impl<S: Sink> SyncGroup<S> {
     /// Takes in the next step, or gives it back if it cannot share this sync.
     fn absorb(&mut self, later: Self) -> Option<Self> {
         if let Some(unsynced) = self.unsynced.absorb(later.unsynced) {

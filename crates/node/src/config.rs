@@ -19,7 +19,7 @@ pub struct Config {
     /// Whether its key, or names under `peers`, may be those of validators that join by an amendment.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub newcomer: bool,
-    /// The folder for the journal and the archive.
+    /// The folder for the write-ahead log and the archive.
     pub data_dir: PathBuf,
     /// How many of the latest epochs' batches to keep. By default, all are kept.
     #[serde(skip_serializing_if = "Option::is_none")]

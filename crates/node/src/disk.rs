@@ -1,11 +1,11 @@
-//! A validator's data folder: the protocol's records in a journal, and its batches in an archive.
+//! A validator's data folder: the protocol's records in a write-ahead log, and its batches in an archive.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tidemark_protocol::{Disk, Record, Writes};
-use tidemark_store::{Error, Folder, Journal, Label};
+use tidemark_store::{Error, Folder, Label, Wal};
 use tidemark_types::{Genesis, PublicKey, decode, encode};
 
 use crate::history::History;
@@ -58,14 +58,14 @@ fn open_labelled(
 
 /// The one writer of a data folder.
 pub struct Writer {
-    journal: Journal,
+    wal: Wal,
     history: Arc<History>,
 }
 
 impl Writer {
-    /// Opens the journal, and returns the records in it.
+    /// Opens the write-ahead log, and returns the records in it.
     pub fn open(folder: &Folder, history: Arc<History>) -> Result<(Self, Vec<Record>)> {
-        let (journal, groups) = Journal::open(folder, SEGMENT_BYTES)?;
+        let (wal, groups) = Wal::open(folder, SEGMENT_BYTES)?;
         let mut records: Vec<_> = history
             .library
             .log()
@@ -78,7 +78,7 @@ impl Writer {
             let unknown = || Error::UnknownFormat(folder.path().to_owned());
             records.extend(decode::<Vec<Record>>(&group).ok().with_context(unknown)?);
         }
-        Ok((Self { journal, history }, records))
+        Ok((Self { wal, history }, records))
     }
 
     /// Syncs one record on an operator's behalf.
@@ -89,8 +89,8 @@ impl Writer {
         })
     }
 
-    pub fn journal_size(&self) -> u64 {
-        self.journal.bytes()
+    pub fn wal_size(&self) -> u64 {
+        self.wal.bytes()
     }
 }
 
@@ -108,7 +108,7 @@ impl Disk for Writer {
         if !batches.is_empty() {
             self.history.append(batches)?;
         }
-        // The journal is pruned, and amendments are needed for ever.
+        // The write-ahead log is pruned, and amendments are needed for ever.
         let (amendments, records): (Vec<_>, Vec<_>) =
             records.iter().partition(|it| it.is_permanent());
         if !amendments.is_empty() {
@@ -125,7 +125,7 @@ impl Disk for Writer {
             .filter_map(Record::epoch)
             .max()
             .unwrap_or_default();
-        self.journal.append(
+        self.wal.append(
             &encode(&records),
             needed_until.0,
             prune_below.unwrap_or_default().0,

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use parking_lot::Mutex;
 use tidemark_protocol::{
-    Disk, Event, Input, Machine, Now, Output, Packet, Phase, ProcessStatus, Record, Reply, Request,
-    Seats, Status, Step, Ticket, Writes,
+    Disk, Event, Input, Machine, MachineStatus, Now, Output, Packet, Phase, ProcessStatus, Record,
+    Reply, Request, Seats, Step, Ticket, Writes,
 };
 use tidemark_store::Folder;
 use tidemark_types::{FinalBatch, Receipt, Refusal};
@@ -22,7 +22,7 @@ use crate::Handle;
 use crate::commit::{Committer, Sink, with_committer};
 use crate::disk::Writer;
 use crate::fair::PeerQueues;
-use crate::inbox::{Answer, Turn};
+use crate::inbox::{Arrivals, QuestionCallback};
 use crate::outbox::Outbox;
 
 /// How stale the published status may be, if no event or batch refreshes it.
@@ -47,7 +47,7 @@ pub fn drive(
 
     let (writer, records) = Writer::open(folder, history.clone())?;
     let seats = make(history.latest(), records);
-    let clients = &Clients::default();
+    let clients = &WaitingClients::default();
     with_committer(
         Outlet {
             writer,
@@ -75,7 +75,7 @@ pub fn drive(
                 tickets: 0,
                 status_due: 0,
             };
-            let mut deadline = driver.turn(Turn::default())?;
+            let mut deadline = driver.turn(Arrivals::default())?;
             while let Some(turn) = inbox.take(deadline) {
                 deadline = driver.turn(turn)?;
             }
@@ -87,7 +87,7 @@ pub fn drive(
 struct Driver<'a, 'b> {
     seats: Seats<Box<dyn Machine>>,
     committer: Committer<'b, Outlet<'a>>,
-    clients: &'a Clients,
+    clients: &'a WaitingClients,
     handle: &'a Handle,
     /// Used only for its pool of threads, which are started as they are needed.
     workers: Runtime,
@@ -103,12 +103,12 @@ struct Driver<'a, 'b> {
 
 /// The clients that wait for a reply.
 #[derive(Default)]
-struct Clients(Mutex<HashMap<Ticket, Client>>);
+struct WaitingClients(Mutex<HashMap<Ticket, WaitingClient>>);
 
-type Client = oneshot::Sender<Vec<Result<Receipt, Refusal>>>;
+type WaitingClient = oneshot::Sender<Vec<Result<Receipt, Refusal>>>;
 
-impl Clients {
-    fn add(&self, ticket: Ticket, client: Client) {
+impl WaitingClients {
+    fn add(&self, ticket: Ticket, client: WaitingClient) {
         self.0.lock().insert(ticket, client);
     }
 
@@ -129,12 +129,12 @@ struct StepNotes {
     era: u64,
     events: Vec<Event>,
     unix_ms: u64,
-    answers: Vec<Answer>,
+    answers: Vec<QuestionCallback>,
 }
 
 impl Driver<'_, '_> {
     /// Takes one step, and says by when to take the next.
-    fn turn(&mut self, mut turn: Turn) -> Result<Instant> {
+    fn turn(&mut self, mut turn: Arrivals) -> Result<Instant> {
         let questions = std::mem::take(&mut turn.questions);
         self.feed(turn);
 
@@ -196,7 +196,7 @@ impl Driver<'_, '_> {
     }
 
     /// Peers go before clients: finishing what is promised matters more than promising more.
-    fn feed(&mut self, turn: Turn) {
+    fn feed(&mut self, turn: Arrivals) {
         let now = self.now();
         for (era, peer) in turn.connected {
             self.seats.handle(now, era, Input::Connected(peer));
@@ -248,7 +248,7 @@ struct Outlet<'a> {
     writer: Writer,
     handle: &'a Handle,
     outbox: &'a Outbox,
-    clients: &'a Clients,
+    clients: &'a WaitingClients,
 }
 
 impl Sink for Outlet<'_> {
@@ -281,7 +281,8 @@ impl Sink for Outlet<'_> {
         {
             let genesis = || self.handle.history.genesis();
             if let Some((status, eras)) = status {
-                let is_recovering = |(_, seat): &(_, Status)| seat.phase == Phase::Recovering;
+                let is_recovering =
+                    |(_, seat): &(_, MachineStatus)| seat.phase == Phase::Recovering;
                 if status
                     .seat
                     .as_ref()
@@ -314,7 +315,7 @@ impl Disk for Outlet<'_> {
         report
             .metrics
             .journal_bytes
-            .set(self.writer.journal_size() as i64);
+            .set(self.writer.wal_size() as i64);
         writes
             .batches
             .iter()

@@ -36,14 +36,14 @@ pub struct Call {
 }
 
 /// Reads something of the machine's, after a step.
-pub type Question = Box<dyn FnOnce(&Seats<Box<dyn Machine>>) -> Answer + Send>;
+pub type Question = Box<dyn FnOnce(&Seats<Box<dyn Machine>>) -> QuestionCallback + Send>;
 
 /// Tells the asker what was read. It is called once that step is on disk.
-pub type Answer = Box<dyn FnOnce() + Send>;
+pub type QuestionCallback = Box<dyn FnOnce() + Send>;
 
 /// What has come since the driver last looked.
 #[derive(Default)]
-pub struct Turn {
+pub struct Arrivals {
     pub connected: BTreeSet<Peer>,
     /// The peers that sent something that could not be decoded.
     pub malformed: BTreeSet<Peer>,
@@ -60,13 +60,13 @@ pub struct Turn {
 
 #[derive(Default)]
 pub struct Inbox {
-    state: Mutex<State>,
+    state: Mutex<InboxState>,
     filled: Condvar,
 }
 
 #[derive(Default)]
-struct State {
-    turn: Turn,
+struct InboxState {
+    turn: Arrivals,
     calls: VecDeque<Call>,
     queued: usize,
     /// When the driver will next take a turn unprompted, while it sleeps.
@@ -158,15 +158,15 @@ impl Inbox {
     /// Ends the driver's turns, and drops what waits and whatever comes later.
     pub fn close(&self) {
         self.put(|state| {
-            *state = State {
+            *state = InboxState {
                 closed: true,
-                ..State::default()
+                ..InboxState::default()
             }
         });
     }
 
     /// Waits until something has come or it is `deadline`. Gives nothing once closed.
-    pub fn take(&self, deadline: Instant) -> Option<Turn> {
+    pub fn take(&self, deadline: Instant) -> Option<Arrivals> {
         let mut state = self.state.lock();
         state.deadline = Some(deadline);
         self.filled
@@ -184,7 +184,7 @@ impl Inbox {
         (!state.closed).then_some(turn)
     }
 
-    fn put<T>(&self, change: impl FnOnce(&mut State) -> T) {
+    fn put<T>(&self, change: impl FnOnce(&mut InboxState) -> T) {
         let mut state = self.state.lock();
         if !state.closed {
             change(&mut state);
@@ -192,14 +192,14 @@ impl Inbox {
         }
     }
 
-    fn wake(&self, mut state: MutexGuard<State>) {
+    fn wake(&self, mut state: MutexGuard<InboxState>) {
         state.pending = true;
         drop(state);
         self.filled.notify_one();
     }
 }
 
-impl State {
+impl InboxState {
     /// Whether the driver is asleep, and will take a turn this soon unprompted.
     fn wakes_within(&self, delay: Duration) -> bool {
         self.deadline

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  peers ──► network thread ──┐             ┌──► workers: signature checks, the reduction
-//!                             ├─► inbox ─► driver: handle, step, sync ──► journal, archive
+//!                             ├─► inbox ─► driver: handle, step, sync ──► write-ahead log, archive
 //!  clients ──► API threads ───┘             └──► packets to the outbox, answers to clients
 //! ```
 //!

@@ -46,7 +46,7 @@ pub async fn mend(
     } = &handle;
     let epoch_ms = u64::from(report.genesis.charter().epoch_ms);
     let patience = Duration::from_millis(PATIENCE_EPOCHS * epoch_ms).max(LEAST_PATIENCE);
-    let mut turns = Turns::default();
+    let mut turns = GapRotation::default();
     loop {
         let wanted = history.wanted();
         let was_idle = turns.asked.is_empty();
@@ -130,14 +130,14 @@ async fn take_from_anchor_log(
 
 /// Which of the wanted stretches are being asked for. One that nobody has must not keep its turn.
 #[derive(Default)]
-struct Turns {
+struct GapRotation {
     /// By first epoch, with the time at which the turn began.
     asked: BTreeMap<Epoch, Instant>,
     /// Those that have had their turn. They get another once all the rest have had one.
     passed: BTreeSet<Epoch>,
 }
 
-impl Turns {
+impl GapRotation {
     /// Ends the turns that are over, begins others, and gives the stretches that went unanswered.
     fn take(&mut self, wanted: &[Range<u64>], now: Instant, patience: Duration) -> Vec<Range<u64>> {
         let stretches: BTreeMap<_, _> = wanted.iter().map(|it| (Epoch(it.start), it)).collect();
@@ -170,7 +170,7 @@ mod tests {
     #[test]
     fn stretches_that_nobody_has_do_not_keep_the_others_from_their_turn() {
         let wanted: Vec<_> = (0..6).rev().map(|epoch| epoch..epoch + 1).collect();
-        let (mut turns, start) = (Turns::default(), Instant::now());
+        let (mut turns, start) = (GapRotation::default(), Instant::now());
         let mut asked_after = |ticks| {
             turns.take(&wanted, start + ticks * TICK, 2 * TICK);
             Vec::from_iter(turns.asked.keys().map(|epoch| epoch.0))

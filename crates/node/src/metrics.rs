@@ -116,7 +116,7 @@ metrics! {
     steps: Counter,
     /// How long a step's writes took to reach the disk.
     sync_seconds: Histogram = Histogram::new(exponential_buckets(0.000_125, 2.0, 15)),
-    /// The size of the journal.
+    /// The size of the write-ahead log.
     journal_bytes: Gauge,
     /// The size of the archive.
     archive_bytes: Gauge,
@@ -136,7 +136,7 @@ metrics! {
 }
 
 /// The counters of one channel.
-pub struct Traffic {
+pub struct ChannelCounters {
     pub sent: Counter,
     pub received: Counter,
 }
@@ -174,8 +174,8 @@ impl Metrics {
         self.peer_round_trip_seconds.clear();
     }
 
-    pub fn traffic(&self, channel: &str) -> Traffic {
-        Traffic {
+    pub fn traffic(&self, channel: &str) -> ChannelCounters {
+        ChannelCounters {
             sent: labelled(&self.peer_sent_bytes, "channel", channel),
             received: labelled(&self.peer_received_bytes, "channel", channel),
         }

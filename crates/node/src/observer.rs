@@ -112,12 +112,12 @@ struct Observer {
     client: Client,
     sources: Sources,
     handle: Handle,
-    mesh: watch::Sender<Mesh>,
+    mesh: watch::Sender<MeshView>,
 }
 
 /// What an observer knows of the mesh.
 #[derive(Clone, Default)]
-struct Mesh {
+struct MeshView {
     /// The epoch after the highest for which it has seen a quorum's signatures.
     next: Epoch,
     /// The committee of the last survey and those of it that answered, once there has been one.
@@ -345,7 +345,7 @@ impl Observer {
     /// An observer may call a submission pending, or a batch the latest, only while it is up to date.
     /// It knows that only from f + 1 validators, of which one is honest.
     fn publish_state(&self) {
-        let Mesh { next, answered } = self.mesh.borrow().clone();
+        let MeshView { next, answered } = self.mesh.borrow().clone();
         let Some((era, answered)) = answered else {
             return;
         };

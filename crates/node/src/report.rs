@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::http::HeaderValue;
 use parking_lot::Mutex;
-use tidemark_protocol::{self as protocol, Event, Lack, Phase, ProcessStatus};
+use tidemark_protocol::{self as protocol, Event, Phase, ProcessStatus, SeatObstacle};
 use tidemark_types::api::{EpochSummary, HistoryStatus, PeerStatus, State, Status};
 use tidemark_types::{
     BatchHeader, BusyReason, Epoch, Era, Evidence, Genesis, JamProof, PublicKey, RefusalCode,
@@ -50,7 +50,7 @@ pub struct Report {
     /// Whether the follower must fetch the next batch.
     wants_batches: AtomicBool,
     /// A seat that cannot be taken, and why.
-    lack: Mutex<Option<(u64, Lack)>>,
+    lack: Mutex<Option<(u64, SeatObstacle)>>,
 }
 
 impl Report {
@@ -107,7 +107,7 @@ impl Report {
     }
 
     pub fn lacks_share(&self) -> bool {
-        matches!(*self.lack.lock(), Some((_, Lack::Share)))
+        matches!(*self.lack.lock(), Some((_, SeatObstacle::Share)))
     }
 
     /// Takes in the last batches that were on the disk at the start.
@@ -303,11 +303,11 @@ impl Report {
     }
 
     /// A share is read only when it is first missed, so that is no news until the follower has looked.
-    fn note_lack(&self, lack: Option<(u64, Lack)>) {
+    fn note_lack(&self, lack: Option<(u64, SeatObstacle)>) {
         self.metrics.seat_untaken.set(lack.is_some().into());
         let before = std::mem::replace(&mut *self.lack.lock(), lack);
         match lack.filter(|_| lack != before) {
-            Some((era, Lack::Share)) => {
+            Some((era, SeatObstacle::Share)) => {
                 info!(era, "looking for this validator's share of the new coin")
             }
             Some((era, why)) => warn!(era, "this validator cannot take its seat: {why}"),
@@ -315,7 +315,7 @@ impl Report {
         }
     }
 
-    fn seat_stands(&self, status: &mut Status, era: &Era, now: &protocol::Status) -> State {
+    fn seat_stands(&self, status: &mut Status, era: &Era, now: &protocol::MachineStatus) -> State {
         let state = match now.phase {
             Phase::Starting => State::Starting,
             Phase::Recovering => State::Recovering,
@@ -324,7 +324,7 @@ impl Report {
             Phase::Serving if now.behind => State::Behind,
             Phase::Serving => State::Ready,
         };
-        let peer = |peer: &protocol::PeerStatus| PeerStatus {
+        let peer = |peer: &protocol::MachinePeerStatus| PeerStatus {
             validator: peer.validator,
             name: name(era, peer.validator).into(),
             protocol: peer.version,

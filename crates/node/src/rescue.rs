@@ -47,7 +47,7 @@ pub fn rescue(config: &Config, sources: &[String], allow_hollow: bool) -> Result
         .collect::<Result<_, _>>()?;
     let (folder, history) = disk::open(config, &genesis, key.public())?;
     let sources = Sources::new(history.clone(), sources);
-    let fetcher = Fetcher {
+    let fetcher = RescueFetcher {
         history: &history,
         log: &log,
         sources,
@@ -127,14 +127,14 @@ async fn fetch_amendments(log: &Server, genesis: &Genesis, history: &History) ->
     Ok(())
 }
 
-struct Fetcher<'a> {
+struct RescueFetcher<'a> {
     history: &'a History,
     log: &'a Server,
     sources: Sources,
     allow_hollow: bool,
 }
 
-impl Fetcher<'_> {
+impl RescueFetcher<'_> {
     /// Makes the archive end just before `next`.
     async fn fill(&self, history: &History, next: Epoch) -> Result<Rescue> {
         let mut last = history.latest().pop();

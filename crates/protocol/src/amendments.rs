@@ -79,7 +79,7 @@ pub(crate) fn adopted(
 }
 
 /// An amendment for a worker to judge.
-pub(crate) struct Candidate {
+pub(crate) struct UnjudgedAmendment {
     /// The peer that sent it, and what that peer had announced.
     source: Option<(ValidatorId, Proposal)>,
     base: Arc<Membership>,
@@ -87,9 +87,9 @@ pub(crate) struct Candidate {
 }
 
 /// A candidate, and the membership that it makes if it is valid.
-pub(crate) struct Judged(Candidate, Option<Arc<Membership>>);
+pub(crate) struct Judged(UnjudgedAmendment, Option<Arc<Membership>>);
 
-impl Candidate {
+impl UnjudgedAmendment {
     /// The expiry is left for later. An honest peer may send an amendment that has just expired.
     pub fn judge(self) -> Judged {
         let after = self.base.judge(&self.signed, Epoch(0)).ok().map(Arc::new);
@@ -97,7 +97,7 @@ impl Candidate {
     }
 }
 
-struct Pending {
+struct PendingAmendment {
     proposal: Proposal,
     expires: Epoch,
     after: Arc<Membership>,
@@ -113,7 +113,7 @@ pub(crate) struct Amendments {
     /// Whether a worker is working the next out.
     applying: bool,
     /// The amendments that may follow `newest`: the first valid one of each kind, until it expires.
-    pending: BTreeMap<AmendmentKind, Pending>,
+    pending: BTreeMap<AmendmentKind, PendingAmendment>,
     /// The proposals from `newest` that have been found valid. None is fetched twice.
     judged: BTreeSet<Proposal>,
     /// What each peer has lately announced, and when.
@@ -254,7 +254,7 @@ impl Amendments {
         source: Option<(ValidatorId, Proposal)>,
         signed: Arc<SignedAmendment>,
     ) {
-        cx.start(Work::JudgeAmendment(Candidate {
+        cx.start(Work::JudgeAmendment(UnjudgedAmendment {
             source,
             base: self.newest.clone(),
             signed,
@@ -264,7 +264,7 @@ impl Amendments {
     /// Takes a worker's verdict. No batch before `first_open` is left to apply the amendment.
     pub fn on_judged(&mut self, cx: &mut Context, judged: Judged, first_open: Epoch) {
         let Judged(
-            Candidate {
+            UnjudgedAmendment {
                 source,
                 base,
                 signed,
@@ -296,7 +296,7 @@ impl Amendments {
             self.keep(cx, signed);
             self.pending.insert(
                 kind,
-                Pending {
+                PendingAmendment {
                     proposal,
                     expires,
                     after,

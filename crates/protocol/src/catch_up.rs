@@ -28,7 +28,7 @@ pub(crate) struct CatchUp {
 
 /// How soon a validator should ask for the batches that its peers have.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Haste {
+pub(crate) enum CatchUpUrgency {
     /// It is voting, and is usually just about to finish the batch itself, so it waits a little first.
     Voting,
     /// It asks at once, for every batch in order.
@@ -39,7 +39,13 @@ pub(crate) enum Haste {
 
 impl CatchUp {
     /// Asks the peers that are ahead.
-    pub fn advance(&mut self, cx: &mut Context, peers: &mut Peers, ledger: &Ledger, haste: Haste) {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        peers: &mut Peers,
+        ledger: &Ledger,
+        haste: CatchUpUrgency,
+    ) {
         let next = ledger.next_epoch();
         if self.behind.take_if(|(lacked, _)| *lacked != next).is_some() {
             self.aim_at(None);
@@ -49,13 +55,13 @@ impl CatchUp {
             return;
         }
         let (_, since) = *self.behind.get_or_insert((next, cx.now));
-        if haste == Haste::Voting && !cx.due(since + peers.patience_ms(cx)) {
+        if haste == CatchUpUrgency::Voting && !cx.due(since + peers.patience_ms(cx)) {
             return;
         }
 
         // Just after a start, too few heartbeats have come to say where to skip to.
         let faults = cx.committee().faults();
-        if haste == Haste::FarBehind && peers.heard(cx).len() <= faults {
+        if haste == CatchUpUrgency::FarBehind && peers.heard(cx).len() <= faults {
             return;
         }
 
@@ -64,7 +70,10 @@ impl CatchUp {
             .skip_to
             .is_some_and(|to| peers.past(cx, to).len() <= faults);
         let is_not_kept = self.lacking.len() > faults;
-        if is_out_of_reach || is_not_kept || haste == Haste::FarBehind && self.skip_to.is_none() {
+        if is_out_of_reach
+            || is_not_kept
+            || haste == CatchUpUrgency::FarBehind && self.skip_to.is_none()
+        {
             let late_window = cx.limits().late_window;
             let first_needed = peers.next_epoch_of_some_honest(cx).minus(late_window);
             // A short way is not worth a gap in the archive.
@@ -190,7 +199,7 @@ mod tests {
         }
 
         /// Whom it asks now, and for which epoch.
-        fn asks(&mut self, haste: Haste) -> (ValidatorId, Epoch) {
+        fn asks(&mut self, haste: CatchUpUrgency) -> (ValidatorId, Epoch) {
             self.catch_up
                 .advance(&mut self.cx, &mut self.peers, &self.ledger, haste);
             match self.cx.out.messages.pop() {
@@ -204,12 +213,16 @@ mod tests {
     fn it_skips_to_the_late_window_before_an_honest_peers_end_whatever_a_liar_says() {
         for (liar, epoch) in [(u64::MAX, 98), (0, 97)] {
             assert_eq!(
-                Scene::among([liar, 100, 99]).asks(Haste::FarBehind).1,
+                Scene::among([liar, 100, 99])
+                    .asks(CatchUpUrgency::FarBehind)
+                    .1,
                 Epoch(epoch)
             );
         }
         assert_eq!(
-            Scene::among([u64::MAX, 4, 4]).asks(Haste::FarBehind).1,
+            Scene::among([u64::MAX, 4, 4])
+                .asks(CatchUpUrgency::FarBehind)
+                .1,
             Epoch(0)
         );
     }
@@ -224,7 +237,7 @@ mod tests {
         } = Scene::among([100; 3]);
         let mut peers = Peers::new(&cx, 0);
         hear_next_epochs(&cx, &mut peers, &[100]);
-        catch_up.advance(&mut cx, &mut peers, &ledger, Haste::FarBehind);
+        catch_up.advance(&mut cx, &mut peers, &ledger, CatchUpUrgency::FarBehind);
         assert!(cx.out.messages.is_empty());
     }
 
@@ -232,17 +245,17 @@ mod tests {
     fn one_that_is_only_behind_skips_once_an_honest_peer_no_longer_keeps_its_next_batch() {
         let mut scene = Scene::among([100; 3]);
         for _ in 0..2 {
-            let (peer, epoch) = scene.asks(Haste::Behind);
+            let (peer, epoch) = scene.asks(CatchUpUrgency::Behind);
             assert_eq!(epoch, Epoch(0));
             scene.catch_up.on_lacking(peer, epoch);
         }
-        assert_eq!(scene.asks(Haste::Behind).1, Epoch(98));
+        assert_eq!(scene.asks(CatchUpUrgency::Behind).1, Epoch(98));
     }
 
     #[test]
     fn only_the_epoch_that_was_chosen_is_skipped_to_and_the_ledger_is_whole_a_late_window_later() {
         let (mut scene, batches) = (Scene::among([10; 3]), Network::new().batches(10));
-        let (peer, _) = scene.asks(Haste::FarBehind);
+        let (peer, _) = scene.asks(CatchUpUrgency::FarBehind);
         let Scene {
             cx,
             ledger,

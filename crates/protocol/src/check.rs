@@ -19,7 +19,7 @@ pub(crate) struct Authentic {
 }
 
 impl Authentic {
-    /// Vouches for a parcel that this validator packed, or read from its own journal.
+    /// Vouches for a parcel that this validator packed, or read from its own write-ahead log.
     pub fn own(parcel: Arc<Parcel>) -> Self {
         Self {
             hash: parcel.header().hash(),

@@ -17,7 +17,7 @@ use crate::message::Pull;
 const LIGHT: usize = 512;
 
 pub(crate) struct CheckQueue {
-    queues: Vec<Queue>,
+    queues: Vec<TaskQueue>,
     /// Peers with a task in a running job. Their next must wait, to keep their order.
     busy: ValidatorSet,
     /// When the first task of the next shared batch came, and whether anyone is waiting for that batch.
@@ -29,7 +29,7 @@ pub(crate) struct CheckQueue {
 }
 
 #[derive(Default)]
-struct Queue {
+struct TaskQueue {
     /// Each with the time at which it came.
     tasks: VecDeque<(u64, Task)>,
     size: usize,
@@ -37,7 +37,7 @@ struct Queue {
     taken: u64,
 }
 
-impl Queue {
+impl TaskQueue {
     fn pop_if(&mut self, take: impl FnOnce(usize) -> bool) -> Option<Task> {
         let (came, task) = self.tasks.pop_front_if(|(_, first)| take(first.weight()))?;
         self.taken = came;
@@ -49,7 +49,11 @@ impl Queue {
 impl CheckQueue {
     pub fn new(cx: &Context, workers: usize) -> Self {
         Self {
-            queues: cx.committee().members().map(|_| Queue::default()).collect(),
+            queues: cx
+                .committee()
+                .members()
+                .map(|_| TaskQueue::default())
+                .collect(),
             busy: ValidatorSet::EMPTY,
             gathering: None,
             light_running: false,
@@ -79,9 +83,9 @@ impl CheckQueue {
     /// Drops all that a peer has waiting.
     pub fn clear(&mut self, peer: ValidatorId) {
         let queue = &mut self.queues[peer.index()];
-        *queue = Queue {
+        *queue = TaskQueue {
             taken: queue.taken,
-            ..Queue::default()
+            ..TaskQueue::default()
         };
     }
 

@@ -163,11 +163,11 @@ impl Context {
 /// Fires once in each period of the time of day. Every validator's fires at about the same moment,
 /// so what they send arrives together, and is checked in one batch and synced in one write.
 #[derive(Default)]
-pub(crate) struct Metronome {
+pub(crate) struct PeriodicTimer {
     beat: u64,
 }
 
-impl Metronome {
+impl PeriodicTimer {
     pub fn beats(&mut self, cx: &mut Context, period_ms: u64) -> bool {
         let beat = cx.unix_ms / period_ms;
         cx.due_by_clock((beat + 1).saturating_mul(period_ms));

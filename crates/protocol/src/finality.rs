@@ -1,6 +1,6 @@
 //! Signing batches, in order. A quorum of signatures makes a batch final.
 //!
-//! A batch need not be stored before it is signed: the journal keeps all that it was computed
+//! A batch need not be stored before it is signed: the write-ahead log keeps all that it was computed
 //! from until the signed batch is in the archive.
 //!
 //! A signature doubles as a vote in the [`subset`](crate::subset), so an epoch may have two drafts.
@@ -22,7 +22,7 @@ use crate::job::Work;
 use crate::ledger::Ledger;
 use crate::peers::Peers;
 use crate::reduce::{self, Reduction};
-use crate::subset::Outcome;
+use crate::subset::ChosenSubset;
 use crate::{Event, Fault, Mark, Message, Stage};
 
 type Signatures = Arc<[(Hash, Signature)]>;
@@ -30,7 +30,7 @@ type Signatures = Arc<[(Hash, Signature)]>;
 #[derive(Default)]
 pub(crate) struct Finality {
     /// The batches that we have signed and that are not final, by hash.
-    drafts: BTreeMap<Hash, Draft>,
+    drafts: BTreeMap<Hash, PendingBatch>,
     /// The outcomes of the next epoch whose reduction has begun: a guess, and the two that may be signed.
     attempts: Vec<Attempt>,
     /// The messages that carried our signatures, and when they were last sent.
@@ -41,13 +41,13 @@ pub(crate) struct Finality {
 }
 
 struct Attempt {
-    outcome: Outcome,
+    outcome: ChosenSubset,
     may_sign: bool,
     /// The batch and whether it has both sides of a fork, from when it is computed until it is signed.
     reduced: Option<(Batch, bool)>,
 }
 
-struct Draft {
+struct PendingBatch {
     batch: Batch,
     signatures: BTreeMap<ValidatorId, Signature>,
 }
@@ -90,7 +90,7 @@ impl Finality {
         &mut self,
         cx: &mut Context,
         ledger: &Ledger,
-        outcome: &Outcome,
+        outcome: &ChosenSubset,
         reduced: (Batch, bool),
     ) {
         // The epoch may have become final meanwhile, by a peer's signed batch.
@@ -108,7 +108,7 @@ impl Finality {
         cx: &mut Context,
         ledger: &Ledger,
         open: &OpenEpoch,
-        outcome: Outcome,
+        outcome: ChosenSubset,
     ) -> &mut Attempt {
         let known = self
             .attempts
@@ -147,7 +147,7 @@ impl Finality {
             let hash = batch.header.hash();
             let signature = cx.sign(Domain::Batch, &hash);
             ours.push((hash, signature));
-            self.drafts.entry(hash).or_insert(Draft {
+            self.drafts.entry(hash).or_insert(PendingBatch {
                 batch,
                 signatures: BTreeMap::from([(cx.me, signature)]),
             });
@@ -177,7 +177,7 @@ impl Finality {
 
     fn count(&mut self, cx: &mut Context, from: ValidatorId, signatures: &[(Hash, Signature)]) {
         let quorum = cx.committee().quorum();
-        let needs = |draft: &Draft| {
+        let needs = |draft: &PendingBatch| {
             draft.signatures.len() < quorum && !draft.signatures.contains_key(&from)
         };
         // A liar may repeat one signature thousands of times, and only one copy is checked.
@@ -217,7 +217,7 @@ impl Finality {
         let run = std::iter::successors(successors.get(&ledger.previous()), |hash| {
             successors.get(hash)
         });
-        let finalize = |Draft { batch, signatures }| {
+        let finalize = |PendingBatch { batch, signatures }| {
             Some(batch.with_signatures(Quorum::gather(&cx.genesis, &signatures)?))
         };
         run.filter_map(|hash| self.drafts.remove(hash).and_then(finalize))
@@ -250,7 +250,7 @@ fn gaps(ledger: &Ledger) -> Vec<Batch> {
     .collect()
 }
 
-fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &Outcome) -> Reduction {
+fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &ChosenSubset) -> Reduction {
     let digest = |(_, hash): &(_, Hash)| {
         open.digests
             .get(hash)

@@ -7,12 +7,12 @@ use tidemark_types::{
     SignedAmendment, Submission, ValidatorId,
 };
 
-use crate::amendments::{Candidate, Judged};
+use crate::amendments::{Judged, UnjudgedAmendment};
 use crate::check::{self, Checked, Task, Track};
 use crate::desk::Overspending;
 use crate::machine::OldBatch;
 use crate::reduce::{Merge, Reduction, SortedClaims};
-use crate::subset::Outcome;
+use crate::subset::ChosenSubset;
 
 /// Something to compute on another thread.
 pub struct Job {
@@ -27,8 +27,8 @@ pub(crate) enum Work {
     CheckBatches(ValidatorId, Vec<Vec<u8>>),
     CheckOldBatches(ValidatorId, Vec<Vec<u8>>),
     Presort(Epoch, Merge),
-    Reduce(Outcome, Box<Reduction>),
-    JudgeAmendment(Candidate),
+    Reduce(ChosenSubset, Box<Reduction>),
+    JudgeAmendment(UnjudgedAmendment),
     /// Works out a membership, from an earlier one and the amendments between.
     ApplyAmendments(Arc<Membership>, Vec<Arc<SignedAmendment>>),
     FindOverspending(Arc<FinalBatch>, Arc<Registry>),
@@ -47,7 +47,7 @@ pub(crate) enum Finding {
     OldBatches(ValidatorId, Result<Vec<OldBatch>, Invalid>),
     Presorted(Epoch, Box<SortedClaims>),
     Reduced {
-        outcome: Outcome,
+        outcome: ChosenSubset,
         batch: Box<Batch>,
         forked: bool,
     },

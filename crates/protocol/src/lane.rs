@@ -26,7 +26,7 @@ pub(crate) struct Lane {
     limits: Limits,
     barred: bool,
     registry: Arc<Registry>,
-    held: HashMap<Hash, Link>,
+    held: HashMap<Hash, HeldParcel>,
     /// The one chain that this validator acks and lists: the first parcel that it got at each height.
     chain: Vec<Hash>,
     /// How many of the chain's parcels we are willing to ack and list. The rest are only held.
@@ -45,21 +45,21 @@ pub(crate) struct Lane {
 
 type Usage = HashMap<SubmitterId, u32>;
 
-struct Link {
+struct HeldParcel {
     parcel: Authentic,
     /// Whether its own submissions have been checked here.
     checked: bool,
     /// It is valid once this many of the chain's parcels are. A parcel off the chain is always checked.
     rests_on: u32,
     /// The chain up to and including this parcel.
-    total: Extent,
+    total: LaneSize,
     /// The chain up to the last parcel whose quorum of acks has been shown.
-    shown: Extent,
+    shown: LaneSize,
 }
 
 /// The size of a stretch of lane.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Extent {
+struct LaneSize {
     parcels: u32,
     submissions: u32,
 }
@@ -271,7 +271,7 @@ impl Lane {
     pub fn add(&mut self, parcel: Authentic, checked: bool) -> Result<(), Breach> {
         let header = *parcel.header();
         let parent = self.held.get(&header.previous);
-        let before = parent.map_or_else(Extent::default, |link| link.total);
+        let before = parent.map_or_else(LaneSize::default, |link| link.total);
         if header.height.0 != before.parcels {
             return Err(Breach::Height);
         }
@@ -308,14 +308,14 @@ impl Lane {
             charge(&mut usage, &parcel, is_allowed)?;
             self.fork_usage = Some((hash, usage));
         }
-        let total = Extent {
+        let total = LaneSize {
             parcels: before.parcels + 1,
             submissions: before.submissions + header.count,
         };
         let checked = checked || header.count == 0;
         self.held.insert(
             hash,
-            Link {
+            HeldParcel {
                 parcel,
                 checked,
                 rests_on,
@@ -333,7 +333,7 @@ impl Lane {
             .shown_after(self.previous(), showing)
             .expect("the packer shows only its own parcels");
         self.room_after(
-            self.end().map_or_else(Extent::default, |link| link.total),
+            self.end().map_or_else(LaneSize::default, |link| link.total),
             shown,
         )
     }
@@ -345,7 +345,7 @@ impl Lane {
 
     /// Whether half of the lead is used, so that the packer should show a newer certificate.
     pub fn is_short_of_lead(&self) -> bool {
-        self.end().is_some_and(|Link { total, shown, .. }| {
+        self.end().is_some_and(|HeldParcel { total, shown, .. }| {
             total.parcels - shown.parcels >= self.limits.lead_parcels.div_ceil(2)
                 || total.submissions - shown.submissions >= self.limits.lead_submissions.div_ceil(2)
         })
@@ -364,7 +364,7 @@ impl Lane {
     /// How many more submissions the chain is sure to have room for, once its next parcel has so many
     /// `drafted`. Each may come in a beat of its own, so it is no more than the parcels that are left.
     pub fn places_left(&self, drafted: u32) -> u32 {
-        let used = self.end().map_or_else(Extent::default, |link| link.total);
+        let used = self.end().map_or_else(LaneSize::default, |link| link.total);
         let parcels = self.limits.lane_parcels.saturating_sub(used.parcels);
         parcels.min(self.limits.lane_submissions - used.submissions - drafted)
     }
@@ -380,16 +380,16 @@ impl Lane {
         }
     }
 
-    fn end(&self) -> Option<&Link> {
+    fn end(&self) -> Option<&HeldParcel> {
         self.chain.last().map(|hash| &self.held[hash])
     }
 
     /// How much of a chain has been shown, once the parcel after `previous` shows the acks of `showing`.
-    fn shown_after(&self, previous: Hash, showing: Option<Hash>) -> Result<Extent, Breach> {
+    fn shown_after(&self, previous: Hash, showing: Option<Hash>) -> Result<LaneSize, Breach> {
         let inherited = self
             .held
             .get(&previous)
-            .map_or_else(Extent::default, |link| link.shown);
+            .map_or_else(LaneSize::default, |link| link.shown);
         match showing {
             None => Ok(inherited),
             Some(hash)
@@ -404,7 +404,7 @@ impl Lane {
     }
 
     /// Two forks cannot both gather a quorum of acks, so the lead caps the size of every fork.
-    fn room_after(&self, before: Extent, shown: Extent) -> u32 {
+    fn room_after(&self, before: LaneSize, shown: LaneSize) -> u32 {
         let limits = &self.limits;
         if self.barred
             || before.parcels >= limits.lane_parcels

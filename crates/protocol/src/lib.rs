@@ -57,13 +57,13 @@ pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};
 pub use job::{Done, Job};
 pub use machine::{
-    Disk, Envelope, Input, Machine, Now, OldBatch, Output, PeerStatus, Reply, Request, Serve,
-    Status, Step, Ticket, Unsynced, Writes,
+    Disk, Envelope, Input, Machine, MachinePeerStatus, MachineStatus, Now, OldBatch, Output, Reply,
+    Request, Serve, Step, Ticket, Unsynced, Writes,
 };
 pub use message::{
     Channel, Cursor, Echo, Heartbeat, Holding, Message, Packet, Ping, Pull, Push, Recalled,
 };
-pub use position::{Archived, Position, SignedPosition, Standing};
+pub use position::{Archived, Position, RestartState, SignedPosition};
 pub use record::Record;
-pub use seats::{Lack, MakeSeat, News, ProcessSetup, ProcessStatus, Seats, VERSION};
+pub use seats::{MakeSeat, News, ProcessSetup, ProcessStatus, SeatObstacle, Seats, VERSION};
 pub use validator::{Setup, Validator};

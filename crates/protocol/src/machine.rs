@@ -26,7 +26,7 @@ pub trait Machine: Send {
 
     /// How the validator stands. Ask straight after a step, and show nobody the answer until that
     /// step is synced, or it runs ahead of the disk.
-    fn status(&self, now: Now) -> Status;
+    fn status(&self, now: Now) -> MachineStatus;
 
     /// Whether a parcel of an open epoch carries this claim.
     fn holds(&self, claim: &Claim) -> bool;
@@ -44,7 +44,7 @@ impl Machine for Box<dyn Machine> {
         (**self).step(now)
     }
 
-    fn status(&self, now: Now) -> Status {
+    fn status(&self, now: Now) -> MachineStatus {
         (**self).status(now)
     }
 
@@ -211,7 +211,7 @@ fn is_settled(answer: &Result<Receipt, Refusal>) -> bool {
     }
 }
 
-/// A validator's stable storage: an archive of final batches, and a journal of records.
+/// A validator's stable storage: an archive of final batches, and a write-ahead log of records.
 pub trait Disk {
     /// A failed write or sync.
     type Error;
@@ -226,9 +226,9 @@ pub struct Writes {
     /// The next final batches, in order, for the archive. If the validator has skipped some epochs,
     /// they leave a gap there. Once synced they may be reported and anchored.
     pub batches: Vec<Arc<FinalBatch>>,
-    /// For the journal. A crash may keep any prefix of them.
+    /// For the write-ahead log. A crash may keep any prefix of them.
     pub records: Vec<Record>,
-    /// Once these writes are synced, the journal may drop any record of an *earlier* step whose
+    /// Once these writes are synced, the write-ahead log may drop any record of an *earlier* step whose
     /// [`Record::epoch`] is below this one, or none, unless it [is permanent](Record::is_permanent).
     pub prune_below: Option<Epoch>,
 }
@@ -352,7 +352,7 @@ impl Serve {
 
 /// How a validator stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Status {
+pub struct MachineStatus {
     /// Which validator this is.
     pub validator: ValidatorId,
     /// How far it is from taking part.
@@ -374,12 +374,12 @@ pub struct Status {
     /// Proof that the whole mesh is overloaded, if it is.
     pub jam: Option<JamProof>,
     /// Every other validator.
-    pub peers: Vec<PeerStatus>,
+    pub peers: Vec<MachinePeerStatus>,
 }
 
 /// How a peer looks from here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeerStatus {
+pub struct MachinePeerStatus {
     /// The peer.
     pub validator: ValidatorId,
     /// Whether it was heard from just now, and says that it hears us.

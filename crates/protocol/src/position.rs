@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{Epoch, Signature};
 
-/// How far a validator's journal is synced.
+/// How far a validator's write-ahead log is synced.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
@@ -26,7 +26,7 @@ pub struct SignedPosition {
 
 /// What a validator must know of itself at its next start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Standing {
+pub struct RestartState {
     /// Its position.
     pub position: Position,
     /// What it had in its archive.
@@ -37,7 +37,7 @@ pub struct Standing {
     pub silent: u64,
 }
 
-/// What a validator's journal says that its archive must hold.
+/// What a validator's write-ahead log says that its archive must hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Archived {
     /// The archive reached this far. If it now ends sooner, the validator has forgotten something.

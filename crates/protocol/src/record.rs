@@ -1,4 +1,4 @@
-//! What a validator writes in its journal: all that it needs so as never to contradict itself.
+//! What a validator writes in its write-ahead log: all that it needs so as never to contradict itself.
 
 use std::sync::Arc;
 
@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{Epoch, Evidence, Parcel, SignedAmendment, ValidatorId};
 
 use crate::subset::Note;
-use crate::{SignedDigest, SignedPosition, Standing};
+use crate::{RestartState, SignedDigest, SignedPosition};
 
-/// One entry in the journal.
+/// One entry in the write-ahead log.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
     /// A valid parcel, of any lane.
@@ -21,8 +21,8 @@ pub enum Record {
     Evidence(Box<Evidence>),
     /// A peer's position, remembered on its behalf.
     Witnessed(ValidatorId, SignedPosition),
-    /// Ends each step that binds this validator. A journal without one is an empty disk.
-    Standing(Standing),
+    /// Ends each step that binds this validator. A write-ahead log without one is an empty disk.
+    RestartState(RestartState),
     /// The operator's order to go on although more than f validators have forgotten.
     ///
     /// It is appended offline, once the archive has been brought up to the anchor log's head, and
@@ -41,7 +41,7 @@ pub enum Record {
 impl Record {
     /// What `init` writes: the one record that tells a first start from a lost disk.
     pub fn first_start() -> Self {
-        Self::Standing(Standing::default())
+        Self::RestartState(RestartState::default())
     }
 
     /// Whether the disk must keep this record for ever, whatever it is told to prune.
@@ -58,7 +58,7 @@ impl Record {
         }
     }
 
-    /// The form in which the journal holds this record of the seat in an era. Amendments belong to all.
+    /// The form in which the write-ahead log holds this record of the seat in an era. Amendments belong to all.
     #[must_use]
     pub fn in_era(self, era: u64) -> Self {
         if era == 0 || self.is_permanent() {
@@ -68,7 +68,7 @@ impl Record {
         }
     }
 
-    /// The era whose seat wrote this record of the journal, and the record as it wrote it.
+    /// The era whose seat wrote this record of the write-ahead log, and the record as it wrote it.
     pub fn split_era(self) -> (u64, Self) {
         match self {
             Self::InEra(era, record) => (era, *record),
@@ -85,7 +85,7 @@ impl Record {
             Self::InEra(_, record) => record.epoch(),
             Self::Evidence(_)
             | Self::Witnessed(..)
-            | Self::Standing(_)
+            | Self::RestartState(_)
             | Self::Rescued
             | Self::Amendment(_) => None,
         }

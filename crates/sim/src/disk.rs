@@ -29,25 +29,25 @@ pub(crate) fn pry_open(unsynced: Unsynced) -> (Writes, Output) {
 
 /// What has been synced.
 #[derive(Clone, Default)]
-pub(crate) struct Platter {
+pub(crate) struct SimDisk {
     /// It has gaps where the validator has skipped, and lacks what its operator does not keep.
     pub archive: BTreeMap<Epoch, Arc<FinalBatch>>,
-    pub journal: Vec<Record>,
+    pub wal: Vec<Record>,
 }
 
-impl Platter {
+impl SimDisk {
     /// A disk as `init` leaves it.
     pub fn first_start() -> Self {
         Self {
             archive: BTreeMap::new(),
-            journal: vec![Record::first_start()],
+            wal: vec![Record::first_start()],
         }
     }
 
-    /// How far the journal is synced, unless the disk is as good as empty.
+    /// How far the write-ahead log is synced, unless the disk is as good as empty.
     pub fn position(&self) -> Option<Position> {
-        self.journal.iter().rev().find_map(|record| match record {
-            Record::Standing(standing) => Some(standing.position),
+        self.wal.iter().rev().find_map(|record| match record {
+            Record::RestartState(restart_state) => Some(restart_state.position),
             _ => None,
         })
     }
@@ -102,7 +102,7 @@ impl Platter {
 
     /// The furthest position that it remembers for a peer.
     pub fn witnessed(&self, peer: ValidatorId) -> Option<Position> {
-        let positions = self.journal.iter().filter_map(|record| match record {
+        let positions = self.wal.iter().filter_map(|record| match record {
             Record::Witnessed(of, signed) if *of == peer => Some(signed.position),
             _ => None,
         });
@@ -115,11 +115,11 @@ impl Platter {
             let zeal = dice.pick(&[100, 100, 50, 0]);
             let is_needed =
                 |record: &Record| record.is_permanent() || record.epoch() >= Some(floor);
-            self.journal
+            self.wal
                 .retain(|record| is_needed(record) || !dice.percent(zeal));
         }
         self.keep(&writes.batches);
-        self.journal.extend_from_slice(&writes.records);
+        self.wal.extend_from_slice(&writes.records);
     }
 
     /// The part of a sync that reached the disk before the power went.

@@ -36,8 +36,8 @@ mod watch;
 mod world;
 
 pub use founding::EPOCH_MS;
-pub use log::{Failure, Rule};
-pub use pace::{Pace, Share};
+pub use log::{BrokenRule, Rule};
+pub use pace::{LateCount, Pace};
 pub use scenario::Scenario;
 pub use sweep::{Sweep, all_cores, sweep};
-pub use world::Outcome;
+pub use world::RunOutcome;

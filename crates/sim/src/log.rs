@@ -41,29 +41,29 @@ pub enum Rule {
 
 /// A broken rule.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Failure {
+pub struct BrokenRule {
     /// Which.
     pub rule: Rule,
     /// What was seen.
     pub evidence: String,
 }
 
-impl fmt::Display for Failure {
+impl fmt::Display for BrokenRule {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:?}: {}", self.rule, self.evidence)
     }
 }
 
-type Reader<'a> = &'a mut dyn FnMut(fmt::Arguments<'_>);
+type LogReader<'a> = &'a mut dyn FnMut(fmt::Arguments<'_>);
 
-pub(crate) struct Log<'a> {
+pub(crate) struct RunLog<'a> {
     pub now: u64,
-    pub failures: Vec<Failure>,
-    reader: Option<Reader<'a>>,
+    pub failures: Vec<BrokenRule>,
+    reader: Option<LogReader<'a>>,
 }
 
-impl<'a> Log<'a> {
-    pub fn new(reader: Option<Reader<'a>>) -> Self {
+impl<'a> RunLog<'a> {
+    pub fn new(reader: Option<LogReader<'a>>) -> Self {
         Self {
             now: 0,
             failures: Vec::new(),
@@ -86,7 +86,7 @@ impl<'a> Log<'a> {
     }
 
     pub fn fail(&mut self, rule: Rule, evidence: fmt::Arguments<'_>) {
-        let failure = Failure {
+        let failure = BrokenRule {
             rule,
             evidence: format!("at {} ms, {evidence}", self.now),
         };

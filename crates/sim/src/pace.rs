@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use tidemark_lab::record::{Outcome, Record, Sent};
+use tidemark_lab::record::{RunRecord, SendOutcome, Sent};
 use tidemark_types::{Claim, Epoch};
 
 /// As in the benchmark, a submission sent this close to its cutoff is counted apart.
@@ -21,21 +21,21 @@ pub struct Pace {
     /// How many of those were refused by their first validator.
     pub refused: usize,
     /// The submissions that were sent in good time.
-    pub in_good_time: Share,
+    pub in_good_time: LateCount,
     /// The submissions that an honest validator was given in the last 500 ms of their epoch.
-    pub last_moment: Share,
+    pub last_moment: LateCount,
 }
 
 /// How many submissions there were of some kind, and how many missed their own epoch's batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Share {
+pub struct LateCount {
     /// How many there were.
     pub sent: usize,
     /// How many were late, or never listed.
     pub late: usize,
 }
 
-impl Share {
+impl LateCount {
     fn add(&mut self, is_late: bool) {
         self.sent += 1;
         self.late += usize::from(is_late);
@@ -49,7 +49,7 @@ impl Share {
 
 impl Pace {
     /// Measures a run, given when the anchor log had each batch.
-    pub(crate) fn of(record: &Record, anchored_ms: &[u64]) -> Self {
+    pub(crate) fn of(record: &RunRecord, anchored_ms: &[u64]) -> Self {
         let genesis = &record.genesis;
         let lag_ms = |epoch: u64| {
             let at_ms = anchored_ms.get(epoch as usize).unwrap_or(&record.ended_ms);
@@ -83,7 +83,7 @@ impl Pace {
                 let held_ms = tries.iter().filter_map(|sent| receipted_ms(sent)).min();
                 pace.waits_ms
                     .push(held_ms.unwrap_or(record.ended_ms) - first.at_ms);
-                pace.refused += usize::from(matches!(first.outcome, Outcome::Refused(_)));
+                pace.refused += usize::from(matches!(first.outcome, SendOutcome::Refused(_)));
             }
         }
         pace.waits_ms.sort_unstable();
@@ -132,7 +132,7 @@ impl Pace {
 
 fn receipted_ms(sent: &Sent) -> Option<u64> {
     match sent.outcome {
-        Outcome::Receipt { wait_us, .. } => Some(sent.at_ms + u64::from(wait_us / 1000)),
+        SendOutcome::Receipt { wait_us, .. } => Some(sent.at_ms + u64::from(wait_us / 1000)),
         _ => None,
     }
 }
@@ -162,7 +162,7 @@ mod tests {
         let pace = |past: u64| Pace {
             lags_ms: vec![0, 1_250 + past, 3_000 + past],
             waits_ms: [vec![0; 98], vec![500 + past, 9_000]].concat(),
-            in_good_time: Share {
+            in_good_time: LateCount {
                 sent: 1_000,
                 late: 1 + past as usize,
             },

@@ -9,16 +9,16 @@ use std::thread;
 use parking_lot::Mutex;
 
 use crate::dice::Dice;
-use crate::liar::{Aim, Attack, Plan, Tactics};
+use crate::liar::{Aim, Attack, AttackPlan, Tactics};
 use crate::sweep::run_or_panic;
-use crate::{Outcome, Scenario};
+use crate::{RunOutcome, Scenario};
 
 /// How many of the most harmful tactics go on to breed.
 const SURVIVORS: usize = 8;
 
 /// The harm that a search looks for. A broken rule outranks any of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Goal {
+pub enum SearchGoal {
     /// The longest lag, epoch after epoch.
     Lag,
     /// The longest waits for receipts.
@@ -33,12 +33,12 @@ pub struct Trial {
     /// What the liars did.
     pub tactics: Tactics,
     /// What came of it.
-    pub outcome: Outcome,
+    pub outcome: RunOutcome,
 }
 
 /// A search in progress.
 pub struct Search {
-    goal: Goal,
+    goal: SearchGoal,
     epochs: u64,
     /// The attacks that it may use.
     attacks: Vec<Attack>,
@@ -50,7 +50,7 @@ pub struct Search {
 impl Search {
     /// A search that plays each trial for so many epochs. Leaving some attacks out shows what the
     /// others can do.
-    pub fn new(goal: Goal, epochs: u64, without: &[Attack], seed: u64) -> Self {
+    pub fn new(goal: SearchGoal, epochs: u64, without: &[Attack], seed: u64) -> Self {
         let attacks = Attack::ALL
             .iter()
             .copied()
@@ -109,14 +109,14 @@ impl Search {
     }
 }
 
-impl Goal {
+impl SearchGoal {
     fn harm(
         self,
-        Outcome {
+        RunOutcome {
             pace,
             lying_favourites,
             ..
-        }: &Outcome,
+        }: &RunOutcome,
     ) -> u64 {
         match self {
             // What can be had in every epoch matters most. Validators soon learn whom to ask last, and
@@ -155,7 +155,7 @@ fn try_all(brood: Vec<Tactics>, epochs: u64, threads: usize) -> Vec<Trial> {
     let next = || untried.lock().next();
     let work = || {
         while let Some((index, tactics)) = next() {
-            let plan = Plan::Fixed(tactics.clone());
+            let plan = AttackPlan::Fixed(tactics.clone());
             let outcome = run_or_panic(&Scenario::full_scale(0, epochs, tactics.liars, &plan));
             tried.lock().push((index, Trial { tactics, outcome }));
         }

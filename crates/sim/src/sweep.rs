@@ -10,7 +10,7 @@ use std::{fmt, thread};
 use parking_lot::Mutex;
 use tidemark_protocol::Mark;
 
-use crate::{Failure, Outcome, Rule, Scenario};
+use crate::{BrokenRule, Rule, RunOutcome, Scenario};
 
 /// What many runs came to.
 #[derive(Clone, Debug, Default)]
@@ -18,7 +18,7 @@ pub struct Sweep {
     /// How many runs there were of each size of mesh, and the microseconds that they took.
     pub runs: BTreeMap<usize, (u64, u128)>,
     /// The first failure of each run that failed, by seed and size.
-    pub failures: BTreeMap<(u64, usize), Failure>,
+    pub failures: BTreeMap<(u64, usize), BrokenRule>,
     /// For each rare path, how many runs took it.
     pub marks: BTreeMap<Mark, u64>,
     /// How many receipts there were in all.
@@ -59,24 +59,24 @@ pub fn sweep(
     sum.into_inner()
 }
 
-pub(crate) fn run_or_panic(scenario: &Scenario) -> Outcome {
+pub(crate) fn run_or_panic(scenario: &Scenario) -> RunOutcome {
     catch_unwind(AssertUnwindSafe(|| scenario.run())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().map(ToString::to_string);
         let evidence = text
             .or(panic.downcast_ref::<String>().cloned())
             .unwrap_or_default();
-        Outcome {
-            failures: vec![Failure {
+        RunOutcome {
+            failures: vec![BrokenRule {
                 rule: Rule::NoPanic,
                 evidence,
             }],
-            ..Outcome::default()
+            ..RunOutcome::default()
         }
     })
 }
 
 impl Sweep {
-    fn add(&mut self, scenario: &Scenario, outcome: Outcome, began: Instant) {
+    fn add(&mut self, scenario: &Scenario, outcome: RunOutcome, began: Instant) {
         let size = scenario.roles.len();
         let (runs, micros) = self.runs.entry(size).or_default();
         *runs += 1;

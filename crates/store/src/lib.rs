@@ -1,6 +1,6 @@
 //! The files of a validator and of the anchor log. They hold bytes and know nothing of the protocol.
 //!
-//! A [`Folder`] is locked and says whose it is. In it, a [`Journal`] holds what is needed for a
+//! A [`Folder`] is locked and says whose it is. In it, a [`Wal`] holds what is needed for a
 //! while, and an [`Archive`] what is kept for good. Both are made of checksummed [`frame`]s. [`Volumes`]
 //! joins several archives into one that can be filled out of order, and can let its oldest records go.
 //!
@@ -14,11 +14,11 @@ mod error;
 mod file;
 mod folder;
 pub mod frame;
-mod journal;
 mod volumes;
+mod wal;
 
 pub use archive::Archive;
 pub use error::{Error, Result};
 pub use folder::{Folder, Label};
-pub use journal::Journal;
 pub use volumes::Volumes;
+pub use wal::Wal;

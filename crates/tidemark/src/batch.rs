@@ -3,15 +3,15 @@ use tidemark_client::Client;
 use tidemark_types::api::BatchReply;
 use tidemark_types::{BatchHeader, Epoch, ProjectId, ProjectResult};
 
-use crate::mesh::Mesh;
-use crate::output::Output;
+use crate::mesh::MeshArgs;
+use crate::output::OutputArgs;
 
 /// How many results fit a screen beside their batch's summary.
 const SHOWN: usize = 10;
 
 /// Show an epoch's results, after checking the validators' signatures on them.
 #[derive(clap::Args)]
-pub struct Batch {
+pub struct BatchCommand {
     /// The epoch [default: the latest].
     epoch: Option<Epoch>,
     /// Show only this project's result. With --json, its proof too.
@@ -21,12 +21,12 @@ pub struct Batch {
     #[arg(long)]
     follow: bool,
     #[command(flatten)]
-    mesh: Mesh,
+    mesh: MeshArgs,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
-impl Batch {
+impl BatchCommand {
     pub async fn run(self) -> Result<()> {
         let client = self.mesh.client().await?;
         let project = match &self.project {

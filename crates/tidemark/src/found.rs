@@ -7,12 +7,12 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidemark_ceremony::{
-    Acceptance, Card, Closing, Dealing, Letter, Message, Operator, Outcome, Roster,
+    Acceptance, Card, CeremonyOutput, Closing, Dealing, Letter, LetterBody, Operator, Roster,
 };
 use tidemark_types::files::{read_genesis, read_key, write_genesis, write_key, write_secret};
 use tidemark_types::{Charter, Genesis, Limits, Member, PublicKey, SecretKey};
 
-use crate::output::{Output, read, write, write_json};
+use crate::output::{OutputArgs, read, write, write_json};
 
 /// Make a key for a validator or a submitter, and print its public half.
 #[derive(clap::Args)]
@@ -20,7 +20,7 @@ pub struct Keygen {
     /// Where to keep the secret. An existing file is never replaced.
     file: PathBuf,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
 impl Keygen {
@@ -48,21 +48,21 @@ pub enum Ceremony {
         #[arg(long)]
         name: String,
         #[command(flatten)]
-        desk: Desk,
+        desk: OperatorArgs,
     },
     /// Step 2: make your part of the coin's key, and encrypt a piece of it for each operator.
-    Deal(Desk),
+    Deal(OperatorArgs),
     /// Step 3: check the pieces that the others made for you, and sign that they are good.
-    Accept(Desk),
+    Accept(OperatorArgs),
     /// Step 4: collect the others' signatures on your pieces.
-    Close(Desk),
+    Close(OperatorArgs),
     /// Step 5: write the genesis, and your secret share of the coin's key.
     Finish(Finish),
 }
 
 /// One operator's key and its copy of the public files.
 #[derive(clap::Args)]
-pub struct Desk {
+pub struct OperatorArgs {
     /// This validator's secret key, from `tidemark keygen`.
     #[arg(
         long,
@@ -75,7 +75,7 @@ pub struct Desk {
     #[arg(long, value_name = "DIR", default_value = "ceremony")]
     dir: PathBuf,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
 #[derive(clap::Args)]
@@ -120,7 +120,7 @@ pub struct Finish {
     )]
     coin_share: PathBuf,
     #[command(flatten)]
-    desk: Desk,
+    desk: OperatorArgs,
 }
 
 impl Ceremony {
@@ -139,7 +139,7 @@ impl Ceremony {
     }
 }
 
-impl Desk {
+impl OperatorArgs {
     fn files(&self) -> Files<'_> {
         Files { dir: &self.dir }
     }
@@ -154,7 +154,7 @@ impl Desk {
             .show(&json!({ "file": file }), what_next(&file, "deal"))
     }
 
-    fn step<M: Message>(
+    fn step<M: LetterBody>(
         &self,
         next: &str,
         take: impl FnOnce(&Roster, &Operator) -> Result<Letter>,
@@ -204,7 +204,7 @@ impl Files<'_> {
             .with_context(|| format!("cannot use the cards in {}", self.dir.display()))
     }
 
-    fn letters<M: Message>(self, roster: &Roster) -> Result<Vec<M>> {
+    fn letters<M: LetterBody>(self, roster: &Roster) -> Result<Vec<M>> {
         let files = roster
             .cards()
             .iter()
@@ -219,7 +219,7 @@ impl Files<'_> {
 }
 
 /// The validators of a ceremony whose files are all there, the coin, and the share of `key`'s holder.
-pub fn finish_ceremony(dir: &Path, key: &SecretKey) -> Result<(Vec<Member>, Outcome)> {
+pub fn finish_ceremony(dir: &Path, key: &SecretKey) -> Result<(Vec<Member>, CeremonyOutput)> {
     let (files, roster) = (Files { dir }, Files { dir }.roster()?);
     let operator = Operator::new(&roster, key)?;
     Ok((
@@ -314,7 +314,7 @@ pub struct ShowGenesis {
     #[arg(env = "TIDEMARK_GENESIS", default_value = "genesis.json")]
     file: PathBuf,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
 impl ShowGenesis {
@@ -323,7 +323,7 @@ impl ShowGenesis {
     }
 }
 
-fn show(output: &Output, genesis: &Genesis, advice: &str) -> Result<()> {
+fn show(output: &OutputArgs, genesis: &Genesis, advice: &str) -> Result<()> {
     let Charter {
         start_ms,
         epoch_ms,

@@ -35,21 +35,21 @@ enum Command {
 
     Submit(submit::Submit),
     Verify(verify::Verify),
-    Batch(batch::Batch),
-    Status(status::Status),
+    Batch(batch::BatchCommand),
+    Status(status::StatusCommand),
 
     #[command(subcommand)]
-    Registry(registry::Registry),
+    Registry(registry::RegistryCommand),
 
     Keygen(found::Keygen),
     #[command(subcommand)]
     Ceremony(found::Ceremony),
     Genesis(found::ShowGenesis),
     Init(serve::Init),
-    Validator(serve::Validator),
-    Observer(serve::Observer),
+    Validator(serve::ValidatorCommand),
+    Observer(serve::ObserverCommand),
     Anchor(serve::Anchor),
-    Rescue(serve::Rescue),
+    Rescue(serve::RescueCommand),
     #[command(subcommand)]
     Amend(amend::Amend),
 

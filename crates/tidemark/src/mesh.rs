@@ -7,7 +7,7 @@ use tidemark_client::{Client, Directory};
 use tidemark_types::Hash;
 
 #[derive(clap::Args)]
-pub struct Mesh {
+pub struct MeshArgs {
     /// Where to find the network: a file with its servers' URLs, or one validator's URL together
     /// with --network.
     #[arg(
@@ -22,7 +22,7 @@ pub struct Mesh {
     network: Option<Hash>,
 }
 
-impl Mesh {
+impl MeshArgs {
     /// A client that knows the present committee, if any server answers.
     pub async fn client(&self) -> Result<Client> {
         let client = self.open().await?;

@@ -8,13 +8,13 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 
 #[derive(clap::Args)]
-pub struct Output {
+pub struct OutputArgs {
     /// Print JSON, one value a line.
     #[arg(long)]
     json: bool,
 }
 
-impl Output {
+impl OutputArgs {
     /// Prints one of two forms of the same answer.
     pub fn show(&self, value: &impl Serialize, text: impl Display) -> Result<()> {
         let line = if self.json {

@@ -8,17 +8,17 @@ use tidemark_client::plan_changes;
 use tidemark_types::files::read_key;
 use tidemark_types::{Access, Change, Project, Registration, RegistryChange};
 
-use crate::mesh::Mesh;
-use crate::output::{Output, read, write_json};
+use crate::mesh::MeshArgs;
+use crate::output::{OutputArgs, read, write_json};
 
 /// Read or change the registry of submitters and projects.
 #[derive(clap::Subcommand)]
-pub enum Registry {
+pub enum RegistryCommand {
     Apply(Apply),
     Show(Show),
 }
 
-impl Registry {
+impl RegistryCommand {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Apply(args) => args.run().await,
@@ -65,9 +65,9 @@ pub struct Apply {
     #[arg(long, value_name = "DIR")]
     save: Option<PathBuf>,
     #[command(flatten)]
-    mesh: Mesh,
+    mesh: MeshArgs,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
 impl Apply {
@@ -160,9 +160,9 @@ pub struct Show {
     #[arg(long, value_name = "KEY|N")]
     submitter: Option<String>,
     #[command(flatten)]
-    mesh: Mesh,
+    mesh: MeshArgs,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
 impl Show {

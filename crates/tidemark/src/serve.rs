@@ -10,8 +10,8 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::config::{AnchorFlags, ValidatorFlags};
-use crate::mesh::Mesh;
-use crate::output::Output;
+use crate::mesh::MeshArgs;
+use crate::output::OutputArgs;
 
 /// Prepare a validator's data folder, once, before the network's first start.
 ///
@@ -21,7 +21,7 @@ pub struct Init {
     #[command(flatten)]
     flags: ValidatorFlags,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
 impl Init {
@@ -39,14 +39,14 @@ impl Init {
 
 /// Run a validator, until SIGTERM or Ctrl-C.
 #[derive(clap::Args)]
-pub struct Validator {
+pub struct ValidatorCommand {
     #[command(flatten)]
     flags: ValidatorFlags,
     #[command(flatten)]
     logs: Logs,
 }
 
-impl Validator {
+impl ValidatorCommand {
     pub fn run(self) -> Result<()> {
         self.logs.start();
         tidemark_node::run(&self.flags.resolve()?)
@@ -57,9 +57,9 @@ impl Validator {
 ///
 /// An observer needs no key and nobody's permission. It answers every read that a validator does.
 #[derive(clap::Args)]
-pub struct Observer {
+pub struct ObserverCommand {
     #[command(flatten)]
-    mesh: Mesh,
+    mesh: MeshArgs,
     /// The folder for the archive.
     #[arg(
         long,
@@ -89,7 +89,7 @@ pub struct Observer {
     logs: Logs,
 }
 
-impl Observer {
+impl ObserverCommand {
     pub fn run(self) -> Result<()> {
         let Self {
             mesh,
@@ -138,7 +138,7 @@ impl Anchor {
 
 /// Let a stopped validator go on after more than a third of the mesh lost their disks at once.
 #[derive(clap::Args)]
-pub struct Rescue {
+pub struct RescueCommand {
     #[command(flatten)]
     flags: ValidatorFlags,
     /// The API of a validator or an observer that has the recent batches. Repeat it for each.
@@ -151,10 +151,10 @@ pub struct Rescue {
     #[arg(long)]
     accept_the_risk: bool,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
-impl Rescue {
+impl RescueCommand {
     pub fn run(self) -> Result<()> {
         ensure!(
             self.accept_the_risk,

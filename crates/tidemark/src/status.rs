@@ -8,28 +8,28 @@ use tidemark_client::{Client, Server};
 use tidemark_types::api::{self, AnchorStatus, HistoryStatus, State};
 use tidemark_types::{Council, Hash, Member};
 
-use crate::mesh::Mesh;
-use crate::output::Output;
+use crate::mesh::MeshArgs;
+use crate::output::OutputArgs;
 
 /// Show the state of each validator and of the anchor log.
 ///
 /// Exits with 0 if a quorum (over two thirds) of the validators is ready or voting, and 1 otherwise.
 #[derive(clap::Args)]
-pub struct Status {
+pub struct StatusCommand {
     #[command(flatten)]
-    mesh: Mesh,
+    mesh: MeshArgs,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
 #[derive(Serialize)]
 #[serde(untagged)]
-enum Answer<T> {
+enum StatusOrError<T> {
     Given(T),
     Failed { error: String },
 }
 
-impl<T> From<Result<T>> for Answer<T> {
+impl<T> From<Result<T>> for StatusOrError<T> {
     fn from(result: Result<T>) -> Self {
         result.map_or_else(
             |error| Self::Failed {
@@ -40,7 +40,7 @@ impl<T> From<Result<T>> for Answer<T> {
     }
 }
 
-impl Status {
+impl StatusCommand {
     pub async fn run(self) -> Result<ExitCode> {
         let client = self.mesh.client().await?;
         let (roster, epoch) = (client.roster(), client.current_epoch());
@@ -48,8 +48,9 @@ impl Status {
             .validators()
             .map(|(member, server)| validator(&client, member, server));
         let (validators, anchor) = join(join_all(asked), anchor(&client)).await;
-        let validators: Vec<Answer<_>> = validators.into_iter().map(Answer::from).collect();
-        let anchor = Answer::from(anchor);
+        let validators: Vec<StatusOrError<_>> =
+            validators.into_iter().map(StatusOrError::from).collect();
+        let anchor = StatusOrError::from(anchor);
 
         let Council {
             validators: members,
@@ -77,7 +78,7 @@ impl Status {
         };
         lines.push(format!("{:width$}  {}", "anchor log", anchor.describe(log)));
 
-        let is_ready = |answer: &&Answer<api::Status>| matches!(answer, Answer::Given(status) if matches!(status.state, State::Ready | State::Voting));
+        let is_ready = |answer: &&StatusOrError<api::Status>| matches!(answer, StatusOrError::Given(status) if matches!(status.state, State::Ready | State::Voting));
         let (ready, quorum) = (
             validators.iter().filter(is_ready).count(),
             roster.committee().quorum(),
@@ -91,8 +92,10 @@ impl Status {
                 .iter()
                 .zip(&validators)
                 .filter_map(|(member, answer)| match answer {
-                    Answer::Given(status) => duplicate_key_warning(&member.name, status, members),
-                    Answer::Failed { .. } => None,
+                    StatusOrError::Given(status) => {
+                        duplicate_key_warning(&member.name, status, members)
+                    }
+                    StatusOrError::Failed { .. } => None,
                 }),
         );
         let (era, known) = (roster.era.number(), client.eras());
@@ -117,7 +120,7 @@ impl Status {
     }
 }
 
-impl<T> Answer<T> {
+impl<T> StatusOrError<T> {
     fn describe(&self, row: impl Fn(&T) -> String) -> String {
         match self {
             Self::Given(status) => row(status),

@@ -7,8 +7,8 @@ use tidemark_client::{Client, Failure};
 use tidemark_types::files::read_key;
 use tidemark_types::{Epoch, Hash};
 
-use crate::mesh::Mesh;
-use crate::output::{Output, create_json, read};
+use crate::mesh::MeshArgs;
+use crate::output::{OutputArgs, create_json, read};
 use crate::verify;
 
 /// Sign a hash for a project, send it to a validator, and get a receipt.
@@ -37,9 +37,9 @@ pub struct Submit {
     #[arg(long, conflicts_with_all = ["out", "wait"])]
     sign_only: bool,
     #[command(flatten)]
-    mesh: Mesh,
+    mesh: MeshArgs,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
 #[derive(clap::Args)]

@@ -13,8 +13,8 @@ use tidemark_types::files::read_genesis;
 use tidemark_types::{Claim, Evidence, Fate, Genesis, Invalid, Receipt};
 
 use crate::batch;
-use crate::mesh::Mesh;
-use crate::output::{Output, read};
+use crate::mesh::MeshArgs;
+use crate::output::{OutputArgs, read};
 
 /// The exit code while the batch that will tell is not anchored. A usage error has 2.
 const PENDING: u8 = 3;
@@ -40,9 +40,9 @@ pub struct Verify {
     #[arg(long, conflicts_with = "offline")]
     wait: bool,
     #[command(flatten)]
-    mesh: Mesh,
+    mesh: MeshArgs,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
 #[derive(Deserialize)]
@@ -179,7 +179,7 @@ pub async fn judge(
     client: &Client,
     receipt: &Receipt,
     wait: bool,
-    output: &Output,
+    output: &OutputArgs,
 ) -> Result<ExitCode> {
     let mut verdict = client.check_promise(receipt).await?;
     while wait && verdict == Verdict::Pending {

@@ -39,7 +39,7 @@ pub enum Domain {
     Digest,
     /// A batch header's hash.
     Batch,
-    /// How far a validator's journal is synced.
+    /// How far a validator's write-ahead log is synced.
     Position,
     /// The hash of an echo of the favourite's pick.
     Echo,

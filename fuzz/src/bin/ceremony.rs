@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use commonware_codec::{Copying, DecodeExt};
 use libfuzzer_sys::fuzz_target;
-use tidemark_ceremony::{Acceptance, Card, Closing, Dealing, Letter, Message, Operator, Roster};
+use tidemark_ceremony::{Acceptance, Card, Closing, Dealing, Letter, LetterBody, Operator, Roster};
 use tidemark_fuzz::network::KEYS;
 use tidemark_fuzz::{binary, json, sow, to_json};
 use tidemark_types::{Hash, Signature, decode, encode};
@@ -63,7 +63,7 @@ fn check(bytes: &[u8]) {
 }
 
 /// One step's messages, had the first operator signed these parts.
-fn with<M: Message>(step: usize, parts: &[Vec<u8>]) -> Option<Vec<M>> {
+fn with<M: LetterBody>(step: usize, parts: &[Vec<u8>]) -> Option<Vec<M>> {
     let sender = DecodeExt::decode(Copying(&KEYS[0].public().0)).unwrap();
     let forged = M::parse(&ROSTER, &sender, parts)?;
     let mut messages = ROSTER.open(&LETTERS[step]).unwrap();

@@ -1,4 +1,4 @@
-//! One step's records, as a validator reads them from its journal.
+//! One step's records, as a validator reads them from its write-ahead log.
 
 #![no_main]
 
@@ -8,6 +8,6 @@ use tidemark_fuzz::{sow, survives};
 use tidemark_protocol::Record;
 use tidemark_types::encode;
 
-fuzz_target!(init: sow("records", SAMPLE.stores[0].journal.iter().map(encode)), |bytes: &[u8]| {
+fuzz_target!(init: sow("records", SAMPLE.stores[0].wal.iter().map(encode)), |bytes: &[u8]| {
     survives::<Vec<Record>>(bytes);
 });

@@ -1,4 +1,4 @@
-//! Damaged files. Whatever a journal or an archive gives back must be what was written there.
+//! Damaged files. Whatever a write-ahead log or an archive gives back must be what was written there.
 
 #![no_main]
 
@@ -6,14 +6,14 @@ use std::fs;
 
 use arbitrary::Arbitrary;
 use libfuzzer_sys::fuzz_target;
-use tidemark_store::{Archive, Error, Folder, Journal, Label};
+use tidemark_store::{Archive, Error, Folder, Label, Wal};
 
 const LABEL: Label = Label {
     format: "fuzz 1",
     genesis: [0; 32],
     key: None,
 };
-/// Enough for several of the archive's marks, and of the journal's segments.
+/// Enough for several of the archive's marks, and of the write-ahead log's segments.
 const RECORDS: u8 = 40;
 const SEGMENT_BYTES: u64 = 512;
 
@@ -62,10 +62,10 @@ fn check(damages: &[(u8, Damage)]) {
         .unwrap()
         .append(&written)
         .unwrap();
-    let (mut journal, _) = Journal::open(&folder, SEGMENT_BYTES).unwrap();
+    let (mut wal, _) = Wal::open(&folder, SEGMENT_BYTES).unwrap();
     written
         .iter()
-        .for_each(|group| journal.append(group, 1, 0).unwrap());
+        .for_each(|group| wal.append(group, 1, 0).unwrap());
 
     let segments = fs::read_dir(dir.path().join("journal")).unwrap();
     let mut paths: Vec<_> = segments.map(|entry| entry.unwrap().path()).collect();
@@ -80,7 +80,7 @@ fn check(damages: &[(u8, Damage)]) {
             .unwrap();
     }
 
-    let (_, groups) = Journal::open(&folder, SEGMENT_BYTES).unwrap();
+    let (_, groups) = Wal::open(&folder, SEGMENT_BYTES).unwrap();
     assert!(written.starts_with(&groups));
     let archive = Archive::open(&folder, "a").unwrap();
     for number in 0..archive.count() {

@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::experience::{Experience, PROMPT, Service};
+use crate::experience::{Experience, PROMPT, ServiceQuality};
 
 /// The second validator's share of the first one's time. All f + 1 have then been asked by 1.3 s,
 /// which leaves two round trips across the world before 2 s.
@@ -125,7 +125,7 @@ pub(crate) async fn run<E: Errand>(
                 experience.lock().note_wait(committee, validator, wait);
                 // It has only lost a race, so the next request gives it a fair chance.
                 if Some(validator) == doubted && wait <= PROMPT {
-                    experience.lock().note_home(Service::Prompt);
+                    experience.lock().note_home(ServiceQuality::Prompt);
                 }
             }
         }));
@@ -138,7 +138,7 @@ struct Failover {
     /// The validator that the caller prefers, if it named exactly one.
     home: Option<ValidatorId>,
     /// How it has done so far, if the request began there and the others have not all failed too.
-    service_at_home: Option<Service>,
+    service_at_home: Option<ServiceQuality>,
     /// The request began there, although it failed last time.
     doubts_home: bool,
     started_at: Instant,
@@ -178,7 +178,7 @@ impl Failover {
         Self {
             committee,
             home,
-            service_at_home: is_at_home.then_some(Service::Failed),
+            service_at_home: is_at_home.then_some(ServiceQuality::Failed),
             doubts_home: is_at_home && experience.doubts_home(),
             started_at: now,
             // However slow the mesh was, there must be time left to try a second validator.
@@ -297,17 +297,20 @@ impl Failover {
         }
 
         let service = match heard {
-            Heard { receipt: true, .. } if wait <= PROMPT => Service::Prompt,
-            Heard { receipt: true, .. } => Service::Overdue,
-            Heard { busy: true, .. } => Service::Busy,
-            _ => Service::Failed,
+            Heard { receipt: true, .. } if wait <= PROMPT => ServiceQuality::Prompt,
+            Heard { receipt: true, .. } => ServiceQuality::Overdue,
+            Heard { busy: true, .. } => ServiceQuality::Busy,
+            _ => ServiceQuality::Failed,
         };
-        if service == Service::Prompt && self.last_asked_at == self.started_at && is_first_answer {
+        if service == ServiceQuality::Prompt
+            && self.last_asked_at == self.started_at
+            && is_first_answer
+        {
             experience.note_health(validator);
         }
         if Some(validator) == self.home {
             self.service_at_home = self.service_at_home.and(Some(service));
-        } else if service == Service::Prompt {
+        } else if service == ServiceQuality::Prompt {
             experience.note_substitute(validator);
         }
     }

@@ -10,7 +10,7 @@ use tidemark_client::{Client, Directory};
 use tidemark_types::SubmitterId;
 
 use super::{Figures, Violation};
-use crate::record::{self, Record};
+use crate::record::{self, RunRecord};
 
 /// Check a record of `tidemark load` against the five promises, and report its figures.
 #[derive(Debug, clap::Args)]
@@ -30,7 +30,7 @@ pub struct Args {
 }
 
 #[derive(Serialize)]
-struct Report {
+struct AuditReport {
     violations: Vec<Violation>,
     #[serde(flatten)]
     figures: Figures,
@@ -43,7 +43,7 @@ impl Args {
             let client = Client::open(&Directory::load(mesh)?)?;
             tokio::runtime::Runtime::new()?.block_on(record::collect(&client, &self.record[0]))?;
         }
-        let mut record = Record::open(&self.record)?;
+        let mut record = RunRecord::open(&self.record)?;
         if self.other_traffic {
             let played: BTreeSet<_> = record
                 .sends
@@ -57,7 +57,7 @@ impl Args {
                 .extend(registry.filter(|id| !played.contains(id)));
         }
 
-        let report = Report {
+        let report = AuditReport {
             violations: super::violations(&record),
             figures: super::figures(&record),
         };

@@ -7,8 +7,8 @@ use serde::Serialize;
 use tidemark_types::{Epoch, SubmitterId};
 
 use super::Spread;
-use super::history::History;
-use crate::record::Record;
+use super::history::ClaimHistory;
+use crate::record::RunRecord;
 
 /// A load that sends more than one submitter in a hundred later than this is measuring itself.
 const TOO_LATE_MS: f64 = 100.0;
@@ -35,14 +35,14 @@ pub struct EpochClients {
 
 /// The rows of all measured epochs, while they are being counted.
 pub(super) struct Table<'a> {
-    record: &'a Record,
+    record: &'a RunRecord,
     /// Each row, and the waits in it so far.
     rows: Vec<(EpochClients, Vec<u32>)>,
 }
 
 impl<'a> Table<'a> {
     /// A table that has the load's lateness, and no submissions yet.
-    pub(super) fn of_sends(record: &'a Record) -> Self {
+    pub(super) fn of_sends(record: &'a RunRecord) -> Self {
         let epochs = (record.measured.start.0..record.measured.end.0).map(Epoch);
         let mut worst_us: Vec<HashMap<SubmitterId, u32>> =
             epochs.clone().map(|_| HashMap::default()).collect();
@@ -72,7 +72,7 @@ impl<'a> Table<'a> {
         }
     }
 
-    pub(super) fn add(&mut self, history: &History) {
+    pub(super) fn add(&mut self, history: &ClaimHistory) {
         let Some(place) = history
             .first_send
             .and_then(|sent| place(self.record, sent.at_ms))
@@ -96,7 +96,7 @@ impl<'a> Table<'a> {
 }
 
 /// Which of the measured epochs a moment falls in.
-fn place(record: &Record, at_ms: u64) -> Option<usize> {
+fn place(record: &RunRecord, at_ms: u64) -> Option<usize> {
     let epoch = record.genesis.epoch_at(at_ms);
     record
         .measured

@@ -6,16 +6,16 @@ use std::fmt;
 use tidemark_types::{Epoch, Hash, ValidatorId};
 
 use super::{Findings, Kind, Timeline};
-use crate::record::{Record, Report, Sighting};
+use crate::record::{EpochReport, RunRecord, Sighting};
 
 #[derive(Clone, Copy)]
-enum Source {
+enum BatchOrigin {
     Stream,
     FinalReading,
     Validator(ValidatorId),
 }
 
-impl fmt::Display for Source {
+impl fmt::Display for BatchOrigin {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Stream => write!(f, "the anchor log during the run"),
@@ -25,7 +25,7 @@ impl fmt::Display for Source {
     }
 }
 
-pub(super) fn check(record: &Record, timeline: &Timeline, findings: &mut Findings) {
+pub(super) fn check(record: &RunRecord, timeline: &Timeline, findings: &mut Findings) {
     check_agreement(record, findings);
     check_order(record, findings);
     check_not_early(record, timeline, findings);
@@ -33,30 +33,30 @@ pub(super) fn check(record: &Record, timeline: &Timeline, findings: &mut Finding
     check_validators_remember(record, timeline, findings);
 }
 
-fn final_reports(record: &Record) -> impl Iterator<Item = (ValidatorId, &Sighting)> {
+fn final_reports(record: &RunRecord) -> impl Iterator<Item = (ValidatorId, &Sighting)> {
     record.reports.iter().filter_map(|report| match report {
-        Report::Final(validator, sighting) => Some((*validator, sighting)),
-        Report::NotFinal(..) => None,
+        EpochReport::Final(validator, sighting) => Some((*validator, sighting)),
+        EpochReport::NotFinal(..) => None,
     })
 }
 
-fn check_agreement(record: &Record, findings: &mut Findings) {
-    let mut first: BTreeMap<Epoch, (Hash, Source)> = (record.batches.iter())
+fn check_agreement(record: &RunRecord, findings: &mut Findings) {
+    let mut first: BTreeMap<Epoch, (Hash, BatchOrigin)> = (record.batches.iter())
         .map(|batch| {
             (
                 batch.header.epoch,
-                (batch.header.hash(), Source::FinalReading),
+                (batch.header.hash(), BatchOrigin::FinalReading),
             )
         })
         .collect();
     // A liar may say what it likes, but must not be able to show a quorum's signatures for it.
     let reported = final_reports(record)
         .filter(|(validator, seen)| seen.signed || !record.conditions.liars.contains(*validator))
-        .map(|(validator, seen)| (Source::Validator(validator), seen));
+        .map(|(validator, seen)| (BatchOrigin::Validator(validator), seen));
     for (source, seen) in record
         .anchored
         .iter()
-        .map(|seen| (Source::Stream, seen))
+        .map(|seen| (BatchOrigin::Stream, seen))
         .chain(reported)
     {
         let Sighting { epoch, hash, .. } = *seen;
@@ -76,7 +76,7 @@ fn check_agreement(record: &Record, findings: &mut Findings) {
     }
 }
 
-fn check_order(record: &Record, findings: &mut Findings) {
+fn check_order(record: &RunRecord, findings: &mut Findings) {
     for [before, after] in record.anchored.array_windows() {
         if after.epoch != before.epoch.next() {
             findings.add(
@@ -110,7 +110,7 @@ fn check_order(record: &Record, findings: &mut Findings) {
 }
 
 /// An epoch that is closed early turns away those who submit on time, or lists them as late.
-fn check_not_early(record: &Record, timeline: &Timeline, findings: &mut Findings) {
+fn check_not_early(record: &RunRecord, timeline: &Timeline, findings: &mut Findings) {
     for seen in &record.anchored {
         let skew_ms = record.conditions.clock_skew_ms;
         let shown_ms = timeline.latest_shown_ms(seen.at_ms).saturating_add(skew_ms);
@@ -127,7 +127,7 @@ fn check_not_early(record: &Record, timeline: &Timeline, findings: &mut Findings
     }
 }
 
-fn check_anchored_survive(record: &Record, findings: &mut Findings) {
+fn check_anchored_survive(record: &RunRecord, findings: &mut Findings) {
     let kept = record.batches.last().map(|batch| batch.header.epoch);
     for seen in record
         .anchored
@@ -158,16 +158,16 @@ fn check_anchored_survive(record: &Record, findings: &mut Findings) {
 }
 
 /// A validator that has reported an epoch as final must hold it, and all before it, ever after.
-fn check_validators_remember(record: &Record, timeline: &Timeline, findings: &mut Findings) {
+fn check_validators_remember(record: &RunRecord, timeline: &Timeline, findings: &mut Findings) {
     let excused = record.conditions.liars | timeline.ever_forgot;
     let mut highest = BTreeMap::<ValidatorId, Epoch>::new();
     for report in &record.reports {
         match *report {
-            Report::Final(validator, Sighting { epoch, .. }) => {
+            EpochReport::Final(validator, Sighting { epoch, .. }) => {
                 let highest = highest.entry(validator).or_default();
                 *highest = epoch.max(*highest);
             }
-            Report::NotFinal(validator, epoch) if !excused.contains(validator) => {
+            EpochReport::NotFinal(validator, epoch) if !excused.contains(validator) => {
                 if let Some(reported) = highest.get(&validator).filter(|&&high| high >= epoch) {
                     findings.add(
                         Kind::BatchLost,
@@ -178,7 +178,7 @@ fn check_validators_remember(record: &Record, timeline: &Timeline, findings: &mu
                     );
                 }
             }
-            Report::NotFinal(..) => {}
+            EpochReport::NotFinal(..) => {}
         }
     }
 }

@@ -7,9 +7,9 @@ use serde::Serialize;
 use tidemark_types::Epoch;
 
 use super::by_epoch::{self, EpochClients};
-use super::history::{self, History};
+use super::history::{self, ClaimHistory};
 use super::{Timeline, outage};
-use crate::record::{Outcome, OutcomeWait, Record, Sent};
+use crate::record::{OutcomeWait, RunRecord, SendOutcome, Sent};
 
 /// A submission sent this long before its cutoff, or longer, is expected to be on time.
 const LAST_MOMENT_MS: u64 = 500;
@@ -29,9 +29,9 @@ pub struct Figures {
     pub refusals: BTreeMap<&'static str, u64>,
     /// How the clients fared whose first validator was sound.
     #[serde(flatten)]
-    pub sound: Clients,
+    pub sound: ClientFigures,
     /// How the others fared, if any validator was faulty.
-    pub others: Option<Clients>,
+    pub others: Option<ClientFigures>,
     /// From the cutoff until a submitter held the verified outcomes of a request, if it asked.
     pub outcome_ms: Option<Spread>,
     /// Requests whose submitter gave up waiting for that. They are in no percentile.
@@ -52,7 +52,7 @@ pub struct Figures {
 
 /// How one group of clients fared. A figure is absent if there was nothing to measure.
 #[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct Clients {
+pub struct ClientFigures {
     /// From the scheduled send until the client held a receipt.
     pub receipt_ms: Option<Spread>,
     /// The share of their submissions that got a receipt. The waits leave out the rest.
@@ -84,7 +84,7 @@ pub struct EpochLag {
 }
 
 impl Figures {
-    pub(super) fn of(record: &Record, timeline: &Timeline) -> Self {
+    pub(super) fn of(record: &RunRecord, timeline: &Timeline) -> Self {
         let lag_by_epoch: Vec<_> = (record.anchored.iter())
             .filter(|seen| record.measured.contains(&seen.epoch))
             .map(|seen| EpochLag {
@@ -129,13 +129,13 @@ struct Counts {
     refusals: BTreeMap<&'static str, u64>,
     unsettled: u64,
     /// By whether the first validator was faulty.
-    with_receipt: [Share; 2],
-    on_time: [Share; 2],
-    last_moment: [Share; 2],
+    with_receipt: [Fraction; 2],
+    on_time: [Fraction; 2],
+    last_moment: [Fraction; 2],
 }
 
 impl Counts {
-    fn add(&mut self, record: &Record, history: &History) {
+    fn add(&mut self, record: &RunRecord, history: &ClaimHistory) {
         let Some(sent) = history.first_send else {
             return;
         };
@@ -145,7 +145,7 @@ impl Counts {
             self.unsettled += u64::from(history.listed.is_none() && Some(deadline) > anchored);
         } else {
             let reason = match sent.outcome {
-                Outcome::Refused(code) => code.name(),
+                SendOutcome::Refused(code) => code.name(),
                 _ => "unanswered",
             };
             *self.refusals.entry(reason).or_default() += 1;
@@ -164,14 +164,14 @@ impl Counts {
         shares[group].add(history.listed == Some(epoch));
     }
 
-    fn clients(&self, record: &Record, faulty: bool) -> Clients {
+    fn clients(&self, record: &RunRecord, faulty: bool) -> ClientFigures {
         let waits = record.sends.iter().filter_map(|sent| match sent.outcome {
-            Outcome::Receipt { wait_us, .. } => {
+            SendOutcome::Receipt { wait_us, .. } => {
                 (!sent.forged && first_is_faulty(record, sent) == faulty).then_some(wait_us.into())
             }
-            Outcome::Refused(_) | Outcome::Unanswered => None,
+            SendOutcome::Refused(_) | SendOutcome::Unanswered => None,
         });
-        Clients {
+        ClientFigures {
             receipt_ms: Spread::of_micros(waits),
             receipted_share: self.with_receipt[usize::from(faulty)].value(),
             on_time_share: self.on_time[usize::from(faulty)].value(),
@@ -180,17 +180,17 @@ impl Counts {
     }
 }
 
-fn first_is_faulty(record: &Record, sent: &Sent) -> bool {
+fn first_is_faulty(record: &RunRecord, sent: &Sent) -> bool {
     record.conditions.faulty.contains(sent.first)
 }
 
 #[derive(Default)]
-struct Share {
+struct Fraction {
     some: u64,
     all: u64,
 }
 
-impl Share {
+impl Fraction {
     fn add(&mut self, counts: bool) {
         self.all += 1;
         self.some += u64::from(counts);

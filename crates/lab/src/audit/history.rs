@@ -6,10 +6,10 @@ use std::fmt;
 use foldhash::fast::FixedState;
 use tidemark_types::{Claim, Epoch};
 
-use crate::record::{Outcome, Record, Sent};
+use crate::record::{RunRecord, SendOutcome, Sent};
 
 /// All that the record knows of one claim.
-pub(super) struct History<'a> {
+pub(super) struct ClaimHistory<'a> {
     pub claim: &'a Claim,
     /// Its earliest send with a real signature.
     pub first_send: Option<&'a Sent>,
@@ -27,7 +27,7 @@ pub(super) struct History<'a> {
     pub listed_again: Option<Epoch>,
 }
 
-impl<'a> History<'a> {
+impl<'a> ClaimHistory<'a> {
     fn new(claim: &'a Claim) -> Self {
         Self {
             claim,
@@ -48,7 +48,7 @@ impl<'a> History<'a> {
             self.first_send = Some(sent);
         }
         if let Some((held_ms, deadline)) = receipt(sent) {
-            if let Outcome::Receipt { wait_us, .. } = sent.outcome
+            if let SendOutcome::Receipt { wait_us, .. } = sent.outcome
                 && self
                     .receipted_ms
                     .is_none_or(|earliest_ms| held_ms < earliest_ms)
@@ -70,15 +70,15 @@ impl<'a> History<'a> {
 /// When a send's receipt was held, and its deadline.
 pub(super) fn receipt(sent: &Sent) -> Option<(u64, Epoch)> {
     match sent.outcome {
-        Outcome::Receipt { wait_us, deadline } => {
+        SendOutcome::Receipt { wait_us, deadline } => {
             Some((sent.at_ms + u64::from(wait_us / 1000), deadline))
         }
-        Outcome::Refused(_) | Outcome::Unanswered => None,
+        SendOutcome::Refused(_) | SendOutcome::Unanswered => None,
     }
 }
 
 /// Visits each claim that was sent or listed, in an order that depends only on the record.
-pub(super) fn for_each<'a>(record: &'a Record, mut visit: impl FnMut(&History<'a>)) {
+pub(super) fn for_each<'a>(record: &'a RunRecord, mut visit: impl FnMut(&ClaimHistory<'a>)) {
     // One named epoch at a time, so that the table stays small however long the run was.
     type Mentions<'a> = (Vec<&'a Sent>, Vec<(Epoch, &'a Claim)>);
     let mut epochs = BTreeMap::<Epoch, Mentions>::new();
@@ -98,13 +98,13 @@ pub(super) fn for_each<'a>(record: &'a Record, mut visit: impl FnMut(&History<'a
             let claim = &sent.claim;
             histories
                 .entry(claim)
-                .or_insert_with(|| History::new(claim))
+                .or_insert_with(|| ClaimHistory::new(claim))
                 .add_send(sent);
         }
         for (batch, claim) in listings {
             histories
                 .entry(claim)
-                .or_insert_with(|| History::new(claim))
+                .or_insert_with(|| ClaimHistory::new(claim))
                 .add_listing(batch);
         }
         histories.values().for_each(&mut visit);

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use tidemark_types::{Epoch, SubmitterId};
 
-use super::history::{History, Named};
+use super::history::{ClaimHistory, Named};
 use super::{Findings, Kind};
-use crate::record::Record;
+use crate::record::RunRecord;
 
 pub(super) struct Rules {
     /// The batches whose entries are in the record. The lack of others is reported elsewhere.
@@ -15,7 +15,7 @@ pub(super) struct Rules {
 }
 
 impl Rules {
-    pub(super) fn new(record: &Record) -> Self {
+    pub(super) fn new(record: &RunRecord) -> Self {
         let readable = record
             .batches
             .iter()
@@ -26,7 +26,7 @@ impl Rules {
         }
     }
 
-    pub(super) fn check(&self, history: &History, findings: &mut Findings) {
+    pub(super) fn check(&self, history: &ClaimHistory, findings: &mut Findings) {
         let claim = Named(history.claim);
         if let Some(deadline) = history.deadline
             && history.listed.is_none_or(|listed| listed > deadline)

@@ -1,4 +1,4 @@
-//! Checks a [`Record`] against the five promises, and measures it.
+//! Checks a [`RunRecord`] against the five promises, and measures it.
 //!
 //! The rules are pure functions of the record. They share no code with the protocol: majorities
 //! are counted afresh from the entries, and the entries are matched against what clients sent.
@@ -26,15 +26,15 @@ mod violation;
 
 pub use args::Args;
 pub use by_epoch::EpochClients;
-pub use figures::{Clients, EpochLag, Figures, Spread};
+pub use figures::{ClientFigures, EpochLag, Figures, Spread};
 use timeline::Timeline;
 use violation::Findings;
 pub use violation::{Kind, Violation};
 
-use crate::record::Record;
+use crate::record::RunRecord;
 
 /// Every broken promise in the record, with its evidence.
-pub fn violations(record: &Record) -> Vec<Violation> {
+pub fn violations(record: &RunRecord) -> Vec<Violation> {
     let timeline = Timeline::of(record);
     let mut findings = Findings::default();
     chain::check(record, &timeline, &mut findings);
@@ -49,6 +49,6 @@ pub fn violations(record: &Record) -> Vec<Violation> {
 }
 
 /// The benchmark's figures, as far as clients and readers can see them.
-pub fn figures(record: &Record) -> Figures {
+pub fn figures(record: &RunRecord) -> Figures {
     Figures::of(record, &Timeline::of(record))
 }

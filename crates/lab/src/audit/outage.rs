@@ -7,15 +7,15 @@ use std::ops::Range;
 
 use tidemark_types::Epoch;
 
-use super::history::{self, History, Named};
-use super::timeline::Phase;
+use super::history::{self, ClaimHistory, Named};
+use super::timeline::SteadyPeriod;
 use super::{Findings, Kind, Timeline};
-use crate::record::{Record, Sent};
+use crate::record::{RunRecord, Sent};
 
 pub(super) fn check_receipt(
-    record: &Record,
+    record: &RunRecord,
     timeline: &Timeline,
-    history: &History,
+    history: &ClaimHistory,
     findings: &mut Findings,
 ) {
     if let (Some(sent), Some(held_ms)) = (history.first_send, history.receipted_ms)
@@ -36,7 +36,7 @@ pub(super) fn check_receipt(
     }
 }
 
-pub(super) fn check_batches(record: &Record, timeline: &Timeline, findings: &mut Findings) {
+pub(super) fn check_batches(record: &RunRecord, timeline: &Timeline, findings: &mut Findings) {
     for seen in &record.anchored {
         let cutoff_ms = record.genesis.cutoff_ms(seen.epoch);
         let earliest_close_ms = cutoff_ms.saturating_sub(record.conditions.clock_skew_ms);
@@ -61,23 +61,26 @@ fn outage_over(timeline: &Timeline, from_ms: u64, to_ms: u64) -> Option<&Range<u
     (!phase.any_quorum && phase.span.contains(&to_ms)).then_some(&phase.span)
 }
 
-fn can_anchor(phase: &Phase) -> bool {
+fn can_anchor(phase: &SteadyPeriod) -> bool {
     phase.sound_quorum && phase.anchor_up
 }
 
-fn allowed_ms(record: &Record) -> u64 {
+fn allowed_ms(record: &RunRecord) -> u64 {
     2 * u64::from(record.genesis.charter().epoch_ms)
 }
 
 /// The stretches in which something held again, having not held.
-fn returns(timeline: &Timeline, holds: fn(&Phase) -> bool) -> impl Iterator<Item = Range<u64>> {
+fn returns(
+    timeline: &Timeline,
+    holds: fn(&SteadyPeriod) -> bool,
+) -> impl Iterator<Item = Range<u64>> {
     timeline
         .spans(holds)
         .into_iter()
         .filter(|span| span.start > 0)
 }
 
-fn check_resumes(record: &Record, timeline: &Timeline, findings: &mut Findings) {
+fn check_resumes(record: &RunRecord, timeline: &Timeline, findings: &mut Findings) {
     let mut check = |what: &str, span: &Range<u64>, waited_ms: u64| {
         if waited_ms > allowed_ms(record) {
             findings.add(
@@ -102,14 +105,14 @@ fn check_resumes(record: &Record, timeline: &Timeline, findings: &mut Findings) 
 }
 
 /// The longest wait, after a quorum's return, for both receipts and batches.
-pub(super) fn resume_ms(record: &Record, timeline: &Timeline) -> Option<u64> {
+pub(super) fn resume_ms(record: &RunRecord, timeline: &Timeline) -> Option<u64> {
     returns(timeline, |phase| phase.sound_quorum)
         .map(|span| wait_for_receipts(record, timeline, &span).max(wait_for_batches(record, &span)))
         .max()
 }
 
 /// How much of `span` passed before a fresh receipt. None did, if nobody asked for one.
-fn wait_for_receipts(record: &Record, timeline: &Timeline, span: &Range<u64>) -> u64 {
+fn wait_for_receipts(record: &RunRecord, timeline: &Timeline, span: &Range<u64>) -> u64 {
     let genesis = &record.genesis;
     let present = genesis.epoch_at(span.start);
     let first_epoch = span.start..span.start + u64::from(genesis.charter().epoch_ms);
@@ -122,7 +125,7 @@ fn wait_for_receipts(record: &Record, timeline: &Timeline, span: &Range<u64>) ->
         return 0;
     }
     // A receipt from before the outage may reach a slow client after it, and shows nothing.
-    let before = |phase: &&Phase| phase.sound_quorum && phase.span.end <= span.start;
+    let before = |phase: &&SteadyPeriod| phase.sound_quorum && phase.span.end <= span.start;
     let lost_ms = timeline
         .phases
         .iter()
@@ -140,7 +143,7 @@ fn wait_for_receipts(record: &Record, timeline: &Timeline, span: &Range<u64>) ->
 }
 
 /// How much of `span` passed before every epoch that had ended by its start was anchored.
-fn wait_for_batches(record: &Record, span: &Range<u64>) -> u64 {
+fn wait_for_batches(record: &RunRecord, span: &Range<u64>) -> u64 {
     let present = record.genesis.epoch_at(span.start);
     if present <= record.measured.start {
         return 0;
@@ -153,7 +156,7 @@ fn wait_for_batches(record: &Record, span: &Range<u64>) -> u64 {
 }
 
 /// Every measured epoch, and every epoch that a receipt names, must be anchored in the end.
-fn check_not_stalled(record: &Record, timeline: &Timeline, findings: &mut Findings) {
+fn check_not_stalled(record: &RunRecord, timeline: &Timeline, findings: &mut Findings) {
     let deadlines = record
         .sends
         .iter()

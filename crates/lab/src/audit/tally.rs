@@ -6,9 +6,9 @@ use tidemark_types::{Entry, Epoch, Hash, Listing, ProjectId, ProjectResult};
 
 use super::history::Named;
 use super::{Findings, Kind};
-use crate::record::Record;
+use crate::record::RunRecord;
 
-pub(super) fn check(record: &Record, findings: &mut Findings) {
+pub(super) fn check(record: &RunRecord, findings: &mut Findings) {
     for batch in &record.batches {
         let Some(entries) = &batch.entries else {
             continue;

@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 
-use crate::record::Record;
+use crate::record::RunRecord;
 use crate::workload::Action;
 
 /// A stretch of time in which nothing was done to the mesh.
-pub(super) struct Phase {
+pub(super) struct SteadyPeriod {
     pub span: Range<u64>,
     /// Whether any quorum was running and connected, liars and lost disks included. If not,
     /// progress is forbidden.
@@ -24,7 +24,7 @@ pub(super) struct Phase {
 
 pub(super) struct Timeline {
     /// From time 0 to the end of the record, with no holes.
-    pub phases: Vec<Phase>,
+    pub phases: Vec<SteadyPeriod>,
     /// The validators that lost a disk at any time.
     pub ever_forgot: ValidatorSet,
 }
@@ -35,7 +35,7 @@ enum Change<'a> {
 }
 
 impl Timeline {
-    pub(super) fn of(record: &Record) -> Self {
+    pub(super) fn of(record: &RunRecord) -> Self {
         let faults = record
             .conditions
             .faults
@@ -48,15 +48,15 @@ impl Timeline {
         let mut changes: Vec<_> = faults.chain(recoveries).collect();
         changes.sort_by_key(|(at_ms, _)| *at_ms);
 
-        let mut mesh = Mesh::default();
+        let mut mesh = MeshFaults::default();
         let mut timeline = Self {
             phases: Vec::new(),
             ever_forgot: ValidatorSet::EMPTY,
         };
         let mut from_ms = 0;
-        let phase = |mesh: &Mesh, span| {
+        let phase = |mesh: &MeshFaults, span| {
             let committee = record.genesis.committee();
-            Phase {
+            SteadyPeriod {
                 span,
                 any_quorum: mesh.has_quorum(committee, ValidatorSet::EMPTY),
                 sound_quorum: mesh.has_quorum(committee, mesh.forgot | record.conditions.liars),
@@ -83,7 +83,7 @@ impl Timeline {
     }
 
     /// The phase in which a moment falls.
-    pub(super) fn at(&self, at_ms: u64) -> Option<&Phase> {
+    pub(super) fn at(&self, at_ms: u64) -> Option<&SteadyPeriod> {
         self.phases
             .get(self.phases.partition_point(|phase| phase.span.end <= at_ms))
     }
@@ -95,7 +95,7 @@ impl Timeline {
             .phases
             .iter()
             .take_while(|phase| phase.span.start <= at_ms);
-        let shown = |phase: &Phase| {
+        let shown = |phase: &SteadyPeriod| {
             phase
                 .span
                 .end
@@ -106,7 +106,7 @@ impl Timeline {
     }
 
     /// The longest unbroken stretches in which something held.
-    pub(super) fn spans(&self, holds: impl Fn(&Phase) -> bool) -> Vec<Range<u64>> {
+    pub(super) fn spans(&self, holds: impl Fn(&SteadyPeriod) -> bool) -> Vec<Range<u64>> {
         (self.phases.chunk_by(|a, b| holds(a) == holds(b)))
             .filter(|run| holds(&run[0]))
             .map(|run| run[0].span.start..run[run.len() - 1].span.end)
@@ -115,7 +115,7 @@ impl Timeline {
 }
 
 #[derive(Default)]
-struct Mesh {
+struct MeshFaults {
     killed: ValidatorSet,
     paused: ValidatorSet,
     forgot: ValidatorSet,
@@ -124,7 +124,7 @@ struct Mesh {
     clock_offsets_ms: BTreeMap<usize, i64>,
 }
 
-impl Mesh {
+impl MeshFaults {
     fn apply(&mut self, action: &Action) {
         match action {
             Action::Kill { validators } => {

@@ -37,7 +37,7 @@ pub struct EpochUsage {
 
 /// What the validators used in a whole run.
 #[derive(Debug, Serialize)]
-pub struct Usage {
+pub struct ResourceUsage {
     /// Copies received by validators from validators, for each distinct genuine submission.
     pub deliveries_per_submission: f64,
     /// CPU seconds a second, summed over validators.
@@ -180,7 +180,7 @@ impl Meter {
     }
 
     /// Charges all that was used, the work after the last cutoff included, to a load of this size.
-    pub fn usage(mut self, spec: &Spec, sent: u64) -> Usage {
+    pub fn usage(mut self, spec: &Spec, sent: u64) -> ResourceUsage {
         let seconds = spec.duration_ms() as f64 / 1000.0;
         let sum = |of: fn(&Gauge) -> f64| self.gauges.iter().map(of).sum::<f64>();
         self.epochs.truncate(spec.epochs as usize);
@@ -189,7 +189,7 @@ impl Meter {
         for (code, count) in refusals.filter(|(_, count)| count.total > 0.0) {
             *refused_by_validators.entry(code.clone()).or_default() += count.total as u64;
         }
-        Usage {
+        ResourceUsage {
             refused_by_validators,
             deliveries_per_submission: sum(|gauge| gauge.deliveries.total) / sent.max(1) as f64,
             validator_cores: sum(|gauge| gauge.cpu_s.total) / seconds,

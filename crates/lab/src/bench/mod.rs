@@ -16,19 +16,19 @@ use tokio::sync::mpsc;
 
 pub use self::args::Args;
 use self::meter::Meter;
-use self::report::Report;
+use self::report::BenchReport;
 use self::shards::Shards;
 use crate::audit;
 use crate::faults::{self, Chaos, Culprits, How, Player};
 use crate::load::{self, Plan, Progress};
-use crate::mesh::{Liars, Mesh, Network, Node, SPARE_SUBMITTERS, Setup};
-use crate::record::{self, Conditions, Record};
-use crate::workload::{Action, Fault, Spec, Trace};
+use crate::mesh::{Liars, Mesh, MeshSetup, Network, Node, SPARE_SUBMITTERS};
+use crate::record::{self, RunConditions, RunRecord};
+use crate::workload::{Action, PlannedFault, Spec, Trace};
 
 /// Random faults end this many epochs before the load does, so that the last cure is put to the test.
 const CALM_EPOCHS: u64 = 3;
 
-async fn run(args: &Args) -> Result<Report> {
+async fn run(args: &Args) -> Result<BenchReport> {
     let trace = args.trace()?;
     let spec = &trace.spec;
     let scratch = tempfile::Builder::new()
@@ -86,7 +86,7 @@ async fn run(args: &Args) -> Result<Report> {
     if mesh.process_id(Node::Anchor).is_none() {
         player
             .play(
-                &[Fault {
+                &[PlannedFault {
                     at_ms: 0,
                     action: Action::RestartAnchor,
                 }],
@@ -99,7 +99,7 @@ async fn run(args: &Args) -> Result<Report> {
         .iter()
         .map(|&index| ValidatorId(index as u8))
         .collect();
-    let conditions = Conditions {
+    let conditions = RunConditions {
         faults: player.played(),
         faulty,
         liars: if lying(args) {
@@ -117,9 +117,9 @@ async fn run(args: &Args) -> Result<Report> {
     failures.extend(played.err().map(|error| format!("{error:#}")));
     drop(mesh);
 
-    let record = Record::open(&[record_dir])?;
+    let record = RunRecord::open(&[record_dir])?;
     let figures = audit::figures(&record);
-    let report = Report {
+    let report = BenchReport {
         workload: spec.name.clone(),
         validators: spec.validators,
         seed: args.seed,
@@ -168,7 +168,7 @@ async fn start(
     });
     let own_clocks = faults::needs_clocks(&spec.faults);
     let (program, newcomers) = (std::env::current_exe()?, faults::newcomers(&spec.faults));
-    let setup = Setup {
+    let setup = MeshSetup {
         program,
         logs,
         conditions,

@@ -10,9 +10,9 @@ use plotters::coord::Shift;
 use plotters::prelude::*;
 
 use super::meter::EpochUsage;
-use super::report::Report;
+use super::report::BenchReport;
 use crate::audit::Spread;
-use crate::record::{Outcome, Record};
+use crate::record::{RunRecord, SendOutcome};
 
 const PANEL: (u32, u32) = (900, 300);
 const COLOURS: [RGBColor; 2] = [RGBColor(0, 114, 178), RGBColor(213, 94, 0)];
@@ -31,7 +31,7 @@ struct Axis {
     faults: Vec<f64>,
 }
 
-pub fn draw(folder: &Path, report: &Report, record: &Record) -> Result<()> {
+pub fn draw(folder: &Path, report: &BenchReport, record: &RunRecord) -> Result<()> {
     let axis = Axis {
         epochs: record.measured.start.0 as f64..record.measured.end.0 as f64,
         faults: record
@@ -60,12 +60,12 @@ pub fn draw(folder: &Path, report: &Report, record: &Record) -> Result<()> {
     Ok(())
 }
 
-fn in_epochs(record: &Record, unix_ms: u64) -> f64 {
+fn in_epochs(record: &RunRecord, unix_ms: u64) -> f64 {
     let charter = record.genesis.charter();
     unix_ms.saturating_sub(charter.start_ms) as f64 / f64::from(charter.epoch_ms)
 }
 
-fn lag(report: &Report) -> Panel {
+fn lag(report: &BenchReport) -> Panel {
     let lags = report.figures.lag_by_epoch.iter();
     let points = lags
         .map(|lag| (lag.epoch.0 as f64 + 0.5, lag.lag_ms as f64))
@@ -77,7 +77,7 @@ fn lag(report: &Report) -> Panel {
 }
 
 /// The waits of clients whose first validator was sound, by when they sent.
-fn waits(record: &Record) -> Panel {
+fn waits(record: &RunRecord) -> Panel {
     let time = |epoch| record.genesis.start_ms(epoch);
     let step_ms =
         ((time(record.measured.end) - time(record.measured.start)) / WAIT_POINTS).max(500);
@@ -87,7 +87,7 @@ fn waits(record: &Record) -> Panel {
         .iter()
         .filter(|sent| !record.conditions.faulty.contains(sent.first))
     {
-        if let Outcome::Receipt { wait_us, .. } = sent.outcome {
+        if let SendOutcome::Receipt { wait_us, .. } = sent.outcome {
             steps.entry(sent.at_ms / step_ms).or_default().push(wait_us);
         }
     }
@@ -106,7 +106,7 @@ fn waits(record: &Record) -> Panel {
     }
 }
 
-fn resources(report: &Report) -> Vec<Panel> {
+fn resources(report: &BenchReport) -> Vec<Panel> {
     let panel = |title, value: fn(&EpochUsage) -> f64| {
         let epochs = report.usage.usage_by_epoch.iter();
         let points = epochs

@@ -5,11 +5,11 @@ use std::fmt;
 use serde::Serialize;
 use tidemark_types::ValidatorSet;
 
-use super::meter::Usage;
+use super::meter::ResourceUsage;
 use crate::audit::{Figures, Violation};
 
 #[derive(Debug, Serialize)]
-pub struct Report {
+pub struct BenchReport {
     pub workload: String,
     pub validators: usize,
     pub seed: u64,
@@ -21,16 +21,16 @@ pub struct Report {
     #[serde(flatten)]
     pub figures: Figures,
     #[serde(flatten)]
-    pub usage: Usage,
+    pub usage: ResourceUsage,
 }
 
-impl Report {
+impl BenchReport {
     pub fn is_clean(&self) -> bool {
         self.violations.is_empty() && self.failures.is_empty()
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for BenchReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self {
             workload,

@@ -12,7 +12,7 @@ use tidemark_client::unix_ms;
 use tidemark_types::Committee;
 
 use super::Player;
-use crate::workload::{Action, Fault};
+use crate::workload::{Action, PlannedFault};
 
 /// Keeps these draws apart from the workload's, which has the same seed.
 const STREAM: u64 = u64::from_le_bytes(*b"   chaos");
@@ -62,7 +62,7 @@ impl Chaos {
         }
     }
 
-    fn episode(&mut self) -> Vec<Fault> {
+    fn episode(&mut self) -> Vec<PlannedFault> {
         use Trouble::*;
         let mut troubles = [Crash, Pause, Partition, LostDisks, Anchor];
         troubles.shuffle(&mut self.rng);
@@ -83,18 +83,18 @@ impl Chaos {
             } else {
                 self.epoch_ms * 4
             };
-            script.push(Fault {
+            script.push(PlannedFault {
                 at_ms: begins,
                 action: harm,
             });
-            script.push(Fault {
+            script.push(PlannedFault {
                 at_ms: begins + self.rng.random_range(1..longest),
                 action: cure,
             });
         }
         script.sort_by_key(|fault| fault.at_ms);
         let at_ms = script.last().map_or(0, |last| last.at_ms);
-        script.push(Fault {
+        script.push(PlannedFault {
             at_ms,
             action: Action::AwaitWhole {
                 validators: self.sound.clone(),
@@ -176,14 +176,14 @@ mod tests {
     use crate::faults::nodes;
     use crate::mesh::Node;
 
-    fn episodes(faulty: &[usize]) -> Vec<Vec<Fault>> {
+    fn episodes(faulty: &[usize]) -> Vec<Vec<PlannedFault>> {
         let mut chaos = Chaos::new(Committee::new(25).unwrap(), faulty, 12_000, 1);
         (0..1000).map(|_| chaos.episode()).collect()
     }
 
     #[test]
     fn lost_disks_and_faulty_validators_together_reach_f_and_never_pass_it() {
-        let lost = |fault: &Fault| match &fault.action {
+        let lost = |fault: &PlannedFault| match &fault.action {
             Action::Wipe { validators }
             | Action::Rollback { validators }
             | Action::Damage { validators } => validators.len(),

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Player;
 use crate::clock::sleep_until_ms;
-use crate::workload::{Action, Fault};
+use crate::workload::{Action, PlannedFault};
 
 const SLOWEST_MS: u64 = 600;
 /// Keeps this draw apart from the workload's, which has the same seed.
@@ -114,7 +114,7 @@ impl Player<'_> {
             // They were told at their start when to begin.
             How::Lying => return Ok(()),
         };
-        self.play(&[Fault { at_ms: 0, action }], at_ms).await
+        self.play(&[PlannedFault { at_ms: 0, action }], at_ms).await
     }
 }
 

@@ -18,8 +18,8 @@ pub use self::chaos::Chaos;
 pub use self::faulty::{Culprits, Faulty, How};
 use crate::clock::sleep_until_ms;
 use crate::links::Conditions;
-use crate::mesh::{Disk, Mesh, Node};
-use crate::workload::{Action, Fault};
+use crate::mesh::{DataFolder, Mesh, Node};
+use crate::workload::{Action, PlannedFault};
 
 /// A validator that is not whole after this long never will be. It sits out four epochs and refills
 /// its history, which may be hours long.
@@ -32,7 +32,7 @@ const BACKUP_MS: u64 = 500;
 pub struct Player<'a> {
     mesh: &'a Mesh,
     seed: u64,
-    played: Mutex<Vec<Fault>>,
+    played: Mutex<Vec<PlannedFault>>,
 }
 
 /// One line of a script, or the backup that a later rollback needs.
@@ -43,7 +43,7 @@ enum Cue<'a> {
 }
 
 /// Backups under way or done, by the script's line that restores them and by validator.
-type Backups = BTreeMap<(usize, usize), JoinHandle<std::io::Result<Disk>>>;
+type Backups = BTreeMap<(usize, usize), JoinHandle<std::io::Result<DataFolder>>>;
 
 impl<'a> Player<'a> {
     /// The seed says where disks are damaged.
@@ -57,13 +57,13 @@ impl<'a> Player<'a> {
 
     /// The faults so far, in Unix time. A harm is timed when it is complete and a cure when it is
     /// begun, so the mesh was surely as bad as the record says.
-    pub fn played(&self) -> Vec<Fault> {
+    pub fn played(&self) -> Vec<PlannedFault> {
         self.played.lock().clone()
     }
 
     /// Plays a script whose times count from `origin_ms`. Waiting for a validator to be whole puts
     /// the rest of the script off by as long.
-    pub async fn play(&self, script: &[Fault], mut origin_ms: u64) -> Result<()> {
+    pub async fn play(&self, script: &[PlannedFault], mut origin_ms: u64) -> Result<()> {
         let mut backups = Backups::new();
         for (at_ms, line, cue) in cues(script, self.epoch_ms().into()) {
             let due_ms = origin_ms.saturating_add_signed(at_ms);
@@ -99,7 +99,7 @@ impl<'a> Player<'a> {
             _ => begun_ms,
         };
         eprintln!("fault: {}", serde_json::to_string(action)?);
-        self.played.lock().push(Fault {
+        self.played.lock().push(PlannedFault {
             at_ms,
             action: action.clone(),
         });
@@ -128,7 +128,7 @@ impl<'a> Player<'a> {
                         .remove(&(line, validator))
                         .context("no backup")?
                         .await??;
-                    let restore = move |disk: Disk| disk.restore(&backup);
+                    let restore = move |disk: DataFolder| disk.restore(&backup);
                     self.restart(&[Node::Validator(validator)], restore).await?;
                 }
             }
@@ -165,7 +165,7 @@ impl<'a> Player<'a> {
     async fn restart(
         &self,
         nodes: &[Node],
-        change: impl FnMut(Disk) -> std::io::Result<()> + Send + 'static,
+        change: impl FnMut(DataFolder) -> std::io::Result<()> + Send + 'static,
     ) -> Result<()> {
         self.mesh.kill(nodes);
         let disks: Vec<_> = nodes.iter().map(|&node| self.mesh.disk(node)).collect();
@@ -188,8 +188,12 @@ impl<'a> Player<'a> {
 }
 
 /// Reads a JSON list of faults, and puts it in order of time.
-pub fn read_script(path: &Path) -> Result<Vec<Fault>> {
-    let read = || anyhow::Ok(serde_json::from_slice::<Vec<Fault>>(&std::fs::read(path)?)?);
+pub fn read_script(path: &Path) -> Result<Vec<PlannedFault>> {
+    let read = || {
+        anyhow::Ok(serde_json::from_slice::<Vec<PlannedFault>>(
+            &std::fs::read(path)?,
+        )?)
+    };
     let mut script =
         read().with_context(|| format!("can't read faults from {}", path.display()))?;
     script.sort_by_key(|fault| fault.at_ms);
@@ -197,7 +201,7 @@ pub fn read_script(path: &Path) -> Result<Vec<Fault>> {
 }
 
 /// Whether playing this script takes links between the validators.
-pub fn needs_links(script: &[Fault]) -> bool {
+pub fn needs_links(script: &[PlannedFault]) -> bool {
     use Action::{Heal, Partition, Stretch};
     script
         .iter()
@@ -205,15 +209,15 @@ pub fn needs_links(script: &[Fault]) -> bool {
 }
 
 /// Whether playing this script takes a wall clock for each process.
-pub fn needs_clocks(script: &[Fault]) -> bool {
+pub fn needs_clocks(script: &[PlannedFault]) -> bool {
     script
         .iter()
         .any(|fault| matches!(fault.action, Action::StepClock { .. }))
 }
 
 /// The place of each newcomer that playing this script takes, in order.
-pub fn newcomers(script: &[Fault]) -> Vec<usize> {
-    let places = |fault: &Fault| match &fault.action {
+pub fn newcomers(script: &[PlannedFault]) -> Vec<usize> {
+    let places = |fault: &PlannedFault| match &fault.action {
         Action::Replace { validators } => validators.clone(),
         _ => Vec::new(),
     };
@@ -241,7 +245,7 @@ pub fn nodes(action: &Action) -> Vec<Node> {
 }
 
 /// The script in order of time, with a backup an epoch before each kill that ends in a rollback.
-fn cues(script: &[Fault], epoch_ms: u64) -> Vec<(i64, usize, Cue<'_>)> {
+fn cues(script: &[PlannedFault], epoch_ms: u64) -> Vec<(i64, usize, Cue<'_>)> {
     let mut cues = Vec::new();
     for (line, fault) in script.iter().enumerate() {
         cues.push((fault.at_ms as i64, line, Cue::Act(&fault.action)));
@@ -249,7 +253,7 @@ fn cues(script: &[Fault], epoch_ms: u64) -> Vec<(i64, usize, Cue<'_>)> {
             continue;
         };
         for &validator in validators {
-            let kills = |earlier: &&Fault| matches!(&earlier.action, Action::Kill { validators } if validators.contains(&validator));
+            let kills = |earlier: &&PlannedFault| matches!(&earlier.action, Action::Kill { validators } if validators.contains(&validator));
             let killed_ms = script[..line].iter().rfind(kills).unwrap_or(fault).at_ms;
             let at_ms = killed_ms as i64 - (epoch_ms + BACKUP_MS) as i64;
             cues.push((at_ms, line, Cue::BackUp(validator)));
@@ -266,13 +270,13 @@ mod tests {
     #[test]
     fn a_rollback_restores_a_backup_from_over_an_epoch_before_the_kill() {
         let script = [
-            Fault {
+            PlannedFault {
                 at_ms: 30_000,
                 action: Action::Kill {
                     validators: vec![1, 2],
                 },
             },
-            Fault {
+            PlannedFault {
                 at_ms: 90_000,
                 action: Action::Rollback {
                     validators: vec![2],

@@ -7,7 +7,7 @@ use super::RoundTrips;
 
 /// One end of a link.
 #[derive(Clone, Copy, Debug)]
-pub enum Place {
+pub enum LinkEnd {
     /// Validator i is in region i, modulo the number of regions.
     Validator(usize),
     /// The clients in a region.
@@ -31,23 +31,23 @@ pub struct Conditions {
 }
 
 impl Conditions {
-    pub(super) fn delay(&self, from: Place, to: Place) -> Duration {
+    pub(super) fn delay(&self, from: LinkEnd, to: LinkEnd) -> Duration {
         let region = |place| match place {
-            Place::Validator(region) | Place::Clients(region) => region,
-            Place::Anchor => 0,
+            LinkEnd::Validator(region) | LinkEnd::Clients(region) => region,
+            LinkEnd::Anchor => 0,
         };
         let mut delay = self.round_trips.one_way(region(from), region(to));
-        if let Place::Validator(sender) = from {
+        if let LinkEnd::Validator(sender) = from {
             delay += self.slow.get(&sender).copied().unwrap_or_default();
-            if let Place::Validator(_) = to {
+            if let LinkEnd::Validator(_) = to {
                 delay += self.stretch;
             }
         }
         delay
     }
 
-    pub(super) fn is_cut(&self, from: Place, to: Place) -> bool {
-        let (Place::Validator(from), Place::Validator(to)) = (from, to) else {
+    pub(super) fn is_cut(&self, from: LinkEnd, to: LinkEnd) -> bool {
+        let (LinkEnd::Validator(from), LinkEnd::Validator(to)) = (from, to) else {
             return false;
         };
         let side = |validator| self.sides.iter().position(|side| side.contains(&validator));
@@ -57,7 +57,7 @@ impl Conditions {
 
 #[cfg(test)]
 mod tests {
-    use super::Place::{Anchor, Clients, Validator};
+    use super::LinkEnd::{Anchor, Clients, Validator};
     use super::*;
 
     #[test]

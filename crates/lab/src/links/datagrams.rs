@@ -10,7 +10,7 @@ use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, sleep_until};
 
-use super::relay::Link;
+use super::relay::RelayLink;
 
 /// The most bytes under way in one direction. Beyond it packets are lost, as in a full router.
 const UNDER_WAY: usize = 16 << 20;
@@ -86,12 +86,12 @@ impl End {
 }
 
 /// Carries both directions for ever. `link` leads from the near end to the far one.
-pub(super) async fn serve(near: End, far: End, link: Link) {
+pub(super) async fn serve(near: End, far: End, link: RelayLink) {
     let back = link.reversed();
     tokio::join!(carry(&near, &far, &link), carry(&far, &near, &back));
 }
 
-async fn carry(source: &End, sink: &End, link: &Link) {
+async fn carry(source: &End, sink: &End, link: &RelayLink) {
     let (mut buffer, mut bytes) = (vec![0; READ_BYTES], 0);
     let mut under_way = VecDeque::<(Instant, Run)>::new();
     loop {

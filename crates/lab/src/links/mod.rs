@@ -17,13 +17,13 @@ use tokio::net::TcpSocket;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{oneshot, watch};
 
-pub use conditions::{Conditions, Place};
+pub use conditions::{Conditions, LinkEnd};
 pub use rtt::RoundTrips;
 
 /// Every link of one mesh. Dropping it closes them all.
 pub struct Links {
     conditions: watch::Sender<Conditions>,
-    shards: Vec<Shard>,
+    shards: Vec<RelayThread>,
     routes: AtomicUsize,
 }
 
@@ -32,7 +32,7 @@ impl Links {
     pub fn start(conditions: Conditions) -> io::Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let shards = (0..cores.div_ceil(8))
-            .map(|_| Shard::start())
+            .map(|_| RelayThread::start())
             .collect::<io::Result<_>>()?;
         Ok(Self {
             conditions: watch::Sender::new(conditions),
@@ -42,14 +42,14 @@ impl Links {
     }
 
     /// Opens a TCP link, and returns the address at which `from` reaches `to`, who listens on `target`.
-    pub fn route(&self, from: Place, to: Place, target: SocketAddr) -> io::Result<SocketAddr> {
+    pub fn route(&self, from: LinkEnd, to: LinkEnd, target: SocketAddr) -> io::Result<SocketAddr> {
         let shard = self.next_shard();
         let _inside = shard.runtime.enter();
         let socket = TcpSocket::new_v4()?;
         socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
         let listener = socket.listen(1024)?;
         let address = listener.local_addr()?;
-        let link = relay::Link {
+        let link = relay::RelayLink {
             from,
             to,
             conditions: self.conditions.subscribe(),
@@ -72,8 +72,8 @@ impl Links {
             datagrams::End::open(Some(target))?,
         );
         let address = near.address()?;
-        let (from, to) = (Place::Validator(from), Place::Validator(to));
-        let link = relay::Link {
+        let (from, to) = (LinkEnd::Validator(from), LinkEnd::Validator(to));
+        let link = relay::RelayLink {
             from,
             to,
             conditions: self.conditions.subscribe(),
@@ -82,7 +82,7 @@ impl Links {
         Ok(address)
     }
 
-    fn next_shard(&self) -> &Shard {
+    fn next_shard(&self) -> &RelayThread {
         &self.shards[self.routes.fetch_add(1, Ordering::Relaxed) % self.shards.len()]
     }
 
@@ -94,12 +94,12 @@ impl Links {
 
 /// A thread with its own timers and poller. Sharing neither with other links nor with the load
 /// generator keeps delays true to a millisecond, and spares each message a wake-up across threads.
-struct Shard {
+struct RelayThread {
     runtime: Handle,
     _stop_on_drop: oneshot::Sender<()>,
 }
 
-impl Shard {
+impl RelayThread {
     fn start() -> io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (stop, stopped) = oneshot::channel();

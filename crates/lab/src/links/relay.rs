@@ -9,7 +9,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Conditions, Place};
+use super::{Conditions, LinkEnd};
 
 /// The most bytes under way in one direction, about the widest window that Linux gives TCP. Past
 /// it the sender feels the backpressure.
@@ -20,13 +20,13 @@ const READ_BYTES: usize = 64 << 10;
 
 /// One direction between two places.
 #[derive(Clone)]
-pub(super) struct Link {
-    pub from: Place,
-    pub to: Place,
+pub(super) struct RelayLink {
+    pub from: LinkEnd,
+    pub to: LinkEnd,
     pub conditions: watch::Receiver<Conditions>,
 }
 
-impl Link {
+impl RelayLink {
     pub fn reversed(&self) -> Self {
         Self {
             from: self.to,
@@ -44,7 +44,7 @@ impl Link {
     }
 }
 
-pub(super) async fn serve(listener: TcpListener, target: SocketAddr, link: Link) {
+pub(super) async fn serve(listener: TcpListener, target: SocketAddr, link: RelayLink) {
     loop {
         match listener.accept().await {
             Ok((dialer, _)) => drop(tokio::spawn(connect(dialer, target, link.clone()))),
@@ -57,7 +57,7 @@ pub(super) async fn serve(listener: TcpListener, target: SocketAddr, link: Link)
 }
 
 /// Runs one connection. An error is an end's doing, and the other end learns of it by the close.
-async fn connect(mut dialer: TcpStream, target: SocketAddr, out: Link) -> io::Result<()> {
+async fn connect(mut dialer: TcpStream, target: SocketAddr, out: RelayLink) -> io::Result<()> {
     let back = out.reversed();
     // The dialer's connect has already returned, so it pays for TCP's handshake here. Reading
     // meanwhile shows when it gives up.
@@ -94,7 +94,7 @@ async fn read_until_closed(stream: &mut TcpStream, bytes: &mut Vec<u8>) -> io::R
 async fn carry(
     mut source: impl AsyncRead + Unpin,
     mut sink: impl AsyncWrite + Unpin,
-    link: &Link,
+    link: &RelayLink,
 ) -> io::Result<()> {
     let window = Semaphore::new(WINDOW_BYTES);
     let (departures, mut arrivals) = mpsc::channel(WINDOW_READS);
@@ -149,9 +149,9 @@ mod tests {
     /// The two ends of one direction, in memory so that tests can run on a paused clock.
     fn one_way() -> (DuplexStream, DuplexStream, watch::Sender<Conditions>) {
         let (control, conditions) = watch::channel(distant());
-        let link = Link {
-            from: Place::Validator(0),
-            to: Place::Validator(1),
+        let link = RelayLink {
+            from: LinkEnd::Validator(0),
+            to: LinkEnd::Validator(1),
             conditions,
         };
         let ((near, source), (sink, far)) = (duplex(READ_BYTES), duplex(READ_BYTES));
@@ -192,7 +192,7 @@ mod tests {
     async fn a_stream_longer_than_the_window_comes_back_intact_over_real_sockets() {
         let echo = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let links = Links::start(distant()).unwrap();
-        let (from, to) = (Place::Validator(0), Place::Validator(1));
+        let (from, to) = (LinkEnd::Validator(0), LinkEnd::Validator(1));
         let address = links.route(from, to, echo.local_addr().unwrap()).unwrap();
         tokio::spawn(async move {
             let (mut from, mut to) = echo.accept().await?.0.into_split();

@@ -38,9 +38,9 @@ use tidemark_types::{Epoch, Genesis, SubmitterId, ValidatorId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
-use self::pool::Pool;
-use self::reader::{Reader, Seen};
-use self::recorder::Tally;
+use self::pool::ClientPool;
+use self::reader::{LoadReader, Seen};
+use self::recorder::SendTotals;
 use self::sender::Sender;
 use self::signer::Signer;
 use crate::record::{Manifest, OutcomeWait, SendLog};
@@ -244,8 +244,8 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
     };
     let client = Client::new(plan.genesis.clone(), &plan.directories[0], options)?;
 
-    let tally = Arc::new(Tally::default());
-    let reader = Reader::new(&plan, &client);
+    let tally = Arc::new(SendTotals::default());
+    let reader = LoadReader::new(&plan, &client);
     let load = async {
         let outcome_waits = send_all(&plan, &client, &tally).await?;
         reader
@@ -297,7 +297,7 @@ async fn until_out_of_sockets() -> anyhow::Error {
 async fn send_all(
     plan: &Arc<Plan>,
     client: &Client,
-    tally: &Arc<Tally>,
+    tally: &Arc<SendTotals>,
 ) -> Result<Vec<OutcomeWait>> {
     let log = plan
         .record
@@ -318,7 +318,7 @@ async fn send_all(
         for _ in 0..plan.senders() {
             let (queue, slices) = mpsc::channel((queue_ms / planner::SLICE_MS) as usize);
             queues.push(queue);
-            let pool = |directory| Pool::new(client, directory, most_clients);
+            let pool = |directory| ClientPool::new(client, directory, most_clients);
             let pools = plan.directories.iter().map(pool).collect::<Result<_>>()?;
             let sender = Sender {
                 signer: signer.clone(),

@@ -6,7 +6,7 @@ use tidemark_client::{Client, unix_ms};
 use tidemark_types::{Claim, Epoch, Fate, Genesis};
 use tokio::time::{sleep, timeout};
 
-use crate::record::{Outcome, OutcomeWait, Sent};
+use crate::record::{OutcomeWait, SendOutcome, Sent};
 
 /// A submitter gives up this many epochs after the last batch that could list its submissions was due.
 const PATIENCE_EPOCHS: u32 = 3;
@@ -16,8 +16,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// Waits for the outcomes of one request's submissions, unless none of them has a receipt.
 pub(super) async fn wait(client: &Client, sends: &[Sent]) -> Option<OutcomeWait> {
     let receipted = |sent: &Sent| match sent.outcome {
-        Outcome::Receipt { deadline, .. } => Some((sent.claim, deadline)),
-        Outcome::Refused(_) | Outcome::Unanswered => None,
+        SendOutcome::Receipt { deadline, .. } => Some((sent.claim, deadline)),
+        SendOutcome::Refused(_) | SendOutcome::Unanswered => None,
     };
     let (claims, deadlines): (Vec<_>, Vec<_>) = sends.iter().filter_map(receipted).unzip();
     let (genesis, last) = (client.genesis(), deadlines.iter().max()?);

@@ -15,7 +15,7 @@ pub(super) const SLICE_MS: u64 = 20;
 
 /// What one submitter sends at one moment, to one validator or to several at once.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) struct Request {
+pub(super) struct PlannedRequest {
     /// When, in Unix time.
     pub at_ms: u64,
     pub submitter: SubmitterId,
@@ -28,13 +28,13 @@ pub(super) struct Request {
 }
 
 /// The way to one sender.
-pub(super) type Queue = mpsc::Sender<Vec<Request>>;
+pub(super) type SenderQueue = mpsc::Sender<Vec<PlannedRequest>>;
 
 /// Tells ordinary submitters from those that flood, and gives each its sender.
 struct Dealer<'a> {
     plan: &'a Plan,
     /// The first half is for ordinary submitters, and the second for those that flood.
-    senders: &'a [Queue],
+    senders: &'a [SenderQueue],
     /// The trace's epoch in progress, and how many submissions each submitter has sent in it.
     epoch: u64,
     sent: HashMap<SubmitterId, usize>,
@@ -86,7 +86,7 @@ impl Dealer<'_> {
 }
 
 /// Deals out the whole trace. The second half of the senders gets the submitters that flood.
-pub(super) fn run(plan: &Plan, senders: &[Queue]) -> Result<()> {
+pub(super) fn run(plan: &Plan, senders: &[SenderQueue]) -> Result<()> {
     let (sent, flooders) = Default::default();
     let mut dealer = Dealer {
         plan,
@@ -111,7 +111,7 @@ pub(super) fn run(plan: &Plan, senders: &[Queue]) -> Result<()> {
 
 /// The requests for one submitter's rows at one moment. Rows that differ only in their validator
 /// are one submission fanned out, and submissions bound for the same validators share a request.
-fn requests(plan: &Plan, rows: &[Row]) -> Vec<Request> {
+fn requests(plan: &Plan, rows: &[Row]) -> Vec<PlannedRequest> {
     let size = plan.genesis.committee().size();
     let mut submissions: Vec<(Row, ValidatorId, ValidatorSet)> = Vec::new();
     let mut places = HashMap::<Row, usize>::default();
@@ -128,7 +128,7 @@ fn requests(plan: &Plan, rows: &[Row]) -> Vec<Request> {
         submissions[place].2.insert(validator);
     }
 
-    let mut requests: Vec<Request> = Vec::new();
+    let mut requests: Vec<PlannedRequest> = Vec::new();
     for (row, first, validators) in submissions {
         // An epoch from before the genesis has no number, so nobody could name it.
         let Some(epoch) = plan.first_epoch.0.checked_add_signed(row.epoch) else {
@@ -156,7 +156,7 @@ fn requests(plan: &Plan, rows: &[Row]) -> Vec<Request> {
                     .genesis
                     .start_ms(plan.first_epoch)
                     .saturating_add(row.at_ms);
-                requests.push(Request {
+                requests.push(PlannedRequest {
                     at_ms,
                     submitter,
                     first,
@@ -201,7 +201,7 @@ mod tests {
 
     /// Each request's first validator, how many it goes to, and its projects.
     fn outline(rows: &[Row]) -> Vec<(u8, usize, Vec<u32>)> {
-        let outline = |request: Request| {
+        let outline = |request: PlannedRequest| {
             assert_eq!(request.at_ms, 13_005);
             let projects = request
                 .claims
@@ -298,7 +298,7 @@ mod tests {
             .unwrap();
             std::iter::from_fn(move || hands.try_recv().ok()).flatten()
         };
-        let sorted = |mut requests: Vec<Request>| {
+        let sorted = |mut requests: Vec<PlannedRequest>| {
             requests.sort_by_key(|request| (request.at_ms, request.submitter, request.first));
             requests
         };

@@ -10,13 +10,13 @@ const REQUESTS_PER_CLIENT: usize = 512;
 
 /// Clients of one mesh, each with its own connections. A request holds its client's `Arc` until it
 /// is answered, so the count of references is the count of requests under way.
-pub(super) struct Pool {
+pub(super) struct ClientPool {
     directory: Directory,
     clients: Vec<Arc<Client>>,
     most_clients: usize,
 }
 
-impl Pool {
+impl ClientPool {
     /// A pool of up to `most_clients` siblings of `client`, which go by this directory.
     pub(super) fn new(client: &Client, directory: &Directory, most_clients: usize) -> Result<Self> {
         let clients = vec![Arc::new(client.sibling(directory)?)];
@@ -67,7 +67,7 @@ mod tests {
         let directory = network
             .publish(&vec!["validator:1".into(); 4], "anchor:1")
             .unwrap();
-        let mut pool = Pool::new(&Client::open(&directory).unwrap(), &directory, 3).unwrap();
+        let mut pool = ClientPool::new(&Client::open(&directory).unwrap(), &directory, 3).unwrap();
 
         (0..10 * REQUESTS_PER_CLIENT).for_each(|_| drop(pool.client()));
         assert_eq!(pool.clients.len(), 1);

@@ -12,15 +12,15 @@ use tidemark_types::{Epoch, Genesis, ValidatorId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use super::recorder::Tally;
+use super::recorder::SendTotals;
 use super::{Plan, Progress};
-use crate::record::{Recovery, Report, Sighting};
+use crate::record::{EpochReport, RecoveryReport, Sighting};
 
 /// Short, since the lag of an epoch in which the anchor log restarts includes it.
 const RECONNECT: Duration = Duration::from_millis(50);
 const POLL: Duration = Duration::from_secs(1);
 
-pub(super) struct Reader<'a> {
+pub(super) struct LoadReader<'a> {
     plan: &'a Plan,
     client: &'a Client,
     /// The first epoch that it has yet to be given.
@@ -31,11 +31,11 @@ pub(super) struct Reader<'a> {
 #[derive(Default)]
 pub(super) struct Seen {
     pub anchored: Vec<Sighting>,
-    pub reports: Vec<Report>,
-    pub recoveries: Vec<Recovery>,
+    pub reports: Vec<EpochReport>,
+    pub recoveries: Vec<RecoveryReport>,
 }
 
-impl<'a> Reader<'a> {
+impl<'a> LoadReader<'a> {
     pub(super) fn new(plan: &'a Plan, client: &'a Client) -> Self {
         Self {
             plan,
@@ -45,7 +45,11 @@ impl<'a> Reader<'a> {
         }
     }
 
-    pub(super) async fn run(&self, tally: &Tally, progress: &mpsc::Sender<Progress>) -> Infallible {
+    pub(super) async fn run(
+        &self,
+        tally: &SendTotals,
+        progress: &mpsc::Sender<Progress>,
+    ) -> Infallible {
         let follow = async {
             loop {
                 // The anchor log being down is no error here: it shows as lag.
@@ -96,7 +100,7 @@ impl<'a> Reader<'a> {
 
     async fn follow(
         &self,
-        tally: &Tally,
+        tally: &SendTotals,
         progress: &mpsc::Sender<Progress>,
     ) -> Result<Infallible, Error> {
         let from = *self.next.borrow();
@@ -152,7 +156,7 @@ impl<'a> Reader<'a> {
                 self.seen
                     .lock()
                     .recoveries
-                    .push(Recovery { validator, at_ms });
+                    .push(RecoveryReport { validator, at_ms });
             }
             if let Ok(Some(latest)) = server.latest_header().await
                 && last_hash.replace(latest.batch.header.hash()) != last_hash
@@ -161,7 +165,7 @@ impl<'a> Reader<'a> {
                 self.seen
                     .lock()
                     .reports
-                    .push(Report::Final(validator, seen));
+                    .push(EpochReport::Final(validator, seen));
             }
             sleep(POLL).await;
         }

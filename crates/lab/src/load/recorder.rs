@@ -8,7 +8,7 @@ use anyhow::Result;
 use tidemark_types::Epoch;
 use tokio::sync::mpsc::{Receiver, error::TryRecvError};
 
-use crate::record::{Outcome, OutcomeWait, SendLog, Sent};
+use crate::record::{OutcomeWait, SendLog, SendOutcome, Sent};
 
 /// How many finished requests may wait to be recorded.
 pub(super) const BACKLOG: usize = 1 << 16;
@@ -25,13 +25,13 @@ pub(super) enum Finished {
 
 /// Running totals of the sends that have finished.
 #[derive(Default)]
-pub(super) struct Tally {
+pub(super) struct SendTotals {
     pub sent: AtomicU64,
     pub receipted: AtomicU64,
     owed_until: AtomicU64,
 }
 
-impl Tally {
+impl SendTotals {
     /// The epoch after the last that a receipt names.
     pub(super) fn owed_until(&self) -> Epoch {
         Epoch(self.owed_until.load(Relaxed))
@@ -40,7 +40,7 @@ impl Tally {
     fn add(&self, sent: &Sent) {
         let genuine = u64::from(!sent.forged);
         self.sent.fetch_add(genuine, Relaxed);
-        if let Outcome::Receipt { deadline, .. } = sent.outcome {
+        if let SendOutcome::Receipt { deadline, .. } = sent.outcome {
             self.receipted.fetch_add(genuine, Relaxed);
             self.owed_until.fetch_max(deadline.next().0, Relaxed);
         }
@@ -51,7 +51,7 @@ impl Tally {
 pub(super) fn run(
     mut finished: Receiver<Finished>,
     mut log: Option<SendLog>,
-    tally: &Tally,
+    tally: &SendTotals,
 ) -> Result<Vec<OutcomeWait>> {
     let mut waits = Vec::new();
     loop {

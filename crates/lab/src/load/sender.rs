@@ -14,16 +14,16 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::outcomes;
-use super::planner::Request;
-use super::pool::Pool;
+use super::planner::PlannedRequest;
+use super::pool::ClientPool;
 use super::recorder::Finished;
 use super::signer::Signer;
-use crate::record::{Outcome, Sent};
+use crate::record::{SendOutcome, Sent};
 
 pub(super) struct Sender {
     pub signer: Arc<Signer>,
     /// The connections of each region's clients.
-    pub pools: Vec<Pool>,
+    pub pools: Vec<ClientPool>,
     /// Whether each submitter has its own connections instead, and waits for its outcomes.
     pub await_outcomes: bool,
     pub recorder: mpsc::Sender<Finished>,
@@ -31,7 +31,7 @@ pub(super) struct Sender {
 
 /// What one submitter keeps between its requests.
 #[derive(Default)]
-struct Submitter {
+struct SubmitterState {
     /// What it, and nobody else, has learned of the validators.
     suspects: Arc<Suspects>,
     own_client: Option<Arc<Client>>,
@@ -41,7 +41,7 @@ impl Sender {
     /// Starts the thread, which runs until the other end of `stopped` is dropped.
     pub(super) fn spawn(
         self,
-        slices: mpsc::Receiver<Vec<Request>>,
+        slices: mpsc::Receiver<Vec<PlannedRequest>>,
         mut stopped: watch::Receiver<()>,
     ) -> Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -53,8 +53,8 @@ impl Sender {
         Ok(())
     }
 
-    async fn send_on_schedule(mut self, mut slices: mpsc::Receiver<Vec<Request>>) {
-        let mut submitters = HashMap::<SubmitterId, Submitter>::default();
+    async fn send_on_schedule(mut self, mut slices: mpsc::Receiver<Vec<PlannedRequest>>) {
+        let mut submitters = HashMap::<SubmitterId, SubmitterState>::default();
         while let Some(slice) = slices.recv().await {
             let claims: Vec<_> = slice.iter().flat_map(|it| &it.claims).copied().collect();
             let mut signed = self.signer.sign(&claims).into_iter();
@@ -68,9 +68,9 @@ impl Sender {
 
     async fn send_when_due(
         &mut self,
-        request: Request,
+        request: PlannedRequest,
         submissions: Vec<Submission>,
-        submitter: &mut Submitter,
+        submitter: &mut SubmitterState,
     ) {
         let due = instant_of(request.at_ms);
         if due > Instant::now() {
@@ -103,7 +103,7 @@ impl Sender {
 
 async fn send(
     client: &Client,
-    request: &Request,
+    request: &PlannedRequest,
     submissions: &[Submission],
     suspects: &Suspects,
     due: Instant,
@@ -126,12 +126,12 @@ async fn send(
         at_ms: request.at_ms,
         lateness_us,
         outcome: match answer {
-            Ok(receipt) => Outcome::Receipt {
+            Ok(receipt) => SendOutcome::Receipt {
                 wait_us,
                 deadline: receipt.deadline(),
             },
-            Err(Failure::Refused(refusal)) => Outcome::Refused(refusal.code),
-            Err(Failure::Unanswered) => Outcome::Unanswered,
+            Err(Failure::Refused(refusal)) => SendOutcome::Refused(refusal.code),
+            Err(Failure::Unanswered) => SendOutcome::Unanswered,
         },
     };
     request

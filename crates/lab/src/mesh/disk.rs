@@ -10,9 +10,9 @@ use rand::{Rng, RngExt};
 const SECTOR: u64 = 512;
 
 /// A process's data folder, or a copy of one.
-pub struct Disk(pub(super) PathBuf);
+pub struct DataFolder(pub(super) PathBuf);
 
-impl Disk {
+impl DataFolder {
     /// The space that it takes.
     pub fn bytes(&self) -> u64 {
         self.files()
@@ -88,7 +88,7 @@ mod tests {
     #[test]
     fn restoring_a_backup_undoes_damage_and_later_writes() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk(folder.path().join("data"));
+        let disk = DataFolder(folder.path().join("data"));
         let (old, new) = (disk.0.join("journal/old"), disk.0.join("new"));
         fs::create_dir_all(disk.0.join("journal")).unwrap();
         fs::write(&old, [7; 4096]).unwrap();

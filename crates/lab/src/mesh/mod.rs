@@ -25,7 +25,7 @@ use tidemark_types::api::{State, Status};
 use tokio::time::{Instant, sleep};
 
 use self::clock::Clocks;
-pub use self::disk::Disk;
+pub use self::disk::DataFolder;
 pub use self::liar::Liars;
 pub use self::network::{Addresses, Network, Node, SPARE_SUBMITTERS};
 pub use self::ports::Ports;
@@ -45,7 +45,7 @@ const KEYS_PER_MS: u64 = 1_000;
 const NOTICE_MS: u64 = 2_000;
 
 /// How to run a network.
-pub struct Setup {
+pub struct MeshSetup {
     /// The `tidemark` program.
     pub program: PathBuf,
     /// The folder for each process's log.
@@ -60,7 +60,7 @@ pub struct Setup {
     pub newcomers: Vec<usize>,
 }
 
-impl Setup {
+impl MeshSetup {
     /// Honest validators that connect directly and share the machine's clock.
     pub fn plain(program: PathBuf, logs: PathBuf) -> Self {
         Self {
@@ -84,7 +84,7 @@ pub struct Mesh {
     pub links: Option<Links>,
     /// The way in for each region's clients.
     regions: Vec<Directory>,
-    setup: Setup,
+    setup: MeshSetup,
     clocks: Option<Clocks>,
     http: reqwest::Client,
     running: Mutex<BTreeMap<Node, Process>>,
@@ -98,7 +98,7 @@ pub struct Mesh {
 
 impl Mesh {
     /// Starts every process for the first time, and returns when all are ready.
-    pub async fn start(network: Network, setup: Setup) -> Result<Self> {
+    pub async fn start(network: Network, setup: MeshSetup) -> Result<Self> {
         // Each link takes two sockets here. If they don't fit, opening one says so.
         let _ = rlimit::increase_nofile_limit(1 << 20);
         fs::create_dir_all(&setup.logs)?;
@@ -297,8 +297,8 @@ impl Mesh {
     }
 
     /// A process's disk.
-    pub fn disk(&self, node: Node) -> Disk {
-        Disk(self.network.disk(self.holder(node)))
+    pub fn disk(&self, node: Node) -> DataFolder {
+        DataFolder(self.network.disk(self.holder(node)))
     }
 
     /// A sentence on each process that has ended without being killed from here, oldest first.

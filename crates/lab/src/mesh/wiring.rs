@@ -8,7 +8,7 @@ use tidemark_client::Directory;
 
 use super::network::{Addresses, Network, url};
 use super::ports::Ports;
-use crate::links::{Conditions, Links, Place};
+use crate::links::{Conditions, LinkEnd, Links};
 
 const NO_LINK: &str = "can't open a link; is the limit on open files too low?";
 
@@ -53,7 +53,7 @@ pub(super) fn wire(
         .chain(newcomers.iter().copied())
         .collect();
     for (index, &place) in places.iter().enumerate() {
-        let here = Place::Validator(place);
+        let here = LinkEnd::Validator(place);
         let reach = |peer: usize| Ok((peer, route_peers(place, places[peer], ports.peer(peer))?));
         let others = (0..places.len()).filter(|&peer| places[peer] != place);
         let addresses = Addresses {
@@ -61,7 +61,7 @@ pub(super) fn wire(
             peer_listen: ports.peer(index),
             api_listen: ports.api(index),
             peers: others.map(reach).collect::<Result<_>>()?,
-            anchor: route(here, Place::Anchor, ports.anchor())?,
+            anchor: route(here, LinkEnd::Anchor, ports.anchor())?,
         };
         network.configure_validator(index, addresses)?;
     }
@@ -95,7 +95,7 @@ pub(crate) fn seen_from_regions(
                 .strip_prefix("http://")
                 .and_then(|address| address.parse().ok());
             let target = target.with_context(|| format!("a link can't lead to {base}"))?;
-            let near_end = links.route(Place::Clients(region), Place::Validator(index), target);
+            let near_end = links.route(LinkEnd::Clients(region), LinkEnd::Validator(index), target);
             Ok(url(near_end.context(NO_LINK)?))
         };
         let validators = directory.validators.iter().enumerate().map(reach);

@@ -12,7 +12,7 @@ use tidemark_types::api::RequestCode;
 use tidemark_types::{Epoch, FinalBatch, RefusalCode, SignedHeader, ValidatorId};
 use tokio::time::{Instant, sleep};
 
-use super::{Manifest, Report, Sighting, files};
+use super::{EpochReport, Manifest, Sighting, files};
 
 /// How long an anchor log that has just been restarted, or lost its disk, gets to catch up.
 const REFILL: Duration = Duration::from_secs(30);
@@ -35,7 +35,7 @@ pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
             .map(Epoch)
             .collect()
     };
-    let ask_everyone = async |epochs: Vec<Epoch>, earlier: &[Report]| {
+    let ask_everyone = async |epochs: Vec<Epoch>, earlier: &[EpochReport]| {
         let ask = |validator| {
             let header = async move |epoch| header_at(client, validator, epoch).await;
             read_back(validator, header, &epochs, earlier)
@@ -57,7 +57,7 @@ pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
     let epochs: Vec<_> = until(end);
     // Those that answered are the ones to ask for entries.
     let mut sources: Vec<_> = (reports.iter())
-        .map(|(Report::Final(validator, _) | Report::NotFinal(validator, _))| *validator)
+        .map(|(EpochReport::Final(validator, _) | EpochReport::NotFinal(validator, _))| *validator)
         .collect();
     sources.sort_unstable();
     sources.dedup();
@@ -113,16 +113,16 @@ async fn read_back(
     validator: ValidatorId,
     header: impl AsyncFn(Epoch) -> Result<Option<Sighting>, Error>,
     epochs: &[Epoch],
-    earlier: &[Report],
-) -> Vec<Report> {
+    earlier: &[EpochReport],
+) -> Vec<EpochReport> {
     let reported = earlier.iter().filter_map(|report| match report {
-        Report::Final(who, seen) if *who == validator => Some(seen.epoch),
+        EpochReport::Final(who, seen) if *who == validator => Some(seen.epoch),
         _ => None,
     });
     let mut highest = reported.max();
     let report = |epoch, seen: Option<Sighting>| {
-        seen.map_or(Report::NotFinal(validator, epoch), |seen| {
-            Report::Final(validator, seen)
+        seen.map_or(EpochReport::NotFinal(validator, epoch), |seen| {
+            EpochReport::Final(validator, seen)
         })
     };
     let (mut reports, mut unfinished) = (Vec::new(), Vec::new());
@@ -193,12 +193,12 @@ mod tests {
         let header = async |epoch: Epoch| {
             Ok((Instant::now() >= mended_at || !lacks.contains(&epoch.0)).then(|| seen(epoch)))
         };
-        let earlier = [Report::Final(validator, seen(Epoch(reported)))];
+        let earlier = [EpochReport::Final(validator, seen(Epoch(reported)))];
         let reports = read_back(validator, header, &[0, 1, 2, 3, 4, 5].map(Epoch), &earlier).await;
         assert_eq!(reports.len(), 6);
         let denial = |report| match report {
-            Report::NotFinal(_, Epoch(epoch)) => Some(epoch),
-            Report::Final(..) => None,
+            EpochReport::NotFinal(_, Epoch(epoch)) => Some(epoch),
+            EpochReport::Final(..) => None,
         };
         reports.into_iter().filter_map(denial).collect()
     }

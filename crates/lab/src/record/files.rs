@@ -5,7 +5,7 @@
 //! | `load-I.json` | shard I of the load, at its end | a [`Manifest`] |
 //! | `sends-I.zst` | the same, as it goes | each [`Sent`], encoded end to end and compressed |
 //! | `genesis.json`, `handovers.json`, `batches.bin`, `reports.json` | [`collect`](super::collect()) | what the mesh held afterwards |
-//! | `conditions.json` | whoever played the faults, if anyone | the [`Conditions`] |
+//! | `conditions.json` | whoever played the faults, if anyone | the [`RunConditions`] |
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, BufWriter, Write};
@@ -20,7 +20,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidemark_types::{Epoch, FinalBatch, Genesis, Hash, files};
 
-use super::{Batch, Conditions, OutcomeWait, Record, Recovery, Report, Sent, Sighting};
+use super::{
+    EpochReport, OutcomeWait, RecordedBatch, RecoveryReport, RunConditions, RunRecord, Sent,
+    Sighting,
+};
 
 const GENESIS: &str = "genesis.json";
 const HANDOVERS: &str = "handovers.json";
@@ -35,8 +38,8 @@ pub(crate) struct Manifest {
     pub shards: u32,
     pub measured: Range<Epoch>,
     pub anchored: Vec<Sighting>,
-    pub reports: Vec<Report>,
-    pub recoveries: Vec<Recovery>,
+    pub reports: Vec<EpochReport>,
+    pub recoveries: Vec<RecoveryReport>,
     #[serde(default)]
     pub outcome_waits: Vec<OutcomeWait>,
     pub ended_ms: u64,
@@ -97,7 +100,7 @@ pub(super) fn save_collected(
     folder: &Path,
     genesis: &Genesis,
     batches: &[Vec<u8>],
-    reports: &[Report],
+    reports: &[EpochReport],
 ) -> Result<()> {
     write_json(&folder.join(GENESIS), genesis.charter())?;
     write_json(
@@ -111,14 +114,14 @@ pub(super) fn save_collected(
     )?)
 }
 
-impl Conditions {
+impl RunConditions {
     /// Adds these conditions to the record in `folder`.
     pub fn save(&self, folder: &Path) -> Result<()> {
         write_json(&folder.join(CONDITIONS), self)
     }
 }
 
-impl Record {
+impl RunRecord {
     /// Reads one run's record, whose shards may be in different folders.
     pub fn open(folders: &[PathBuf]) -> Result<Self> {
         let Manifest {
@@ -153,11 +156,15 @@ impl Record {
             SendLog::read(folders, shard, &mut sends)?;
             outcome_waits.extend(other.outcome_waits);
         }
-        reports.extend(read_json::<Vec<Report>>(&find(folders, REPORTS)?)?);
+        reports.extend(read_json::<Vec<EpochReport>>(&find(folders, REPORTS)?)?);
 
         let batches: Vec<Vec<u8>> = tidemark_types::decode(&fs::read(find(folders, BATCHES)?)?)?;
         let batches = (batches.par_iter())
-            .map(|bytes| Ok(Batch::from(&FinalBatch::from_untrusted(&genesis, bytes)?)))
+            .map(|bytes| {
+                Ok(RecordedBatch::from(&FinalBatch::from_untrusted(
+                    &genesis, bytes,
+                )?))
+            })
             .collect::<Result<_>>()
             .context("the collected batches are damaged")?;
         let conditions = find(folders, CONDITIONS)

@@ -1,6 +1,6 @@
 //! What clients and readers saw during a run: all that the audit is allowed to know.
 //!
-//! A [`Record`] is plain data. The load writes one to a folder as it goes, [`collect()`] adds what
+//! A [`RunRecord`] is plain data. The load writes one to a folder as it goes, [`collect()`] adds what
 //! the mesh holds afterwards, and the simulator fills one in memory. All times are Unix times.
 
 mod collect;
@@ -19,11 +19,11 @@ use tidemark_types::{
     SubmitterId, ValidatorId, ValidatorSet,
 };
 
-use crate::workload::Fault;
+use crate::workload::PlannedFault;
 
 /// One run, as seen from outside.
 #[derive(Clone, Debug)]
-pub struct Record {
+pub struct RunRecord {
     /// The network.
     pub genesis: Arc<Genesis>,
     /// The epochs that were under load, each of which is owed a batch.
@@ -35,13 +35,13 @@ pub struct Record {
     /// What a reader following the anchor log was given, in order of arrival.
     pub anchored: Vec<Sighting>,
     /// What validators said of single epochs, during the run and after it.
-    pub reports: Vec<Report>,
+    pub reports: Vec<EpochReport>,
     /// When validators said that they were whole. Only those after a lost disk matter.
-    pub recoveries: Vec<Recovery>,
+    pub recoveries: Vec<RecoveryReport>,
     /// What the anchor log held at the end, in order.
-    pub batches: Vec<Batch>,
+    pub batches: Vec<RecordedBatch>,
     /// What was done to the mesh.
-    pub conditions: Conditions,
+    pub conditions: RunConditions,
     /// When the reader stopped waiting for batches.
     pub ended_ms: u64,
 }
@@ -60,12 +60,12 @@ pub struct Sent {
     /// How long after that the load got round to it.
     pub lateness_us: u32,
     /// What the client was left with.
-    pub outcome: Outcome,
+    pub outcome: SendOutcome,
 }
 
 /// What a client was left with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Outcome {
+pub enum SendOutcome {
     /// A receipt, which the client verified.
     Receipt {
         /// How long after the submission was due to be sent.
@@ -129,7 +129,7 @@ impl Sighting {
 /// What one validator said of one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Report {
+pub enum EpochReport {
     /// That this is its final batch.
     Final(ValidatorId, Sighting),
     /// That it is not final, or that the validator can't give its batch. Asked only after the run.
@@ -138,7 +138,7 @@ pub enum Report {
 
 /// A validator saying that it is whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Recovery {
+pub struct RecoveryReport {
     /// Who.
     pub validator: ValidatorId,
     /// When it was asked.
@@ -147,7 +147,7 @@ pub struct Recovery {
 
 /// An anchored batch and its contents.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Batch {
+pub struct RecordedBatch {
     /// The header.
     pub header: BatchHeader,
     /// The results that the header commits to.
@@ -156,7 +156,7 @@ pub struct Batch {
     pub entries: Option<Vec<Entry>>,
 }
 
-impl From<&FinalBatch> for Batch {
+impl From<&FinalBatch> for RecordedBatch {
     fn from(batch: &FinalBatch) -> Self {
         Self {
             header: batch.header().clone(),
@@ -169,9 +169,9 @@ impl From<&FinalBatch> for Batch {
 /// What was done to the mesh, as told by whoever did it. The default is "nothing".
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Conditions {
+pub struct RunConditions {
     /// The faults as played: harm timed once it was done, and repair before it was begun.
-    pub faults: Vec<Fault>,
+    pub faults: Vec<PlannedFault>,
     /// Validators that were crashed, slow or lying throughout. Their clients are reported apart.
     pub faulty: ValidatorSet,
     /// Those among them that lied, of whom nothing is expected.

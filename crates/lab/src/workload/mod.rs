@@ -13,5 +13,5 @@ mod trace;
 pub use generate::Assignments;
 pub(crate) use keys::submitter_seed;
 pub use keys::{DEFAULT_SEED, content_hash, registry, submitter_key};
-pub use spec::{Action, Fault, Spec, Workload};
+pub use spec::{Action, PlannedFault, Spec, Workload};
 pub use trace::{Row, Trace};

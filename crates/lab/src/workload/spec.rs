@@ -64,7 +64,7 @@ pub struct Spec {
     pub await_outcomes: bool,
     /// What to do to the mesh, timed from the start of the trace's epoch 0.
     #[serde(default)]
-    pub faults: Vec<Fault>,
+    pub faults: Vec<PlannedFault>,
 }
 
 impl Spec {
@@ -95,7 +95,7 @@ impl Spec {
 
 /// One thing done to the mesh, and when.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fault {
+pub struct PlannedFault {
     /// In a trace, the time since the start of its epoch 0. In a record, Unix time.
     pub at_ms: u64,
     /// What is done.

@@ -40,11 +40,11 @@ pub struct Trace {
     /// The share of the submitters that send in each epoch, counting from submitter 0. The last
     /// share holds for all later epochs. If there is none, everyone sends.
     pub shares: Vec<f64>,
-    source: Source,
+    source: TraceSource,
 }
 
 #[derive(Clone, Debug)]
-enum Source {
+enum TraceSource {
     Generated {
         workload: Workload,
         seed: u64,
@@ -62,7 +62,7 @@ impl Trace {
         Self {
             spec,
             shares: Vec::new(),
-            source: Source::Generated {
+            source: TraceSource::Generated {
                 workload,
                 seed,
                 assignments: [].into(),
@@ -74,7 +74,7 @@ impl Trace {
     /// sends for the projects that it is assigned to there. A trace from a folder is left as it is.
     #[must_use]
     pub fn assigned_by(mut self, charter: &Charter) -> Self {
-        if let Source::Generated { assignments, .. } = &mut self.source {
+        if let TraceSource::Generated { assignments, .. } = &mut self.source {
             *assignments = charter.assignments.as_slice().into();
         }
         self
@@ -83,7 +83,7 @@ impl Trace {
     /// The projects that each submitter sends for. A trace from a folder does not say.
     pub fn assignments(&self) -> Result<Option<Assignments>> {
         self.spec.check()?;
-        let Source::Generated {
+        let TraceSource::Generated {
             workload,
             seed,
             assignments,
@@ -106,7 +106,7 @@ impl Trace {
             Ok(spec)
         };
         let spec = read_spec().with_context(|| format!("can't read {}", spec_path.display()))?;
-        let source = Source::File {
+        let source = TraceSource::File {
             path: folder.join(ROWS_FILE),
             epochs: spec.epochs,
         };
@@ -152,7 +152,7 @@ impl Trace {
 
     fn all_rows(&self) -> Result<Box<dyn Iterator<Item = Result<Row>> + Send>> {
         match &self.source {
-            Source::Generated {
+            TraceSource::Generated {
                 workload,
                 seed,
                 assignments,
@@ -164,7 +164,7 @@ impl Trace {
                         .map(Ok),
                 ))
             }
-            Source::File { path, epochs } => {
+            TraceSource::File { path, epochs } => {
                 // A whole trace may end with stragglers, sent after its last cutoff.
                 let end_ms = (self.spec.epochs < *epochs).then(|| self.spec.duration_ms());
                 let past_end = move |row: &Row| end_ms.is_some_and(|end| row.at_ms >= end);

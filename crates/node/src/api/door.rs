@@ -18,10 +18,10 @@ use tokio::time::Instant;
 const TRUST: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
-pub(super) struct Door(Mutex<Crowd>);
+pub(super) struct Door(Mutex<Occupancy>);
 
 #[derive(Default)]
-struct Crowd {
+struct Occupancy {
     /// Submissions that were let in, and have no answer yet.
     waiting: usize,
     /// When the gate last refused.
@@ -44,7 +44,7 @@ pub(super) struct Inside<'a> {
 impl Door {
     /// Fails if the gate has no room, as far as is known.
     pub fn check(&self, is_stale: bool) -> Result<(), Refusal> {
-        let Crowd {
+        let Occupancy {
             waiting,
             full: Some(full),
         } = *self.0.lock()
@@ -77,10 +77,10 @@ impl Inside<'_> {
             )
         });
         if let Some(refusal) = full {
-            let mut crowd = self.door.0.lock();
-            crowd.full = Some(Full {
+            let mut occupancy = self.door.0.lock();
+            occupancy.full = Some(Full {
                 at: Instant::now(),
-                waiting: (crowd.waiting - self.count).max(MAX_SUBMISSIONS),
+                waiting: (occupancy.waiting - self.count).max(MAX_SUBMISSIONS),
                 retry_after_ms: refusal.retry_after_ms.unwrap_or_default(),
             });
         }

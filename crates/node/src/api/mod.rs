@@ -18,7 +18,7 @@ mod worth;
 use std::sync::Arc;
 
 use axum::Router;
-use tidemark_http::{Limits, Line, Pool, Ration, Reader};
+use tidemark_http::{BatchReader, Line, Pool, Ration, ServerLimits};
 use tidemark_types::api::Addresses;
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
@@ -37,7 +37,7 @@ const WASTE_PER_THREAD: u32 = 1250;
 struct Api {
     validator: Handle,
     addresses: Option<Addresses>,
-    reader: Arc<Reader>,
+    reader: Arc<BatchReader>,
     shelf: Shelf,
     door: Door,
     /// For the status and the metrics.
@@ -57,17 +57,17 @@ pub async fn serve(
     stop: impl Future<Output = ()>,
 ) {
     let router = router(
-        Reader::new(validator.clone()),
+        BatchReader::new(validator.clone()),
         validator.clone(),
         addresses,
         threads,
     );
     let count_busy = move |reason| validator.count_busy(reason);
-    tidemark_http::serve(listener, router, Limits::default(), count_busy, stop).await;
+    tidemark_http::serve(listener, router, ServerLimits::default(), count_busy, stop).await;
 }
 
 fn router(
-    reader: Arc<Reader>,
+    reader: Arc<BatchReader>,
     validator: Handle,
     addresses: Option<Addresses>,
     threads: usize,

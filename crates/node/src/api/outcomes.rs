@@ -7,13 +7,13 @@ use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::response::Response;
-use tidemark_http::{Account, Format, Result, Source, malformed};
+use tidemark_http::{Account, BatchSource, Format, Result, malformed};
 use tidemark_types::api::{ClaimProof, MAX_CLAIMS, OutcomesReply, OutcomesRequest, Problem};
 use tidemark_types::{Claim, Epoch, RefusalCode};
 use tokio::time::timeout;
 
 use super::Api;
-use super::shelf::Batches;
+use super::shelf::ArchivedBatches;
 
 /// The longest wait for a batch. It is well under the time after which an idle connection is closed.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
@@ -54,13 +54,14 @@ pub(super) async fn outcomes(
     let window = first.window(api.validator.genesis());
     let end = window.end().next().min(*next.borrow());
     let count = claims.len();
-    let write =
-        move |batches: Batches| Ok(format.reply(&prove(&claims, first.epoch, end, batches)));
+    let write = move |batches: ArchivedBatches| {
+        Ok(format.reply(&prove(&claims, first.epoch, end, batches)))
+    };
     Box::pin(api.shelf.prove(&account, first.epoch, count, write)).await
 }
 
 /// Goes through the batches from `first` up to `end`, until each claim is listed or one is unreadable.
-fn prove(claims: &[Claim], first: Epoch, end: Epoch, batches: Batches) -> OutcomesReply {
+fn prove(claims: &[Claim], first: Epoch, end: Epoch, batches: ArchivedBatches) -> OutcomesReply {
     let mut reply = OutcomesReply {
         batches: Vec::new(),
         proofs: vec![Vec::new(); claims.len()],

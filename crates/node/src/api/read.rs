@@ -5,21 +5,23 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use serde::Deserialize;
-use tidemark_http::{Account, EpochOrLatest, Error, Json, Library, Path, Query, Result, Source};
+use tidemark_http::{
+    Account, BatchSource, EpochOrLatest, Error, Json, Library, Path, Query, Result,
+};
 use tidemark_types::api::{self, EntriesReply, FateReply, Offer, Problem, RequestCode};
 use tidemark_types::{Claim, Epoch, Fate, FateProof, Genesis, Hash, RefusalCode, SubmitterId};
 use tokio::sync::watch;
 use utoipa::IntoParams;
 
 use super::Api;
-use super::shelf::Batches;
+use super::shelf::ArchivedBatches;
 use crate::Handle;
 use crate::history::NotHeld;
 
 /// The most entries in one reply: about 1.5 MB.
 const MAX_ENTRIES: u32 = 10_000;
 
-impl Source for Handle {
+impl BatchSource for Handle {
     fn genesis(&self) -> &Genesis {
         self.genesis()
     }
@@ -115,7 +117,7 @@ pub(super) async fn fate(
     let next = *api.validator.next().borrow();
 
     let window = claim.window(api.validator.genesis());
-    let write = move |batches: Batches| {
+    let write = move |batches: ArchivedBatches| {
         let mut proofs = Vec::new();
         let mut epoch = claim.epoch;
         let fate = loop {
@@ -180,7 +182,7 @@ pub(super) async fn entries(
     let epoch = api.reader.find(epoch)?;
     let offset = range.offset.unwrap_or(0);
     let limit = range.limit.unwrap_or(MAX_ENTRIES).min(MAX_ENTRIES);
-    let write = move |batches: Batches| {
+    let write = move |batches: ArchivedBatches| {
         let batch = batches(epoch).ok_or_else(unreadable)?;
         if batch.is_hollow() {
             let advice = "That batch's entries were lost; only its header and results can be read.";

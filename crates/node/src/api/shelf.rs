@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_http::{Account, Line, Reader, Result};
+use tidemark_http::{Account, BatchReader, Line, Result};
 use tidemark_types::api::MAX_CLAIMS;
 use tidemark_types::{Epoch, FinalBatch};
 use tokio::task::yield_now;
@@ -19,18 +19,18 @@ use crate::Handle;
 const KEPT: usize = 2;
 
 /// Gives a final batch, unless it cannot be read.
-pub(super) type Batches<'a> = &'a dyn Fn(Epoch) -> Option<Arc<FinalBatch>>;
+pub(super) type ArchivedBatches<'a> = &'a dyn Fn(Epoch) -> Option<Arc<FinalBatch>>;
 
 pub(super) struct Shelf {
     validator: Handle,
-    reader: Arc<Reader>,
+    reader: Arc<BatchReader>,
     expanded: Arc<Mutex<VecDeque<Arc<FinalBatch>>>>,
     /// For proofs that are made on the threads that also give receipts. It counts claims.
     provers: Line,
 }
 
 impl Shelf {
-    pub fn new(validator: Handle, reader: Arc<Reader>) -> Self {
+    pub fn new(validator: Handle, reader: Arc<BatchReader>) -> Self {
         Self {
             validator,
             reader,
@@ -49,7 +49,7 @@ impl Shelf {
         account: &Account,
         first: Epoch,
         claims: usize,
-        prove: impl FnOnce(Batches) -> Result<T> + Send + 'static,
+        prove: impl FnOnce(ArchivedBatches) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         {
             let _turn = self.provers.wait(account, claims as u32).await?;
@@ -66,7 +66,7 @@ impl Shelf {
     pub async fn read<T: Send + 'static>(
         &self,
         account: &Account,
-        read: impl FnOnce(Batches) -> Result<T> + Send + 'static,
+        read: impl FnOnce(ArchivedBatches) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (validator, expanded) = (self.validator.clone(), self.expanded.clone());
         let batch = move |epoch| {

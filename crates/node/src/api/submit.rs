@@ -26,7 +26,7 @@ const BINARY_SUBMISSION_BYTES: usize = 112;
 
 /// A [`SubmitRequest`] whose items are parsed one by one, so that a bad one fails alone.
 #[derive(Deserialize)]
-struct Envelope<'a> {
+struct RawSubmitRequest<'a> {
     #[serde(borrow)]
     submissions: Vec<&'a RawValue>,
     #[serde(default)]
@@ -132,7 +132,7 @@ async fn submit_binary(api: &Api, account: &Account, body: Bytes) -> Result<Resp
 async fn submit_json(api: &Api, account: &Account, body: Bytes) -> Result<Json> {
     // A bad request waits for its turn too, but is not told `busy`, which would bring it back.
     let deposit = api.admit(account, body.len() / JSON_SUBMISSION_BYTES).await;
-    let Envelope { submissions, sole } =
+    let RawSubmitRequest { submissions, sole } =
         serde_json::from_slice(&body).map_err(|why| api.refuse(malformed(why)))?;
     if submissions.len() > MAX_SUBMISSIONS {
         return Err(api.refuse(too_many()).into());
@@ -163,19 +163,19 @@ async fn submit_json(api: &Api, account: &Account, body: Bytes) -> Result<Json> 
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Options {
+pub(super) struct SubmitQuery {
     /// "Sent only to you": no other validator is being asked right now.
     sole: Option<bool>,
 }
 
 /// Submits one submission, and waits for a receipt that can be stored as it is.
-#[utoipa::path(post, path = "/v1/submission", params(Options), request_body = Submission, responses(
+#[utoipa::path(post, path = "/v1/submission", params(SubmitQuery), request_body = Submission, responses(
     (status = 200, description = "The receipt.", body = Receipt),
     (status = "default", description = "The refusal.", body = Problem),
 ))]
 pub(super) async fn submit_one(
     State(api): State<Arc<Api>>,
-    Query(options): Query<Options>,
+    Query(options): Query<SubmitQuery>,
     Extension(account): Extension<Account>,
     body: Bytes,
 ) -> Response {

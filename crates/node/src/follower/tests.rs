@@ -80,7 +80,10 @@ impl Network {
         let router = Router::new().route("/v1/batches/{epoch}", get(answer));
         let listener = tidemark_http::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let server = Server::at(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
-        let (limits, never) = (tidemark_http::Limits::default(), std::future::pending());
+        let (limits, never) = (
+            tidemark_http::ServerLimits::default(),
+            std::future::pending(),
+        );
         tokio::spawn(tidemark_http::serve(listener, router, limits, drop, never));
         epoch_to_fetch(&self.genesis, NEXT, &server).await.ok()
     }

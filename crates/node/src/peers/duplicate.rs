@@ -31,13 +31,13 @@ pub fn close_replaced(old: &Connection, fresh: &Connection) {
 }
 
 /// What one peer has reported about duplicates of this validator.
-pub struct Reports {
+pub struct DuplicateReports {
     peer: String,
     count: Counter,
     warned: Mutex<Option<Instant>>,
 }
 
-impl Reports {
+impl DuplicateReports {
     pub fn new(metrics: &Metrics, peer: &str) -> Self {
         let count = labelled(&metrics.duplicate_key_reports, "peer", peer);
         Self {

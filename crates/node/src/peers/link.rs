@@ -18,12 +18,12 @@ use tracing::debug;
 
 use super::dial::Dialer;
 use super::health::{BEAT, Gauges, Health};
-use super::pipe::{Failure, Pipe};
+use super::pipe::{Pipe, PipeError};
 use super::quic::Session;
 use super::{Arrival, Deliver, RETRY, congestion, duplicate};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum State {
+pub enum LinkState {
     Down,
     Silent,
     Live,
@@ -33,25 +33,30 @@ pub struct Link {
     pub peer: ValidatorId,
     /// By channel.
     pub pipes: [Pipe; 2],
-    pub state: watch::Sender<State>,
+    pub state: watch::Sender<LinkState>,
     pub gauges: Gauges,
-    pub duplicates: duplicate::Reports,
+    pub duplicates: duplicate::DuplicateReports,
 }
 
 /// Where a link's connections come from. Of two validators, the lower calls the higher.
-pub enum Source {
+pub enum ConnectionSource {
     Dial(Dialer),
     Accept(mpsc::Receiver<Session>),
 }
 
 impl Link {
     /// Keeps the link up for ever. All links beat together from `origin`, to share their wake-ups.
-    pub async fn run(self: Arc<Self>, mut source: Source, deliver: Deliver, origin: Instant) {
+    pub async fn run(
+        self: Arc<Self>,
+        mut source: ConnectionSource,
+        deliver: Deliver,
+        origin: Instant,
+    ) {
         let mut session = self.next(&mut source).await;
         loop {
             // A peer that reconnects is sent everything again, so it may not do so at will.
             let earliest = Instant::now() + RETRY;
-            self.start_afresh(State::Live);
+            self.start_afresh(LinkState::Live);
             deliver(Arrival::Connected(self.peer));
 
             let connection = session.connection.clone();
@@ -60,7 +65,7 @@ impl Link {
                 debug!(peer = %self.peer, %error, "lost a connection");
                 self.duplicates.read(&connection);
                 connection.close(0u8.into(), b"");
-                self.start_afresh(State::Down);
+                self.start_afresh(LinkState::Down);
                 pending().await
             };
             session = tokio::select! {
@@ -68,31 +73,31 @@ impl Link {
                 fresh = async { sleep_until(earliest).await; self.next(&mut source).await } => fresh,
             };
             // When we are the caller, a new address is only another one of the peer's DNS records.
-            if matches!(source, Source::Accept(_)) {
+            if matches!(source, ConnectionSource::Accept(_)) {
                 duplicate::close_replaced(&connection, &session.connection);
             }
         }
     }
 
-    fn start_afresh(&self, state: State) {
+    fn start_afresh(&self, state: LinkState) {
         self.pipes.iter().for_each(|pipe| pipe.queue.clear());
         self.state.send_replace(state);
     }
 
-    async fn next(&self, source: &mut Source) -> Session {
+    async fn next(&self, source: &mut ConnectionSource) -> Session {
         let dialer = match source {
-            Source::Dial(dialer) => dialer,
-            Source::Accept(calls) => match calls.recv().await {
+            ConnectionSource::Dial(dialer) => dialer,
+            ConnectionSource::Accept(calls) => match calls.recv().await {
                 Some(session) => return session,
                 None => pending().await,
             },
         };
         let mut state = self.state.subscribe();
         loop {
-            let _ = state.wait_for(|&state| state != State::Live).await;
+            let _ = state.wait_for(|&state| state != LinkState::Live).await;
             tokio::select! {
                 session = dialer.dial() => return session,
-                _ = state.wait_for(|&state| state == State::Live) => {}
+                _ = state.wait_for(|&state| state == LinkState::Live) => {}
             }
             if let Some(session) = dialer.dial_once().await {
                 return session;
@@ -101,7 +106,7 @@ impl Link {
     }
 
     /// Carries both channels until anything fails.
-    async fn carry(&self, session: Session, deliver: &Deliver, origin: Instant) -> Failure {
+    async fn carry(&self, session: Session, deliver: &Deliver, origin: Instant) -> PipeError {
         let [control, bulk] = &self.pipes;
         let [(control_out, control_in), (bulk_out, bulk_in)] = session.streams;
         tokio::select! {
@@ -114,7 +119,7 @@ impl Link {
         }
     }
 
-    async fn watch(&self, connection: &Connection, origin: Instant) -> Failure {
+    async fn watch(&self, connection: &Connection, origin: Instant) -> PipeError {
         let mut beats = interval_at(origin, BEAT);
         beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let (mut health, mut frames_sent) = (Health::new(&self.gauges), 0);
@@ -139,9 +144,9 @@ impl Link {
                 .sum();
             health.observe(stats, congestion::delivered(connection), written, queued);
             let state = if health.is_silent() {
-                State::Silent
+                LinkState::Silent
             } else {
-                State::Live
+                LinkState::Live
             };
             self.state
                 .send_if_modified(|old| std::mem::replace(old, state) != state);

@@ -46,7 +46,7 @@ use tokio::time::Instant;
 
 use self::dial::Dialer;
 use self::health::Gauges;
-use self::link::{Link, Source, State};
+use self::link::{ConnectionSource, Link, LinkState};
 use self::oversize::Oversize;
 use self::pipe::Pipe;
 pub use self::quic::Port;
@@ -91,11 +91,11 @@ pub enum Arrival<'a> {
 pub type Deliver = Arc<dyn Fn(Arrival) + Send + Sync>;
 
 /// The links to all peers.
-pub struct Peers {
+pub struct PeerLinks {
     links: BTreeMap<ValidatorId, Arc<Link>>,
 }
 
-impl Peers {
+impl PeerLinks {
     /// Starts a link's task for each peer. Also gives the links that wait to be called, and the tasks.
     fn start(
         genesis: &Genesis,
@@ -111,7 +111,7 @@ impl Peers {
         for (&peer, address) in addresses {
             let source = if me < peer {
                 let (port, address) = (port.clone(), address.clone());
-                Source::Dial(Dialer {
+                ConnectionSource::Dial(Dialer {
                     port,
                     address,
                     peer,
@@ -120,7 +120,7 @@ impl Peers {
             } else {
                 let (sender, calls) = mpsc::channel(1);
                 callers.insert(peer, sender);
-                Source::Accept(calls)
+                ConnectionSource::Accept(calls)
             };
             let pipe = |channel| {
                 Pipe::new(
@@ -134,9 +134,9 @@ impl Peers {
             let link = Arc::new(Link {
                 peer,
                 pipes: CHANNELS.map(pipe),
-                state: watch::Sender::new(State::Down),
+                state: watch::Sender::new(LinkState::Down),
                 gauges: Gauges::new(metrics, peer_name),
-                duplicates: duplicate::Reports::new(metrics, peer_name),
+                duplicates: duplicate::DuplicateReports::new(metrics, peer_name),
             });
             tasks.spawn(link.clone().run(source, deliver.clone(), origin));
             links.insert(peer, link);
@@ -174,6 +174,6 @@ impl Peers {
 
     fn pipe(&self, to: ValidatorId, channel: Channel) -> Option<&Pipe> {
         let link = self.links.get(&to)?;
-        (*link.state.borrow() != State::Down).then_some(&link.pipes[channel as usize])
+        (*link.state.borrow() != LinkState::Down).then_some(&link.pipes[channel as usize])
     }
 }

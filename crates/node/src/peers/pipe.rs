@@ -21,7 +21,7 @@ use super::oversize::Oversize;
 use super::queue::Queue;
 use super::wire::{Decoder, Encoder, HEAD, Malformed, PACKED, PLAIN, POSITION};
 use super::{Arrival, Deliver, MAX_PACKET};
-use crate::metrics::Traffic;
+use crate::metrics::ChannelCounters;
 
 /// The bytes that are read or written in one turn on the thread.
 const TURN: usize = 64 << 10;
@@ -35,14 +35,14 @@ const KEPT: usize = 2 * TURN;
 const MESSAGES: usize = 512;
 
 /// The only way that reading or writing ends.
-pub type Failure = io::Result<Infallible>;
+pub type PipeError = io::Result<Infallible>;
 
 pub struct Pipe {
     pub queue: Queue,
     /// Until when the peer may begin a packet as large as a batch.
     pub batches_until: Mutex<Instant>,
     peer: ValidatorId,
-    traffic: Traffic,
+    traffic: ChannelCounters,
     written: AtomicU64,
     oversize: Arc<Oversize>,
     /// The bytes that may yet be delivered before the validator has handled earlier ones.
@@ -55,7 +55,7 @@ impl Pipe {
         peer: ValidatorId,
         channel: Channel,
         oversize: Arc<Oversize>,
-        traffic: Traffic,
+        traffic: ChannelCounters,
     ) -> Self {
         let (queue, full_credit) = match channel {
             Channel::Control => (Queue::new(4 << 20), 256 << 10),
@@ -81,7 +81,7 @@ impl Pipe {
     }
 
     /// Writes what is queued, and all that fits in a turn at once, so that it shares packets.
-    pub async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Failure {
+    pub async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> PipeError {
         let (mut encoder, mut bytes) = (Encoder::default(), Vec::new());
         loop {
             self.queue.filled().await;
@@ -103,7 +103,7 @@ impl Pipe {
     }
 
     /// Delivers the peer's messages, as fast as the validator handles them.
-    pub async fn read(&self, mut reader: impl AsyncRead + Unpin, deliver: &Deliver) -> Failure {
+    pub async fn read(&self, mut reader: impl AsyncRead + Unpin, deliver: &Deliver) -> PipeError {
         let (mut decoder, mut buffer, mut work) = (Decoder::default(), BytesMut::new(), 0);
         loop {
             fill(&mut reader, &mut buffer, HEAD).await?;

@@ -15,20 +15,20 @@ use super::wire::SUBMISSION;
 /// About what a waiting message, or a parcel apart from its submissions, takes in memory.
 const OVERHEAD: usize = 256;
 
-/// A message, and the position that its sender's journal had reached.
-pub type Entry = (Option<SignedPosition>, Message);
+/// A message, and the position that its sender's write-ahead log had reached.
+pub type QueuedMessage = (Option<SignedPosition>, Message);
 
 /// It never makes its sender wait, and never loses one message while keeping later ones: when it
 /// is full it [overflows](Self::has_overflowed), and takes nothing more until it is cleared.
 pub struct Queue {
     limit: usize,
-    state: Mutex<State>,
+    state: Mutex<QueueState>,
     filled: Notify,
 }
 
 #[derive(Default)]
-struct State {
-    entries: VecDeque<(Entry, usize)>,
+struct QueueState {
+    entries: VecDeque<(QueuedMessage, usize)>,
     bytes: usize,
     overflowed: bool,
 }
@@ -48,7 +48,7 @@ impl Queue {
         self.state.lock().bytes
     }
 
-    pub fn push(&self, entry: Entry) {
+    pub fn push(&self, entry: QueuedMessage) {
         let weight = weight(&entry.1);
         let mut state = self.state.lock();
         if state.overflowed || state.bytes >= self.limit {
@@ -60,7 +60,7 @@ impl Queue {
         }
     }
 
-    pub fn pop(&self) -> Option<Entry> {
+    pub fn pop(&self) -> Option<QueuedMessage> {
         let mut state = self.state.lock();
         let (entry, weight) = state.entries.pop_front()?;
         state.bytes -= weight;
@@ -80,7 +80,7 @@ impl Queue {
     }
 
     pub fn clear(&self) {
-        *self.state.lock() = State::default();
+        *self.state.lock() = QueueState::default();
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 
 use super::listen::{Callers, listen};
 use super::quic::{self, Port, Session};
-use super::{Deliver, Peers};
+use super::{Deliver, PeerLinks};
 use crate::metrics::Metrics;
 
 pub struct Switchboard {
@@ -27,7 +27,7 @@ pub struct Switchboard {
 struct Lines {
     port: Arc<Port>,
     callers: Callers,
-    peers: Arc<Peers>,
+    peers: Arc<PeerLinks>,
     _tasks: JoinSet<()>,
 }
 
@@ -51,13 +51,13 @@ impl Switchboard {
         addresses: &BTreeMap<ValidatorId, String>,
         deliver: &Deliver,
         metrics: &Metrics,
-    ) -> Arc<Peers> {
+    ) -> Arc<PeerLinks> {
         let me = genesis
             .validator_with(&self.key.public())
             .expect("we have a seat in this era");
         let port = Arc::new(Port::on(self.endpoint.clone(), genesis, &self.key));
         let (peers, callers, _tasks) =
-            Peers::start(genesis, me, addresses, &port, deliver, metrics);
+            PeerLinks::start(genesis, me, addresses, &port, deliver, metrics);
         let peers = Arc::new(peers);
         let lines = Lines {
             port,
@@ -75,7 +75,7 @@ impl Switchboard {
     }
 
     /// The links of one era, if it has any.
-    pub fn peers(&self, era: u64) -> Option<Arc<Peers>> {
+    pub fn peers(&self, era: u64) -> Option<Arc<PeerLinks>> {
         self.eras.read().get(&era).map(|lines| lines.peers.clone())
     }
 

@@ -57,7 +57,7 @@ fn socket() -> UdpSocket {
 }
 
 struct Node {
-    peers: Arc<Peers>,
+    peers: Arc<PeerLinks>,
     address: SocketAddr,
     metrics: Metrics,
     packets: mpsc::Receiver<(

@@ -41,13 +41,13 @@ const FLAG_BITS: u32 = 2;
 
 /// What both ends remember.
 #[derive(Default)]
-struct Memory {
+struct CodecState {
     position: Option<SignedPosition>,
     epoch: Epoch,
     hashes: Vec<Hash>,
 }
 
-impl Memory {
+impl CodecState {
     fn hash_of(&mut self, project: ProjectId) -> &mut Hash {
         let place = project.0 as usize % PROJECTS;
         if place >= self.hashes.len() {
@@ -60,7 +60,7 @@ impl Memory {
 
 /// The sending end of one channel, for one connection.
 #[derive(Default)]
-pub struct Encoder(Memory);
+pub struct Encoder(CodecState);
 
 impl Encoder {
     /// Appends the frames for one message to `out`.
@@ -124,7 +124,7 @@ pub struct Malformed;
 
 /// The receiving end of one channel, for one connection.
 #[derive(Default)]
-pub struct Decoder(Memory);
+pub struct Decoder(CodecState);
 
 impl Decoder {
     /// The position that goes with the latest message.

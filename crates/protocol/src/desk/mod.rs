@@ -28,7 +28,7 @@ pub(crate) use self::debts::Overspending;
 use self::gate::{Gate, Sample};
 use self::jams::Jams;
 use self::requests::{Requests, Slot};
-use crate::context::{Context, Metronome};
+use crate::context::{Context, PeriodicTimer};
 use crate::epoch::{Certified, OpenEpoch, Tails};
 use crate::event::Mark;
 use crate::job::Work;
@@ -63,7 +63,7 @@ struct Waiter {
 }
 
 /// The submissions that wait for one parcel's certificate.
-struct Party {
+struct ParcelWaiters {
     since: u64,
     /// Each with its place in the parcel.
     waiters: Vec<(Waiter, u32)>,
@@ -72,13 +72,13 @@ struct Party {
 }
 
 /// What the desk works with.
-pub(crate) struct Workspace<'a> {
+pub(crate) struct DeskInputs<'a> {
     pub epochs: &'a mut BTreeMap<Epoch, OpenEpoch>,
     pub ledger: &'a Ledger,
     pub peers: &'a mut Peers,
     pub tails: &'a Tails,
     /// The lanes that closed late in the last epoch.
-    pub tardy: ValidatorSet,
+    pub closed_late: ValidatorSet,
     /// Our lane must stay empty in the open epochs before this one.
     pub silent_before: Epoch,
 }
@@ -95,9 +95,9 @@ pub(crate) struct Desk {
     jobs: u64,
     /// Checked, and in no parcel yet.
     queue: Vec<Waiter>,
-    parties: BTreeMap<(Epoch, ValidatorId, Height), Party>,
+    parties: BTreeMap<(Epoch, ValidatorId, Height), ParcelWaiters>,
     crowds: Crowds,
-    metronome: Metronome,
+    metronome: PeriodicTimer,
     /// Whether the queue has yet to be routed for the last beat.
     beat_pending: bool,
     /// When somebody last waited here.
@@ -214,7 +214,7 @@ impl Desk {
     }
 
     /// Answers what can be answered, packs on the beat, and closes our lane at each cutoff.
-    pub fn advance(&mut self, cx: &mut Context, space: &mut Workspace) {
+    pub fn advance(&mut self, cx: &mut Context, space: &mut DeskInputs) {
         for open in space.epochs.values_mut() {
             let overlaps = open.lanes.take_overlaps();
             // At the cutoff every lane packs all that it is given, so replays look like a crowd.
@@ -264,11 +264,11 @@ impl Desk {
     /// In a rush, much that reached this machine in time is still in its sockets at the cutoff. So the
     /// lane closes at the first pause in arrivals. The pause is a small part of the round trip to a
     /// quorum, and next to nothing at a desk where few are waiting.
-    fn is_rushed(&self, cx: &mut Context, space: &Workspace, ended: Epoch) -> bool {
+    fn is_rushed(&self, cx: &mut Context, space: &DeskInputs, ended: Epoch) -> bool {
         let cutoff_ms = cx.genesis.cutoff_ms(ended);
         let pause_ms = (space.peers.distance_ms() / 6).min(self.waiting() as u64);
         // Anyone can keep a rush going, and liars that withhold their lanes leave less lag to spare.
-        let longest_ms = if space.tardy.is_empty() {
+        let longest_ms = if space.closed_late.is_empty() {
             closing_ms(cx)
         } else {
             closing_ms(cx) / 2
@@ -293,7 +293,7 @@ impl Desk {
 
     /// Gives the receipts of the parcels that have their certificates, and routes again the
     /// submissions whose parcels may never have one.
-    fn settle(&mut self, cx: &mut Context, space: &mut Workspace) {
+    fn settle(&mut self, cx: &mut Context, space: &mut DeskInputs) {
         let patience_ms = self.patience_ms(cx, space.peers);
         let mut parties = std::mem::take(&mut self.parties);
         parties.retain(|&(epoch, lane, height), party| {
@@ -364,7 +364,7 @@ impl Desk {
     }
 
     /// Has a party routed again, once, while it goes on waiting where it is.
-    fn hedge(&mut self, party: &mut Party, change: impl Fn(Waiter) -> Waiter) {
+    fn hedge(&mut self, party: &mut ParcelWaiters, change: impl Fn(Waiter) -> Waiter) {
         if !std::mem::replace(&mut party.hedged, true) {
             let waiters = party.waiters.iter().map(|(waiter, _)| change(*waiter));
             self.queue.extend(waiters.map(|waiter| Waiter {
@@ -376,7 +376,7 @@ impl Desk {
 
     /// A liar may have shown its copy of a submission to us alone. So at the cutoff, a submission that
     /// no other validator was sent relies on another lane only if that copy is known to be certified.
-    fn stop_borrowing(&mut self, cx: &Context, space: &Workspace, ended: Epoch) {
+    fn stop_borrowing(&mut self, cx: &Context, space: &DeskInputs, ended: Epoch) {
         for (&(epoch, lane, height), party) in &mut self.parties {
             let Some(open) = space.epochs.get(&epoch).filter(|_| epoch <= ended) else {
                 continue;
@@ -418,7 +418,7 @@ fn is_doubtful(
     lacking > cx.committee().faults() || lacking > 0 && open.is_sealed() && cx.due(overdue_at)
 }
 
-impl Workspace<'_> {
+impl DeskInputs<'_> {
     /// The open epochs in which our lane can take more.
     fn packing(&self, cx: &Context) -> impl DoubleEndedIterator<Item = &OpenEpoch> {
         self.epochs

@@ -17,12 +17,12 @@ pub(super) struct Slot {
 #[derive(Default)]
 pub(super) struct Requests {
     /// In order of arrival, and so of deadline.
-    open: BTreeMap<u64, Pending>,
+    open: BTreeMap<u64, PendingRequest>,
     arrivals: u64,
     unanswered: usize,
 }
 
-struct Pending {
+struct PendingRequest {
     ticket: Ticket,
     answers: Vec<Option<Result<Receipt, Refusal>>>,
     unanswered: usize,
@@ -52,7 +52,7 @@ impl Requests {
             let deadline = cx.now + cx.tuning.request_ms;
             self.open.insert(
                 request,
-                Pending {
+                PendingRequest {
                     ticket,
                     answers: vec![None; size],
                     unanswered: size,
@@ -82,7 +82,7 @@ impl Requests {
         pending.unanswered -= 1;
         self.unanswered -= 1;
         if pending.unanswered == 0 {
-            let Pending {
+            let PendingRequest {
                 ticket, answers, ..
             } = self.open.remove(&slot.request).expect("it was just there");
             cx.out.replies.push(Reply {
@@ -111,7 +111,7 @@ impl Requests {
     fn refuse_oldest(&mut self, cx: &mut Context, refusal: Refusal) {
         if let Some((
             _,
-            Pending {
+            PendingRequest {
                 ticket,
                 answers,
                 unanswered,

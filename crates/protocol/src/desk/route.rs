@@ -8,9 +8,9 @@ use tidemark_types::{
     ValidatorSet,
 };
 
-use super::{Desk, Party, Waiter, Workspace};
+use super::{Desk, DeskInputs, ParcelWaiters, Waiter};
 use crate::context::Context;
-use crate::epoch::{OpenEpoch, Place};
+use crate::epoch::{OpenEpoch, SubmissionPlace};
 use crate::event::Mark;
 use crate::lane::Lane;
 
@@ -24,14 +24,14 @@ const FIRST_FEW: u32 = 5;
 enum Route {
     Answer(Result<Receipt, Refusal>),
     /// A copy is held. Packing another would let anyone fill our lane with replays.
-    Join(Epoch, Place),
+    Join(Epoch, SubmissionPlace),
     Pack(Epoch),
     /// The first lane of its submitter's crowd should be packing it.
     Defer(Epoch, ValidatorId),
 }
 
 /// What is the same for every submission of one beat.
-struct Beat {
+struct RoutingFacts {
     /// The open epochs in which our lane can take more.
     packing: Vec<Epoch>,
     /// The lanes that may be relied on.
@@ -42,7 +42,7 @@ struct Beat {
 
 /// The next parcel of our lane, and who will wait on it.
 #[derive(Default)]
-struct Draft {
+struct NextParcel {
     submissions: Vec<Submission>,
     places: HashMap<Claim, u32>,
     usage: HashMap<SubmitterId, u32>,
@@ -51,9 +51,9 @@ struct Draft {
 
 impl Desk {
     /// Routes the whole queue, and closes our lane in every epoch up to `close`.
-    pub(super) fn route(&mut self, cx: &mut Context, space: &mut Workspace, close: Option<Epoch>) {
+    pub(super) fn route(&mut self, cx: &mut Context, space: &mut DeskInputs, close: Option<Epoch>) {
         let closes = |epoch| close.is_some_and(|close| epoch <= close);
-        let beat = Beat {
+        let beat = RoutingFacts {
             packing: space.packing(cx).map(|open| open.epoch).collect(),
             trusted: space.peers.reachable(cx) - space.peers.suspects(),
             closing: close.is_some(),
@@ -129,8 +129,13 @@ impl Desk {
 
     /// Whether a receipt from this place would need one more certificate from another lane, for a
     /// parcel that is sure to be in the batch. To refuse such a receipt makes nobody late.
-    fn needs_old_certificate(&self, cx: &Context, open: &OpenEpoch, place: Place) -> bool {
-        let Place { lane, height, .. } = place;
+    fn needs_old_certificate(
+        &self,
+        cx: &Context,
+        open: &OpenEpoch,
+        place: SubmissionPlace,
+    ) -> bool {
+        let SubmissionPlace { lane, height, .. } = place;
         lane != cx.me
             && height < open.lanes[lane].certified_height()
             && open.certified(lane, height).is_none()
@@ -169,7 +174,13 @@ impl Desk {
         (going, greedy)
     }
 
-    fn choose(&self, cx: &Context, space: &Workspace, beat: &Beat, waiter: &Waiter) -> Route {
+    fn choose(
+        &self,
+        cx: &Context,
+        space: &DeskInputs,
+        beat: &RoutingFacts,
+        waiter: &Waiter,
+    ) -> Route {
         let claim = &waiter.submission.claim;
         if let Some(receipt) = space.ledger.receipt_for(claim) {
             return Route::Answer(Ok(receipt));
@@ -188,14 +199,14 @@ impl Desk {
                 own_lane_only: true,
                 ..
             } => ValidatorSet::EMPTY,
-            Waiter { sole: true, .. } => beat.trusted - space.tardy,
+            Waiter { sole: true, .. } => beat.trusted - space.closed_late,
             _ => beat.trusted,
         };
         // A copy serves only if its deadline is no later than a new parcel's would be.
         let copies = space.epochs.range(earliest..);
         for (&epoch, open) in copies.take_while(|(epoch, _)| target.is_none_or(|it| **epoch <= it))
         {
-            let serves = |place: &Place| {
+            let serves = |place: &SubmissionPlace| {
                 let is_safe = !(beat.closing && waiter.sole)
                     || place.height < open.lanes[place.lane].certified_height();
                 place.lane == cx.me
@@ -235,8 +246,14 @@ impl Desk {
     }
 
     /// Has a submission wait for the certificate of the parcel that holds it.
-    fn join(&mut self, cx: &mut Context, open: &mut OpenEpoch, place: Place, waiter: Waiter) {
-        let Place {
+    fn join(
+        &mut self,
+        cx: &mut Context,
+        open: &mut OpenEpoch,
+        place: SubmissionPlace,
+        waiter: Waiter,
+    ) {
+        let SubmissionPlace {
             lane,
             height,
             index,
@@ -252,7 +269,7 @@ impl Desk {
             return self.give_receipts(cx, certified, &[(waiter, index)]);
         }
         open.seek_certificate(cx, lane, height);
-        let new = Party {
+        let new = ParcelWaiters {
             since: cx.now,
             waiters: Vec::new(),
             hedged: false,
@@ -280,7 +297,7 @@ impl Desk {
     /// Packs as many parcels as the lane has room for. What finds none goes back in the queue.
     fn pack(&mut self, cx: &mut Context, open: &mut OpenEpoch, waiters: Vec<Waiter>, close: bool) {
         let next_epoch_ms = cx.genesis.cutoff_ms(open.epoch).saturating_sub(cx.unix_ms);
-        let mut draft = Draft::default();
+        let mut draft = NextParcel::default();
         let mut room = if waiters.is_empty() { 0 } else { open.room(cx) };
         for waiter in waiters {
             if room > 0 && draft.submissions.len() == room as usize {
@@ -315,10 +332,10 @@ impl Desk {
         }
     }
 
-    fn finish(&mut self, cx: &mut Context, open: &mut OpenEpoch, draft: Draft, closes: bool) {
+    fn finish(&mut self, cx: &mut Context, open: &mut OpenEpoch, draft: NextParcel, closes: bool) {
         let height = open.pack(cx, draft.submissions, closes);
         if !draft.waiters.is_empty() {
-            let party = Party {
+            let party = ParcelWaiters {
                 since: cx.now,
                 waiters: draft.waiters,
                 hedged: false,
@@ -328,7 +345,7 @@ impl Desk {
     }
 }
 
-impl Draft {
+impl NextParcel {
     /// Whether a submitter has as many places in our lane as are left for all the others. It gets no
     /// more, so no submitter can fill the lane alone, however its quota compares with the lane's size.
     fn has_its_share(&self, lane: &Lane, submitter: SubmitterId) -> bool {
@@ -374,6 +391,6 @@ mod tests {
             false,
             Arc::new(registry),
         );
-        assert!(!Draft::default().has_its_share(&lane, submitter));
+        assert!(!NextParcel::default().has_its_share(&lane, submitter));
     }
 }

@@ -16,12 +16,12 @@ use crate::message::Message;
 
 pub(super) struct Acker {
     epoch: Epoch,
-    stage: Stage,
+    stage: AckStage,
     /// By lane.
-    given: Vec<Given>,
+    given: Vec<AckedHeights>,
 }
 
-enum Stage {
+enum AckStage {
     Open,
     /// The digest is due, so nothing more is acked that it would have to wait for.
     Sealing,
@@ -30,7 +30,7 @@ enum Stage {
 
 /// How far one lane has been acked in any way, and how far as valid.
 #[derive(Clone, Copy, Default)]
-struct Given {
+struct AckedHeights {
     any: Height,
     valid: Height,
 }
@@ -39,8 +39,8 @@ impl Acker {
     pub fn new(cx: &Context, epoch: Epoch) -> Self {
         Self {
             epoch,
-            stage: Stage::Open,
-            given: vec![Given::default(); cx.committee().size()],
+            stage: AckStage::Open,
+            given: vec![AckedHeights::default(); cx.committee().size()],
         }
     }
 
@@ -62,7 +62,7 @@ impl Acker {
         valid
             .chain(stored)
             .for_each(|height| self.ack(cx, owner, lane, Height(height)));
-        self.given[owner.index()] = Given {
+        self.given[owner.index()] = AckedHeights {
             any: given.any.max(limit.any),
             valid: limit.valid,
         };
@@ -91,7 +91,7 @@ impl Acker {
 
     /// Stops acking unchecked parcels, and says whether all that were acked have been judged.
     pub fn prepare_to_seal(&mut self, cx: &Context, lanes: &Lanes) -> bool {
-        self.stage = Stage::Sealing;
+        self.stage = AckStage::Sealing;
         cx.peers().iter().all(|owner| {
             let undecided = lanes[owner].undecided();
             undecided.is_empty() || undecided.start >= self.given[owner.index()].any.0
@@ -100,33 +100,33 @@ impl Acker {
 
     /// Whether the digest is due, or sealed.
     pub fn is_sealing(&self) -> bool {
-        !matches!(self.stage, Stage::Open)
+        !matches!(self.stage, AckStage::Open)
     }
 
     pub fn seal(&mut self, digest: Arc<SignedDigest>) {
-        self.stage = Stage::Sealed(digest);
+        self.stage = AckStage::Sealed(digest);
     }
 
     /// Our own digest, once it is sealed.
     pub fn sealed(&self) -> Option<&Arc<SignedDigest>> {
         match &self.stage {
-            Stage::Sealed(digest) => Some(digest),
-            Stage::Open | Stage::Sealing => None,
+            AckStage::Sealed(digest) => Some(digest),
+            AckStage::Open | AckStage::Sealing => None,
         }
     }
 
     /// How far a lane may be acked now.
-    fn limit(&self, owner: ValidatorId, lane: &Lane) -> Given {
+    fn limit(&self, owner: ValidatorId, lane: &Lane) -> AckedHeights {
         let valid = lane.valid_height();
         match &self.stage {
-            Stage::Open => Given {
+            AckStage::Open => AckedHeights {
                 any: Height(lane.undecided().end).max(valid),
                 valid,
             },
-            Stage::Sealing => Given { any: valid, valid },
-            Stage::Sealed(signed) => {
+            AckStage::Sealing => AckedHeights { any: valid, valid },
+            AckStage::Sealed(signed) => {
                 let listed = signed.digest.height(owner);
-                Given {
+                AckedHeights {
                     any: listed,
                     valid: listed,
                 }

@@ -30,13 +30,13 @@ pub(super) struct Certifier {
     /// Whether chosen checkers have let us down, so that everyone checks for the rest of the epoch.
     checkers_failed: bool,
     /// Parcels of our own lane that lack a certificate.
-    gathering: BTreeMap<Height, Gathering>,
+    gathering: BTreeMap<Height, PartialCertificate>,
     /// Other lanes' parcels, whose owners have been asked for their certificates.
     borrowing: BTreeSet<(ValidatorId, Height)>,
     certified: BTreeMap<(ValidatorId, Height), Certified>,
 }
 
-struct Gathering {
+struct PartialCertificate {
     /// They are checked only once there are enough, as one batch.
     acks: BTreeMap<ValidatorId, Ack>,
     /// Peers that hold a copy for a client of their own.
@@ -134,12 +134,14 @@ impl Certifier {
                 valid: true,
                 signature: parcel.signed.signature,
             };
-            self.gathering.entry(height).or_insert_with(|| Gathering {
-                acks: BTreeMap::from([(lane, ours)]),
-                askers: ValidatorSet::EMPTY,
-                since: cx.now,
-                widened: false,
-            });
+            self.gathering
+                .entry(height)
+                .or_insert_with(|| PartialCertificate {
+                    acks: BTreeMap::from([(lane, ours)]),
+                    askers: ValidatorSet::EMPTY,
+                    since: cx.now,
+                    widened: false,
+                });
         } else if self.borrowing.insert((lane, height)) {
             cx.send(lane, Message::AskQuorum(self.epoch, height));
         }
@@ -148,7 +150,7 @@ impl Certifier {
     /// Counts an ack for one of our own parcels.
     pub fn on_ack(&mut self, cx: &mut Context, from: ValidatorId, parcel: &Authentic, ack: Ack) {
         let height = parcel.header().height;
-        let Some(Gathering { acks, askers, .. }) = self.gathering.get_mut(&height) else {
+        let Some(PartialCertificate { acks, askers, .. }) = self.gathering.get_mut(&height) else {
             return;
         };
         if acks
@@ -204,7 +206,7 @@ impl Certifier {
     pub fn replace_slow_checkers(&mut self, cx: &mut Context, peers: &mut Peers) {
         for (
             &height,
-            Gathering {
+            PartialCertificate {
                 acks,
                 since,
                 widened,

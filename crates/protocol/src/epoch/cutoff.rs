@@ -18,7 +18,7 @@ pub(super) struct Cutoff {
     /// When the grace for the remaining lanes ends. It is set once a quorum of lanes have closed.
     deadline: Option<u64>,
     /// The lanes still open when the grace ran out, whether or not we waited for them.
-    tardy: ValidatorSet,
+    closed_late: ValidatorSet,
 }
 
 /// How far the lanes have got.
@@ -38,8 +38,8 @@ impl Cutoff {
         self.closed_at
     }
 
-    pub fn tardy(&self) -> ValidatorSet {
-        self.tardy
+    pub fn closed_late(&self) -> ValidatorSet {
+        self.closed_late
     }
 
     /// Whether a quorum of lanes have closed, and ours has.
@@ -84,7 +84,7 @@ impl Cutoff {
     /// Notes which lanes have closed in time. One that we did not wait for can earn its place back.
     pub fn note_arrivals(&mut self, cx: &Context, arrived: ValidatorSet) {
         if self.deadline.is_some_and(|deadline| cx.now <= deadline) {
-            self.tardy = cx.committee().everyone() - arrived;
+            self.closed_late = cx.committee().everyone() - arrived;
         }
     }
 }

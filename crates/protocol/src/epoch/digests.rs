@@ -23,7 +23,7 @@ pub(super) type Missing = BTreeMap<ValidatorId, BTreeMap<Tip, ValidatorSet>>;
 
 #[derive(Default)]
 pub(crate) struct Digests {
-    known: BTreeMap<Hash, Known>,
+    known: BTreeMap<Hash, KnownDigest>,
     /// The first digest that each peer sent as its own.
     heard: BTreeMap<ValidatorId, Arc<SignedDigest>>,
     fetcher: Fetcher<Hash>,
@@ -32,18 +32,18 @@ pub(crate) struct Digests {
 }
 
 /// A genuine digest.
-struct Known {
+struct KnownDigest {
     signed: Arc<SignedDigest>,
     /// Those who sent it, and so should hold its parcels. The first may be a liar.
     sources: ValidatorSet,
-    state: State,
+    state: DigestState,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum State {
+enum DigestState {
     /// Some of its parcels may be missing.
     New,
-    /// Read back from the journal, and not yet offered again.
+    /// Read back from the write-ahead log, and not yet offered again.
     Restored,
     Offered,
 }
@@ -108,10 +108,10 @@ impl Digests {
 
     pub fn add(&mut self, source: ValidatorId, signed: Arc<SignedDigest>) {
         let hash = signed.digest.hash();
-        let new = Known {
+        let new = KnownDigest {
             signed,
             sources: ValidatorSet::EMPTY,
-            state: State::New,
+            state: DigestState::New,
         };
         self.known.entry(hash).or_insert(new).sources.insert(source);
     }
@@ -120,10 +120,10 @@ impl Digests {
         let sources = ValidatorSet::of(signed.digest.owner);
         self.known.insert(
             signed.digest.hash(),
-            Known {
+            KnownDigest {
                 signed,
                 sources,
-                state: State::Restored,
+                state: DigestState::Restored,
             },
         );
     }
@@ -133,14 +133,14 @@ impl Digests {
         for (hash, known) in self
             .known
             .iter_mut()
-            .filter(|(_, it)| it.state != State::Offered)
+            .filter(|(_, it)| it.state != DigestState::Offered)
         {
             let digest = &known.signed.digest;
             if digest.listed().all(|(lane, tip)| lanes[lane].holds(tip)) {
-                if known.state == State::New {
+                if known.state == DigestState::New {
                     cx.write(Record::Digest(known.signed.clone()));
                 }
-                known.state = State::Offered;
+                known.state = DigestState::Offered;
                 subset.offer(digest.owner, *hash);
             }
         }
@@ -174,7 +174,7 @@ impl Digests {
         for (hash, known) in self
             .known
             .iter()
-            .filter(|(_, it)| it.state != State::Offered)
+            .filter(|(_, it)| it.state != DigestState::Offered)
         {
             let digest = &known.signed.digest;
             let is_first_hand = self

@@ -18,7 +18,7 @@ use crate::record::Record;
 
 /// Where a submission is, in an epoch's chains.
 #[derive(Clone, Copy)]
-pub(crate) struct Place {
+pub(crate) struct SubmissionPlace {
     pub lane: ValidatorId,
     pub height: Height,
     pub index: u32,
@@ -32,9 +32,9 @@ pub(crate) struct Lanes {
     /// The lanes whose chain is held up to its closing parcel.
     closed: ValidatorSet,
     /// By a fingerprint of the claim. A collision costs no more than a second packing.
-    places: HashMap<u64, Place>,
+    places: HashMap<u64, SubmissionPlace>,
     /// The same for a claim's copy in each further lane. Most claims have none.
-    more_places: HashMap<u64, Vec<Place>>,
+    more_places: HashMap<u64, Vec<SubmissionPlace>>,
     /// Submitters of whom one submission has just turned up in another lane, with all that hold it.
     overlaps: Vec<(SubmitterId, ValidatorSet)>,
 }
@@ -80,7 +80,7 @@ impl Lanes {
         lane.fit(parcel)
     }
 
-    /// Adds a parcel to its lane and to the journal, if it keeps the lane's rules.
+    /// Adds a parcel to its lane and to the write-ahead log, if it keeps the lane's rules.
     pub fn hold(
         &mut self,
         cx: &mut Context,
@@ -93,14 +93,14 @@ impl Lanes {
         Ok(())
     }
 
-    /// Adds a parcel from the journal, which does not say whether a peer's parcel was checked.
+    /// Adds a parcel from the write-ahead log, which does not say whether a peer's parcel was checked.
     pub fn restore(&mut self, cx: &Context, parcel: Authentic) {
         let lane = parcel.header().lane;
-        // Ancestors are missing only if the journal was pruned and the archive then damaged. The
+        // Ancestors are missing only if the write-ahead log was pruned and the archive then damaged. The
         // validator sits such an epoch out, so whatever does not fit can be dropped.
         if matches!(self[lane].fit(&parcel), Fit::Extends | Fit::Forks) {
             self.add(parcel, lane == cx.me)
-                .expect("the journal's parcels kept the rules");
+                .expect("the write-ahead log's parcels kept the rules");
             // Any of it may have been acked.
             self.accept(lane, Height(0), u64::MAX);
         }
@@ -121,11 +121,13 @@ impl Lanes {
 
     /// Where a copy of a genuine submission is. A copy with another signature may be a forgery, so it
     /// counts only once it is known to be valid. Our own is best, since its acks depend on no other owner.
-    pub fn find(&self, submission: &Submission) -> Option<Place> {
-        let serves =
-            |(place, copy): &(Place, &Submission)| *copy == submission || self.is_valid(*place);
+    pub fn find(&self, submission: &Submission) -> Option<SubmissionPlace> {
+        let serves = |(place, copy): &(SubmissionPlace, &Submission)| {
+            *copy == submission || self.is_valid(*place)
+        };
         // A liar's copy must not hide a certified one, or every lane would pack the submission again.
-        let is_certified = |place: &Place| place.height < self[place.lane].certified_height();
+        let is_certified =
+            |place: &SubmissionPlace| place.height < self[place.lane].certified_height();
         let places = self
             .copies_of(&submission.claim)
             .filter(serves)
@@ -167,7 +169,7 @@ impl Lanes {
         union.into_values().collect()
     }
 
-    fn is_valid(&self, place: Place) -> bool {
+    fn is_valid(&self, place: SubmissionPlace) -> bool {
         place.height < self[place.lane].valid_height()
     }
 
@@ -175,7 +177,7 @@ impl Lanes {
         self.places.hasher().hash_one(claim)
     }
 
-    fn copies_of(&self, claim: &Claim) -> impl Iterator<Item = (Place, &Submission)> {
+    fn copies_of(&self, claim: &Claim) -> impl Iterator<Item = (SubmissionPlace, &Submission)> {
         let fingerprint = self.fingerprint(claim);
         let first = self.places.get(&fingerprint);
         let more = first
@@ -204,7 +206,7 @@ impl Lanes {
             self.closed.insert(lane);
         }
         for (index, Submission { claim, .. }) in (0..).zip(&parcel.submissions) {
-            let place = Place {
+            let place = SubmissionPlace {
                 lane,
                 height,
                 index,

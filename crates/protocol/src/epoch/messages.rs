@@ -2,7 +2,7 @@
 
 use tidemark_types::{Height, ValidatorId};
 
-use super::{OpenEpoch, Shared, Tails};
+use super::{OpenEpoch, SharedByEpochs, Tails};
 use crate::check::{Checked, Purpose, Task};
 use crate::context::Context;
 use crate::event::{Fault, Mark};
@@ -13,13 +13,13 @@ impl OpenEpoch {
     pub fn on_message(
         &mut self,
         cx: &mut Context,
-        Shared {
+        SharedByEpochs {
             peers,
             queue,
             evidence,
             tails,
             ..
-        }: &mut Shared,
+        }: &mut SharedByEpochs,
         from: ValidatorId,
         message: Message,
     ) -> Result<(), Fault> {
@@ -119,7 +119,7 @@ impl OpenEpoch {
     pub fn on_holding(
         &mut self,
         cx: &mut Context,
-        shared: &Shared,
+        shared: &SharedByEpochs,
         from: ValidatorId,
         mut holding: Holding,
     ) {
@@ -141,7 +141,7 @@ impl OpenEpoch {
     pub fn on_checked(
         &mut self,
         cx: &mut Context,
-        shared: &mut Shared,
+        shared: &mut SharedByEpochs,
         Checked { task, passed }: Checked,
     ) -> Result<(), Fault> {
         let (
@@ -201,8 +201,8 @@ impl OpenEpoch {
         outcome
     }
 
-    fn accept_and_ack(&mut self, cx: &mut Context, shared: &Shared, owner: ValidatorId) {
-        let Shared {
+    fn accept_and_ack(&mut self, cx: &mut Context, shared: &SharedByEpochs, owner: ValidatorId) {
+        let SharedByEpochs {
             peers,
             evidence,
             tails,

@@ -45,10 +45,10 @@ use self::cutoff::{Closings, Cutoff};
 use self::digests::Digests;
 use self::intake::Intake;
 use self::lanes::Lanes;
-pub(crate) use self::lanes::Place;
+pub(crate) use self::lanes::SubmissionPlace;
 use self::outflow::Outflow;
 use self::repair::Repair;
-use self::tails::Spread;
+use self::tails::LaneDelivery;
 pub(crate) use self::tails::Tails;
 use crate::amendments::Amendments;
 use crate::check::Authentic;
@@ -59,7 +59,7 @@ use crate::event::{Event, Stage};
 use crate::evidence::EvidencePool;
 use crate::job::Work;
 use crate::ledger::Ledger;
-use crate::machine::PeerStatus;
+use crate::machine::MachinePeerStatus;
 use crate::message::{Holding, Message};
 use crate::peers::Peers;
 use crate::record::Record;
@@ -73,7 +73,7 @@ const WORTH_SHOWING: u32 = 256;
 const WORTH_SHOWING_AT_CLOSE: u32 = 32;
 
 /// The parts of a validator that all its open epochs use.
-pub(crate) struct Shared {
+pub(crate) struct SharedByEpochs {
     pub peers: Peers,
     pub queue: CheckQueue,
     pub evidence: EvidencePool,
@@ -85,7 +85,7 @@ pub(crate) struct Shared {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Lessons {
     /// The lanes that closed too late to be worth waiting for.
-    pub tardy: ValidatorSet,
+    pub closed_late: ValidatorSet,
     /// How long the epoch took, by which its favourite is judged.
     pub hint: Hint,
 }
@@ -97,7 +97,7 @@ pub(crate) struct OpenEpoch {
     intake: Intake,
     repair: Repair,
     answers: Answers,
-    spread: Spread,
+    spread: LaneDelivery,
     acker: Acker,
     certifier: Certifier,
     cutoff: Cutoff,
@@ -118,7 +118,7 @@ impl OpenEpoch {
             intake: Intake::new(cx, epoch),
             repair: Repair::new(epoch),
             answers: Answers::default(),
-            spread: Spread::default(),
+            spread: LaneDelivery::default(),
             acker: Acker::new(cx, epoch),
             certifier: Certifier::new(epoch),
             cutoff: Cutoff::default(),
@@ -147,7 +147,7 @@ impl OpenEpoch {
             Record::Note(_, note) => self.subset.restore(note),
             Record::Evidence(_)
             | Record::Witnessed(..)
-            | Record::Standing(_)
+            | Record::RestartState(_)
             | Record::Rescued
             | Record::InEra(..)
             | Record::Amendment(_) => {}
@@ -250,7 +250,7 @@ impl OpenEpoch {
     }
 
     /// Moves our own lane on, and the checks of the others.
-    pub fn carry(&mut self, cx: &mut Context, shared: &mut Shared) {
+    pub fn carry(&mut self, cx: &mut Context, shared: &mut SharedByEpochs) {
         let packed = self.packed(cx);
         if packed > Height(0) {
             if self.certifier.checkers().is_empty() {
@@ -263,7 +263,7 @@ impl OpenEpoch {
         // Our digest is sealed, so accepting more promises nothing, and only lets us offer others'.
         // A tail far beyond our allowance is a liar's, and a pick is quicker without its digest.
         if let Some(closed_at) = self.cutoff.closed_at().filter(|_| self.is_sealed()) {
-            let Shared { peers, tails, .. } = shared;
+            let SharedByEpochs { peers, tails, .. } = shared;
             let is_overdue = cx.due(closed_at + 2 * peers.patience_ms(cx));
             for lane in cx.committee().members() {
                 let tail = 2 * tails.allowance(cx, self.epoch, lane, peers.distance_ms());
@@ -286,7 +286,7 @@ impl OpenEpoch {
     pub fn seal_if_due(
         &mut self,
         cx: &mut Context,
-        shared: &Shared,
+        shared: &SharedByEpochs,
         (ledger, lessons): (&Ledger, Lessons),
         silent: bool,
     ) {
@@ -302,7 +302,7 @@ impl OpenEpoch {
             .iter()
             .filter(|lane| self.lanes[*lane].undecided().is_empty())
             .collect();
-        let expected = shared.peers.reachable(cx) - lessons.tardy;
+        let expected = shared.peers.reachable(cx) - lessons.closed_late;
         let closings = Closings {
             expected,
             arrived,
@@ -399,9 +399,9 @@ impl OpenEpoch {
     pub fn tick(
         &mut self,
         cx: &mut Context,
-        Shared {
+        SharedByEpochs {
             peers, evidence, ..
-        }: &mut Shared,
+        }: &mut SharedByEpochs,
     ) {
         let own = &self.lanes[cx.me];
         if let Some(tip) = own.tip_below(own.next_height()) {
@@ -455,7 +455,7 @@ impl OpenEpoch {
     }
 
     /// Adds what this epoch knows of a peer's streams.
-    pub fn describe(&self, cx: &Context, peer: &mut PeerStatus) {
+    pub fn describe(&self, cx: &Context, peer: &mut MachinePeerStatus) {
         peer.backlog += self.outflow.backlog(&self.lanes[cx.me], peer.validator);
         peer.lane_source = self
             .repair
@@ -464,7 +464,11 @@ impl OpenEpoch {
     }
 
     /// What there is to learn from the epoch, now that it has become final.
-    pub fn conclude(&self, cx: &Context, Shared { peers, tails, .. }: &mut Shared) -> Lessons {
+    pub fn conclude(
+        &self,
+        cx: &Context,
+        SharedByEpochs { peers, tails, .. }: &mut SharedByEpochs,
+    ) -> Lessons {
         tails.conclude(cx, &self.lanes);
         self.repair.conclude(cx, peers);
         let lag_ms = self
@@ -472,7 +476,7 @@ impl OpenEpoch {
             .closed_at()
             .map_or(0, |closed_at| cx.now - closed_at);
         Lessons {
-            tardy: self.cutoff.tardy(),
+            closed_late: self.cutoff.closed_late(),
             hint: self.subset.hint(lag_ms, peers.distance_ms()),
         }
     }

@@ -26,22 +26,22 @@ const SMALL_GAP: u32 = 8;
 
 /// A lane, and a tip in it; or no tip, for whatever follows our chain. A hash at a false height is
 /// another target, or a liar could take every turn to be asked for it.
-type Target = (ValidatorId, Option<Tip>);
+type RepairTarget = (ValidatorId, Option<Tip>);
 
 /// For each peer, how far it said that it holds each lane.
-type Reports = BTreeMap<ValidatorId, Vec<Height>>;
+type ReportedHeights = BTreeMap<ValidatorId, Vec<Height>>;
 
 pub(super) struct Repair {
     epoch: Epoch,
-    fetcher: Fetcher<Target>,
+    fetcher: Fetcher<RepairTarget>,
     /// By target and holder.
-    transfers: BTreeMap<(Target, ValidatorId), Transfer>,
+    transfers: BTreeMap<(RepairTarget, ValidatorId), Transfer>,
     /// When each listed tip was first missed.
-    missed_at: BTreeMap<Target, u64>,
-    latest: Reports,
+    missed_at: BTreeMap<RepairTarget, u64>,
+    latest: ReportedHeights,
     /// The reports as they were at `copied_at`, and one patience or more before that.
-    copied: Reports,
-    aged: Reports,
+    copied: ReportedHeights,
+    aged: ReportedHeights,
     copied_at: u64,
     /// Whether more than f streams are slow, which means that our own link is the trouble.
     is_link_full: bool,
@@ -117,7 +117,7 @@ impl Repair {
             self.aged = std::mem::replace(&mut self.copied, self.latest.clone());
             self.copied_at = cx.now;
         }
-        let ahead = |reports: &Reports, lane: ValidatorId| -> ValidatorSet {
+        let ahead = |reports: &ReportedHeights, lane: ValidatorId| -> ValidatorSet {
             let received = intake.received(lanes, lane);
             let is_ahead = |held: &Vec<Height>| held.get(lane.index()) > Some(&received);
             let ahead = reports
@@ -208,7 +208,7 @@ impl Repair {
         }
     }
 
-    fn ask(&mut self, cx: &mut Context, held: &Lane, target: Target, holders: ValidatorSet) {
+    fn ask(&mut self, cx: &mut Context, held: &Lane, target: RepairTarget, holders: ValidatorSet) {
         let (lane, tip) = target;
         for holder in holders.iter() {
             let transfer = self.transfers.entry((target, holder)).or_default();

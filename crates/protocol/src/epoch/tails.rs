@@ -51,7 +51,7 @@ struct LaneRecord {
 
 /// How well each lane of one epoch is reaching the validators.
 #[derive(Default)]
-pub(super) struct Spread {
+pub(super) struct LaneDelivery {
     /// For each peer, how far it says that it has stored each lane.
     stored: BTreeMap<ValidatorId, Vec<Height>>,
     /// For each lane, how many of its submissions we have pulled, and who has pulled many from us.
@@ -129,7 +129,7 @@ impl Tails {
     }
 }
 
-impl Spread {
+impl LaneDelivery {
     pub fn on_report(&mut self, from: ValidatorId, stored: Vec<Height>) {
         self.stored.insert(from, stored);
     }

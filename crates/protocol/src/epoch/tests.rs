@@ -8,7 +8,7 @@ use tidemark_types::{Ack, Acks, Evidence, Hash, Signature, encode};
 use tidemark_types::Membership;
 
 use super::*;
-use crate::desk::{Desk, Workspace};
+use crate::desk::{Desk, DeskInputs};
 use crate::fixtures::{Network, claim, exchange_heartbeats};
 use crate::job::Finding;
 use crate::subset::{Ballot, Pick};
@@ -21,7 +21,7 @@ const HONEST: ValidatorId = ValidatorId(2);
 struct Scene {
     network: Network,
     cx: Context,
-    shared: Shared,
+    shared: SharedByEpochs,
     epochs: BTreeMap<Epoch, OpenEpoch>,
     desk: Desk,
     ledger: Ledger,
@@ -50,7 +50,7 @@ impl Scene {
             &Vec::from_iter(10..10 + u64::from(size)),
             20,
         );
-        let shared = Shared {
+        let shared = SharedByEpochs {
             peers,
             queue: CheckQueue::new(&cx, 2),
             evidence: Default::default(),
@@ -84,16 +84,16 @@ impl Scene {
         } = self;
         cx.now += ms;
         loop {
-            let (tardy, silent_before) = (ValidatorSet::EMPTY, Epoch(0));
+            let (closed_late, silent_before) = (ValidatorSet::EMPTY, Epoch(0));
             let (peers, tails) = (&mut shared.peers, &shared.tails);
             desk.advance(
                 cx,
-                &mut Workspace {
+                &mut DeskInputs {
                     epochs,
                     ledger,
                     peers,
                     tails,
-                    tardy,
+                    closed_late,
                     silent_before,
                 },
             );

@@ -25,7 +25,7 @@ pub enum Channel {
 /// What one step sends to one peer on one channel.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Packet {
-    /// How far the sender's journal was synced when these messages were released.
+    /// How far the sender's write-ahead log was synced when these messages were released.
     pub position: Option<SignedPosition>,
     /// The messages.
     pub messages: Vec<Message>,

@@ -21,7 +21,7 @@ use self::round_trip::RoundTrip;
 use crate::clock::{Reading, difference};
 use crate::context::Context;
 use crate::event::Phase;
-use crate::machine::{Now, PeerStatus};
+use crate::machine::{MachinePeerStatus, Now};
 use crate::message::{Cost, Echo, Heartbeat, Ping};
 
 /// For how many epochs a peer is muted.
@@ -29,7 +29,7 @@ const MUTED_EPOCHS: u64 = 5;
 
 pub(crate) struct Peers {
     /// By validator. Our own entry is never heard from.
-    peers: Vec<Peer>,
+    peers: Vec<PeerState>,
     /// Added to the steady time in our pings, so that an echo from before a restart matches nothing.
     stamp_base: u64,
     /// Oldest first.
@@ -44,7 +44,7 @@ pub(crate) struct Peers {
 }
 
 #[derive(Default)]
-struct Peer {
+struct PeerState {
     last: Option<LastHeartbeat>,
     round_trip: Option<RoundTrip>,
     allowance: Allowance,
@@ -65,7 +65,11 @@ struct LastHeartbeat {
 impl Peers {
     pub fn new(cx: &Context, nonce: u64) -> Self {
         Self {
-            peers: cx.committee().members().map(|_| Peer::default()).collect(),
+            peers: cx
+                .committee()
+                .members()
+                .map(|_| PeerState::default())
+                .collect(),
             stamp_base: nonce.wrapping_mul(0x9e37_79b9_7f4a_7c15),
             suspects: VecDeque::new(),
             vouchers: ValidatorSet::EMPTY,
@@ -266,9 +270,9 @@ impl Peers {
     }
 
     /// How a peer looks, apart from its lanes.
-    pub fn status(&self, cx: &Context, validator: ValidatorId) -> PeerStatus {
+    pub fn status(&self, cx: &Context, validator: ValidatorId) -> MachinePeerStatus {
         let last = self.peers[validator.index()].last;
-        PeerStatus {
+        MachinePeerStatus {
             validator,
             reachable: self
                 .fresh(cx, validator)

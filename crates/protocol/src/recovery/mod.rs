@@ -17,13 +17,13 @@ mod witness;
 
 use tidemark_types::{Domain, Epoch, Invalid, ValidatorId, ValidatorSet};
 
-use self::stages::{Announcing, Recalling, Stage};
+use self::stages::{Announcing, Recalling, RecoveryStage};
 pub(crate) use self::witness::Witness;
 use crate::context::Context;
 use crate::event::{Fault, Mark, Phase};
 use crate::ledger::Ledger;
 use crate::message::{Message, Recalled};
-use crate::position::{Archived, Position, SignedPosition, Standing};
+use crate::position::{Archived, Position, RestartState, SignedPosition};
 use crate::record::Record;
 
 /// A validator with a sound disk that has missed more agreements than this skips them, and fills them
@@ -31,10 +31,10 @@ use crate::record::Record;
 const MOST_MISSED: u64 = 100;
 
 pub(crate) struct Recovery {
-    stage: Stage,
-    memory: Memory,
-    goal: Goal,
-    standing: Standing,
+    stage: RecoveryStage,
+    memory: DiskTrust,
+    goal: CatchUpGoal,
+    restart_state: RestartState,
     signed: Option<SignedPosition>,
     /// Goes with our questions, and changes whenever earlier answers must stop counting.
     nonce: u64,
@@ -48,7 +48,7 @@ pub(crate) struct Recovery {
 
 /// What a validator believes of the disk that it started on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Memory {
+enum DiskTrust {
     /// Nothing so far shows that the disk lacks anything.
     Intact,
     /// The disk was empty, old or damaged, so the validator may have said things that it cannot recall.
@@ -57,10 +57,10 @@ enum Memory {
     Rescued,
 }
 
-impl Memory {
+impl DiskTrust {
     /// What the disk shows by itself, before any peer is asked.
-    fn of(standing: Option<Standing>, ledger: &Ledger) -> Self {
-        match standing.map(|standing| standing.archived) {
+    fn of(restart_state: Option<RestartState>, ledger: &Ledger) -> Self {
+        match restart_state.map(|restart_state| restart_state.archived) {
             Some(Archived::Before(epoch)) if epoch <= ledger.next_epoch() => Self::Intact,
             _ => Self::Forgotten,
         }
@@ -69,14 +69,14 @@ impl Memory {
 
 /// How far the ledger must get before the validator serves.
 #[derive(Default)]
-struct Goal {
+struct CatchUpGoal {
     /// The agreements in the highest final batch that anyone has shown.
     agreements: u64,
     /// The first epoch that is not final at f + 1 answerers.
     next_epoch: Epoch,
 }
 
-impl Goal {
+impl CatchUpGoal {
     fn is_reached_by(&self, ledger: &Ledger) -> bool {
         // Only its signers' word says that the highest batch shown can be had. The one before it can.
         ledger.is_whole()
@@ -86,33 +86,33 @@ impl Goal {
 }
 
 impl Recovery {
-    /// `standing` is the last in the journal, if it has any.
+    /// `restart_state` is the last in the write-ahead log, if it has any.
     pub fn new(
         cx: &Context,
         ledger: &Ledger,
-        standing: Option<Standing>,
+        restart_state: Option<RestartState>,
         rescued: bool,
         nonce: u64,
     ) -> Self {
         let memory = if rescued {
-            Memory::Rescued
+            DiskTrust::Rescued
         } else {
-            Memory::of(standing, ledger)
+            DiskTrust::of(restart_state, ledger)
         };
-        let mut standing = standing.unwrap_or_default();
+        let mut restart_state = restart_state.unwrap_or_default();
         if rescued {
-            (standing.sit_out, standing.silent) =
+            (restart_state.sit_out, restart_state.silent) =
                 (0, beyond_reach(cx, ledger.schedule().agreements));
         }
         Self {
-            stage: Stage::Recalling(Recalling::default()),
+            stage: RecoveryStage::Recalling(Recalling::default()),
             memory,
-            goal: Goal::default(),
-            standing,
+            goal: CatchUpGoal::default(),
+            restart_state,
             signed: None,
             nonce,
-            found: standing.position,
-            highest_incarnation: standing.position.incarnation,
+            found: restart_state.position,
+            highest_incarnation: restart_state.position.incarnation,
             answered: ValidatorSet::EMPTY,
         }
     }
@@ -120,21 +120,21 @@ impl Recovery {
     pub fn phase(&self, ledger: &Ledger) -> Phase {
         match self.stage {
             _ if self.has_forgotten(ledger) => Phase::Recovering,
-            Stage::Recalling(_) | Stage::Announcing(_) => Phase::Starting,
-            Stage::Running if self.goal.is_reached_by(ledger) => Phase::Serving,
-            Stage::Running => Phase::CatchingUp,
+            RecoveryStage::Recalling(_) | RecoveryStage::Announcing(_) => Phase::Starting,
+            RecoveryStage::Running if self.goal.is_reached_by(ledger) => Phase::Serving,
+            RecoveryStage::Running => Phase::CatchingUp,
         }
     }
 
     /// Whether the start is over, so that batches may be written.
     pub fn has_started(&self) -> bool {
-        matches!(self.stage, Stage::Running)
+        matches!(self.stage, RecoveryStage::Running)
     }
 
     /// Whether it has forgotten something, and has yet to sit out all the epochs that it may concern.
     pub fn has_forgotten(&self, ledger: &Ledger) -> bool {
-        let is_sitting_out = ledger.schedule().agreements < self.standing.sit_out;
-        is_sitting_out || self.memory == Memory::Forgotten && !self.has_started()
+        let is_sitting_out = ledger.schedule().agreements < self.restart_state.sit_out;
+        is_sitting_out || self.memory == DiskTrust::Forgotten && !self.has_started()
     }
 
     /// Whether it should get to the present first, and fetch what it has missed afterwards.
@@ -145,13 +145,18 @@ impl Recovery {
 
     /// How many agreements there were at the last rescue, or none if there has been no rescue.
     pub fn rescued_at(&self, cx: &Context) -> u64 {
-        self.standing.silent.saturating_sub(beyond_reach(cx, 0))
+        self.restart_state
+            .silent
+            .saturating_sub(beyond_reach(cx, 0))
     }
 
     /// The first epoch in which our lane may have parcels.
     pub fn silent_before(&self, ledger: &Ledger) -> Epoch {
         let schedule = ledger.schedule();
-        let silent = self.standing.silent.saturating_sub(schedule.agreements);
+        let silent = self
+            .restart_state
+            .silent
+            .saturating_sub(schedule.agreements);
         schedule
             .open
             .get(silent as usize)
@@ -161,9 +166,9 @@ impl Recovery {
     /// Asks those of `peers` whose answer we still need.
     pub fn ask(&self, cx: &mut Context, peers: ValidatorSet) {
         let done = match &self.stage {
-            Stage::Recalling(recalling) => recalling.answered(),
-            Stage::Announcing(announcing) => announcing.stored(),
-            Stage::Running => self.answered,
+            RecoveryStage::Recalling(recalling) => recalling.answered(),
+            RecoveryStage::Announcing(announcing) => announcing.stored(),
+            RecoveryStage::Running => self.answered,
         };
         cx.multicast(peers - done, Message::Recall(self.nonce));
     }
@@ -200,7 +205,7 @@ impl Recovery {
         }
 
         match &mut self.stage {
-            Stage::Recalling(recalling) => {
+            RecoveryStage::Recalling(recalling) => {
                 let mut next_epoch = Epoch(0);
                 if let Some(latest) = &answer.latest {
                     let agreements = latest.header.schedule.agreements;
@@ -218,35 +223,35 @@ impl Recovery {
                     self.incarnate(cx, ledger);
                 }
             }
-            Stage::Announcing(announcing) => {
-                let ours = self.standing.position.incarnation;
+            RecoveryStage::Announcing(announcing) => {
+                let ours = self.restart_state.position.incarnation;
                 if shown.any(|shown| shown.position.incarnation == ours)
                     && announcing.count(cx.committee(), from)
                 {
-                    self.stage = Stage::Running;
+                    self.stage = RecoveryStage::Running;
                 }
             }
-            Stage::Running => {}
+            RecoveryStage::Running => {}
         }
     }
 
     /// Weighs a position that we once signed against the disk as we found it.
     fn compare(&mut self, cx: &mut Context, ledger: &Ledger, shown: Position) {
-        let recalling = matches!(self.stage, Stage::Recalling(_));
-        let current = self.standing.position.incarnation;
+        let recalling = matches!(self.stage, RecoveryStage::Recalling(_));
+        let current = self.restart_state.position.incarnation;
         if shown <= self.found || !recalling && shown.incarnation == current {
             return;
         }
         self.found = shown;
         self.highest_incarnation = self.highest_incarnation.max(shown.incarnation);
-        let news = self.memory == Memory::Intact;
+        let news = self.memory == DiskTrust::Intact;
         if news {
-            self.memory = Memory::Forgotten;
+            self.memory = DiskTrust::Forgotten;
         }
         // A late witness sends us back to the start, since we need the highest final batch as of now.
         if !recalling && (news || shown.incarnation > current) {
             self.nonce = self.nonce.wrapping_add(1);
-            self.stage = Stage::Recalling(Recalling::default());
+            self.stage = RecoveryStage::Recalling(Recalling::default());
             // Our position has already passed the witness's, so only the disk can tell a later start.
             self.bind(cx, ledger);
         }
@@ -254,35 +259,36 @@ impl Recovery {
 
     /// Ends the recalling: decides how long to sit out, and writes a new incarnation.
     fn incarnate(&mut self, cx: &mut Context, ledger: &Ledger) {
-        if self.memory == Memory::Forgotten {
+        if self.memory == DiskTrust::Forgotten {
             cx.mark(Mark::Forgot);
             // Our committee need not know of the batches that the one before it signed.
             let reported = self.goal.agreements.max(cx.genesis.era().agreements_before);
-            self.standing.sit_out = beyond_reach(cx, reported.max(ledger.schedule().agreements));
+            self.restart_state.sit_out =
+                beyond_reach(cx, reported.max(ledger.schedule().agreements));
         }
         self.highest_incarnation += 1;
-        self.standing.position = Position {
+        self.restart_state.position = Position {
             incarnation: self.highest_incarnation,
             step: 0,
         };
-        self.stage = Stage::Announcing(Announcing::default());
+        self.stage = RecoveryStage::Announcing(Announcing::default());
         self.bind(cx, ledger);
         self.ask(cx, cx.peers());
     }
 
     /// Moves the position past everything written in this step.
     pub fn bind(&mut self, cx: &mut Context, ledger: &Ledger) {
-        self.standing.position.step += 1;
-        self.standing.archived = match (self.memory, &self.stage) {
-            (Memory::Forgotten, Stage::Recalling(_)) => Archived::Forgotten,
+        self.restart_state.position.step += 1;
+        self.restart_state.archived = match (self.memory, &self.stage) {
+            (DiskTrust::Forgotten, RecoveryStage::Recalling(_)) => Archived::Forgotten,
             _ => Archived::Before(ledger.next_epoch()),
         };
-        let position = self.standing.position;
+        let position = self.restart_state.position;
         self.signed = Some(SignedPosition {
             position,
             signature: cx.sign(Domain::Position, &position),
         });
-        cx.write(Record::Standing(self.standing));
+        cx.write(Record::RestartState(self.restart_state));
     }
 
     /// The position that goes with everything that we send.

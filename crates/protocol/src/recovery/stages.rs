@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tidemark_types::{Committee, Epoch, ValidatorId, ValidatorSet};
 
 /// How far a start has got.
-pub(super) enum Stage {
+pub(super) enum RecoveryStage {
     Recalling(Recalling),
     Announcing(Announcing),
     /// The start is over, and batches may be written.

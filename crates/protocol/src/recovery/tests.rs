@@ -13,18 +13,18 @@ struct Start {
 }
 
 /// A disk that was last written at this position, before any batch was final.
-fn disk_at(incarnation: u64, step: u64) -> Option<Standing> {
-    Some(Standing {
+fn disk_at(incarnation: u64, step: u64) -> Option<RestartState> {
+    Some(RestartState {
         position: Position { incarnation, step },
-        ..Standing::default()
+        ..RestartState::default()
     })
 }
 
 impl Start {
-    fn on(standing: Option<Standing>, rescued: bool) -> Self {
+    fn on(restart_state: Option<RestartState>, rescued: bool) -> Self {
         let network = Network::new();
         let (cx, ledger) = (network.context(), Ledger::new(&network.genesis));
-        let recovery = Recovery::new(&cx, &ledger, standing, rescued, 0);
+        let recovery = Recovery::new(&cx, &ledger, restart_state, rescued, 0);
         Self {
             network,
             cx,
@@ -59,7 +59,7 @@ impl Start {
     /// Has two peers, which make a quorum with us, give this answer and then store our incarnation.
     fn complete(&mut self, answer: &Recalled) {
         self.hear(&[0, 1], answer);
-        assert!(matches!(self.recovery.stage, Stage::Announcing(_)));
+        assert!(matches!(self.recovery.stage, RecoveryStage::Announcing(_)));
         self.hear(
             &[0, 1],
             &self.remembering(self.recovery.highest_incarnation, 1),
@@ -96,17 +96,17 @@ fn an_intact_disk_serves_once_a_quorum_has_stored_its_new_incarnation() {
 #[test]
 fn a_disk_shows_by_itself_that_it_is_empty_or_that_its_archive_is_short() {
     let with = |archived| {
-        Some(Standing {
+        Some(RestartState {
             archived,
-            ..Standing::default()
+            ..RestartState::default()
         })
     };
-    for standing in [
+    for restart_state in [
         None,
         with(Archived::Before(Epoch(1))),
         with(Archived::Forgotten),
     ] {
-        assert_eq!(Start::on(standing, false).phase(), Phase::Recovering);
+        assert_eq!(Start::on(restart_state, false).phase(), Phase::Recovering);
     }
 }
 
@@ -130,10 +130,10 @@ fn a_late_witness_sends_it_back_to_the_start_and_a_crash_does_not_undo_that() {
     start.complete(&earlier);
     start.hear(&[2], &start.remembering(1, 10));
     start.hear(&[0, 1], &earlier);
-    assert!(matches!(start.recovery.stage, Stage::Recalling(_)));
+    assert!(matches!(start.recovery.stage, RecoveryStage::Recalling(_)));
     assert_eq!(start.phase(), Phase::Recovering);
     assert_eq!(
-        Start::on(Some(start.recovery.standing), false).phase(),
+        Start::on(Some(start.recovery.restart_state), false).phase(),
         Phase::Recovering
     );
 }
@@ -155,7 +155,7 @@ fn peers_that_have_forgotten_and_answers_to_an_earlier_start_make_no_quorum() {
             ..start.remembering(1, 9)
         },
     );
-    assert!(matches!(start.recovery.stage, Stage::Recalling(_)));
+    assert!(matches!(start.recovery.stage, RecoveryStage::Recalling(_)));
 }
 
 #[test]
@@ -165,7 +165,7 @@ fn a_position_that_we_never_signed_is_its_senders_fault_and_changes_nothing() {
     answer.positions[1].as_mut().unwrap().position.step = 10;
     start.hear(&[0], &answer);
     assert_eq!(start.cx.out.blamed, ValidatorSet::of(ValidatorId(0)));
-    assert_eq!(start.recovery.memory, Memory::Intact);
+    assert_eq!(start.recovery.memory, DiskTrust::Intact);
 }
 
 #[test]
@@ -173,6 +173,6 @@ fn a_rescued_disk_serves_whatever_peers_remember_but_keeps_its_lane_empty() {
     let mut start = Start::on(None, true);
     start.complete(&start.remembering(7, 100));
     assert_eq!(start.phase(), Phase::Serving);
-    assert_eq!(start.recovery.standing.position.incarnation, 8);
+    assert_eq!(start.recovery.restart_state.position.incarnation, 8);
     assert!(start.recovery.silent_before(&start.ledger) > Epoch(2));
 }

@@ -2,7 +2,7 @@
 
 use tidemark_types::{Entries, EntriesBuilder, Entry, Listing, ProjectResult, Totals};
 
-use super::sorted::{Group, SortedClaims};
+use super::sorted::{ClaimGroup, SortedClaims};
 use crate::ledger::Ledger;
 
 /// What a batch holds besides its header.
@@ -50,7 +50,7 @@ pub(super) fn count(claims: &SortedClaims, ledger: &Ledger) -> Contents {
 
 /// Lists a project's claims that are on time, and gives its result. A submitter that claims several
 /// hashes counts as one submitter, and backs none of them.
-fn tally(group: Group, list: &mut impl FnMut(Entry)) -> ProjectResult {
+fn tally(group: ClaimGroup, list: &mut impl FnMut(Entry)) -> ProjectResult {
     let (mut backing, mut submitters) = (vec![0; group.hashes.len()], 0);
     for votes in group.votes.chunk_by(|a, b| a.submitter == b.submitter) {
         submitters += 1;

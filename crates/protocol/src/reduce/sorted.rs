@@ -17,38 +17,38 @@ use crate::check::Authentic;
 #[derive(Default)]
 pub(crate) struct SortedClaims {
     parcels: HashSet<Hash>,
-    groups: Vec<Extent>,
+    groups: Vec<GroupSpan>,
     hashes: Vec<Hash>,
-    votes: Vec<Vote>,
+    votes: Vec<GroupedClaim>,
 }
 
 /// Where a group lies in the arrays.
-struct Extent {
-    subject: Subject,
+struct GroupSpan {
+    subject: GroupKey,
     hashes: Range<usize>,
     votes: Range<usize>,
 }
 
 /// What a group is about. Groups are in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Subject {
+pub(super) struct GroupKey {
     pub project: ProjectId,
     pub epoch: Epoch,
 }
 
 /// The claims about one project in one epoch.
 #[derive(Clone, Copy)]
-pub(super) struct Group<'a> {
-    pub subject: Subject,
+pub(super) struct ClaimGroup<'a> {
+    pub subject: GroupKey,
     /// Each hash that somebody claims, in ascending order. Usually there are two or three.
     pub hashes: &'a [Hash],
     /// In ascending order, with no repeats.
-    pub votes: &'a [Vote],
+    pub votes: &'a [GroupedClaim],
 }
 
 /// A claim within its group. Votes sort as their claims do, because the group's hashes are sorted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Vote {
+pub(super) struct GroupedClaim {
     pub submitter: SubmitterId,
     /// A place among the group's hashes.
     pub hash: u32,
@@ -60,13 +60,13 @@ impl SortedClaims {
         self.votes.len()
     }
 
-    pub(super) fn groups(&self) -> impl Iterator<Item = Group<'_>> {
+    pub(super) fn groups(&self) -> impl Iterator<Item = ClaimGroup<'_>> {
         self.groups.iter().map(
-            |Extent {
+            |GroupSpan {
                  subject,
                  hashes,
                  votes,
-             }| Group {
+             }| ClaimGroup {
                 subject: *subject,
                 hashes: &self.hashes[hashes.clone()],
                 votes: &self.votes[votes.clone()],
@@ -102,12 +102,12 @@ impl SortedClaims {
             ..Self::default()
         };
         let mut old = self.groups().peekable();
-        for claims in claims.chunk_by(|a, b| Subject::of(a) == Subject::of(b)) {
-            let subject = Subject::of(&claims[0]);
+        for claims in claims.chunk_by(|a, b| GroupKey::of(a) == GroupKey::of(b)) {
+            let subject = GroupKey::of(&claims[0]);
             while let Some(untouched) = old.next_if(|group| group.subject < subject) {
                 merged.push_group(untouched, &[]);
             }
-            let empty = Group {
+            let empty = ClaimGroup {
                 subject,
                 hashes: &[],
                 votes: &[],
@@ -123,7 +123,7 @@ impl SortedClaims {
     }
 
     /// Appends a group, with some more claims on its subject merged in. Those are in order.
-    fn push_group(&mut self, old: Group, claims: &[Claim]) {
+    fn push_group(&mut self, old: ClaimGroup, claims: &[Claim]) {
         let (first_hash, first_vote) = (self.hashes.len(), self.votes.len());
         let mut unknown: Vec<_> = claims
             .iter()
@@ -141,7 +141,7 @@ impl SortedClaims {
         if !unknown.is_empty() {
             hashes.sort_unstable();
             let places: Vec<_> = old.hashes.iter().map(|hash| place(hashes, hash)).collect();
-            let renumber = |vote: &Vote| Vote {
+            let renumber = |vote: &GroupedClaim| GroupedClaim {
                 hash: places[vote.hash as usize],
                 ..*vote
             };
@@ -150,7 +150,7 @@ impl SortedClaims {
         }
 
         for claim in claims {
-            let vote = Vote {
+            let vote = GroupedClaim {
                 submitter: claim.submitter,
                 hash: place(hashes, &claim.hash),
             };
@@ -165,7 +165,7 @@ impl SortedClaims {
             }
         }
         self.votes.extend_from_slice(old_votes);
-        self.groups.push(Extent {
+        self.groups.push(GroupSpan {
             subject: old.subject,
             hashes: first_hash..self.hashes.len(),
             votes: first_vote..self.votes.len(),
@@ -173,7 +173,7 @@ impl SortedClaims {
     }
 }
 
-impl Subject {
+impl GroupKey {
     fn of(claim: &Claim) -> Self {
         Self {
             project: claim.project,
@@ -182,9 +182,9 @@ impl Subject {
     }
 }
 
-impl Group<'_> {
-    pub fn claim(&self, vote: Vote) -> Claim {
-        let Subject { project, epoch } = self.subject;
+impl ClaimGroup<'_> {
+    pub fn claim(&self, vote: GroupedClaim) -> Claim {
+        let GroupKey { project, epoch } = self.subject;
         Claim {
             project,
             epoch,

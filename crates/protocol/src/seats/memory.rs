@@ -1,26 +1,26 @@
-//! Which of the journal's records belong to which seat, and whether a seat that has none is new or
+//! Which of the write-ahead log's records belong to which seat, and whether a seat that has none is new or
 //! has forgotten. `docs/committee.md` proves the rule.
 
 use std::collections::BTreeMap;
 
 use tidemark_types::{AmendmentLog, Genesis};
 
-use crate::{Archived, Record, Standing};
+use crate::{Archived, Record, RestartState};
 
 #[derive(Default)]
-pub(super) struct Memory {
+pub(super) struct SeatRecords {
     /// By era, the records of the seats that have not been taken since the start.
     untaken: BTreeMap<u64, Vec<Record>>,
     /// By era, the last standing that was written. `init` writes one for era 0, whoever runs it.
-    standings: BTreeMap<u64, Standing>,
+    restart_states: BTreeMap<u64, RestartState>,
     /// Every seat starts with all of these.
     amendments: AmendmentLog,
 }
 
-impl Memory {
-    pub fn new(journal: Vec<Record>) -> Self {
+impl SeatRecords {
+    pub fn new(wal: Vec<Record>) -> Self {
         let mut memory = Self::default();
-        for (era, record) in journal.into_iter().map(Record::split_era) {
+        for (era, record) in wal.into_iter().map(Record::split_era) {
             memory.note(era, &record);
             if !record.is_permanent() {
                 memory.untaken.entry(era).or_default().push(record);
@@ -32,7 +32,9 @@ impl Memory {
     /// Takes note of what the seat in an era writes.
     pub fn note(&mut self, era: u64, record: &Record) {
         match record {
-            Record::Standing(standing) => _ = self.standings.insert(era, *standing),
+            Record::RestartState(restart_state) => {
+                _ = self.restart_states.insert(era, *restart_state)
+            }
             Record::Amendment(signed) => _ = self.amendments.insert(signed.clone()),
             _ => {}
         }
@@ -44,7 +46,7 @@ impl Memory {
 
     /// The records that a seat starts from. A new seat's begin as `init` would have begun them.
     pub fn take_records(&mut self, genesis: &Genesis, era: u64) -> Vec<Record> {
-        let is_new = !self.standings.contains_key(&era) && self.never_acted_in(genesis, era);
+        let is_new = !self.restart_states.contains_key(&era) && self.never_acted_in(genesis, era);
         let mark = is_new.then(Record::first_start);
         let (own, amendments) = (self.untaken.remove(&era), self.amendments.iter().cloned());
         let shared = amendments.map(Record::Amendment);
@@ -56,19 +58,19 @@ impl Memory {
 
     /// Whether a seat would count as forgotten, if a batch with this many agreements announced it.
     pub fn has_forgotten(&self, genesis: &Genesis, agreements: u64) -> bool {
-        let last = self.standings.last_key_value();
+        let last = self.restart_states.last_key_value();
         !last.is_some_and(|(era, last)| was_whole(last, handover_of(genesis, *era, agreements)))
     }
 
     /// Whether the last seat of which anything is known was whole when its era was handed over.
     fn never_acted_in(&self, genesis: &Genesis, era: u64) -> bool {
-        let last = self.standings.range(..era).next_back();
+        let last = self.restart_states.range(..era).next_back();
         last.is_some_and(|(era, last)| was_whole(last, handover_of(genesis, *era, 0)))
     }
 }
 
-fn was_whole(standing: &Standing, agreements: u64) -> bool {
-    standing.archived != Archived::Forgotten && standing.sit_out <= agreements
+fn was_whole(restart_state: &RestartState, agreements: u64) -> bool {
+    restart_state.archived != Archived::Forgotten && restart_state.sit_out <= agreements
 }
 
 /// How many agreements there were when an era was handed over, or `otherwise` if it has not been.
@@ -110,34 +112,34 @@ mod tests {
     }
 
     /// Whether a seat in each era would start with a standing, and so would not count as forgotten.
-    fn starts_whole(journal: &[(u64, Standing)]) -> [bool; 3] {
-        let journal = journal
+    fn starts_whole(wal: &[(u64, RestartState)]) -> [bool; 3] {
+        let wal = wal
             .iter()
-            .map(|(era, it)| Record::Standing(*it).in_era(*era));
-        let (genesis, mut memory) = (three_eras(), Memory::new(journal.collect()));
+            .map(|(era, it)| Record::RestartState(*it).in_era(*era));
+        let (genesis, mut memory) = (three_eras(), SeatRecords::new(wal.collect()));
         [0, 1, 2].map(|era| !memory.take_records(&genesis, era).is_empty())
     }
 
     #[test]
     fn every_seat_on_an_empty_disk_has_forgotten_and_none_on_one_that_was_initialised() {
         assert_eq!(starts_whole(&[]), [false; 3]);
-        assert_eq!(starts_whole(&[(0, Standing::default())]), [true; 3]);
+        assert_eq!(starts_whole(&[(0, RestartState::default())]), [true; 3]);
     }
 
     #[test]
     fn a_seat_is_new_only_if_the_last_had_sat_out_by_its_own_handover() {
-        let until = |sit_out| Standing {
+        let until = |sit_out| RestartState {
             sit_out,
-            ..Standing::default()
+            ..RestartState::default()
         };
         assert_eq!(starts_whole(&[(0, until(10))])[1..], [true, true]);
         // The committee of era 0 need not know how far era 1 has got, so it vouches for no later era.
         assert_eq!(starts_whole(&[(0, until(11))])[1..], [false, false]);
         assert!(starts_whole(&[(0, until(11)), (1, until(20))])[2]);
-        let undecided = Standing {
+        let undecided = RestartState {
             archived: Archived::Forgotten,
-            ..Standing::default()
+            ..RestartState::default()
         };
-        assert!(!starts_whole(&[(0, Standing::default()), (1, undecided)])[2]);
+        assert!(!starts_whole(&[(0, RestartState::default()), (1, undecided)])[2]);
     }
 }

@@ -19,13 +19,13 @@ use tidemark_types::{
     SignedHeader,
 };
 
-use self::memory::Memory;
+use self::memory::SeatRecords;
 use self::relay::{Relay, Relayed};
 use crate::ledger::Ledger;
 use crate::subset::CoinKey;
 use crate::{
-    Input, Machine, Now, Output, Record, Reply, Request, Setup, Status, Step, Tuning, Unsynced,
-    Writes,
+    Input, Machine, MachineStatus, Now, Output, Record, Reply, Request, Setup, Step, Tuning,
+    Unsynced, Writes,
 };
 
 /// The newest version of the protocol that this program speaks. It speaks every earlier one too.
@@ -70,7 +70,7 @@ pub enum News {
 /// Why a process does not take a seat that is its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is the documentation")]
-pub enum Lack {
+pub enum SeatObstacle {
     #[error("it has no share of that committee's coin")]
     Share,
     #[error("that committee speaks version {0} of the protocol, which takes a newer program")]
@@ -81,7 +81,7 @@ pub enum Lack {
 #[derive(Clone, Debug)]
 pub struct ProcessStatus {
     /// The seat that will act next and its era, unless the process only observes.
-    pub seat: Option<(u64, Status)>,
+    pub seat: Option<(u64, MachineStatus)>,
     /// The first epoch that is not final here.
     pub next_epoch: Epoch,
     /// Whether no seat can be relied on for that epoch's batch, so that the shell must fetch it.
@@ -89,7 +89,7 @@ pub struct ProcessStatus {
     /// Whether a seat in the next era would have to sit out, because the disk was lost.
     pub has_forgotten: bool,
     /// A seat that it cannot take, and why.
-    pub lack: Option<(u64, Lack)>,
+    pub lack: Option<(u64, SeatObstacle)>,
 }
 
 /// All the seats of one process.
@@ -98,8 +98,8 @@ pub struct Seats<M> {
     make: MakeSeat<M>,
     /// By era.
     seats: BTreeMap<u64, M>,
-    lack: Option<(u64, Lack)>,
-    memory: Memory,
+    lack: Option<(u64, SeatObstacle)>,
+    memory: SeatRecords,
     ledger: Ledger,
     relay: Relay,
     /// The batches and replies that no seat has made, for the next step.
@@ -108,7 +108,7 @@ pub struct Seats<M> {
 }
 
 impl<M: Machine> Seats<M> {
-    /// Restores a process from its disk: the archive's last `late_window` batches, and the whole journal.
+    /// Restores a process from its disk: the archive's last `late_window` batches, and the whole write-ahead log.
     pub fn new(
         setup: ProcessSetup,
         recent: Vec<Arc<FinalBatch>>,
@@ -122,7 +122,7 @@ impl<M: Machine> Seats<M> {
             make,
             seats: BTreeMap::new(),
             lack: None,
-            memory: Memory::new(records),
+            memory: SeatRecords::new(records),
             ledger,
             relay: Relay::default(),
             writes: Writes::default(),
@@ -286,7 +286,7 @@ impl<M: Machine> Seats<M> {
         let acting = self.seats.iter().find(|(era, _)| !self.is_over(**era));
         let seat = acting.map(|(era, seat)| (*era, seat.status(now)));
         // An old committee may have ended its era and gone, while we were away.
-        let is_reliable = |(era, status): &(u64, Status)| {
+        let is_reliable = |(era, status): &(u64, MachineStatus)| {
             *era == genesis.at(next_epoch).number()
                 && (status.quorum || *era == genesis.newest().number())
         };
@@ -404,7 +404,7 @@ impl<M: Machine> Seats<M> {
     }
 
     /// What our seat in an era is given, if the era's committee has our key.
-    fn setup_for(&self, era: &Era) -> Result<Option<Setup>, Lack> {
+    fn setup_for(&self, era: &Era) -> Result<Option<Setup>, SeatObstacle> {
         let ProcessSetup {
             genesis,
             key,
@@ -419,7 +419,7 @@ impl<M: Machine> Seats<M> {
         };
         let spoken = era.membership.council().version;
         if spoken > *version {
-            return Err(Lack::Version(spoken));
+            return Err(SeatObstacle::Version(spoken));
         }
         let genesis = Arc::new(genesis.in_era(era));
         let coin = shares
@@ -428,7 +428,7 @@ impl<M: Machine> Seats<M> {
         Ok(Some(Setup {
             genesis,
             key: key.clone(),
-            coin: coin.ok_or(Lack::Share)?,
+            coin: coin.ok_or(SeatObstacle::Share)?,
             version: *version,
             nonce: *nonce,
             workers: *workers,

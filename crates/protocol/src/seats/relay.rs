@@ -7,14 +7,14 @@ use tidemark_types::{Receipt, Refusal, RefusalCode};
 
 use crate::{Reply, Request, Ticket};
 
-type Answer = Result<Receipt, Refusal>;
+type SubmissionAnswer = Result<Receipt, Refusal>;
 
 #[derive(Default)]
 pub(super) struct Relay {
     /// The requests that the old seat has yet to answer.
     at_old_seat: BTreeMap<Ticket, Request>,
     /// The old seat's answers to the requests of which the new seat has the rest.
-    at_new_seat: BTreeMap<Ticket, Vec<Answer>>,
+    at_new_seat: BTreeMap<Ticket, Vec<SubmissionAnswer>>,
 }
 
 /// What becomes of a seat's reply.
@@ -54,7 +54,7 @@ impl Relay {
     }
 }
 
-fn is_handed_over(answer: &Answer) -> bool {
+fn is_handed_over(answer: &SubmissionAnswer) -> bool {
     matches!(
         answer,
         Err(Refusal {

@@ -32,9 +32,9 @@ use std::mem;
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 
 use super::ballot::{ROUNDS, Round, View, Vote, fixed_coin};
-use super::coin::{Coin, Toss};
+use super::coin::{Coin, CoinShares};
 use super::tally::Tally;
-use super::voice::Voice;
+use super::voice::BallotWriter;
 use crate::{Fault, Mark};
 
 /// Votes further ahead of our round than this are dropped; their senders will repeat them.
@@ -61,7 +61,7 @@ struct Votes {
     bvals: [ValidatorSet; 2],
     auxs: Tally<View>,
     confs: Tally<View>,
-    toss: Toss,
+    toss: CoinShares,
 }
 
 /// What we take from a round.
@@ -147,7 +147,7 @@ impl Agreement {
         Ok(())
     }
 
-    /// Counts a vote of our own, just cast or read back from the journal.
+    /// Counts a vote of our own, just cast or read back from the write-ahead log.
     pub fn own(&mut self, me: ValidatorId, vote: Vote) {
         self.round = self.round.max(vote.round().unwrap_or(0));
         if let Vote::Done(value) = vote {
@@ -157,7 +157,7 @@ impl Agreement {
     }
 
     /// Takes every step that the votes so far allow.
-    pub fn advance(&mut self, voice: &mut Voice) {
+    pub fn advance(&mut self, voice: &mut BallotWriter) {
         // Step 5.
         if let Some(value) = self.done.reaching(voice.committee.faults() + 1) {
             self.decide(value, voice);
@@ -197,7 +197,7 @@ impl Agreement {
     }
 
     /// Step 1. A validator still in an old round may lack only our BVAL to accept a value.
-    fn relay(&mut self, voice: &mut Voice) {
+    fn relay(&mut self, voice: &mut BallotWriter) {
         for round in 1..=self.round {
             for value in [false, true] {
                 let backers = self.votes(round).bvals[usize::from(value)];
@@ -212,7 +212,7 @@ impl Agreement {
     }
 
     /// Steps 2 to 4: how the current round ends, once it has.
-    fn play_round(&mut self, voice: &mut Voice) -> Option<RoundEnd> {
+    fn play_round(&mut self, voice: &mut BallotWriter) -> Option<RoundEnd> {
         let (round, me, quorum) = (self.round, voice.me, voice.committee.quorum());
         let accepted = [false, true].map(|value| self.is_accepted(round, value, quorum));
         if !self.votes(round).auxs.has(me) {
@@ -268,13 +268,13 @@ impl Agreement {
     }
 
     /// Decides a value that the agreement is sure to come to.
-    pub fn decide(&mut self, value: bool, voice: &mut Voice) {
+    pub fn decide(&mut self, value: bool, voice: &mut BallotWriter) {
         if self.decision.is_none() {
             self.say(Vote::Done(value), voice);
         }
     }
 
-    fn say(&mut self, vote: Vote, voice: &mut Voice) {
+    fn say(&mut self, vote: Vote, voice: &mut BallotWriter) {
         self.own(voice.me, vote);
         voice.ballot.cast(self.coin.subject, vote);
     }

@@ -258,7 +258,7 @@ pub enum View {
     Both,
 }
 
-/// A journal record. All else that a subset knows, its peers will tell it again.
+/// A write-ahead log record. All else that a subset knows, its peers will tell it again.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Note {
     /// This validator sent the ballot, or was about to.

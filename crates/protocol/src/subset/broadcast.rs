@@ -15,7 +15,7 @@
 use tidemark_types::{Committee, Hash, ValidatorId};
 
 use super::tally::Tally;
-use super::voice::Voice;
+use super::voice::BallotWriter;
 use crate::Mark;
 
 /// One owner's broadcast, as one validator sees it.
@@ -50,7 +50,7 @@ impl Broadcast {
     }
 
     /// Steps 2 to 4.
-    pub fn advance(&mut self, owner: ValidatorId, voice: &mut Voice) {
+    pub fn advance(&mut self, owner: ValidatorId, voice: &mut BallotWriter) {
         let committee = voice.committee;
         if !self.readies.has(voice.me) {
             let echoed = self.echoes.reaching(committee.quorum()).flatten();

@@ -9,7 +9,7 @@ use super::ballot::{Note, Pick};
 use super::broadcast::Broadcast;
 use super::coin::Coin;
 use super::picks::Picks;
-use super::voice::Voice;
+use super::voice::BallotWriter;
 use crate::Mark;
 
 /// The digests that we hold in full, with their owners.
@@ -50,7 +50,7 @@ impl Candidate {
 
     /// Turns to the pick that was delivered or, until we have echoed one, to a pick that f+1 others
     /// have echoed. So an owner gains little by showing its pick to only a few.
-    pub fn follow_others(&mut self, picks: &Picks, voice: &Voice) {
+    pub fn follow_others(&mut self, picks: &Picks, voice: &BallotWriter) {
         let is_free = self.broadcast.echoed_by(voice.me).is_none();
         let vouched = || self.broadcast.vouched(voice.committee).filter(|_| is_free);
         if let Some(hash) = self.broadcast.delivered().or_else(vouched)
@@ -106,7 +106,7 @@ impl Candidate {
     }
 
     /// An echo promises that the pick and all it lists can be had from us, even after a restart.
-    pub fn echo_if_held(&mut self, offered: &Offered, voice: &mut Voice) {
+    pub fn echo_if_held(&mut self, offered: &Offered, voice: &mut BallotWriter) {
         let Some(shown) = &mut self.shown else { return };
         shown.missing.retain(|digest| !offered.contains(digest));
         if shown.missing.is_empty() && self.broadcast.echo(Some(shown.hash), voice.me) {
@@ -118,14 +118,14 @@ impl Candidate {
     }
 
     /// A pick whose digests we are still fetching is spared: a split vote is slower than the wait.
-    pub fn give_up_if_absent(&mut self, voice: &mut Voice) {
+    pub fn give_up_if_absent(&mut self, voice: &mut BallotWriter) {
         if self.shown.is_none() && self.broadcast.echo(None, voice.me) {
             voice.ballot.nevers.insert(self.owner);
         }
     }
 
     /// Lets the agreement know how the broadcast has ended, if it has, and advances it.
-    pub fn vote(&mut self, voice: &mut Voice) {
+    pub fn vote(&mut self, voice: &mut BallotWriter) {
         if self.broadcast.delivered().is_some() {
             self.agreement.admit(true);
         } else if self.broadcast.is_dead(voice.committee) && self.agreement.decision().is_none() {

@@ -22,7 +22,7 @@ use tidemark_types::meter::Operation;
 use tidemark_types::{Epoch, Hash, Membership, ValidatorId, ValidatorSet, encode};
 
 use super::ballot::{CoinShare, Round};
-use super::voice::Voice;
+use super::voice::BallotWriter;
 use crate::Mark;
 
 const DOMAIN: &[u8] = b"tidemark/v1/coin";
@@ -117,7 +117,12 @@ impl Coin {
     /// Checking one share costs as much as checking their combination, so shares are checked
     /// singly only once a combination has failed, and then never twice. Whoever sent a bad one
     /// joins the voice's forgers, whose shares spoil no later combination.
-    pub fn reveal(&self, round: Round, toss: &mut Toss, voice: &mut Voice) -> Option<bool> {
+    pub fn reveal(
+        &self,
+        round: Round,
+        toss: &mut CoinShares,
+        voice: &mut BallotWriter,
+    ) -> Option<bool> {
         let (sharing, name) = (
             &self.key.sharing,
             self.key.name(self.epoch, self.subject, round),
@@ -164,13 +169,13 @@ impl Coin {
 
 /// The shares of one coin that have come in: each sender's first.
 #[derive(Default)]
-pub(super) struct Toss {
+pub(super) struct CoinShares {
     senders: ValidatorSet,
     unchecked: BTreeMap<ValidatorId, CoinShare>,
     good: Vec<PartialSignature<MinSig>>,
 }
 
-impl Toss {
+impl CoinShares {
     pub fn add(&mut self, from: ValidatorId, share: CoinShare) {
         if self.senders.insert(from) {
             self.unchecked.insert(from, share);

@@ -12,7 +12,7 @@ use tidemark_types::{
 };
 
 use super::ballot::{Ballot, Endorsed, Endorsement, endorsed_hash};
-use super::voice::Voice;
+use super::voice::BallotWriter;
 use crate::Fault;
 
 /// One epoch's endorsements: each sender's first, until a quorum of them match.
@@ -46,7 +46,7 @@ impl Endorsements {
     }
 
     /// Signs our echo of the favourite's pick, unless we have.
-    pub fn endorse(&mut self, owner: ValidatorId, pick: Hash, voice: &mut Voice) {
+    pub fn endorse(&mut self, owner: ValidatorId, pick: Hash, voice: &mut BallotWriter) {
         if self.is_waiting_for(voice.me) {
             let endorsement = Endorsement::sign(&self.genesis, &self.key, self.epoch, owner, pick);
             self.count(voice.me, &endorsement);

@@ -42,14 +42,14 @@ use self::candidate::{Candidate, Offered};
 use self::coin::Coin;
 pub use self::coin::{CoinKey, CoinKeyError};
 use self::endorsement::Endorsements;
-pub use self::order::{Hint, Order, Outcome};
+pub use self::order::{ChosenSubset, Hint, Order};
 use self::picks::Picks;
-use self::voice::Voice;
+use self::voice::BallotWriter;
 use crate::{Fault, Mark};
 
 /// One validator's part in choosing one epoch's subset.
 pub struct Subset {
-    voice: Voice,
+    voice: BallotWriter,
     /// Everything that we have sent.
     said: Ballot,
     offered: Offered,
@@ -103,7 +103,7 @@ impl Subset {
             })
         };
         Self {
-            voice: Voice::new(coin.holder(), committee),
+            voice: BallotWriter::new(coin.holder(), committee),
             said: Ballot::default(),
             offered: Offered::new(),
             picks: Picks::default(),
@@ -121,7 +121,7 @@ impl Subset {
             Note::Echoed(owner, pick) => self.candidates[owner.index()].keep(pick),
             Note::Said(ballot) => {
                 self.count(self.voice.me, &ballot)
-                    .expect("the journal holds our own ballots");
+                    .expect("the write-ahead log holds our own ballots");
                 self.said.merge(&ballot);
             }
         }
@@ -173,7 +173,7 @@ impl Subset {
         self.give_up_on_the_absent();
         self.vote();
         self.pass_on_picks();
-        let Voice {
+        let BallotWriter {
             ballot,
             notes,
             marks,
@@ -216,11 +216,11 @@ impl Subset {
     ///
     /// By step 6 it may change, between two values at most, and then both batches are to be
     /// signed. Only the agreed one can gather a quorum.
-    pub fn outcome(&self) -> Option<Outcome> {
+    pub fn outcome(&self) -> Option<ChosenSubset> {
         let (seat, winner) = self.winner()?;
         let pick = winner.delivered().and(winner.held())?;
         let skipped = self.order[..seat].iter().copied().collect();
-        Some(Outcome {
+        Some(ChosenSubset {
             digests: pick.digests(),
             skipped,
         })
@@ -229,9 +229,9 @@ impl Subset {
     /// The favourite's pick, as soon as we hold it in full. It nearly always becomes the outcome
     /// a step later, so work on its batch may begin. That batch must not be signed until
     /// [`outcome`](Self::outcome) returns the same.
-    pub fn likely_outcome(&self) -> Option<Outcome> {
+    pub fn likely_outcome(&self) -> Option<ChosenSubset> {
         let pick = self.candidates[self.favourite()?.index()].held()?;
-        Some(Outcome {
+        Some(ChosenSubset {
             digests: pick.digests(),
             skipped: ValidatorSet::EMPTY,
         })

@@ -21,7 +21,7 @@ const PROVEN: u32 = 0;
 
 /// A subset, and how it was chosen.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Outcome {
+pub struct ChosenSubset {
     /// A quorum or more, sorted by owner.
     pub digests: Vec<(ValidatorId, Hash)>,
     /// Those ahead of the winner in the order, whose picks lost.
@@ -57,7 +57,7 @@ impl From<&Schedule> for Order {
     }
 }
 
-impl Outcome {
+impl ChosenSubset {
     /// The order for this batch's header, given the last one and the hint in each agreed digest.
     ///
     /// Every figure that is taken from the hints lies between two honest ones. So liars alone can
@@ -166,7 +166,7 @@ mod tests {
         let digests = [0, 2, 3]
             .map(|owner| (ValidatorId(owner), Hash::ZERO))
             .into();
-        let outcome = Outcome {
+        let outcome = ChosenSubset {
             digests,
             skipped: ValidatorSet(skipped),
         };
@@ -264,7 +264,7 @@ mod tests {
         let digests = [1, 2, 3]
             .map(|owner| (ValidatorId(owner), Hash::ZERO))
             .into();
-        let outcome = Outcome {
+        let outcome = ChosenSubset {
             digests,
             skipped: ValidatorSet::EMPTY,
         };

@@ -6,7 +6,7 @@ use super::ballot::{Ballot, Note};
 use crate::Mark;
 
 /// Who we are, and what we will say at the next step.
-pub(super) struct Voice {
+pub(super) struct BallotWriter {
     pub me: ValidatorId,
     pub committee: Committee,
     pub ballot: Ballot,
@@ -16,7 +16,7 @@ pub(super) struct Voice {
     pub forgers: ValidatorSet,
 }
 
-impl Voice {
+impl BallotWriter {
     pub fn new(me: ValidatorId, committee: Committee) -> Self {
         let (ballot, notes, marks, forgers) = Default::default();
         Self {

@@ -132,7 +132,7 @@ impl Validator {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::catch_up::Haste;
+    use crate::catch_up::CatchUpUrgency;
     use crate::fixtures::{Network, exchange_heartbeats};
     use crate::subset::CoinKey;
     use crate::validator::Setup;
@@ -162,7 +162,7 @@ mod tests {
         } = &mut validator;
         for _ in 0..2 {
             exchange_heartbeats(cx, &mut shared.peers, &[10; 3], 8);
-            catch_up.advance(cx, &mut shared.peers, ledger, Haste::Behind);
+            catch_up.advance(cx, &mut shared.peers, ledger, CatchUpUrgency::Behind);
         }
         validator
     }

@@ -13,12 +13,12 @@ use tidemark_types::{
 
 use crate::amendments::Amendments;
 use crate::backfill::Backfill;
-use crate::catch_up::{CatchUp, Haste};
+use crate::catch_up::{CatchUp, CatchUpUrgency};
 use crate::check_queue::CheckQueue;
 use crate::clock::Clock;
-use crate::context::{Context, Effects, Metronome};
-use crate::desk::{Desk, Workspace};
-use crate::epoch::{Lessons, OpenEpoch, Shared, Tails};
+use crate::context::{Context, Effects, PeriodicTimer};
+use crate::desk::{Desk, DeskInputs};
+use crate::epoch::{Lessons, OpenEpoch, SharedByEpochs, Tails};
 use crate::evidence::EvidencePool;
 use crate::finality::Finality;
 use crate::job::{Finding, Work};
@@ -27,8 +27,8 @@ use crate::peers::Peers;
 use crate::recovery::{Recovery, Witness};
 use crate::subset::CoinKey;
 use crate::{
-    Channel, Envelope, Event, Fault, Heartbeat, Input, Machine, Mark, Message, Now, Output, Packet,
-    Phase, Record, Status, Step, Tuning, Unsynced,
+    Channel, Envelope, Event, Fault, Heartbeat, Input, Machine, MachineStatus, Mark, Message, Now,
+    Output, Packet, Phase, Record, Step, Tuning, Unsynced,
 };
 
 /// A wall clock that is further than this from the mesh's is reported as wrong.
@@ -63,12 +63,12 @@ pub struct Validator {
     clock: Clock,
     /// How wrong our wall clock was last reported to be.
     clock_error_ms: i64,
-    heartbeat: Metronome,
+    heartbeat: PeriodicTimer,
     desk: Desk,
-    shared: Shared,
+    shared: SharedByEpochs,
     /// The `window` epochs in which anything is packed, acked or voted on. Nothing else can pile up.
     epochs: BTreeMap<Epoch, OpenEpoch>,
-    /// The journal's records of epochs that cannot be opened until their registry is known.
+    /// The write-ahead log's records of epochs that cannot be opened until their registry is known.
     unrestored: Vec<Record>,
     /// From the last epoch that became final.
     lessons: Lessons,
@@ -79,7 +79,7 @@ pub struct Validator {
 }
 
 impl Validator {
-    /// Restores a validator from its disk: the whole journal, and the archive's last `late_window`
+    /// Restores a validator from its disk: the whole write-ahead log, and the archive's last `late_window`
     /// batches, or as many of those as follow its last gap.
     ///
     /// # Panics
@@ -114,14 +114,14 @@ impl Validator {
         };
 
         let (mut witness, mut evidence) = (Witness::default(), EvidencePool::default());
-        let (mut standing, mut rescued, mut open) = (None, false, Vec::new());
+        let (mut restart_state, mut rescued, mut open) = (None, false, Vec::new());
         let mut log = AmendmentLog::default();
         for record in records {
             match record {
                 Record::Amendment(signed) => _ = log.insert(signed),
                 Record::Witnessed(peer, position) => witness.see(peer, position),
                 Record::Evidence(fork) => _ = evidence.keep(*fork),
-                Record::Standing(latest) => (standing, rescued) = (Some(latest), false),
+                Record::RestartState(latest) => (restart_state, rescued) = (Some(latest), false),
                 Record::Rescued => {
                     rescued = true;
                     open.retain(|record| matches!(record, Record::Parcel(_)));
@@ -131,7 +131,7 @@ impl Validator {
             }
         }
 
-        let recovery = Recovery::new(&cx, &ledger, standing, rescued, nonce);
+        let recovery = Recovery::new(&cx, &ledger, restart_state, rescued, nonce);
         ledger.note_rescue(recovery.rescued_at(&cx));
         let mut validator = Self {
             coin: Arc::new(coin),
@@ -141,9 +141,9 @@ impl Validator {
             witness,
             clock: Clock::default(),
             clock_error_ms: 0,
-            heartbeat: Metronome::default(),
+            heartbeat: PeriodicTimer::default(),
             desk: Desk::default(),
-            shared: Shared {
+            shared: SharedByEpochs {
                 peers: Peers::new(&cx, nonce),
                 queue: CheckQueue::new(&cx, workers),
                 evidence,
@@ -321,12 +321,12 @@ impl Validator {
 
         let (cx, shared) = (&mut self.cx, &mut self.shared);
         let silent_before = self.recovery.silent_before(&self.ledger);
-        let mut space = Workspace {
+        let mut space = DeskInputs {
             epochs: &mut self.epochs,
             ledger: &self.ledger,
             peers: &mut shared.peers,
             tails: &shared.tails,
-            tardy: self.lessons.tardy,
+            closed_late: self.lessons.closed_late,
             silent_before,
         };
         self.desk.advance(cx, &mut space);
@@ -406,10 +406,10 @@ impl Validator {
         let (cx, peers, ledger) = (&mut self.cx, &mut self.shared.peers, &self.ledger);
         let haste = match self.phase {
             Phase::Serving if peers.past(cx, ledger.first_open().next()).is_empty() => {
-                Haste::Voting
+                CatchUpUrgency::Voting
             }
-            _ if self.recovery.is_far_behind(ledger) => Haste::FarBehind,
-            _ => Haste::Behind,
+            _ if self.recovery.is_far_behind(ledger) => CatchUpUrgency::FarBehind,
+            _ => CatchUpUrgency::Behind,
         };
         self.catch_up.advance(cx, peers, ledger, haste);
         if !self.is_behind() {
@@ -484,7 +484,7 @@ impl Validator {
         let binding = |record: &Record| {
             !matches!(
                 record,
-                Record::Witnessed(..) | Record::Standing(_) | Record::Amendment(_)
+                Record::Witnessed(..) | Record::RestartState(_) | Record::Amendment(_)
             )
         };
         if !writes.batches.is_empty() || writes.records.iter().any(binding) {
@@ -611,7 +611,7 @@ impl Machine for Validator {
         self.wrap_up()
     }
 
-    fn status(&self, now: Now) -> Status {
+    fn status(&self, now: Now) -> MachineStatus {
         let (cx, peers) = (&self.cx, &self.shared.peers);
         let peer_status = |peer| {
             let mut status = peers.status(cx, peer);
@@ -620,7 +620,7 @@ impl Machine for Validator {
                 .for_each(|open| open.describe(cx, &mut status));
             status
         };
-        Status {
+        MachineStatus {
             validator: cx.me,
             phase: self.phase,
             quorum: self.has_quorum(),

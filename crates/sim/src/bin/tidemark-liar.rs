@@ -11,8 +11,8 @@ use tidemark_client::Directory;
 use tidemark_lab::mesh::SPARE_SUBMITTERS;
 use tidemark_lab::workload::submitter_key;
 use tidemark_node::Config;
-use tidemark_protocol::{Input, Machine, Now, Setup, Status, Step};
-use tidemark_sim::liar::{Attack, Liar, Plan, Plot};
+use tidemark_protocol::{Input, Machine, MachineStatus, Now, Setup, Step};
+use tidemark_sim::liar::{Attack, AttackPlan, Liar, Plot};
 use tidemark_types::api::{BINARY, MAX_SUBMISSIONS, SubmitRequest};
 use tidemark_types::{
     Claim, Epoch, Evidence, Genesis, SecretKey, Submission, SubmitterId, ValidatorId, encode,
@@ -40,7 +40,7 @@ struct Args {
     /// `.toml` file with one such plan, or
     /// attacks by name, with commas between, as in `Replay,LastMoment`.
     #[arg(long, default_value = "mix")]
-    plan: Plan,
+    plan: AttackPlan,
 }
 
 fn main() -> Result<()> {
@@ -155,7 +155,7 @@ impl Machine for RealLiar {
         step
     }
 
-    fn status(&self, now: Now) -> Status {
+    fn status(&self, now: Now) -> MachineStatus {
         self.liar.status(now)
     }
 

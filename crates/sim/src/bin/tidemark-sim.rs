@@ -7,9 +7,9 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use tidemark_lab::workload::Workload;
-use tidemark_sim::liar::{Attack, Plan, Tactics};
+use tidemark_sim::liar::{Attack, AttackPlan, Tactics};
 use tidemark_sim::scenario::MBIT_PER_S;
-use tidemark_sim::search::{Goal, Search};
+use tidemark_sim::search::{Search, SearchGoal};
 use tidemark_sim::{Scenario, all_cores, sweep};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
@@ -43,7 +43,7 @@ enum Command {
     /// Measures 25 validators around the world, of which 8 lie. Exits non-zero if a target is missed.
     Pace {
         /// What the liars do, as `tidemark-liar --plan` takes it. Without a plan, nobody lies.
-        plan: Option<Plan>,
+        plan: Option<AttackPlan>,
         /// Play one of the benchmark's workloads, in place of a light load.
         #[arg(long, value_name = "NAME")]
         workload: Option<Workload>,
@@ -66,7 +66,7 @@ enum Command {
     /// Searches for the liars' most harmful tactics, and prints them in the form of `plans.toml`.
     Search {
         /// The harm to look for.
-        goal: Goal,
+        goal: SearchGoal,
         /// How many generations to breed.
         #[arg(long, default_value_t = 20)]
         generations: usize,
@@ -116,11 +116,12 @@ fn main() -> ExitCode {
         ) => {
             let liars = match &plan {
                 _ if !liars.is_empty() => liars.into_iter().collect(),
-                Some(Plan::Fixed(tactics)) => tactics.liars,
+                Some(AttackPlan::Fixed(tactics)) => tactics.liars,
                 Some(_) => Tactics::SPREAD,
                 None => ValidatorSet::EMPTY,
             };
-            let scenario = Scenario::full_scale(seed, epochs, liars, &plan.unwrap_or(Plan::Mix));
+            let scenario =
+                Scenario::full_scale(seed, epochs, liars, &plan.unwrap_or(AttackPlan::Mix));
             let scenario = Scenario {
                 workload,
                 mbit_per_s,

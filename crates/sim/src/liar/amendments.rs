@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_protocol::{Message, Proposal};
 use tidemark_types::{AmendmentKind, Change, Edition, Epoch, RegistryChange, SignedAmendment};
 
-use super::kit::{Kit, Letter, Mail};
+use super::kit::{Kit, Mail, PeerMessage};
 use super::{digests, lanes};
 use crate::guests;
 
@@ -66,11 +66,14 @@ pub(super) fn invent(kit: &mut Kit, mail: &mut Mail) {
     for letter in std::mem::take(mail) {
         match letter.message {
             Message::Heartbeat(_) if dupes.contains(letter.peer) => {
-                mail.push(Letter::new(letter.peer, Message::Proposals(vec![proposal])));
+                mail.push(PeerMessage::new(
+                    letter.peer,
+                    Message::Proposals(vec![proposal]),
+                ));
                 mail.push(letter);
             }
             Message::Amendments(hash, _) if dupes.contains(letter.peer) => {
-                mail.push(Letter::new(
+                mail.push(PeerMessage::new(
                     letter.peer,
                     Message::Amendments(hash, vec![invention.clone()]),
                 ));
@@ -88,7 +91,7 @@ pub(super) fn serve_invention(kit: &mut Kit, mail: &mut Mail) {
     for letter in mail {
         if matches!(letter.message, Message::AskAmendments(ask) if ask.last == hash) {
             let answer = Message::Amendments(hash, vec![Arc::new(invention.clone())]);
-            kit.replies.push(Letter::new(letter.peer, answer));
+            kit.replies.push(PeerMessage::new(letter.peer, answer));
         }
     }
 }

@@ -11,7 +11,7 @@ use std::ops::Range;
 use tidemark_protocol::Message;
 use tidemark_types::{Claim, Epoch, Hash, ProjectId, Submission, ValidatorId};
 
-use super::kit::{Kit, Letter, Mail};
+use super::kit::{Kit, Mail, PeerMessage};
 
 /// The time between two pieces of bait, each of which gets a parcel of its own. The lead allows one
 /// lane no more than this, so it takes a few liars to make a validator pack as fast as it can.
@@ -20,18 +20,18 @@ pub(super) const GAP_MS: u64 = 12;
 const HANDFUL: u64 = 4;
 
 #[derive(Default)]
-pub(super) struct Progress {
-    laid: Cursor,
-    offered: Cursor,
+pub(super) struct BaitProgress {
+    laid: BaitCursor,
+    offered: BaitCursor,
     /// For each validator, the steady time at which it gets its next bad quorum.
     next_answer: BTreeMap<ValidatorId, u64>,
 }
 
 /// How many pieces of which epoch's bait have been dealt with.
 #[derive(Default)]
-struct Cursor(Epoch, u64);
+struct BaitCursor(Epoch, u64);
 
-impl Cursor {
+impl BaitCursor {
     /// Moves up to `count` pieces of an epoch, and gives those that it passes.
     fn advance(&mut self, epoch: Epoch, count: u64) -> Range<u64> {
         let Self(earlier, done) = std::mem::replace(self, Self(epoch, count));
@@ -79,7 +79,7 @@ pub(super) fn answer_with_bad_quorums(kit: &mut Kit, mail: &mut Mail) {
         let delay_ms = next_at.saturating_sub(kit.now.steady_ms);
         *next_at = kit.now.steady_ms + delay_ms + GAP_MS;
         let message = Message::Quorum(epoch, height, super::noise::no_acks());
-        kit.replies.push(Letter {
+        kit.replies.push(PeerMessage {
             message,
             delay_ms,
             ..letter

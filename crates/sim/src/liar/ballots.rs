@@ -8,7 +8,7 @@ use tidemark_protocol::subset::{Ballot, CoinShare, Endorsement, Round, View, Vot
 use tidemark_types::{Epoch, Hash, ValidatorId, ValidatorSet};
 
 use super::digests;
-use super::kit::{Kit, Letter, Mail};
+use super::kit::{Kit, Mail, PeerMessage};
 
 /// The dupes get another digest, and a pick that lists it, with a signed echo to match. In some
 /// epochs everyone gets that pick, cut down to f + 1 digests or listing one that does not exist.
@@ -108,8 +108,10 @@ pub(super) fn parrot(kit: &mut Kit, mail: &mut Mail) {
             votes,
             ..Ballot::default()
         };
-        kit.replies
-            .push(Letter::new(peer, Message::Ballot(epoch, Box::new(ballot))));
+        kit.replies.push(PeerMessage::new(
+            peer,
+            Message::Ballot(epoch, Box::new(ballot)),
+        ));
     }
 }
 
@@ -171,8 +173,10 @@ pub(super) fn mirror(kit: &mut Kit, mail: &mut Mail) {
                 ballot.cast(subject, Vote::Coin(round, share));
             }
         }
-        kit.replies
-            .push(Letter::new(peer, Message::Ballot(epoch, Box::new(ballot))));
+        kit.replies.push(PeerMessage::new(
+            peer,
+            Message::Ballot(epoch, Box::new(ballot)),
+        ));
     }
     while kit.shares.len() > 1_000 {
         kit.shares.pop_first();

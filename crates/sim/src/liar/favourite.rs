@@ -10,7 +10,7 @@ use tidemark_protocol::subset::{Ballot, Pick};
 use tidemark_protocol::{Digest, Message, SignedDigest};
 use tidemark_types::{Epoch, Hash, ValidatorId, ValidatorSet};
 
-use super::kit::{Kit, Letter, Mail};
+use super::kit::{Kit, Mail, PeerMessage};
 use super::{digests, noise};
 
 /// How many honest validators are kept waiting for the liars' digests, so that their picks are late.
@@ -88,7 +88,7 @@ pub(super) fn campaign(kit: &mut Kit, mail: &mut Mail) {
         };
         if let Some(signed) = kit.campaign.digests.values().find(is_wanted) {
             let (message, delay_ms) = (Message::Digest(signed.clone()), kit.aim(epoch).late_ms);
-            kit.replies.push(Letter {
+            kit.replies.push(PeerMessage {
                 message,
                 delay_ms,
                 ..letter

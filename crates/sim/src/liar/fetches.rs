@@ -8,7 +8,7 @@ use tidemark_types::{
     Certificate, Epoch, Hash, Height, Parcel, ParcelHeader, Submission, ValidatorId, ValidatorSet,
 };
 
-use super::kit::{Kit, Letter, Mail};
+use super::kit::{Kit, Mail, PeerMessage};
 use super::{digests, lanes, noise};
 
 /// How many parcels a forged answer has. Full ones come to 4 MB.
@@ -49,7 +49,7 @@ pub(super) fn stall(kit: &mut Kit, mail: &mut Mail) {
         );
         let one_way_ms = kit.one_way_ms.get(&holder).copied().unwrap_or(0);
         let delay_ms = kit.left_ms(epoch).saturating_sub(one_way_ms + 20);
-        kit.replies.push(Letter {
+        kit.replies.push(PeerMessage {
             peer: holder,
             message,
             delay_ms,
@@ -97,7 +97,7 @@ pub(super) fn answer_with_forgeries(kit: &mut Kit, mail: &mut Mail) {
     let first_open = kit.schedule.open[0].epoch;
     kit.forgeries.retain(|(epoch, _), _| *epoch >= first_open);
     let honest = kit.honest();
-    let is_pull = |letter: &mut Letter| {
+    let is_pull = |letter: &mut PeerMessage| {
         matches!(letter.message, Message::Pull(_)) && honest.contains(letter.peer)
     };
     for letter in mail.extract_if(.., is_pull) {

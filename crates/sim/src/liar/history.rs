@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_protocol::{Message, Position, SignedPosition};
 use tidemark_types::{Domain, Epoch, FinalBatch, ValidatorSet};
 
-use super::kit::{Kit, Letter, Mail};
+use super::kit::{Kit, Mail, PeerMessage};
 use super::{digests, noise};
 
 /// All accomplices pull the same way, to move the mesh's clock or make it skip epochs.
@@ -98,7 +98,7 @@ pub(super) fn serve_false_batches(kit: &mut Kit, mail: &mut Mail) {
         };
         let batches = kit.batches.iter().map(falsify).collect();
         kit.replies
-            .push(Letter::new(letter.peer, Message::Batches(batches)));
+            .push(PeerMessage::new(letter.peer, Message::Batches(batches)));
     }
 }
 

@@ -10,7 +10,7 @@ use tidemark_types::{
     ValidatorId, ValidatorSet,
 };
 
-use super::{Aim, Attack, Plan, Plot, bait, ballots, favourite, fetches, streams};
+use super::{Aim, Attack, AttackPlan, Plot, bait, ballots, favourite, fetches, streams};
 use crate::dice::Dice;
 
 /// How many overheard submissions are kept, and how many final batches.
@@ -21,15 +21,15 @@ const OWN_TICKET: Ticket = Ticket(u64::MAX);
 
 /// One message to or from one peer.
 #[derive(Clone)]
-pub(super) struct Letter {
+pub(super) struct PeerMessage {
     pub peer: ValidatorId,
     pub message: Message,
     pub delay_ms: u64,
 }
 
-pub(super) type Mail = Vec<Letter>;
+pub(super) type Mail = Vec<PeerMessage>;
 
-impl Letter {
+impl PeerMessage {
     pub fn new(peer: ValidatorId, message: Message) -> Self {
         Self {
             peer,
@@ -75,7 +75,7 @@ pub(super) struct Kit {
     /// The steady time at which some attack wants another step.
     pub wake_at: u64,
 
-    pub bait: bait::Progress,
+    pub bait: bait::BaitProgress,
     pub pushed: streams::Pushed,
     /// For each open epoch, the last parcel of the core's lane that was let out.
     pub lane_ends: BTreeMap<Epoch, ParcelHeader>,
@@ -160,7 +160,7 @@ impl Kit {
     /// Whom the attacks around an epoch's cutoff are aimed at, and how they are timed.
     pub fn aim(&self, epoch: Epoch) -> Aim {
         match &self.plot.plan {
-            Plan::Fixed(tactics) => tactics.aim,
+            AttackPlan::Fixed(tactics) => tactics.aim,
             _ => Aim::draw(&mut self.shared_dice("aim", epoch)),
         }
     }
@@ -225,8 +225,11 @@ impl Kit {
     /// Sends a message of the liar's own making, which no other attack will touch.
     pub fn tell(&mut self, peers: ValidatorSet, message: &Message) {
         let peers = peers - ValidatorSet::of(self.me);
-        self.replies
-            .extend(peers.iter().map(|peer| Letter::new(peer, message.clone())));
+        self.replies.extend(
+            peers
+                .iter()
+                .map(|peer| PeerMessage::new(peer, message.clone())),
+        );
     }
 
     /// The epoch whose cutoff is nearest, to come or just gone.
@@ -326,7 +329,7 @@ impl Kit {
         for envelope in output.packets.drain(..) {
             self.position = envelope.packet.position;
             let messages = envelope.packet.messages.into_iter();
-            mail.extend(messages.map(|message| Letter::new(envelope.to, message)));
+            mail.extend(messages.map(|message| PeerMessage::new(envelope.to, message)));
         }
         self.shown_position = self.position;
         mail

@@ -9,7 +9,7 @@ use tidemark_types::{
     merkle,
 };
 
-use super::kit::{Kit, Letter, Mail};
+use super::kit::{Kit, Mail, PeerMessage};
 
 /// The share of an epoch, at its end, in which liars replay and hold back.
 const ENDGAME: u64 = 8;
@@ -212,7 +212,7 @@ pub(super) fn dump(kit: &mut Kit, mail: &mut Mail) {
                 for some in stock.chunks(kit.genesis.limits().parcel_submissions as usize) {
                     let parcel = Arc::new(pack(kit, place, None, some.to_vec()));
                     place = after(parcel.header());
-                    mail.push(Letter::new(
+                    mail.push(PeerMessage::new(
                         victim,
                         Message::Parcel(parcel, Push::default()),
                     ));
@@ -250,7 +250,7 @@ pub(super) fn replace_parcels(
                     .iter()
                     .cloned()
                     .map(|parcel| Message::Parcel(parcel, *push));
-                mail.extend(messages.map(|message| Letter { message, ..letter }));
+                mail.extend(messages.map(|message| PeerMessage { message, ..letter }));
             }
             _ => mail.push(letter),
         }

@@ -25,12 +25,12 @@ use std::mem;
 use std::sync::Arc;
 
 pub use attack::Attack;
-use kit::{Kit, Letter};
-pub use plot::{Plan, Plot};
+use kit::{Kit, PeerMessage};
+pub use plot::{AttackPlan, Plot};
 pub use tactics::{Aim, Tactics};
 use tidemark_protocol::{
-    Channel, Envelope, Input, Machine, Message, Now, Packet, Record, Setup, Status, Step, Unsynced,
-    Validator,
+    Channel, Envelope, Input, Machine, MachineStatus, Message, Now, Packet, Record, Setup, Step,
+    Unsynced, Validator,
 };
 use tidemark_types::{Claim, Evidence, FinalBatch, Submission, ValidatorId};
 
@@ -83,7 +83,7 @@ impl Liar {
         }
     }
 
-    fn read(&mut self, now: Now, Letter { peer, message, .. }: Letter) {
+    fn read(&mut self, now: Now, PeerMessage { peer, message, .. }: PeerMessage) {
         let packet = Packet {
             position: None,
             messages: vec![message],
@@ -113,7 +113,7 @@ impl Machine for Liar {
         );
         let mut mail = messages
             .into_iter()
-            .map(|message| Letter::new(peer, message))
+            .map(|message| PeerMessage::new(peer, message))
             .collect();
         self.kit.overhear(&mut mail);
         for attack in self.kit.attacks() {
@@ -147,7 +147,7 @@ impl Machine for Liar {
         mail.append(&mut self.kit.replies);
 
         let mut packets = BTreeMap::<(Channel, ValidatorId), Vec<Message>>::new();
-        for Letter { peer, message, .. } in self.unsent.pass(now, mail) {
+        for PeerMessage { peer, message, .. } in self.unsent.pass(now, mail) {
             packets
                 .entry((message.channel(), peer))
                 .or_default()
@@ -176,7 +176,7 @@ impl Machine for Liar {
         }
     }
 
-    fn status(&self, now: Now) -> Status {
+    fn status(&self, now: Now) -> MachineStatus {
         self.core.status(now)
     }
 
@@ -191,11 +191,11 @@ impl Machine for Liar {
 
 /// Letters that are being held up, by the steady time at which they go on.
 #[derive(Default)]
-struct Tray(BTreeMap<u64, Vec<Letter>>);
+struct Tray(BTreeMap<u64, Vec<PeerMessage>>);
 
 impl Tray {
     /// Takes in more letters, and gives up all that are due.
-    fn pass(&mut self, now: Now, mail: Vec<Letter>) -> Vec<Letter> {
+    fn pass(&mut self, now: Now, mail: Vec<PeerMessage>) -> Vec<PeerMessage> {
         for letter in mail {
             self.0
                 .entry(now.steady_ms + letter.delay_ms)

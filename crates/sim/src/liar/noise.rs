@@ -8,7 +8,7 @@ use tidemark_types::{
     Ack, Acks, Domain, Epoch, Hash, Height, ParcelHeader, Quorum, Signature, ValidatorSet,
 };
 
-use super::kit::{Kit, Letter, Mail};
+use super::kit::{Kit, Mail, PeerMessage};
 use super::{ballots, digests, lanes};
 
 /// One bad signature spoils a whole batch check.
@@ -131,14 +131,14 @@ pub(super) fn read_slowly(kit: &mut Kit, mail: &mut Mail) {
 
 /// A volley goes with some of the heartbeats.
 pub(super) fn flood(kit: &mut Kit, mail: &mut Mail) {
-    let is_heartbeat = |letter: &Letter| matches!(letter.message, Message::Heartbeat(_));
+    let is_heartbeat = |letter: &PeerMessage| matches!(letter.message, Message::Heartbeat(_));
     if mail.iter().any(is_heartbeat) && kit.dice.percent(20) {
         let volley = volley(kit);
         for peer in kit.honest().iter() {
             mail.extend(
                 volley
                     .iter()
-                    .map(|message| Letter::new(peer, message.clone())),
+                    .map(|message| PeerMessage::new(peer, message.clone())),
             );
         }
     }

@@ -17,12 +17,12 @@ pub struct Plot {
     /// The registered submitters whose keys they hold.
     pub submitters: Vec<(SubmitterId, SecretKey)>,
     /// Who does what.
-    pub plan: Plan,
+    pub plan: AttackPlan,
 }
 
 /// Who does what.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Plan {
+pub enum AttackPlan {
     /// All the [general](Attack::GENERAL) attacks at once, shared out so that as many liars as can stay plausible.
     Mix,
     /// One liar an epoch makes the attacks that cost most time. The rest keep their good names,
@@ -60,7 +60,7 @@ const CREWS: [&[Attack]; 4] = [
 /// The crew of each liar in turn.
 const ROSTER: [usize; 8] = [0, 1, 2, 3, 0, 1, 0, 0];
 
-impl Plan {
+impl AttackPlan {
     /// The attacks of one of the `accomplices`, around the cutoff of an epoch.
     pub(super) fn attacks(
         &self,
@@ -84,7 +84,7 @@ impl Plan {
     }
 }
 
-impl std::str::FromStr for Plan {
+impl std::str::FromStr for AttackPlan {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {

@@ -14,7 +14,7 @@ use tidemark_types::{ValidatorId, ValidatorSet};
 
 pub use self::handovers::Term;
 use crate::founding::EPOCH_MS;
-use crate::liar::{Attack, Plan};
+use crate::liar::{Attack, AttackPlan};
 
 /// How long after the storm the mesh must be as good as new.
 pub(crate) const RESUME_MS: u64 = 2 * EPOCH_MS;
@@ -88,7 +88,7 @@ pub enum Role {
     /// It makes these attacks.
     Liar(Vec<Attack>),
     /// It plays its part in a plan that all the liars share.
-    Plotter(Plan),
+    Plotter(AttackPlan),
     /// Two validators run with its key, each talking to a different part of the mesh.
     Twins,
 }
@@ -168,7 +168,7 @@ pub enum Aftermath {
     Wiped,
     /// What it held at some earlier time.
     RolledBack,
-    /// The journal up to a damaged record, or the archive up to a damaged batch.
+    /// The write-ahead log up to a damaged record, or the archive up to a damaged batch.
     Damaged,
 }
 
@@ -242,7 +242,7 @@ impl Scenario {
     }
 
     /// 25 validators around the world, on a sound network, of which `liars` follow a plan.
-    pub fn full_scale(seed: u64, epochs: u64, liars: ValidatorSet, plan: &Plan) -> Self {
+    pub fn full_scale(seed: u64, epochs: u64, liars: ValidatorSet, plan: &AttackPlan) -> Self {
         let mut scenario = Self {
             scale: Scale::Full { epochs },
             ..Self::quiet(25, seed, 0)

@@ -5,7 +5,7 @@ use tidemark_types::{Hash, ValidatorId};
 
 /// One part of a ballot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Statement {
+pub(super) enum BallotPart {
     /// The sender's own pick.
     Pick(Hash),
     /// An echo of an owner's pick, signed or not; or, with no hash, NEVER.
@@ -14,7 +14,7 @@ pub(super) enum Statement {
     Vote(ValidatorId, Vote),
 }
 
-impl Statement {
+impl BallotPart {
     pub fn all_in(sender: ValidatorId, ballot: &Ballot) -> impl Iterator<Item = Self> {
         let pick = ballot
             .picks

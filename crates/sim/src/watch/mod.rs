@@ -4,27 +4,27 @@
 //! alone is far more common, so these rules catch in a few runs what the audit might in millions.
 
 mod ballots;
-mod journal;
 mod parcels;
 mod quorums;
+mod wal;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_lab::record::Batch;
+use tidemark_lab::record::RecordedBatch;
 use tidemark_protocol::subset::Round;
 use tidemark_protocol::{Event, Message, Packet, Record, Writes};
 use tidemark_types::{
     Ack, Epoch, Hash, Height, Registry, Schedule, Signature, ValidatorId, ValidatorSet,
 };
 
-use self::ballots::Statement;
-use self::journal::Journal;
+use self::ballots::BallotPart;
 use self::parcels::Parcels;
 use self::quorums::Quorums;
-use crate::disk::Platter;
+use self::wal::EpochRecords;
+use crate::disk::SimDisk;
 use crate::founding::Founding;
-use crate::log::{Log, Rule};
+use crate::log::{Rule, RunLog};
 
 /// An agreement has about an even chance of ending in each round, so none should get this far.
 const LAST_LIKELY_ROUND: Round = 50;
@@ -35,7 +35,7 @@ enum Word {
     /// Its signature on a parcel, as the lane's owner or as an acker, and whether that says "valid".
     Parcel(ValidatorId, Height, bool, Signature),
     Digest(Hash),
-    Ballot(Statement),
+    Ballot(BallotPart),
 }
 
 impl Word {
@@ -58,7 +58,7 @@ pub(crate) struct Watch {
     /// By speaker, epoch and place.
     said: BTreeMap<(ValidatorId, Epoch, Word), Word>,
     /// By epoch and place, the first to say what all must.
-    common: BTreeMap<(Epoch, Statement), (ValidatorId, Statement)>,
+    common: BTreeMap<(Epoch, BallotPart), (ValidatorId, BallotPart)>,
     parcels: Parcels,
     quorums: Quorums,
 }
@@ -76,8 +76,8 @@ impl Watch {
     }
 
     /// Learns of the parcels that were stored before it began to watch.
-    pub fn inherit<'a>(&mut self, disks: impl Iterator<Item = &'a Platter>) {
-        for record in disks.flat_map(|disk| &disk.journal) {
+    pub fn inherit<'a>(&mut self, disks: impl Iterator<Item = &'a SimDisk>) {
+        for record in disks.flat_map(|disk| &disk.wal) {
             if let Record::Parcel(parcel) = record {
                 self.parcels.keep(parcel);
             }
@@ -92,7 +92,7 @@ impl Watch {
         !self.excused.contains(validator)
     }
 
-    pub fn event(&self, id: ValidatorId, event: Event, log: &mut Log) {
+    pub fn event(&self, id: ValidatorId, event: Event, log: &mut RunLog) {
         if let Event::Fault(accused, _) | Event::Forked(accused, _) = event
             && self.trusts(id)
             && self.trusts(accused)
@@ -102,7 +102,7 @@ impl Watch {
     }
 
     /// Looks at writes that have just reached a disk.
-    pub fn writes(&mut self, id: ValidatorId, disk: &Platter, writes: &Writes, log: &mut Log) {
+    pub fn writes(&mut self, id: ValidatorId, disk: &SimDisk, writes: &Writes, log: &mut RunLog) {
         if !self.trusts(id) {
             return;
         }
@@ -171,9 +171,9 @@ impl Watch {
     pub fn sends(
         &mut self,
         (id, to): (ValidatorId, ValidatorId),
-        disk: &Platter,
+        disk: &SimDisk,
         packet: &Packet,
-        log: &mut Log,
+        log: &mut RunLog,
     ) {
         if !self.trusts(id) {
             return;
@@ -185,7 +185,7 @@ impl Watch {
             );
         }
         for message in &packet.messages {
-            let mut says = |epoch, word| self.says(id, Journal(disk, epoch), word, log);
+            let mut says = |epoch, word| self.says(id, EpochRecords(disk, epoch), word, log);
             match message {
                 Message::Parcel(parcel, _) => {
                     let header = parcel.header();
@@ -202,7 +202,7 @@ impl Watch {
                     self.quorums.sealed(signed);
                 }
                 Message::Ballot(epoch, ballot) => {
-                    Statement::all_in(id, ballot).for_each(|it| says(*epoch, Word::Ballot(it)));
+                    BallotPart::all_in(id, ballot).for_each(|it| says(*epoch, Word::Ballot(it)));
                     if ballot
                         .votes
                         .keys()
@@ -225,8 +225,8 @@ impl Watch {
         }
     }
 
-    fn says(&mut self, id: ValidatorId, journal: Journal, word: Word, log: &mut Log) {
-        let Journal(disk, epoch) = journal;
+    fn says(&mut self, id: ValidatorId, wal: EpochRecords, word: Word, log: &mut RunLog) {
+        let EpochRecords(disk, epoch) = wal;
         let says = format_args!("v{id} says {word:?} in epoch {epoch}");
         if let Word::Ballot(statement) = word
             && statement.is_common()
@@ -246,7 +246,7 @@ impl Watch {
             Some(earlier) if earlier == word => {}
             Some(earlier) => log.fail(Rule::OneVoice, format_args!("{says}, after {earlier:?}")),
             // It will never speak again of an epoch that is in its archive.
-            None if self.is_backed(id, journal, word) || epoch < disk.next_epoch() => {}
+            None if self.is_backed(id, wal, word) || epoch < disk.next_epoch() => {}
             None => log.fail(
                 Rule::SyncFirst,
                 format_args!("{says}, and its disk does not back it"),
@@ -254,31 +254,31 @@ impl Watch {
         }
     }
 
-    fn is_backed(&mut self, id: ValidatorId, journal: Journal, word: Word) -> bool {
+    fn is_backed(&mut self, id: ValidatorId, wal: EpochRecords, word: Word) -> bool {
         match word {
             Word::Parcel(lane, height, valid, signature) => {
                 let (genesis, key) = (&self.founding.genesis, &self.founding.keys[id.index()]);
                 // Signing is deterministic, which tells the sides of a fork apart.
-                let forked = self.parcels.is_forked(journal.1, lane, height);
+                let forked = self.parcels.is_forked(wal.1, lane, height);
                 let is_meant = |hash: &Hash| {
                     !forked || Ack::sign(genesis, key, *hash, valid).signature == signature
                 };
-                let meant = journal.parcels_at(lane, height).find(is_meant);
+                let meant = wal.parcels_at(lane, height).find(is_meant);
                 meant
                     .map(|hash| self.quorums.acked(id, hash, valid))
                     .is_some()
             }
-            Word::Digest(hash) => journal.holds_digest(id, hash),
-            Word::Ballot(statement) => journal.backs(id, statement),
+            Word::Digest(hash) => wal.holds_digest(id, hash),
+            Word::Ballot(statement) => wal.backs(id, statement),
         }
     }
 
     /// Checks what can be checked only against the anchored batches.
     pub fn conclude(
         &self,
-        batches: &[Batch],
+        batches: &[RecordedBatch],
         registries: &BTreeMap<Epoch, Arc<Registry>>,
-        log: &mut Log,
+        log: &mut RunLog,
     ) {
         let forged = self
             .parcels

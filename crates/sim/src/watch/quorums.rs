@@ -4,12 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_lab::record::Batch;
+use tidemark_lab::record::RecordedBatch;
 use tidemark_protocol::SignedDigest;
 use tidemark_types::{Claim, Committee, Epoch, Hash, Parcel, ValidatorId, ValidatorSet};
 
 use super::parcels::Parcels;
-use crate::log::{Log, Rule};
+use crate::log::{Rule, RunLog};
 
 pub(super) struct Quorums {
     committee: Committee,
@@ -63,8 +63,8 @@ impl Quorums {
         forged: &BTreeSet<Hash>,
         parcels: &Parcels,
         excused: ValidatorSet,
-        batches: &[Batch],
-        log: &mut Log,
+        batches: &[RecordedBatch],
+        log: &mut RunLog,
     ) {
         let mut listed = BTreeMap::new();
         for batch in batches.iter().rev() {
@@ -146,7 +146,7 @@ impl Quorums {
         }
     }
 
-    pub fn check_signatures(&self, batches: &[Batch], log: &mut Log) {
+    pub fn check_signatures(&self, batches: &[RecordedBatch], log: &mut RunLog) {
         let anchored: Vec<_> = batches.iter().map(|batch| batch.header.hash()).collect();
         for (hash, &(signers, epoch)) in &self.signatures {
             let is_settled = epoch.0 < anchored.len() as u64;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_lab::record::{Outcome, Sent};
+use tidemark_lab::record::{SendOutcome, Sent};
 use tidemark_protocol::{Reply, Request, Ticket};
 use tidemark_types::{
     Claim, Epoch, Hash, ProjectId, Receipt, Refusal, RefusalCode, Submission, SubmitterId,
@@ -11,10 +11,10 @@ use tidemark_types::{
 };
 
 use super::load;
-use super::replay::Replay;
+use super::replay::TraceReplay;
 use crate::dice::Dice;
 use crate::founding::{EPOCH_MS, Founding};
-use crate::log::{Log, Rule};
+use crate::log::{Rule, RunLog};
 use crate::scenario::{RESUME_MS, Scale, Scenario, Traffic};
 
 /// Tickets from here on are for the requests of liars, who pay no heed to the replies.
@@ -22,7 +22,7 @@ const UNHEEDED: u64 = 1 << 63;
 
 /// A request that a client means to make.
 #[derive(Clone)]
-pub(super) struct Call {
+pub(super) struct PlannedCall {
     pub to: ValidatorId,
     /// Each with whether it is forged.
     submissions: Vec<(Submission, bool)>,
@@ -32,7 +32,7 @@ pub(super) struct Call {
     hedge: bool,
 }
 
-impl Call {
+impl PlannedCall {
     pub fn new(to: ValidatorId, submission: Submission, sole: bool) -> Self {
         Self::of_many(to, vec![(submission, false)], sole)
     }
@@ -57,7 +57,7 @@ impl Call {
 
 /// A request that awaits its reply.
 struct Open {
-    call: Call,
+    call: PlannedCall,
     host: usize,
     since: u64,
     /// Where its submissions begin in the record.
@@ -66,12 +66,12 @@ struct Open {
     owed: bool,
 }
 
-pub(super) struct Clients {
+pub(super) struct SimClients {
     founding: Arc<Founding>,
     dice: Dice,
     traffic: Traffic,
     scale: Scale,
-    replay: Option<Replay>,
+    replay: Option<TraceReplay>,
     calm_at: u64,
     last_errand_at: u64,
     tight_limits: bool,
@@ -87,7 +87,7 @@ pub(super) struct Clients {
     pub longest_wait_ms: u64,
 }
 
-impl Clients {
+impl SimClients {
     pub fn new(scenario: &Scenario, founding: Arc<Founding>) -> Self {
         Self {
             founding,
@@ -96,7 +96,7 @@ impl Clients {
             scale: scenario.scale,
             replay: scenario
                 .workload
-                .map(|workload| Replay::new(scenario, workload)),
+                .map(|workload| TraceReplay::new(scenario, workload)),
             calm_at: scenario.calm_at,
             last_errand_at: scenario.last_errand_at(),
             receipted: BTreeSet::new(),
@@ -113,7 +113,7 @@ impl Clients {
     }
 
     /// One submitter's errand: its calls and their times, and when the next errand is.
-    pub fn errand(&mut self, now: u64) -> (Vec<(u64, Call)>, Option<u64>) {
+    pub fn errand(&mut self, now: u64) -> (Vec<(u64, PlannedCall)>, Option<u64>) {
         let (calls, next_at) = match (&mut self.replay, self.scale) {
             (Some(replay), _) => replay.errand(&self.founding),
             (None, Scale::Toy) => self.unruly_errand(now),
@@ -124,7 +124,7 @@ impl Clients {
         (calls, (next_at < self.last_errand_at).then_some(next_at))
     }
 
-    fn unruly_errand(&mut self, now: u64) -> (Vec<(u64, Call)>, u64) {
+    fn unruly_errand(&mut self, now: u64) -> (Vec<(u64, PlannedCall)>, u64) {
         let calm = Traffic {
             errands: 3,
             ..Traffic::default()
@@ -168,7 +168,7 @@ impl Clients {
                 let submissions = submissions.clone();
                 calls.push((
                     at,
-                    Call {
+                    PlannedCall {
                         to,
                         submissions,
                         sole: most == 1,
@@ -218,7 +218,7 @@ impl Clients {
         (submission, forged)
     }
 
-    pub fn is_needless(&self, call: &Call) -> bool {
+    pub fn is_needless(&self, call: &PlannedCall) -> bool {
         call.hedge
             && claims(call)
                 .iter()
@@ -236,9 +236,9 @@ impl Clients {
         &mut self,
         now: u64,
         host: usize,
-        call: Call,
+        call: PlannedCall,
         sound: bool,
-        log: &mut Log,
+        log: &mut RunLog,
     ) -> Request {
         let first_send = self.sends.len();
         let ticket = Ticket(first_send as u64);
@@ -253,7 +253,7 @@ impl Clients {
                 first: call.to,
                 at_ms: self.founding.genesis.charter().start_ms + now,
                 lateness_us: 0,
-                outcome: Outcome::Unanswered,
+                outcome: SendOutcome::Unanswered,
             }));
         let submissions = call
             .submissions
@@ -288,8 +288,8 @@ impl Clients {
         now: u64,
         host: usize,
         reply: Reply,
-        log: &mut Log,
-    ) -> Option<(u64, Call)> {
+        log: &mut RunLog,
+    ) -> Option<(u64, PlannedCall)> {
         let Reply { ticket, answers } = reply;
         if ticket.0 >= UNHEEDED {
             return None;
@@ -343,7 +343,7 @@ impl Clients {
         answer: &Result<Receipt, Refusal>,
         now: u64,
         owed: bool,
-    ) -> Result<Outcome, &'static str> {
+    ) -> Result<SendOutcome, &'static str> {
         use RefusalCode::{
             BadSignature, NotAssigned, Retired, Revoked, UnknownProject, UnknownSubmitter,
         };
@@ -362,7 +362,7 @@ impl Clients {
             Ok(receipt) => {
                 let wait_us = (genesis.charter().start_ms + now - sent.at_ms) * 1000;
                 let wait_us = wait_us.try_into().unwrap_or(u32::MAX);
-                Ok(Outcome::Receipt {
+                Ok(SendOutcome::Receipt {
                     wait_us,
                     deadline: receipt.deadline(),
                 })
@@ -373,7 +373,7 @@ impl Clients {
                     BadSignature | UnknownProject | UnknownSubmitter | Revoked | Retired | NotAssigned,
                 ..
             }) if !sent.forged && !is_guest => Err("a genuine submission refused as forged"),
-            Err(refusal) => Ok(Outcome::Refused(refusal.code)),
+            Err(refusal) => Ok(SendOutcome::Refused(refusal.code)),
         }
     }
 
@@ -393,7 +393,7 @@ impl Clients {
     }
 
     /// The same call to another validator, unless the client has had enough.
-    pub fn fail_over(&mut self, now: u64, call: Call) -> Option<(u64, Call)> {
+    pub fn fail_over(&mut self, now: u64, call: PlannedCall) -> Option<(u64, PlannedCall)> {
         let others = self.founding.genesis.committee().everyone() - ValidatorSet::of(call.to);
         let (at, to) = match self.scale {
             Scale::Toy => (now + self.dice.magnitude(1_000), self.dice.one_of(others)),
@@ -402,7 +402,7 @@ impl Clients {
         let goes_on = call.failovers < 3 && at <= self.last_errand_at;
         goes_on.then_some((
             at,
-            Call {
+            PlannedCall {
                 to,
                 failovers: call.failovers + 1,
                 ..call
@@ -425,7 +425,7 @@ impl Clients {
     }
 }
 
-fn claims(call: &Call) -> Vec<Claim> {
+fn claims(call: &PlannedCall) -> Vec<Claim> {
     call.submissions
         .iter()
         .map(|(submission, _)| submission.claim)

@@ -28,9 +28,9 @@ impl World<'_> {
     pub(super) fn tend_archive(&mut self, index: usize) {
         let host = &mut self.hosts[index];
         if let Some(keep) = host.keep_epochs {
-            let first = host.platter.next_epoch().minus(keep);
-            host.platter.archive.retain(|epoch, _| *epoch >= first);
-        } else if let gaps @ [_, ..] = &host.platter.gaps()[..] {
+            let first = host.disk.next_epoch().minus(keep);
+            host.disk.archive.retain(|epoch, _| *epoch >= first);
+        } else if let gaps @ [_, ..] = &host.disk.gaps()[..] {
             let input = Local::Input(Input::WantOldBatches(gaps.to_vec()));
             self.later(self.agenda.now(), index, input);
         }
@@ -39,7 +39,7 @@ impl World<'_> {
     /// Archives old batches that a validator has fetched. They must be the anchored ones, and whole.
     pub(super) fn fill_gap(&mut self, index: usize, run: &[OldBatch]) {
         let host = &mut self.hosts[index];
-        let (id, next) = (host.id, host.platter.next_epoch());
+        let (id, next) = (host.id, host.disk.next_epoch());
         for old in run.iter().take_while(|old| old.epoch() < next) {
             let batch = Arc::new(FinalBatch::from_bytes(&old.bytes).expect("it was checked"));
             let anchored = self
@@ -53,7 +53,7 @@ impl World<'_> {
                     format_args!("v{id} fills a gap with {header:?}"),
                 );
             }
-            host.platter.keep([&batch]);
+            host.disk.keep([&batch]);
         }
         self.tend_archive(index);
     }
@@ -64,8 +64,8 @@ impl World<'_> {
             &self.hosts[index],
             self.founding.genesis.limits().late_window,
         );
-        let (id, needed) = (host.id, host.platter.next_epoch().0.min(late_window.into()));
-        if (host.platter.recent(late_window).len() as u64) < needed {
+        let (id, needed) = (host.id, host.disk.next_epoch().0.min(late_window.into()));
+        if (host.disk.recent(late_window).len() as u64) < needed {
             self.log.fail(
                 Rule::Recovery,
                 format_args!("v{id} serves without its last batches"),
@@ -87,8 +87,8 @@ impl World<'_> {
                 .iter()
                 .filter(|host| !self.liars.contains(host.id))
         };
-        let is_held = |epoch: &Epoch| honest().any(|host| host.platter.archive.contains_key(epoch));
+        let is_held = |epoch: &Epoch| honest().any(|host| host.disk.archive.contains_key(epoch));
         let mut keeping_all = honest().filter(|host| host.keep_epochs.is_none());
-        keeping_all.find_map(|host| Some((host.id, host.platter.gaps().into_iter().find(is_held)?)))
+        keeping_all.find_map(|host| Some((host.id, host.disk.gaps().into_iter().find(is_held)?)))
     }
 }

@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use tidemark_protocol::{Event, Input, Machine, Now, Output, Unsynced, Validator, Writes};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
-use super::inbox::Inbox;
+use super::inbox::SimInbox;
 use super::processor::Threads;
-use crate::disk::Platter;
+use crate::disk::SimDisk;
 use crate::liar::Liar;
 use crate::scenario::{Aftermath, Trigger};
 
@@ -15,18 +15,18 @@ pub(super) struct Host {
     pub id: ValidatorId,
     /// If it is a twin, the part of the mesh that it talks to.
     pub reach: Option<ValidatorSet>,
-    pub platter: Platter,
+    pub disk: SimDisk,
     /// How many of the latest batches its operator keeps, if not all.
     pub keep_epochs: Option<u32>,
     /// Earlier states of the disk, to roll back to.
-    pub backups: Vec<Platter>,
+    pub backups: Vec<SimDisk>,
     /// What its clock showed when epoch 0 began.
     pub origin_ms: u64,
     /// How far that clock has been stepped since.
     pub stepped_ms: i64,
     /// How many times it has started. What was due to an earlier process is void.
     pub life: u64,
-    pub process: Option<Process>,
+    pub process: Option<SimProcess>,
     /// How many blows keep it down, and how many keep it frozen.
     pub crashes: u32,
     pub pauses: u32,
@@ -35,9 +35,9 @@ pub(super) struct Host {
     pub ambush: Option<(Trigger, Aftermath)>,
 }
 
-pub(super) struct Process {
+pub(super) struct SimProcess {
     pub program: Program,
-    pub inbox: Inbox,
+    pub inbox: SimInbox,
     pub threads: Threads,
     /// When its steady clock showed zero. Time spent suspended moves this on.
     pub started_at: u64,
@@ -92,9 +92,9 @@ impl Host {
         Self {
             id,
             reach: None,
-            platter: Platter::first_start(),
+            disk: SimDisk::first_start(),
             keep_epochs: None,
-            backups: vec![Platter::first_start()],
+            backups: vec![SimDisk::first_start()],
             origin_ms,
             stepped_ms: 0,
             life: 0,

@@ -12,7 +12,7 @@ use super::processor::{BYTE_NS, ITEM_NS};
 const MESSAGES: usize = 512;
 
 #[derive(Default)]
-pub(super) struct Inbox {
+pub(super) struct SimInbox {
     /// Everything but packets.
     local: Vec<Input>,
     packets: Vec<Transit>,
@@ -20,7 +20,7 @@ pub(super) struct Inbox {
     unread: BTreeMap<(ValidatorId, Channel), usize>,
 }
 
-impl Inbox {
+impl SimInbox {
     pub fn put(&mut self, input: Input) {
         self.local.push(input);
     }

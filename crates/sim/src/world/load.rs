@@ -2,7 +2,7 @@
 
 use tidemark_types::{Claim, Hash, ProjectId, SubmitterId, ValidatorSet};
 
-use super::clients::Call;
+use super::clients::PlannedCall;
 use crate::dice::Dice;
 use crate::founding::Founding;
 use crate::pace::LAST_MOMENT_MS;
@@ -23,7 +23,7 @@ pub(super) fn errand(
     liars: ValidatorSet,
     dice: &mut Dice,
     now: u64,
-) -> (Vec<(u64, Call)>, u64) {
+) -> (Vec<(u64, PlannedCall)>, u64) {
     let genesis = &founding.genesis;
     let unix_ms = genesis.charter().start_ms + now;
     let epoch = genesis.epoch_at(unix_ms);
@@ -47,11 +47,11 @@ pub(super) fn errand(
         dice.one_of(everyone)
     };
     // A client that is written by hand does not say that it has asked only one validator.
-    let mut calls = vec![(now, Call::new(first, submission, dice.percent(75)))];
+    let mut calls = vec![(now, PlannedCall::new(first, submission, dice.percent(75)))];
     if liars.contains(first) {
         calls.push((
             now + HEDGE_MS,
-            Call::new(honest, submission, false).into_hedge(),
+            PlannedCall::new(honest, submission, false).into_hedge(),
         ));
     }
     let gap_ms = if left_ms < LAST_MOMENT_MS {

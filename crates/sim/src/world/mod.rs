@@ -20,28 +20,28 @@ mod wire;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_lab::record::Record;
+use tidemark_lab::record::RunRecord;
 use tidemark_protocol::{Input, Mark};
 use tidemark_types::{Committee, Epoch, FinalBatch, Schedule, ValidatorSet, meter};
 
 use self::agenda::Agenda;
-use self::clients::{Call, Clients};
+use self::clients::{PlannedCall, SimClients};
 use self::host::{Host, Local};
 use self::nemesis::Amnesia;
-use self::network::{Network, Transit};
+use self::network::{SimNetwork, Transit};
 use self::registrar::Registrar;
 use crate::dice::Dice;
 use crate::founding::Founding;
-use crate::log::{Failure, Log};
+use crate::log::{BrokenRule, RunLog};
 use crate::pace::Pace;
 use crate::scenario::{Role, Scenario};
 use crate::watch::Watch;
 
 /// How a run went.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Outcome {
+pub struct RunOutcome {
     /// What was broken. A run stops at the first step that breaks anything.
-    pub failures: Vec<Failure>,
+    pub failures: Vec<BrokenRule>,
     /// How often honest validators took each rare path.
     pub marks: BTreeMap<Mark, u64>,
     /// How many receipts clients got.
@@ -68,19 +68,19 @@ pub struct Outcome {
 
 impl Scenario {
     /// Plays the scenario. The outcome depends on nothing else.
-    pub fn run(&self) -> Outcome {
-        self.play(Log::new(None))
+    pub fn run(&self) -> RunOutcome {
+        self.play(RunLog::new(None))
     }
 
     /// Plays the scenario, and tells all that happens, a line at a time.
-    pub fn trace(&self, mut line: impl FnMut(std::fmt::Arguments<'_>)) -> Outcome {
-        self.play(Log::new(Some(&mut line)))
+    pub fn trace(&self, mut line: impl FnMut(std::fmt::Arguments<'_>)) -> RunOutcome {
+        self.play(RunLog::new(Some(&mut line)))
     }
 
-    fn play<'a>(&'a self, log: Log<'a>) -> Outcome {
+    fn play<'a>(&'a self, log: RunLog<'a>) -> RunOutcome {
         match self.terms.is_empty() {
             true => World::new(self, log).run(),
-            false => eras::World::new(self, log).run(),
+            false => eras::EraWorld::new(self, log).run(),
         }
     }
 }
@@ -97,7 +97,7 @@ enum Due {
     Revive(usize),
     Errand,
     Amend,
-    Call(Call),
+    Call(PlannedCall),
     /// Time to see whether the run is over.
     Inspection,
 }
@@ -109,15 +109,15 @@ struct World<'a> {
     liars: ValidatorSet,
     dice: Dice,
     agenda: Agenda<Due>,
-    network: Network,
+    network: SimNetwork,
     /// One for each validator, by index, and then the second of each pair of twins.
     hosts: Vec<Host>,
-    clients: Clients,
+    clients: SimClients,
     registrar: Registrar,
     amnesia: Amnesia,
     watch: Watch,
     /// What the audit will see.
-    record: Record,
+    record: RunRecord,
     anchor_log: Vec<Arc<FinalBatch>>,
     /// When the anchor log would have had each batch, had the liars offered it none.
     anchored_ms: Vec<u64>,
@@ -127,20 +127,20 @@ struct World<'a> {
     longest_step_ms: u64,
     longest_start_ms: u64,
     overflows: u64,
-    log: Log<'a>,
+    log: RunLog<'a>,
 }
 
 impl<'a> World<'a> {
-    fn new(scenario: &'a Scenario, log: Log<'a>) -> Self {
+    fn new(scenario: &'a Scenario, log: RunLog<'a>) -> Self {
         meter::remember_valid_signatures();
         let founding = Founding::of(scenario);
         let mut dice = Dice::new("world", scenario.seed);
         Self {
             committee: founding.genesis.committee(),
             agenda: Agenda::new(),
-            network: Network::new(scenario),
+            network: SimNetwork::new(scenario),
             hosts: hosts(scenario, &founding, &mut dice),
-            clients: Clients::new(scenario, founding.clone()),
+            clients: SimClients::new(scenario, founding.clone()),
             registrar: Registrar::new(&founding.genesis, scenario.seed),
             amnesia: Amnesia::default(),
             watch: Watch::new(founding.clone(), scenario.liars()),
@@ -160,7 +160,7 @@ impl<'a> World<'a> {
         }
     }
 
-    fn run(mut self) -> Outcome {
+    fn run(mut self) -> RunOutcome {
         (0..self.hosts.len()).for_each(|host| self.start(host));
         for (index, blow) in self.scenario.blows.iter().enumerate() {
             if blow.span.start < self.scenario.calm_at {
@@ -201,7 +201,7 @@ impl<'a> World<'a> {
             .into_iter()
             .chain(later)
             .take(self.anchor_log.len());
-        Outcome {
+        RunOutcome {
             longest_wait_ms: self.clients.longest_wait_ms,
             longest_step_ms: self.longest_step_ms,
             longest_start_ms: self.longest_start_ms,
@@ -238,7 +238,7 @@ impl<'a> World<'a> {
             .for_each(|at| self.agenda.add(at, Due::Errand));
     }
 
-    fn call(&mut self, call: Call) {
+    fn call(&mut self, call: PlannedCall) {
         if self.clients.is_needless(&call) {
             return;
         }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use tidemark_lab::workload::{Action, Fault};
+use tidemark_lab::workload::{Action, PlannedFault};
 use tidemark_protocol::{Event, Mark, Phase, Record};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 use super::{Due, World};
-use crate::disk::Platter;
+use crate::disk::SimDisk;
 use crate::log::Rule;
 use crate::scenario::{Aftermath, Harm, Trigger};
 
@@ -110,7 +110,7 @@ impl World<'_> {
 
     /// Where blows overlap the audit is told of less harm than was done, and so forbids less.
     fn tell_audit(&mut self, action: Action) {
-        self.record.conditions.faults.push(Fault {
+        self.record.conditions.faults.push(PlannedFault {
             at_ms: self.unix_ms(),
             action,
         });
@@ -170,7 +170,7 @@ impl World<'_> {
         self.log.note(id, format_args!("loses power"));
         host.crashes += 1;
         if let Some(syncing) = host.process.take().and_then(|process| process.syncing) {
-            let torn = Platter::torn(syncing.writes, &mut self.dice);
+            let torn = SimDisk::torn(syncing.writes, &mut self.dice);
             self.write(index, &torn);
         }
         self.clients.hang_up(index);
@@ -201,25 +201,23 @@ impl World<'_> {
 
     fn make_forget(&mut self, id: ValidatorId, aftermath: Aftermath) {
         let host = &mut self.hosts[id.index()];
-        let position = host.platter.position();
+        let position = host.disk.position();
         let window = u64::from(self.founding.genesis.limits().window);
         let reach = self.amnesia.reach.entry(id).or_default();
-        *reach = (host.platter.agreements() + window).max(*reach);
+        *reach = (host.disk.agreements() + window).max(*reach);
         match aftermath {
-            Aftermath::RolledBack => host.platter = self.dice.pick(&host.backups),
+            Aftermath::RolledBack => host.disk = self.dice.pick(&host.backups),
             Aftermath::Damaged if self.dice.percent(30) => {
-                let kept = self.dice.roll(0..=host.platter.next_epoch().0);
-                host.platter.archive.retain(|epoch, _| epoch.0 < kept);
+                let kept = self.dice.roll(0..=host.disk.next_epoch().0);
+                host.disk.archive.retain(|epoch, _| epoch.0 < kept);
             }
             Aftermath::Damaged => {
-                let lost = self.dice.magnitude(host.platter.journal.len() as u64) as usize;
-                host.platter
-                    .journal
-                    .truncate(host.platter.journal.len() - lost);
+                let lost = self.dice.magnitude(host.disk.wal.len() as u64) as usize;
+                host.disk.wal.truncate(host.disk.wal.len() - lost);
             }
-            _ => host.platter = Platter::default(),
+            _ => host.disk = SimDisk::default(),
         }
-        let left = host.platter.position();
+        let left = host.disk.position();
         self.log.note(
             id,
             format_args!("is {aftermath:?}, from {position:?} to {left:?}"),
@@ -229,7 +227,7 @@ impl World<'_> {
         let others = self.unsound() - ValidatorSet::of(id);
         let witnesses = (self.committee.everyone() - others).iter().filter(|peer| {
             self.hosts[peer.index()]
-                .platter
+                .disk
                 .witnessed(id)
                 .is_some_and(|seen| Some(seen) > left)
         });
@@ -269,8 +267,7 @@ impl World<'_> {
             }
             Event::Phase(Phase::Serving) if (*forgetful - *unaware).contains(id) => {
                 forgetful.remove(id);
-                if self.watch.trusts(id) && self.hosts[id.index()].platter.agreements() < reach[&id]
-                {
+                if self.watch.trusts(id) && self.hosts[id.index()].disk.agreements() < reach[&id] {
                     self.log.fail(
                         Rule::Recovery,
                         format_args!("v{id} serves in an epoch it forgot"),

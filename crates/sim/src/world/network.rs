@@ -45,7 +45,7 @@ impl Bounds {
 }
 
 /// One direction of one connection: from whom, to whom, and on which channel.
-pub(super) type Route = (ValidatorId, ValidatorId, Channel);
+pub(super) type SimRoute = (ValidatorId, ValidatorId, Channel);
 
 /// A packet on its way.
 #[derive(Clone)]
@@ -58,7 +58,7 @@ pub(super) struct Transit {
 }
 
 #[derive(Clone, Default)]
-struct Link {
+struct SimLink {
     /// Its usual delay in a drawn network, in percent of the longest.
     share: Option<u64>,
     /// When its last packet arrives.
@@ -70,7 +70,7 @@ struct Link {
     connected_at: u64,
 }
 
-pub(super) struct Network {
+pub(super) struct SimNetwork {
     dice: Dice,
     weather: Weather,
     /// The world's round trips, unless delays are drawn.
@@ -79,14 +79,14 @@ pub(super) struct Network {
     calm_at: u64,
     size: usize,
     mbit_per_s: u64,
-    links: Vec<Link>,
+    links: Vec<SimLink>,
     /// For each link, the microsecond until which it is sending.
     busy_until: Vec<u64>,
     /// One side of each partition now in force.
     pub partitions: Vec<ValidatorSet>,
 }
 
-impl Network {
+impl SimNetwork {
     pub fn new(scenario: &Scenario) -> Self {
         let chokes = scenario
             .blows
@@ -97,7 +97,7 @@ impl Network {
         let count = size * size * CHANNELS.len();
 
         Self {
-            links: vec![Link::default(); count],
+            links: vec![SimLink::default(); count],
             busy_until: vec![0; count],
             table: (scenario.scale != Scale::Toy).then(|| world().expect("the table is sound")),
             weather: scenario.weather,
@@ -125,7 +125,7 @@ impl Network {
     }
 
     /// Whether the connection that was there at `sent_at` is there still.
-    pub fn has_lasted(&self, route: Route, sent_at: u64) -> bool {
+    pub fn has_lasted(&self, route: SimRoute, sent_at: u64) -> bool {
         self.links[self.index(route)].connected_at <= sent_at
     }
 
@@ -136,7 +136,7 @@ impl Network {
     }
 
     /// Whether a link's queue can take more.
-    pub fn has_room(&mut self, now: u64, route: Route) -> bool {
+    pub fn has_room(&mut self, now: u64, route: SimRoute) -> bool {
         let index = self.index(route);
         let link = &mut self.links[index];
         while let Some((_, bytes)) = link.queue.pop_front_if(|(end_us, _)| *end_us / 1000 <= now) {
@@ -146,7 +146,7 @@ impl Network {
     }
 
     /// Ends a connection, with all that it carries either way, and says when the next one begins.
-    pub fn disconnect(&mut self, now: u64, (from, to, channel): Route) -> u64 {
+    pub fn disconnect(&mut self, now: u64, (from, to, channel): SimRoute) -> u64 {
         // A handshake takes a round trip, and the first stream on it half of another.
         let connected_at = now + RETRY_MS + 3 * self.distance_ms(from, to);
         for index in [
@@ -154,10 +154,10 @@ impl Network {
             self.index((to, from, channel)),
         ] {
             let share = self.links[index].share;
-            self.links[index] = Link {
+            self.links[index] = SimLink {
                 share,
                 connected_at,
-                ..Link::default()
+                ..SimLink::default()
             };
             self.busy_until[index] = 0;
         }
@@ -165,7 +165,7 @@ impl Network {
     }
 
     /// When a packet sent now arrives, if it does, and when it arrives again.
-    pub fn arrivals(&mut self, now: u64, route: Route, bytes: usize) -> [Option<u64>; 2] {
+    pub fn arrivals(&mut self, now: u64, route: SimRoute, bytes: usize) -> [Option<u64>; 2] {
         let weather = self.weather(now);
         let Some(choked_ms) = self.choked_ms(now, route) else {
             return [None; 2];
@@ -205,10 +205,10 @@ impl Network {
     /// Queues a packet, and says when its last byte leaves. The links that are busy at a machine share
     /// its bandwidth equally, so each of them costs the packet its own length again, or as long as it
     /// stays busy. Traffic that begins later does not slow a packet that is already queued.
-    fn transmit(&mut self, now: u64, route @ (from, to, _): Route, bytes: usize) -> u64 {
+    fn transmit(&mut self, now: u64, route @ (from, to, _): SimRoute, bytes: usize) -> u64 {
         let (index, now_us) = (self.index(route), now * 1000);
         let alone_us = 8 * bytes as u64 / self.mbit_per_s;
-        let overlap_us = |rival: Route| match rival == route {
+        let overlap_us = |rival: SimRoute| match rival == route {
             true => 0,
             false => self.busy_until[self.index(rival)]
                 .saturating_sub(now_us)
@@ -229,7 +229,7 @@ impl Network {
     }
 
     /// What chokes add to a link's delay, or none if one of them cuts it.
-    fn choked_ms(&self, now: u64, (from, to, channel): Route) -> Option<u64> {
+    fn choked_ms(&self, now: u64, (from, to, channel): SimRoute) -> Option<u64> {
         let delay_ms = |blow: &Blow| match blow.harm {
             Harm::Choke(choke)
                 if choke.from.contains(from)
@@ -244,7 +244,7 @@ impl Network {
         self.chokes.iter().filter(in_force).map(delay_ms).sum()
     }
 
-    fn index(&self, (from, to, channel): Route) -> usize {
+    fn index(&self, (from, to, channel): SimRoute) -> usize {
         (from.index() * self.size + to.index()) * CHANNELS.len() + channel as usize
     }
 }
@@ -255,13 +255,13 @@ mod tests {
 
     const MEGABYTE: usize = 1_000_000;
 
-    fn route(to: u8, channel: Channel) -> Route {
+    fn route(to: u8, channel: Channel) -> SimRoute {
         (ValidatorId(0), ValidatorId(to), channel)
     }
 
     #[test]
     fn bytes_take_time_and_a_vote_does_not_wait_behind_them() {
-        let mut network = Network::new(&Scenario::quiet(4, 0, 0));
+        let mut network = SimNetwork::new(&Scenario::quiet(4, 0, 0));
         let ends = [1, 2, 3].map(|to| network.transmit(0, route(to, Channel::Bulk), MEGABYTE));
         assert_eq!(ends, [40, 80, 120]);
         assert_eq!(network.transmit(0, route(1, Channel::Control), 200), 0);
@@ -275,7 +275,7 @@ mod tests {
     #[test]
     fn a_queue_fills_and_drains_and_a_new_connection_loses_what_the_old_one_carried() {
         let (mut network, bulk) = (
-            Network::new(&Scenario::quiet(4, 0, 0)),
+            SimNetwork::new(&Scenario::quiet(4, 0, 0)),
             route(1, Channel::Bulk),
         );
         (0..68).for_each(|_| _ = network.transmit(0, bulk, MEGABYTE));

@@ -13,7 +13,7 @@ use tidemark_types::{
     SubmitterId, ValidatorSet,
 };
 
-use super::clients::Call;
+use super::clients::PlannedCall;
 use super::host::Local;
 use super::{Due, World};
 use crate::dice::Dice;
@@ -101,7 +101,7 @@ impl Rights {
 
 /// An edition that the registrar has really signed, or the founding one.
 #[derive(Clone)]
-struct Signed {
+struct SignedEdition {
     amendment: Option<Arc<SignedAmendment>>,
     membership: Membership,
     rights: Rights,
@@ -109,14 +109,14 @@ struct Signed {
 
 pub(super) struct Registrar {
     dice: Dice,
-    editions: BTreeMap<Hash, Signed>,
+    editions: BTreeMap<Hash, SignedEdition>,
     /// The amendment that was handed in during the calm, and the last batch that may apply it.
     owed: Option<(Edition, Epoch)>,
 }
 
 impl Registrar {
     pub fn new(genesis: &Genesis, seed: u64) -> Self {
-        let founding = Signed {
+        let founding = SignedEdition {
             amendment: None,
             membership: Membership::clone(genesis),
             rights: Rights::default(),
@@ -130,7 +130,7 @@ impl Registrar {
 
     /// Signs a change that follows an edition.
     fn sign(&mut self, genesis: &Genesis, after: Hash, expires: Epoch) -> Arc<SignedAmendment> {
-        let Signed {
+        let SignedEdition {
             membership,
             mut rights,
             ..
@@ -145,7 +145,7 @@ impl Registrar {
         let signed = Arc::new(draft.sign(genesis, [&guests::registrar_key()]));
         self.editions.insert(
             signed.amendment.hash(),
-            Signed {
+            SignedEdition {
                 amendment: Some(signed.clone()),
                 membership,
                 rights,
@@ -156,7 +156,7 @@ impl Registrar {
 
     /// An amendment that would be the next, had the registrar signed it.
     fn forge(&mut self, genesis: &Genesis, after: Hash) -> Arc<SignedAmendment> {
-        let Signed {
+        let SignedEdition {
             membership, rights, ..
         } = &self.editions[&after];
         let change = Change::Registry(rights.clone().change(genesis, &mut self.dice));
@@ -202,7 +202,7 @@ impl World<'_> {
         let guest = guests::submission(&genesis, dice, named);
         self.agenda.add(
             now,
-            Due::Call(Call::new(dice.one_of(everyone), guest, true)),
+            Due::Call(PlannedCall::new(dice.one_of(everyone), guest, true)),
         );
         let next_at = now + dice.roll(1..=EPOCH_MS / 3);
         let (to, deed) = (dice.up_to(everyone, 2), dice.roll(0..=9));
@@ -270,7 +270,7 @@ impl World<'_> {
     }
 
     /// The edition of each epoch that the anchored batches have opened.
-    fn editions_by_epoch(&self) -> impl Iterator<Item = (Epoch, &Signed)> {
+    fn editions_by_epoch(&self) -> impl Iterator<Item = (Epoch, &SignedEdition)> {
         let terms = self
             .anchor_log
             .iter()

@@ -5,11 +5,11 @@ use std::iter::Peekable;
 use tidemark_lab::workload::{Row, Trace, Workload, content_hash};
 use tidemark_types::{Claim, Epoch, ProjectId, Submission, SubmitterId, ValidatorId};
 
-use super::clients::Call;
+use super::clients::PlannedCall;
 use crate::founding::Founding;
 use crate::scenario::Scenario;
 
-pub(super) struct Replay {
+pub(super) struct TraceReplay {
     rows: Peekable<Box<dyn Iterator<Item = Row>>>,
     /// When the workload's first epoch begins.
     start: u64,
@@ -18,7 +18,7 @@ pub(super) struct Replay {
     honest: Vec<ValidatorId>,
 }
 
-impl Replay {
+impl TraceReplay {
     pub fn new(scenario: &Scenario, workload: Workload) -> Self {
         let (start, epoch_ms) = (scenario.first_errand_at(), scenario.scale.epoch_ms());
         let epochs = (scenario.last_errand_at() - start).div_ceil(epoch_ms);
@@ -36,7 +36,7 @@ impl Replay {
     }
 
     /// The next submitter's requests, one for each validator that it asks, and when the next one's are.
-    pub fn errand(&mut self, founding: &Founding) -> (Vec<(u64, Call)>, u64) {
+    pub fn errand(&mut self, founding: &Founding) -> (Vec<(u64, PlannedCall)>, u64) {
         let Some(&first) = self.rows.peek() else {
             return (Vec::new(), u64::MAX);
         };
@@ -51,7 +51,7 @@ impl Replay {
             let to = self.honest[row.validator];
             (
                 self.start + row.at_ms,
-                Call::of_many(to, sent.clone(), asked.len() == 1),
+                PlannedCall::of_many(to, sent.clone(), asked.len() == 1),
             )
         };
         let calls = asked.iter().map(call).collect();

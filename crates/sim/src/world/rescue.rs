@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_lab::record::Outcome;
+use tidemark_lab::record::SendOutcome;
 use tidemark_protocol::Record;
 use tidemark_types::{Epoch, ValidatorSet};
 
 use super::World;
-use crate::disk::Platter;
+use crate::disk::SimDisk;
 use crate::log::Rule;
 use crate::watch::Watch;
 
@@ -21,26 +21,25 @@ impl World<'_> {
         let late_window = self.founding.genesis.limits().late_window;
         for host in &mut self.hosts {
             if lost.contains(host.id) {
-                host.platter = Platter::default();
+                host.disk = SimDisk::default();
             }
-            host.platter.archive.retain(|epoch, _| *epoch < next);
-            host.platter
+            host.disk.archive.retain(|epoch, _| *epoch < next);
+            host.disk
                 .keep(&self.anchor_log[next.minus(late_window).0 as usize..]);
-            host.platter.journal.extend_from_slice(&amendments);
-            host.platter.journal.push(Record::Rescued);
-            host.backups = vec![host.platter.clone()];
+            host.disk.wal.extend_from_slice(&amendments);
+            host.disk.wal.push(Record::Rescued);
+            host.backups = vec![host.disk.clone()];
         }
         self.rescued_at = Some(next);
         for sent in &mut self.clients.sends {
-            if matches!(sent.outcome, Outcome::Receipt { deadline, .. } if deadline >= next) {
-                sent.outcome = Outcome::Unanswered;
+            if matches!(sent.outcome, SendOutcome::Receipt { deadline, .. } if deadline >= next) {
+                sent.outcome = SendOutcome::Unanswered;
             }
         }
         self.watch
             .conclude(&self.record.batches, &self.registries(), &mut self.log);
         self.watch = Watch::new(self.founding.clone(), self.liars);
-        self.watch
-            .inherit(self.hosts.iter().map(|host| &host.platter));
+        self.watch.inherit(self.hosts.iter().map(|host| &host.disk));
     }
 
     /// Stands in for the audit's rule that nothing is listed twice. A submission from before a

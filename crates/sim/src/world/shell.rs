@@ -6,13 +6,13 @@ use std::mem;
 use tidemark_protocol::{Event, Input, Output, Phase, Request, Setup, Step, Validator, Writes};
 use tidemark_types::Epoch;
 
-use super::host::{Local, Process, Program, Steps, Syncing};
-use super::inbox::Inbox;
+use super::host::{Local, Program, SimProcess, Steps, Syncing};
+use super::inbox::SimInbox;
 use super::processor::{STEP_NS, Threads, metered};
 use super::{Due, World};
 use crate::disk::pry_open;
 use crate::founding::EPOCH_MS;
-use crate::liar::{Liar, Plan, Plot};
+use crate::liar::{AttackPlan, Liar, Plot};
 use crate::log::Brief;
 use crate::scenario::{Role, Scale};
 
@@ -38,9 +38,9 @@ impl World<'_> {
         let program = self.boot(index, workers);
         let host = &mut self.hosts[index];
         host.life += 1;
-        host.process = Some(Process {
+        host.process = Some(SimProcess {
             program,
-            inbox: Inbox::default(),
+            inbox: SimInbox::default(),
             threads: Threads::new(workers),
             started_at: now,
             step_at: now,
@@ -71,20 +71,20 @@ impl World<'_> {
             workers,
             tuning: self.scenario.tuning,
         };
-        let recent = host.platter.recent(founding.genesis.limits().late_window);
-        let records = host.platter.journal.clone();
+        let recent = host.disk.recent(founding.genesis.limits().late_window);
+        let records = host.disk.wal.clone();
         let plan = match &self.scenario.roles[host.id.index()] {
             Role::Honest | Role::WrongClock => {
                 return Program::Honest(Box::new(Validator::new(setup, recent, records)));
             }
-            Role::Liar(attacks) => Plan::Only(attacks.clone()),
+            Role::Liar(attacks) => AttackPlan::Only(attacks.clone()),
             Role::Plotter(plan) => plan.clone(),
-            Role::Twins => Plan::Only(Vec::new()),
+            Role::Twins => AttackPlan::Only(Vec::new()),
         };
         let plot = Plot {
             seed: self.scenario.seed,
             accomplices: self.liars,
-            from: if let Plan::Fixed(tactics) = &plan {
+            from: if let AttackPlan::Fixed(tactics) = &plan {
                 tactics.from_epoch
             } else {
                 Epoch(0)
@@ -272,11 +272,11 @@ impl World<'_> {
         let may_roll_back =
             self.scenario.scale == Scale::Toy && self.agenda.now() < self.scenario.calm_at;
         if may_roll_back && self.dice.percent(5) {
-            host.backups.push(host.platter.clone());
+            host.backups.push(host.disk.clone());
         }
-        host.platter.write(writes, &mut self.dice);
+        host.disk.write(writes, &mut self.dice);
         self.watch
-            .writes(host.id, &host.platter, writes, &mut self.log);
+            .writes(host.id, &host.disk, writes, &mut self.log);
         writes
             .batches
             .iter()
@@ -296,12 +296,7 @@ impl World<'_> {
             .for_each(|run| self.fill_gap(index, run));
         let now = self.agenda.now();
         let host = &self.hosts[index];
-        let read = |epoch| {
-            host.platter
-                .archive
-                .get(&epoch)
-                .map(|batch| batch.to_bytes())
-        };
+        let read = |epoch| host.disk.archive.get(&epoch).map(|batch| batch.to_bytes());
         let served: Vec<_> = output
             .serves
             .iter()
@@ -311,7 +306,7 @@ impl World<'_> {
             let host = &self.hosts[index];
             self.watch.sends(
                 (host.id, envelope.to),
-                &host.platter,
+                &host.disk,
                 &envelope.packet,
                 &mut self.log,
             );
@@ -340,7 +335,7 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn process(&mut self, index: usize) -> &mut Process {
+    pub(super) fn process(&mut self, index: usize) -> &mut SimProcess {
         self.hosts[index].process.as_mut().expect("the host is up")
     }
 }

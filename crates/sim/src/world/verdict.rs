@@ -4,8 +4,8 @@ use std::mem;
 use std::sync::Arc;
 
 use tidemark_lab::audit::{self, Kind};
-use tidemark_lab::record::{Conditions, Outcome, Record, Report, Sighting};
-use tidemark_lab::workload::{Action, Fault};
+use tidemark_lab::record::{EpochReport, RunConditions, RunRecord, SendOutcome, Sighting};
+use tidemark_lab::workload::{Action, PlannedFault};
 use tidemark_protocol::Phase;
 use tidemark_types::{Epoch, FinalBatch, SubmitterId, ValidatorId};
 
@@ -18,13 +18,13 @@ use crate::scenario::Scenario;
 /// The anchor log is in the same region as this validator.
 const BESIDE_THE_LOG: ValidatorId = ValidatorId(0);
 
-pub(super) fn blank_record(scenario: &Scenario, founding: &Founding) -> Record {
+pub(super) fn blank_record(scenario: &Scenario, founding: &Founding) -> RunRecord {
     let last_errand = Epoch(scenario.last_errand_at() / scenario.scale.epoch_ms());
     // Liars sign for the guests too. The registrar judges their entries.
     let guests = (founding.submitters.len() as u32..)
         .take(guests::MOST as usize)
         .map(SubmitterId);
-    Record {
+    RunRecord {
         genesis: founding.genesis.clone(),
         measured: Epoch(0)..last_errand.next(),
         sends: Vec::new(),
@@ -33,7 +33,7 @@ pub(super) fn blank_record(scenario: &Scenario, founding: &Founding) -> Record {
         reports: Vec::new(),
         recoveries: Vec::new(),
         batches: Vec::new(),
-        conditions: Conditions {
+        conditions: RunConditions {
             faults: Vec::new(),
             faulty: scenario.faulty(),
             liars: scenario.liars(),
@@ -64,7 +64,7 @@ impl World<'_> {
             id,
             format_args!("archives batch {} as {:?}", seen.epoch, seen.hash),
         );
-        self.record.reports.push(Report::Final(id, seen));
+        self.record.reports.push(EpochReport::Final(id, seen));
         if seen.signed && seen.epoch.0 == self.record.batches.len() as u64 {
             self.record.anchored.push(seen);
             self.record.batches.push((&**batch).into());
@@ -118,7 +118,7 @@ impl World<'_> {
             .sends
             .iter()
             .filter_map(|sent| match sent.outcome {
-                Outcome::Receipt { deadline, .. } => Some(deadline.next()),
+                SendOutcome::Receipt { deadline, .. } => Some(deadline.next()),
                 _ => None,
             });
         let owed = deadlines.fold(self.record.measured.end, Epoch::max);
@@ -128,7 +128,7 @@ impl World<'_> {
                 let host = &mut self.hosts[id.index()];
                 let clocks = host.now(self.agenda.now());
                 let status = host.process.as_mut()?.program.machine().status(clocks);
-                let held = host.platter.next_epoch().0;
+                let held = host.disk.next_epoch().0;
                 (held < owed.0 || status.phase != Phase::Serving).then(|| {
                     (
                         Rule::Recovery,
@@ -159,11 +159,11 @@ impl World<'_> {
             .map(|id| vec![id.index()])
             .collect();
         self.record.conditions.faults = vec![
-            Fault {
+            PlannedFault {
                 at_ms: 0,
                 action: Action::Partition { sides: apart },
             },
-            Fault {
+            PlannedFault {
                 at_ms: start_ms + self.scenario.calm_at,
                 action: Action::Heal,
             },

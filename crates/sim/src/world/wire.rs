@@ -5,7 +5,7 @@ use tidemark_protocol::{Envelope, Input, Message, Packet};
 use tidemark_types::{Genesis, encode};
 
 use super::host::Local;
-use super::network::{LARGEST_MESSAGE, Route, Transit};
+use super::network::{LARGEST_MESSAGE, SimRoute, Transit};
 use super::{Due, World};
 use crate::log::Rule;
 
@@ -84,7 +84,7 @@ impl World<'_> {
 
     /// A full queue ends its connection, and both ends are told of the next one. A liar just drops
     /// what does not fit.
-    fn overflow(&mut self, route @ (from, to, channel): Route) {
+    fn overflow(&mut self, route @ (from, to, channel): SimRoute) {
         if self.liars.contains(from) {
             return;
         }

@@ -1,9 +1,9 @@
 //! Each attack that once stopped the mesh or set its pace, played by 8 of 25 validators.
 
 use tidemark_protocol::Mark;
-use tidemark_sim::liar::{Attack, Plan, Tactics};
+use tidemark_sim::liar::{Attack, AttackPlan, Tactics};
 use tidemark_sim::scenario::{Aftermath, Blow, Harm, Role, Scale};
-use tidemark_sim::{EPOCH_MS, Outcome, Scenario, all_cores, sweep};
+use tidemark_sim::{EPOCH_MS, RunOutcome, Scenario, all_cores, sweep};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 const FULL_EPOCH_MS: u64 = Scale::Full { epochs: 1 }.epoch_ms();
@@ -13,7 +13,12 @@ const LONG_RUN: u64 = 25;
 
 fn planned(name: &str, epochs: u64) -> Scenario {
     let tactics = &Tactics::named()[name];
-    Scenario::full_scale(0, epochs, tactics.liars, &Plan::Fixed(tactics.clone()))
+    Scenario::full_scale(
+        0,
+        epochs,
+        tactics.liars,
+        &AttackPlan::Fixed(tactics.clone()),
+    )
 }
 
 fn struck(scenario: Scenario, blows: Vec<Blow>) -> Scenario {
@@ -25,14 +30,14 @@ fn struck(scenario: Scenario, blows: Vec<Blow>) -> Scenario {
     }
 }
 
-fn breaks_no_rule(scenario: &Scenario) -> Outcome {
+fn breaks_no_rule(scenario: &Scenario) -> RunOutcome {
     let outcome = scenario.run();
     println!("{}, lags {:?}", outcome.pace, outcome.pace.lags_ms);
     assert_eq!(outcome.failures, []);
     outcome
 }
 
-fn keeps_pace(scenario: &Scenario) -> Outcome {
+fn keeps_pace(scenario: &Scenario) -> RunOutcome {
     let outcome = breaks_no_rule(scenario);
     assert_eq!(outcome.pace.misses(), [""; 0]);
     outcome
@@ -43,10 +48,10 @@ const BLIP_MS: u64 = 950;
 
 /// A validator misses the end of an agreement, and the liars then sign nothing, so no later batch can be
 /// final until it has caught up.
-fn after_a_blip(tactics: &Tactics) -> Outcome {
+fn after_a_blip(tactics: &Tactics) -> RunOutcome {
     let cutoff = 2 * FULL_EPOCH_MS;
     let harm = Harm::Partition(ValidatorSet::of(tactics.victim()));
-    let scenario = Scenario::full_scale(0, 6, tactics.liars, &Plan::Fixed(tactics.clone()));
+    let scenario = Scenario::full_scale(0, 6, tactics.liars, &AttackPlan::Fixed(tactics.clone()));
     breaks_no_rule(&struck(
         scenario,
         vec![Blow {
@@ -163,7 +168,7 @@ fn long_tails_sent_to_one_validator_do_not_set_the_pace() {
             0,
             3,
             tactics.liars,
-            &Plan::Fixed(tactics.clone()),
+            &AttackPlan::Fixed(tactics.clone()),
         ));
     }
 }
@@ -202,7 +207,7 @@ fn eight_clocks_stepped_and_put_right_and_then_eight_others_cost_nothing() {
             step(0x00ff, 14_000..16_000),
             step(0xff00, 17_000..2 * FULL_EPOCH_MS + 2_000),
         ];
-        let honest = Scenario::full_scale(0, 3, ValidatorSet::EMPTY, &Plan::Mix);
+        let honest = Scenario::full_scale(0, 3, ValidatorSet::EMPTY, &AttackPlan::Mix);
         assert_eq!(
             keeps_pace(&struck(honest, steps)).pace.refused,
             0,

@@ -3,13 +3,13 @@
 use tidemark_lab::workload::Workload;
 use tidemark_protocol::Channel;
 use tidemark_sim::Scenario;
-use tidemark_sim::liar::Plan;
+use tidemark_sim::liar::AttackPlan;
 use tidemark_sim::scenario::{Blow, Choke, Harm};
 use tidemark_types::ValidatorSet;
 
 /// The load begins with the second of these epochs.
 fn playing(workload: Workload, epochs: u64) -> Scenario {
-    let honest = Scenario::full_scale(0, epochs, ValidatorSet::EMPTY, &Plan::Mix);
+    let honest = Scenario::full_scale(0, epochs, ValidatorSet::EMPTY, &AttackPlan::Mix);
     Scenario {
         workload: Some(workload),
         ..honest

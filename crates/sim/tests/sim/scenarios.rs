@@ -3,12 +3,12 @@ use std::ops::Range;
 use tidemark_protocol::Mark;
 use tidemark_sim::liar::Attack;
 use tidemark_sim::scenario::{Aftermath, Blow, Choke, Harm, Role, Trigger, Weather};
-use tidemark_sim::{EPOCH_MS, Outcome, Scenario, all_cores, sweep};
+use tidemark_sim::{EPOCH_MS, RunOutcome, Scenario, all_cores, sweep};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 const ALL_FOUR: ValidatorSet = ValidatorSet(0b1111);
 
-fn passes(scenario: &Scenario) -> Outcome {
+fn passes(scenario: &Scenario) -> RunOutcome {
     let outcome = scenario.run();
     assert_eq!(outcome.failures, [], "{scenario:?}");
     outcome
@@ -101,7 +101,7 @@ fn a_new_disk_votes_within_five_epochs_after_a_long_history_whatever_a_liar_serv
             ..Scenario::quiet(7, seed, at + 100)
         };
         (scenario.roles[6], scenario.traffic.errands) = (Role::Liar(vec![lie]), 1);
-        let Outcome {
+        let RunOutcome {
             marks,
             longest_start_ms,
             ..

@@ -2,8 +2,8 @@
 
 mod archive;
 mod folder;
-mod journal;
 mod volumes;
+mod wal;
 
 use std::fs;
 use std::path::Path;

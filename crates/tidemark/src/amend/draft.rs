@@ -8,14 +8,14 @@ use tidemark_client::unix_ms;
 use tidemark_types::files::read_key;
 use tidemark_types::{Change, Contact, Council, Limits, PublicKey, SignedAmendment};
 
-use super::report::Report;
+use super::report::AmendmentReport;
 use crate::found::finish_ceremony;
-use crate::mesh::Mesh;
-use crate::output::{Output, create_json};
+use crate::mesh::MeshArgs;
+use crate::output::{OutputArgs, create_json};
 
 /// Write an amendment, with no signatures yet. What no option names stays as it is.
 #[derive(clap::Args)]
-pub struct Draft {
+pub struct DraftCommand {
     /// Where to write it. An existing file is never replaced.
     file: PathBuf,
     /// A ceremony among the next committee, after its `close` step. Its cards say who is in that committee.
@@ -48,12 +48,12 @@ pub struct Draft {
     #[arg(long, value_name = "TIME", default_value = "1day", value_parser = humantime::parse_duration)]
     expires_in: Duration,
     #[command(flatten)]
-    mesh: Mesh,
+    mesh: MeshArgs,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
-impl Draft {
+impl DraftCommand {
     pub async fn run(self) -> Result<()> {
         let client = self.mesh.client().await?;
         let known = client.eras();
@@ -72,7 +72,7 @@ impl Draft {
             signatures: Vec::new(),
         };
         create_json(&self.file, &unsigned)?;
-        let report = Report::of(&client, &unsigned)?;
+        let report = AmendmentReport::of(&client, &unsigned)?;
         let advice = format!(
             "Each operator now runs: tidemark amend sign {}",
             self.file.display()

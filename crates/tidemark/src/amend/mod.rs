@@ -12,19 +12,19 @@ use serde_json::json;
 use tidemark_types::files::{read_key, write_secret};
 use tidemark_types::{Change, Council, SignedAmendment};
 
-use self::draft::Draft;
-use self::report::Report;
+use self::draft::DraftCommand;
+use self::report::AmendmentReport;
 use crate::config::ValidatorFlags;
 use crate::found::finish_ceremony;
-use crate::mesh::Mesh;
-use crate::output::{Output, read, write_json};
+use crate::mesh::MeshArgs;
+use crate::output::{OutputArgs, read, write_json};
 
 /// Change the validators, the limits, the registrar or the protocol's version.
 ///
 /// One operator drafts an amendment, each signs it on their own machine, and anyone submits it.
 #[derive(clap::Subcommand)]
 pub enum Amend {
-    Draft(Draft),
+    Draft(DraftCommand),
     /// Show what an amendment does, and whose signatures it still lacks.
     ///
     /// Exits with 0 if it can be submitted, and 1 otherwise.
@@ -32,7 +32,7 @@ pub enum Amend {
     Sign(Box<Sign>),
     /// Hand an amendment to the validators, and wait until a batch has applied it.
     Submit(Copies),
-    Share(Box<Share>),
+    Share(Box<ShareCommand>),
 }
 
 #[derive(clap::Args)]
@@ -41,9 +41,9 @@ pub struct Copies {
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     #[command(flatten)]
-    mesh: Mesh,
+    mesh: MeshArgs,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
 /// Add this operator's signature to an amendment.
@@ -60,21 +60,21 @@ pub struct Sign {
     #[command(flatten)]
     flags: ValidatorFlags,
     #[command(flatten)]
-    mesh: Mesh,
+    mesh: MeshArgs,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
 /// Write this operator's share of a new committee's coin, as `sign` does, without signing anything.
 #[derive(clap::Args)]
-pub struct Share {
+pub struct ShareCommand {
     /// The folder of the ceremony's public files.
     #[arg(long, value_name = "DIR")]
     ceremony: PathBuf,
     #[command(flatten)]
     flags: ValidatorFlags,
     #[command(flatten)]
-    output: Output,
+    output: OutputArgs,
 }
 
 impl Amend {
@@ -92,7 +92,7 @@ impl Amend {
 
 impl Copies {
     async fn show(self) -> Result<ExitCode> {
-        let report = Report::of(&self.mesh.client().await?, &self.merged()?)?;
+        let report = AmendmentReport::of(&self.mesh.client().await?, &self.merged()?)?;
         self.output.show(&report, &report)?;
         Ok(if report.obstacle.is_none() {
             ExitCode::SUCCESS
@@ -166,12 +166,12 @@ impl Sign {
             .signatures
             .extend(signed.amendment.clone().sign(present, [&key]).signatures);
         write_json(&self.file, &signed)?;
-        let report = Report::of(&client, &signed)?;
+        let report = AmendmentReport::of(&client, &signed)?;
         self.output.show(&report, &report)
     }
 }
 
-impl Share {
+impl ShareCommand {
     fn run(self) -> Result<()> {
         let config = self.flags.resolve()?;
         let (_, outcome) = finish_ceremony(&self.ceremony, &read_key(&config.key)?)?;

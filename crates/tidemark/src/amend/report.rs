@@ -8,7 +8,7 @@ use tidemark_client::Client;
 use tidemark_types::{Committee, Council, Epoch, Hash, Member, PublicKey, SignedAmendment};
 
 #[derive(Serialize)]
-pub struct Report {
+pub struct AmendmentReport {
     hash: Hash,
     number: u64,
     expires: Epoch,
@@ -26,7 +26,7 @@ pub struct Report {
     pub obstacle: Option<String>,
 }
 
-impl Report {
+impl AmendmentReport {
     pub fn of(client: &Client, signed: &SignedAmendment) -> Result<Self> {
         let (known, next) = (client.eras(), super::council_of(signed)?);
         let present = &known.newest().membership;
@@ -111,7 +111,7 @@ fn changes(old: &Council, new: &Council) -> Result<Vec<String>> {
     Ok(changes)
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for AmendmentReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self {
             hash,

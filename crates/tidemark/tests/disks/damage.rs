@@ -85,7 +85,7 @@ async fn a_batch_found_damaged_is_never_served_and_is_refilled_from_peers() {
 }
 
 #[tokio::test]
-async fn damage_to_the_last_batches_is_noticed_although_the_journal_is_sound() {
+async fn damage_to_the_last_batches_is_noticed_although_the_wal_is_sound() {
     let rig = Rig::start().await;
     let receipt = rig.save().await;
     let last = Epoch(receipt.deadline().0 + 10);

@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use tidemark_client::Server;
 use tidemark_lab::mesh::Node;
 use tidemark_protocol::Record;
-use tidemark_store::Journal;
+use tidemark_store::Wal;
 use tidemark_types::{Epoch, decode, encode};
 
 use crate::platter::{Fate, Fault, Platter, Point};
@@ -136,7 +136,7 @@ impl<'a> Trial<'a> {
         Some(last)
     }
 
-    /// Every packet says how far its sender's journal is synced, and peers hold it to that.
+    /// Every packet says how far its sender's write-ahead log is synced, and peers hold it to that.
     fn assert_nothing_is_forgotten(&self) {
         assert!(
             !self.rig.log(self.node).contains("recovering"),
@@ -146,12 +146,12 @@ impl<'a> Trial<'a> {
 
     fn assert_acks_are_durable(&self) {
         if self.node == VICTIM {
-            let journal = self.platter.durable_journal();
+            let wal = self.platter.durable_wal();
             for claim in self
                 .traffic
                 .acked_from(Epoch(self.platter.durable_batches()))
             {
-                let held = journal.windows(32).rev().any(|bytes| bytes == claim.hash.0);
+                let held = wal.windows(32).rev().any(|bytes| bytes == claim.hash.0);
                 assert!(held, "{claim:?} was acked, and is not on disk");
             }
         }
@@ -175,7 +175,7 @@ async fn suffer_all(node: Node, faults: impl Iterator<Item = Fault>) {
 }
 
 #[tokio::test]
-async fn a_validator_whose_journal_fails_stops_with_a_sentence_and_loses_nothing() {
+async fn a_validator_whose_wal_fails_stops_with_a_sentence_and_loses_nothing() {
     suffer_all(VICTIM, appends(".segment", 25)).await;
 }
 
@@ -250,18 +250,17 @@ async fn a_validator_that_cannot_begin_or_retire_a_segment_stops_and_loses_nothi
 }
 
 /// Pads the victim's last segment to its full 16 MiB, by repeating a record that says nothing new.
-/// Opening the journal also removes its spares, so the next start syncs its folder just once.
+/// Opening the write-ahead log also removes its spares, so the next start syncs its folder just once.
 fn fill_segment(rig: &Rig) {
-    let (mut journal, groups) = Journal::open(&rig.data(0), u64::MAX).unwrap();
+    let (mut wal, groups) = Wal::open(&rig.data(0), u64::MAX).unwrap();
     let mut records = groups
         .iter()
         .flat_map(|group| decode::<Vec<Record>>(group).unwrap());
-    let standing = records
-        .rfind(|record| matches!(record, Record::Standing(_)))
+    let restart_state = records
+        .rfind(|record| matches!(record, Record::RestartState(_)))
         .unwrap();
-    let copies = (16 << 20) / encode(&standing).len();
-    journal
-        .append(&encode(&vec![standing; copies]), 0, 0)
+    let copies = (16 << 20) / encode(&restart_state).len();
+    wal.append(&encode(&vec![restart_state; copies]), 0, 0)
         .unwrap();
 }
 

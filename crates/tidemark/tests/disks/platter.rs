@@ -148,8 +148,8 @@ impl<'a> Platter<'a> {
         count
     }
 
-    /// What a power cut would leave of the journal's files, end to end.
-    pub fn durable_journal(&self) -> Vec<u8> {
+    /// What a power cut would leave of the write-ahead log's files, end to end.
+    pub fn durable_wal(&self) -> Vec<u8> {
         files(&self.data.join("journal"))
             .iter()
             .flat_map(|file| self.durable(file))

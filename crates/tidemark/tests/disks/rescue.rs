@@ -2,8 +2,8 @@
 
 use tidemark_client::Suspects;
 use tidemark_lab::workload::submitter_key;
-use tidemark_protocol::{Record, Standing};
-use tidemark_store::Journal;
+use tidemark_protocol::{Record, RestartState};
+use tidemark_store::Wal;
 use tidemark_types::api::State;
 use tidemark_types::{Receipt, ValidatorId, ValidatorSet, decode, encode};
 use tokio::time::sleep;
@@ -118,17 +118,17 @@ async fn a_rescue_that_leaves_only_some_with_the_last_entries_does_not_split_the
 /// Makes a stopped validator forget that its lane must stay empty after a rescue.
 fn end_silence(rig: &Rig, index: u8) {
     let folder = rig.data(index);
-    let (mut journal, groups) = Journal::open(&folder, u64::MAX).unwrap();
+    let (mut wal, groups) = Wal::open(&folder, u64::MAX).unwrap();
     let mut records = groups
         .iter()
         .flat_map(|group| decode::<Vec<Record>>(group).unwrap());
-    let last = records.rfind(|record| matches!(record, Record::Standing(_)));
-    let Some(Record::Standing(standing)) = last else {
+    let last = records.rfind(|record| matches!(record, Record::RestartState(_)));
+    let Some(Record::RestartState(restart_state)) = last else {
         panic!("it has never run")
     };
-    let talkative = Record::Standing(Standing {
+    let talkative = Record::RestartState(RestartState {
         silent: 0,
-        ..standing
+        ..restart_state
     });
-    journal.append(&encode(&vec![talkative]), 0, 0).unwrap();
+    wal.append(&encode(&vec![talkative]), 0, 0).unwrap();
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tidemark_client::{Client, Server, Verdict, unix_ms};
-use tidemark_lab::mesh::{Mesh, Network, Node, Setup};
+use tidemark_lab::mesh::{Mesh, MeshSetup, Network, Node};
 use tidemark_lab::workload::{Workload, submitter_key};
 use tidemark_store::{Folder, Label};
 use tidemark_types::files::write_genesis;
@@ -55,7 +55,7 @@ impl Rig {
         write_genesis(&genesis_file, &charter).unwrap();
         network.genesis = Arc::new(Genesis::new(charter).unwrap());
         let logs = folder.path().join("logs");
-        let setup = Setup::plain(PROGRAM.into(), logs);
+        let setup = MeshSetup::plain(PROGRAM.into(), logs);
         let mesh = Mesh::start(network, setup).await.unwrap();
         Self {
             client: mesh.client().unwrap(),

@@ -1,15 +1,15 @@
 //! Wall clocks that are stepped under running validators.
 
-use tidemark_lab::record::Outcome;
-use tidemark_lab::workload::{Action, Fault};
+use tidemark_lab::record::SendOutcome;
+use tidemark_lab::workload::{Action, PlannedFault};
 
 use crate::harness::{EPOCH_MS, Run, Scenario};
 
 const HOUR_MS: i64 = 3_600_000;
 const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
 
-fn step(at_ms: u64, validators: &[usize], by_ms: i64) -> Fault {
-    Fault {
+fn step(at_ms: u64, validators: &[usize], by_ms: i64) -> PlannedFault {
+    PlannedFault {
         at_ms,
         action: Action::StepClock {
             validators: validators.into(),
@@ -22,7 +22,8 @@ fn step(at_ms: u64, validators: &[usize], by_ms: i64) -> Fault {
 /// turned away and failed over would still hold a receipt, so the validators' own counts are read.
 fn assert_no_client_noticed(run: &Run) {
     let genuine = run.record.sends.iter().filter(|sent| !sent.forged);
-    let without_receipt = genuine.filter(|sent| !matches!(sent.outcome, Outcome::Receipt { .. }));
+    let without_receipt =
+        genuine.filter(|sent| !matches!(sent.outcome, SendOutcome::Receipt { .. }));
     assert_eq!(without_receipt.count(), 0, "{}", run.report["refusals"]);
     let refused = run.report["refused_by_validators"].as_object().unwrap();
     assert_eq!(

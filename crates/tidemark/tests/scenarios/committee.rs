@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tidemark_lab::mesh::{Mesh, Network, Node, Setup};
-use tidemark_lab::record::{self, Outcome, Record};
-use tidemark_lab::workload::{Action, DEFAULT_SEED, Fault, Spec, Trace, Workload};
+use tidemark_lab::mesh::{Mesh, MeshSetup, Network, Node};
+use tidemark_lab::record::{self, RunRecord, SendOutcome};
+use tidemark_lab::workload::{Action, DEFAULT_SEED, PlannedFault, Spec, Trace, Workload};
 use tidemark_lab::{audit, load};
 use tidemark_types::Epoch;
 use tokio::sync::mpsc;
@@ -35,7 +35,7 @@ fn a_handover_of_every_seat_at_once_refuses_nobody_and_adds_under_a_second() {
     let action = Action::Replace {
         validators: (0..7).collect(),
     };
-    scenario.spec.faults = vec![Fault {
+    scenario.spec.faults = vec![PlannedFault {
         at_ms: 2 * EPOCH_MS,
         action,
     }];
@@ -60,9 +60,9 @@ async fn grow_and_replace(size: usize, epochs: u64) {
         Mesh::genesis_ms(&spec, Epoch(1))
     });
     let newcomers = (4..2 * size).collect();
-    let setup = Setup {
+    let setup = MeshSetup {
         newcomers,
-        ..Setup::plain(PROGRAM.into(), folder.join("logs"))
+        ..MeshSetup::plain(PROGRAM.into(), folder.join("logs"))
     };
     let mesh = Mesh::start(found.unwrap(), setup).await.unwrap();
 
@@ -102,7 +102,7 @@ async fn grow_and_replace(size: usize, epochs: u64) {
     record::collect(&mesh.client().unwrap(), &kept)
         .await
         .unwrap();
-    let record = Record::open(&[kept]).unwrap();
+    let record = RunRecord::open(&[kept]).unwrap();
     assert_eq!(
         (audit::violations(&record), mesh.deaths()),
         (Vec::new(), Vec::new())
@@ -116,7 +116,7 @@ async fn grow_and_replace(size: usize, epochs: u64) {
     assert!(record.genesis.newest().first_epoch.next() < record.measured.end);
     let mut genuine = record.sends.iter().filter(|sent| !sent.forged);
     assert_eq!(
-        genuine.find(|sent| !matches!(sent.outcome, Outcome::Receipt { .. })),
+        genuine.find(|sent| !matches!(sent.outcome, SendOutcome::Receipt { .. })),
         None
     );
     assert!(record.batches.iter().all(|batch| batch.entries.is_some()));

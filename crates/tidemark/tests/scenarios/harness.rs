@@ -7,8 +7,8 @@ use std::process::Command;
 use serde_json::Value;
 use tidemark_lab::faults::read_script;
 use tidemark_lab::links::Conditions;
-use tidemark_lab::mesh::{Mesh, Network, Setup};
-use tidemark_lab::record::{Record, Report};
+use tidemark_lab::mesh::{Mesh, MeshSetup, Network};
+use tidemark_lab::record::{EpochReport, RunRecord};
 use tidemark_lab::workload::{DEFAULT_SEED, Spec, Trace, Workload};
 use tidemark_types::Epoch;
 
@@ -24,7 +24,7 @@ pub struct Scenario {
 /// A run that broke no promise and lost no process.
 pub struct Run {
     pub report: Value,
-    pub record: Record,
+    pub record: RunRecord,
     folder: PathBuf,
 }
 
@@ -81,7 +81,7 @@ impl Scenario {
         );
         let run = Run {
             report,
-            record: Record::open(&[folder.join("record")]).unwrap(),
+            record: RunRecord::open(&[folder.join("record")]).unwrap(),
             folder,
         };
         assert_eq!(
@@ -101,9 +101,9 @@ impl Scenario {
             Mesh::genesis_ms(spec, first)
         });
         let conditions = Some(Conditions::default());
-        let setup = Setup {
+        let setup = MeshSetup {
             conditions,
-            ..Setup::plain(PROGRAM.into(), folder.join("logs"))
+            ..MeshSetup::plain(PROGRAM.into(), folder.join("logs"))
         };
         Mesh::start(network.unwrap(), setup).await.unwrap()
     }
@@ -156,8 +156,8 @@ impl Run {
     pub fn assert_whole_history_at(&self, validators: &[u8]) {
         let last = self.record.measured.end.minus(1);
         for &index in validators {
-            let lacks = |report: &&Report| matches!(report, Report::NotFinal(who, epoch) if who.0 == index && *epoch <= last);
-            let has_last = |report: &Report| matches!(report, Report::Final(who, seen) if who.0 == index && seen.epoch == last);
+            let lacks = |report: &&EpochReport| matches!(report, EpochReport::NotFinal(who, epoch) if who.0 == index && *epoch <= last);
+            let has_last = |report: &EpochReport| matches!(report, EpochReport::Final(who, seen) if who.0 == index && seen.epoch == last);
             assert_eq!(self.record.reports.iter().find(lacks), None);
             assert!(
                 self.record.reports.iter().any(has_last),

@@ -111,7 +111,7 @@ fn lag_and_memory_stay_level_for_fifty_agreements_that_each_outlast_an_epoch() {
     let run = Scenario::calm("stretched", 50).run(&["--stretch-ms", "1000"]);
     let halves = |series: Vec<f64>| {
         let mean = |part: &[f64]| part.iter().sum::<f64>() / part.len() as f64;
-        // Deduplication's window and the journal fill up over the first ten.
+        // Deduplication's window and the write-ahead log fill up over the first ten.
         (mean(&series[10..30]), mean(&series[30..]))
     };
     let (early, late) = halves(run.series("lag_by_epoch", "lag_ms"));

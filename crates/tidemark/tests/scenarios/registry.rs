@@ -8,8 +8,8 @@ use serde_json::Value;
 use tidemark_client::{Client, Error, Failure, Submitter, unix_ms};
 use tidemark_lab::audit;
 use tidemark_lab::load::{self, Plan};
-use tidemark_lab::mesh::{Mesh, Network, Node, SPARE_SUBMITTERS, Setup};
-use tidemark_lab::record::{self, Conditions, Record};
+use tidemark_lab::mesh::{Mesh, MeshSetup, Network, Node, SPARE_SUBMITTERS};
+use tidemark_lab::record::{self, RunConditions, RunRecord};
 use tidemark_lab::workload::{DEFAULT_SEED, Spec, Trace, Workload, registry, submitter_key};
 use tidemark_types::api::{Code, RequestCode};
 use tidemark_types::files::{read_key, write_key};
@@ -42,9 +42,9 @@ async fn start_with(name: &str, epochs: u64, newcomers: Vec<usize>) -> (Mesh, Tr
     );
     let start_ms = || Mesh::genesis_ms(&trace.spec, Epoch(1));
     let network = Network::found_for(&folder, &trace, DEFAULT_SEED, start_ms).unwrap();
-    let setup = Setup {
+    let setup = MeshSetup {
         newcomers,
-        ..Setup::plain(PROGRAM.into(), folder.join("logs"))
+        ..MeshSetup::plain(PROGRAM.into(), folder.join("logs"))
     };
     let mesh = Mesh::start(network, setup).await;
     (mesh.unwrap(), trace)
@@ -205,13 +205,13 @@ async fn the_registry_changes_under_load_and_survives_a_restart_and_a_lost_disk(
 
     record::collect(&client, &kept).await.unwrap();
     let other_submitters = others.map(SubmitterId).collect();
-    Conditions {
+    RunConditions {
         other_submitters,
         ..Default::default()
     }
     .save(&kept)
     .unwrap();
-    let record = Record::open(&[kept]).unwrap();
+    let record = RunRecord::open(&[kept]).unwrap();
     assert_eq!(
         (mesh.deaths(), audit::violations(&record)),
         (Vec::new(), Vec::new())

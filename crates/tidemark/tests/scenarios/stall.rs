@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidemark_lab::workload::{Action, Fault, Workload};
+use tidemark_lab::workload::{Action, PlannedFault, Workload};
 
 use crate::harness::Scenario;
 
@@ -25,7 +25,7 @@ fn scenario() -> Scenario {
         .min(32);
     let spec = Workload::Quarry.spec(VALIDATORS, RECOVERED as u64 + 1);
     let mut spec = spec.scaled(0.68 * cores as f64 / 32.0);
-    let stretch = |epoch, by_ms| Fault {
+    let stretch = |epoch, by_ms| PlannedFault {
         at_ms: epoch as u64 * EPOCH_MS,
         action: Action::Stretch { by_ms },
     };

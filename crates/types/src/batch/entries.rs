@@ -19,13 +19,13 @@ const RECENT_STATEMENTS: usize = 8;
 /// Collect it from entries that are already sorted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entries {
-    rows: Vec<Row>,
+    rows: Vec<EntryRow>,
     statements: Vec<Statement>,
     tree: Tree,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Row {
+struct EntryRow {
     submitter: SubmitterId,
     statement: u32,
 }
@@ -89,7 +89,7 @@ impl Entries {
         paged::prove(&self.tree, self.len(), self.position(claim), items)
     }
 
-    fn entry(&self, row: &Row) -> Entry {
+    fn entry(&self, row: &EntryRow) -> Entry {
         let Statement {
             hash,
             listing,
@@ -125,7 +125,7 @@ impl FromIterator<Entry> for Entries {
 
 /// Takes entries in order, and hashes each page as soon as it is full, while it is in the cache.
 pub struct EntriesBuilder {
-    rows: Vec<Row>,
+    rows: Vec<EntryRow>,
     statements: Vec<Statement>,
     page: Vec<Entry>,
     tree: TreeBuilder,
@@ -175,7 +175,7 @@ impl EntriesBuilder {
             self.statements.len() - 1
         });
         let statement = place.try_into().expect("lane limits keep a batch small");
-        self.rows.push(Row {
+        self.rows.push(EntryRow {
             submitter,
             statement,
         });

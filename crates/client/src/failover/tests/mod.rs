@@ -1,5 +1,5 @@
 //! The failover against a model of the mesh, in paused time and with seeded draws.
 
-mod crowds;
 mod liars;
+mod many_clients;
 mod mesh;

@@ -6,7 +6,7 @@ use crate::record::OutcomeWait;
 
 fn refused(claim: Claim, at_ms: u64, code: RefusalCode) -> Sent {
     Sent {
-        outcome: Outcome::Refused(code),
+        outcome: SendOutcome::Refused(code),
         ..receipted(claim, at_ms)
     }
 }
@@ -79,7 +79,7 @@ fn each_submission_counts_in_the_epoch_in_which_it_was_first_sent() {
         refused(claim(4, 0, 6, RED), at(4, 0), RefusalCode::Busy),
         refused(late, at(4, 900), RefusalCode::Busy),
         Sent {
-            outcome: Outcome::Receipt {
+            outcome: SendOutcome::Receipt {
                 wait_us: 70_000,
                 deadline: Epoch(5),
             },
@@ -153,7 +153,7 @@ fn submitters_that_gave_up_on_their_outcomes_are_counted_beside_the_waits() {
 fn clients_of_faulty_validators_are_reported_apart() {
     let mut record = honest();
     record.conditions.faulty = ValidatorSet::of(ValidatorId(2));
-    record.sends[2].outcome = Outcome::Receipt {
+    record.sends[2].outcome = SendOutcome::Receipt {
         wait_us: 1_500_000,
         deadline: Epoch(0),
     };

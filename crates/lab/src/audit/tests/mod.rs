@@ -12,8 +12,10 @@ use tidemark_types::{
 };
 
 use super::Kind;
-use crate::record::{Batch, Conditions, Outcome, Record, Report, Sent, Sighting};
-use crate::workload::{Action, Fault, registry};
+use crate::record::{
+    EpochReport, RecordedBatch, RunConditions, RunRecord, SendOutcome, Sent, Sighting,
+};
+use crate::workload::{Action, PlannedFault, registry};
 
 const EPOCH_MS: u64 = 1_000;
 const EPOCHS: u64 = 10;
@@ -72,7 +74,7 @@ fn claim(epoch: u64, project: u32, submitter: u32, hash: Hash) -> Claim {
 /// A send that was receipted 50 ms later, for the epoch then in progress.
 fn receipted(claim: Claim, at_ms: u64) -> Sent {
     let deadline = Epoch((at_ms - at(0, 0)) / EPOCH_MS);
-    let outcome = Outcome::Receipt {
+    let outcome = SendOutcome::Receipt {
         wait_us: 50_000,
         deadline,
     };
@@ -112,9 +114,9 @@ fn genesis() -> Genesis {
 }
 
 /// Four validators keep every promise for ten epochs, and all report each batch.
-fn honest() -> Record {
+fn honest() -> RunRecord {
     let genesis = Arc::new(genesis());
-    let mut record = Record {
+    let mut record = RunRecord {
         genesis: genesis.clone(),
         measured: Epoch(0)..Epoch(EPOCHS),
         sends: Vec::new(),
@@ -123,7 +125,7 @@ fn honest() -> Record {
         reports: Vec::new(),
         recoveries: Vec::new(),
         batches: Vec::new(),
-        conditions: Conditions::default(),
+        conditions: RunConditions::default(),
         ended_ms: at(EPOCHS + 3, 0),
     };
     let mut previous = genesis.hash();
@@ -158,9 +160,9 @@ fn honest() -> Record {
             genesis
                 .committee()
                 .members()
-                .map(|by| Report::Final(by, seen)),
+                .map(|by| EpochReport::Final(by, seen)),
         );
-        record.batches.push(Batch {
+        record.batches.push(RecordedBatch {
             header,
             results: RESULTS.into(),
             entries: Some(entries.into()),
@@ -169,16 +171,19 @@ fn honest() -> Record {
     record
 }
 
-fn entries(record: &mut Record, epoch: usize) -> &mut Vec<Entry> {
+fn entries(record: &mut RunRecord, epoch: usize) -> &mut Vec<Entry> {
     record.batches[epoch].entries.as_mut().unwrap()
 }
 
-fn play(record: &mut Record, at_ms: u64, action: Action) {
-    record.conditions.faults.push(Fault { at_ms, action });
+fn play(record: &mut RunRecord, at_ms: u64, action: Action) {
+    record
+        .conditions
+        .faults
+        .push(PlannedFault { at_ms, action });
 }
 
 /// The kinds of violation that the audit finds in the honest record, once it has been doctored.
-fn found(doctor: impl FnOnce(&mut Record)) -> Vec<Kind> {
+fn found(doctor: impl FnOnce(&mut RunRecord)) -> Vec<Kind> {
     let mut record = honest();
     doctor(&mut record);
     let mut kinds: Vec<_> = super::violations(&record)

@@ -4,7 +4,7 @@ use tidemark_types::{RefusalCode, ValidatorSet};
 
 use super::*;
 use crate::audit::figures;
-use crate::record::Recovery;
+use crate::record::RecoveryReport;
 
 fn kill(validators: &[usize]) -> Action {
     Action::Kill {
@@ -19,35 +19,35 @@ fn restart(validators: &[usize]) -> Action {
 }
 
 /// The harm lasts from 3.5 s to 5.5 s.
-fn harm(record: &mut Record, harm: Action, repair: Action) {
+fn harm(record: &mut RunRecord, harm: Action, repair: Action) {
     play(record, at(3, 500), harm);
     play(record, at(5, 500), repair);
 }
 
-fn refuse_until(record: &mut Record, until_ms: u64) {
+fn refuse_until(record: &mut RunRecord, until_ms: u64) {
     for sent in record
         .sends
         .iter_mut()
         .filter(|sent| (at(3, 500)..until_ms).contains(&sent.at_ms))
     {
-        sent.outcome = Outcome::Refused(RefusalCode::NoQuorum);
+        sent.outcome = SendOutcome::Refused(RefusalCode::NoQuorum);
     }
 }
 
-fn anchor_nothing_until(record: &mut Record, until_ms: u64) {
+fn anchor_nothing_until(record: &mut RunRecord, until_ms: u64) {
     for seen in &mut record.anchored[3..] {
         seen.at_ms = seen.at_ms.max(until_ms);
     }
 }
 
 /// The mesh loses its quorum, and resumes receipts at 6.15 s and batches at 6.5 s.
-fn honest_outage(record: &mut Record) {
+fn honest_outage(record: &mut RunRecord) {
     harm(record, kill(&[0, 1]), restart(&[0, 1]));
     refuse_until(record, at(5, 500));
     anchor_nothing_until(record, at(6, 500));
 }
 
-fn after_outage(doctor: impl FnOnce(&mut Record)) -> Vec<Kind> {
+fn after_outage(doctor: impl FnOnce(&mut RunRecord)) -> Vec<Kind> {
     found(|record| {
         honest_outage(record);
         doctor(record);
@@ -132,7 +132,7 @@ fn a_receipt_from_before_the_outage_that_arrives_after_it_is_no_sign_of_resuming
             .rfind(|sent| sent.at_ms < at(3, 500))
             .unwrap();
         let wait_us = 1000 * (at(5, 510) - earlier.at_ms) as u32;
-        earlier.outcome = Outcome::Receipt {
+        earlier.outcome = SendOutcome::Receipt {
             wait_us,
             deadline: Epoch(5),
         };
@@ -155,7 +155,7 @@ fn batches_are_owed_only_once_the_anchor_log_is_back_too() {
 
 #[test]
 fn liars_and_lost_disks_do_not_count_toward_a_quorums_return() {
-    let slow_after = |prepare: fn(&mut Record)| {
+    let slow_after = |prepare: fn(&mut RunRecord)| {
         found(|record| {
             prepare(record);
             harm(record, kill(&[0, 1]), restart(&[1]));
@@ -163,7 +163,7 @@ fn liars_and_lost_disks_do_not_count_toward_a_quorums_return() {
             anchor_nothing_until(record, at(9, 0));
         })
     };
-    fn wipe(record: &mut Record) {
+    fn wipe(record: &mut RunRecord) {
         play(
             record,
             at(1, 0),
@@ -180,7 +180,7 @@ fn liars_and_lost_disks_do_not_count_toward_a_quorums_return() {
     assert_eq!(slow_after(wipe), []);
     let whole_again = slow_after(|record| {
         wipe(record);
-        record.recoveries.push(Recovery {
+        record.recoveries.push(RecoveryReport {
             validator: ValidatorId(2),
             at_ms: at(3, 0),
         });
@@ -190,7 +190,7 @@ fn liars_and_lost_disks_do_not_count_toward_a_quorums_return() {
 
 #[test]
 fn a_mesh_that_stops_anchoring_is_caught_unless_it_ends_without_a_quorum() {
-    let stop = |record: &mut Record| {
+    let stop = |record: &mut RunRecord| {
         record.anchored.truncate(9);
         record.batches.truncate(9);
     };

@@ -9,20 +9,22 @@ fn extra() -> Claim {
     claim(3, 0, 7, BLUE)
 }
 
-fn list_late(record: &mut Record, batch: usize, claim: Claim) {
+fn list_late(record: &mut RunRecord, batch: usize, claim: Claim) {
     entries(record, batch).push(Entry {
         claim,
         listing: Listing::Late,
     });
 }
 
-fn rival_report(record: &mut Record, signed: bool) {
+fn rival_report(record: &mut RunRecord, signed: bool) {
     let rival = Sighting {
         hash: RED,
         signed,
         ..record.anchored[4]
     };
-    record.reports.push(Report::Final(ValidatorId(2), rival));
+    record
+        .reports
+        .push(EpochReport::Final(ValidatorId(2), rival));
 }
 
 #[test]
@@ -83,7 +85,7 @@ fn a_receipted_submission_must_be_listed_by_its_deadline() {
 
 #[test]
 fn a_refused_submission_may_be_listed_or_not() {
-    let outcome = Outcome::Refused(RefusalCode::NoQuorum);
+    let outcome = SendOutcome::Refused(RefusalCode::NoQuorum);
     let refused = Sent {
         outcome,
         ..receipted(extra(), at(4, 100))
@@ -137,7 +139,7 @@ fn a_forgery_that_is_listed_or_receipted_is_caught() {
     assert_eq!(receipted, [Kind::ReceiptNotHonoured, Kind::ForgeryAccepted]);
     let listed = found(|record| {
         record.sends.push(Sent {
-            outcome: Outcome::Unanswered,
+            outcome: SendOutcome::Unanswered,
             ..forgery
         });
         list_late(record, 4, extra());
@@ -147,7 +149,7 @@ fn a_forgery_that_is_listed_or_receipted_is_caught() {
 
 #[test]
 fn a_forged_copy_does_not_discredit_the_real_submission() {
-    let outcome = Outcome::Refused(RefusalCode::BadSignature);
+    let outcome = SendOutcome::Refused(RefusalCode::BadSignature);
     let copy = found(|record| {
         record.sends.push(Sent {
             forged: true,
@@ -260,7 +262,7 @@ fn an_anchored_batch_that_is_gone_afterwards_is_caught() {
 
 #[test]
 fn a_validator_may_deny_a_batch_that_it_reported_only_if_it_lost_its_disk() {
-    let denial = Report::NotFinal(ValidatorId(1), Epoch(5));
+    let denial = EpochReport::NotFinal(ValidatorId(1), Epoch(5));
     assert_eq!(
         found(|record| record.reports.push(denial)),
         [Kind::BatchLost]
@@ -288,7 +290,7 @@ fn a_flood_of_violations_is_cut_to_examples_and_a_count() {
 }
 
 /// What the audit finds if batch 5 is anchored 300 ms early, after these steps of these clocks.
-fn found_of_early_batch(steps: &[(u64, &[usize], i64)], doctor: fn(&mut Record)) -> Vec<Kind> {
+fn found_of_early_batch(steps: &[(u64, &[usize], i64)], doctor: fn(&mut RunRecord)) -> Vec<Kind> {
     found(|record| {
         record.anchored[5].at_ms = at(5, 700);
         for &(at_ms, validators, by_ms) in steps {
@@ -332,6 +334,6 @@ fn a_batch_may_be_as_early_as_f_plus_one_clocks_have_been_and_no_earlier() {
         |_| {}
     ));
     assert!(!is_excused(&[(at(5, 701), &[0, 1], 60_000)], |_| {}));
-    let liar = |record: &mut Record| _ = record.conditions.liars.insert(ValidatorId(3));
+    let liar = |record: &mut RunRecord| _ = record.conditions.liars.insert(ValidatorId(3));
     assert!(is_excused(&[(at(1, 0), &[0], 300)], liar));
 }

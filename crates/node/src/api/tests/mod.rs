@@ -9,19 +9,19 @@ use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
-use tidemark_http::Reader;
-use tidemark_protocol::{Phase, ProcessStatus, Status};
+use tidemark_http::BatchReader;
+use tidemark_protocol::{MachineStatus, Phase, ProcessStatus};
 use tidemark_store::Folder;
 use tidemark_types::api::Problem;
 use tidemark_types::*;
 
-use crate::inbox::Turn;
+use crate::inbox::Arrivals;
 use crate::report::Report;
 use crate::{Config, Handle, disk};
 
 struct Fixture {
     handle: Handle,
-    reader: Arc<Reader>,
+    reader: Arc<BatchReader>,
     /// The validators' keys, which are also the submitters'.
     keys: Vec<SecretKey>,
     url: String,
@@ -73,7 +73,7 @@ impl Fixture {
 
         let listener = tidemark_http::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let reader = Reader::new(handle.clone());
+        let reader = BatchReader::new(handle.clone());
         let router = super::router(reader.clone(), handle.clone(), None, 1);
         let counter = handle.clone();
         tokio::spawn(tidemark_http::serve(
@@ -101,7 +101,7 @@ impl Fixture {
     }
 
     fn enter(&self, phase: Phase, quorum: bool) {
-        let seat = Status {
+        let seat = MachineStatus {
             validator: ValidatorId(0),
             phase,
             quorum,
@@ -125,7 +125,7 @@ impl Fixture {
     }
 
     /// Waits for what the API asks of the protocol.
-    async fn turn(&self) -> Turn {
+    async fn turn(&self) -> Arrivals {
         let (inbox, deadline) = (
             self.handle.inbox.clone(),
             Instant::now() + Duration::from_secs(60),

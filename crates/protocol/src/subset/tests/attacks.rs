@@ -7,8 +7,8 @@ use super::Founders;
 use crate::Mark;
 use crate::subset::agreement::{Agreement, ROUNDS_AHEAD};
 use crate::subset::ballot::fixed_coin;
-use crate::subset::coin::{Coin, Toss};
-use crate::subset::{Round, View, Voice, Vote};
+use crate::subset::coin::{Coin, CoinShares};
+use crate::subset::{BallotWriter, Round, View, Vote};
 
 const LIAR: ValidatorId = ValidatorId(3);
 const SUBJECT: ValidatorId = ValidatorId(0);
@@ -16,7 +16,7 @@ const FIRST_REAL_COIN: Round = 2;
 
 /// Three honest validators in one binary agreement.
 struct Table {
-    seats: [(Agreement, Voice); 3],
+    seats: [(Agreement, BallotWriter); 3],
     liars_coin: Coin,
 }
 
@@ -29,7 +29,7 @@ impl Table {
             subject: SUBJECT,
         };
         let seats = std::array::from_fn(|id| {
-            let mut voice = Voice::new(ValidatorId(id as u8), founders.genesis.committee());
+            let mut voice = BallotWriter::new(ValidatorId(id as u8), founders.genesis.committee());
             let mut agreement = Agreement::new(coin(id));
             agreement.own(voice.me, Vote::Bval(round, estimates[id]));
             voice.ballot.cast(SUBJECT, Vote::Bval(round, estimates[id]));
@@ -68,7 +68,7 @@ impl Table {
 
     /// The coin, if the liar can know it yet.
     fn peek(&self, round: Round) -> Option<bool> {
-        let mut toss = Toss::default();
+        let mut toss = CoinShares::default();
         toss.add(LIAR, self.liars_coin.share(round));
         for seat in 0..3 {
             for vote in self.said(seat) {
@@ -80,7 +80,7 @@ impl Table {
                 }
             }
         }
-        let voice = &mut Voice::new(LIAR, self.seats[0].1.committee);
+        let voice = &mut BallotWriter::new(LIAR, self.seats[0].1.committee);
         fixed_coin(round).or_else(|| self.liars_coin.reveal(round, &mut toss, voice))
     }
 

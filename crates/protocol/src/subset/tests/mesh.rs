@@ -9,7 +9,7 @@ use tidemark_types::{Committee, Epoch, Hash, ValidatorId, ValidatorSet};
 
 use super::Founders;
 use crate::Mark;
-use crate::subset::{Ballot, Note, Outcome, Subset};
+use crate::subset::{Ballot, ChosenSubset, Note, Subset};
 
 /// Simulated milliseconds since the cutoff.
 pub type Time = u64;
@@ -49,14 +49,14 @@ struct Node {
     id: ValidatorId,
     conduct: Conduct,
     subset: Subset,
-    journal: Vec<Note>,
+    wal: Vec<Note>,
     /// Its own digest, once sealed.
     digest: Option<Hash>,
     held: BTreeSet<(ValidatorId, Hash)>,
     /// The digests that it is fetching, with those whom it has asked.
     fetching: BTreeMap<Hash, ValidatorSet>,
     /// The outcomes that it has signed, with when.
-    signed: Vec<(Time, Outcome)>,
+    signed: Vec<(Time, ChosenSubset)>,
 }
 
 impl Node {
@@ -129,7 +129,7 @@ impl<'a, N: Network> Mesh<'a, N> {
             id,
             conduct,
             subset: self.founders.subset(id, self.epoch),
-            journal: Vec::new(),
+            wal: Vec::new(),
             digest: None,
             held: BTreeSet::new(),
             fetching: BTreeMap::new(),
@@ -151,7 +151,7 @@ impl<'a, N: Network> Mesh<'a, N> {
     }
 
     /// Runs until every honest validator has decided, and checks what a subset promises.
-    pub fn run(&mut self) -> Outcome {
+    pub fn run(&mut self) -> ChosenSubset {
         loop {
             let ((now, node), events) = self.events.pop_first().expect("repeats never end");
             assert!(now < GIVE_UP, "epoch {} is stuck", self.epoch);
@@ -203,7 +203,7 @@ impl<'a, N: Network> Mesh<'a, N> {
     }
 
     /// When each honest validator signed `outcome`.
-    pub fn signatures(&self, outcome: &Outcome) -> Vec<(ValidatorId, Time)> {
+    pub fn signatures(&self, outcome: &ChosenSubset) -> Vec<(ValidatorId, Time)> {
         let signed = |node: &Node| {
             node.signed
                 .iter()
@@ -254,7 +254,7 @@ impl<'a, N: Network> Mesh<'a, N> {
             Event::Restart => {
                 let order = node.subset.order.clone();
                 node.subset = self.founders.subset(id, self.epoch);
-                node.journal
+                node.wal
                     .iter()
                     .for_each(|note| node.subset.restore(note.clone()));
                 node.subset.rank(&order);
@@ -287,7 +287,7 @@ impl<'a, N: Network> Mesh<'a, N> {
     fn step(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         let (id, step) = (node.id, node.subset.step());
-        node.journal.extend(step.notes);
+        node.wal.extend(step.notes);
         if let Some(outcome) = node.subset.outcome()
             && node.signed.iter().all(|(_, signed)| *signed != outcome)
         {

@@ -7,7 +7,7 @@ use std::thread;
 use tidemark_types::{Committee, ValidatorId, ValidatorSet, meter};
 
 use super::mesh::{Mesh, Network, Time};
-use crate::subset::{Hint, Outcome};
+use crate::subset::{ChosenSubset, Hint};
 
 const GRACE: Time = 50;
 const PER_MESSAGE: Time = 2;
@@ -25,7 +25,7 @@ pub struct World {
 /// How an epoch went.
 pub struct Played {
     pub favourite: ValidatorId,
-    pub outcome: Outcome,
+    pub outcome: ChosenSubset,
     /// When the batch reached the anchor log.
     pub lag: Time,
     /// When each honest validator had the final batch.

@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_lab::audit::{self, Kind};
-use tidemark_lab::record::{Outcome, Record, Report, Sent, Sighting};
+use tidemark_lab::record::{EpochReport, RunRecord, SendOutcome, Sent, Sighting};
 use tidemark_protocol::{Envelope, Event, Message, Phase, ProcessStatus, Reply, Request, Ticket};
 use tidemark_types::{
     Claim, Epoch, FinalBatch, Genesis, Hash, Height, ProjectId, SubmitterId, ValidatorId,
     ValidatorSet,
 };
 
-use super::machine::Local;
-use super::{Due, World};
+use super::machine::EraLocal;
+use super::{EraDue, EraWorld};
 use crate::founding::{EPOCH_MS, Founding};
 use crate::log::Rule;
 use crate::scenario::{RESUME_MS, Scenario, Term};
@@ -22,8 +22,8 @@ use crate::world::verdict::blank_record;
 pub(super) type Acts = BTreeSet<(Epoch, u64)>;
 
 pub(super) struct Judge {
-    record: Record,
-    outcome: crate::Outcome,
+    record: RunRecord,
+    outcome: crate::RunOutcome,
     liars: ValidatorSet,
     /// They have lost a disk, and count among the f until they are whole in the newest era.
     forgetful: ValidatorSet,
@@ -40,11 +40,11 @@ impl Judge {
     pub fn new(scenario: &Scenario, genesis: &Arc<Genesis>) -> Self {
         let record = blank_record(scenario, &Founding::of(&Scenario::quiet(4, 0, 0)));
         Self {
-            record: Record {
+            record: RunRecord {
                 genesis: genesis.clone(),
                 ..record
             },
-            outcome: crate::Outcome::default(),
+            outcome: crate::RunOutcome::default(),
             liars: scenario.liars(),
             forgetful: ValidatorSet::EMPTY,
             rolled_back: ValidatorSet::EMPTY,
@@ -101,7 +101,7 @@ impl Judge {
     }
 }
 
-impl World<'_> {
+impl EraWorld<'_> {
     /// One client sends one submission to a validator of the committee in office, often near a cutoff.
     pub(super) fn run_errand(&mut self) {
         let (now, at_ms, dice) = (self.agenda.now(), self.unix_ms(), &mut self.dice);
@@ -110,7 +110,7 @@ impl World<'_> {
             .min(cutoff - dice.magnitude(300))
             .max(now + 50);
         if next_at < self.scenario.last_errand_at() {
-            self.agenda.add(next_at, Due::Errand);
+            self.agenda.add(next_at, EraDue::Errand);
         }
 
         let (founding, present) = (&self.operators.founding, self.genesis.epoch_at(at_ms));
@@ -151,7 +151,7 @@ impl World<'_> {
             && self.scenario.terms[era.number() as usize].limits == 0
             && !self.judge.unsound().contains(to);
 
-        let (sends, outcome) = (&mut self.judge.record.sends, Outcome::Unanswered);
+        let (sends, outcome) = (&mut self.judge.record.sends, SendOutcome::Unanswered);
         let ticket = Ticket(sends.len() as u64);
         sends.push(Sent {
             claim,
@@ -167,7 +167,7 @@ impl World<'_> {
         self.soon(
             0,
             to,
-            Local::Submit(Request {
+            EraLocal::Submit(Request {
                 ticket,
                 submissions: vec![submission],
                 sole: true,
@@ -194,13 +194,13 @@ impl World<'_> {
                 let wait_us = ((now_ms - sent.at_ms) * 1000)
                     .try_into()
                     .unwrap_or(u32::MAX);
-                sent.outcome = Outcome::Receipt {
+                sent.outcome = SendOutcome::Receipt {
                     wait_us,
                     deadline: receipt.deadline(),
                 };
                 self.judge.outcome.receipts += 1;
             }
-            Err(refusal) if !owed => sent.outcome = Outcome::Refused(refusal.code),
+            Err(refusal) if !owed => sent.outcome = SendOutcome::Refused(refusal.code),
             _ if self.judge.liars.contains(id) => {}
             _ => self.log.fail(
                 Rule::Replies,
@@ -290,7 +290,7 @@ impl World<'_> {
         };
         self.log
             .note(id, format_args!("archives batch {epoch} as {hash:?}"));
-        self.judge.record.reports.push(Report::Final(id, seen));
+        self.judge.record.reports.push(EpochReport::Final(id, seen));
         if signed && epoch.0 == self.anchor_log.len() as u64 {
             self.judge.record.anchored.push(seen);
             self.judge.record.batches.push((&**batch).into());
@@ -351,7 +351,7 @@ impl World<'_> {
             })
     }
 
-    pub(super) fn conclude(mut self) -> crate::Outcome {
+    pub(super) fn conclude(mut self) -> crate::RunOutcome {
         self.judge.record.ended_ms = self.unix_ms();
         // The audit is told of no faults, so it takes every outage for a delay. Receipts in the calm are checked above.
         let is_delay = |kind| matches!(kind, Kind::SlowResume | Kind::Stalled);
@@ -363,7 +363,7 @@ impl World<'_> {
                 .fail(Rule::Audit(wrong.kind), format_args!("{wrong}"));
         }
         let (batches, handovers) = (self.anchor_log.len(), self.genesis.eras().len() - 1);
-        crate::Outcome {
+        crate::RunOutcome {
             failures: self.log.failures,
             batches,
             handovers,

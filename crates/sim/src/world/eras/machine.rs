@@ -12,24 +12,24 @@ use tidemark_types::{
 };
 
 use super::judge::Acts;
-use super::{Due, World};
-use crate::disk::{Platter, pry_open};
-use crate::liar::{Liar, Plan, Plot};
+use super::{EraDue, EraWorld};
+use crate::disk::{SimDisk, pry_open};
+use crate::liar::{AttackPlan, Liar, Plot};
 use crate::scenario::{Aftermath, Role};
 
-type Seat = Box<dyn tidemark_protocol::Machine>;
+type SimSeat = Box<dyn tidemark_protocol::Machine>;
 
-pub(super) struct Machine {
+pub(super) struct EraHost {
     /// The genesis, with the handovers on its disk.
     pub genesis: Arc<Genesis>,
-    platter: Platter,
+    disk: SimDisk,
     /// The epochs in which it must never act again, since this disk has no trace that it did.
     pub forgotten: Acts,
     /// Earlier states of the disk, to roll back to. The first is as `init` left it.
-    backups: Vec<(Arc<Genesis>, Platter, Acts)>,
+    backups: Vec<(Arc<Genesis>, SimDisk, Acts)>,
     clock_ahead_ms: u64,
     life: u64,
-    process: Option<Process>,
+    process: Option<EraProcess>,
     /// How many blows keep it down, and how many keep it frozen.
     crashes: u32,
     pauses: u32,
@@ -37,11 +37,11 @@ pub(super) struct Machine {
     pub ambush: Option<Aftermath>,
 }
 
-struct Process {
-    seats: Seats<Seat>,
+struct EraProcess {
+    seats: Seats<SimSeat>,
     /// The eras for which it has links.
     linked: Vec<u64>,
-    inbox: Vec<Local>,
+    inbox: Vec<EraLocal>,
     step_at: u64,
     /// The writes that are on their way to the disk, and each era's output that waits for them.
     syncing: Option<(Writes, Vec<Said>)>,
@@ -51,7 +51,7 @@ struct Process {
 type Said = (u64, Vec<Event>, Output);
 
 /// Something that happens inside one process.
-pub(super) enum Local {
+pub(super) enum EraLocal {
     Input(u64, Input),
     Submit(Request),
     Amendment(Arc<SignedAmendment>),
@@ -60,13 +60,13 @@ pub(super) enum Local {
     Synced,
 }
 
-impl Machine {
+impl EraHost {
     pub fn new(genesis: &Arc<Genesis>, clock_ahead_ms: u64) -> Self {
         Self {
             genesis: genesis.clone(),
-            platter: Platter::first_start(),
+            disk: SimDisk::first_start(),
             forgotten: Acts::new(),
-            backups: vec![(genesis.clone(), Platter::first_start(), Acts::new())],
+            backups: vec![(genesis.clone(), SimDisk::first_start(), Acts::new())],
             clock_ahead_ms,
             life: 0,
             process: None,
@@ -89,7 +89,7 @@ impl Machine {
     }
 
     pub fn batches_from(&self, first: Epoch) -> Vec<Arc<FinalBatch>> {
-        self.platter
+        self.disk
             .archive
             .range(first..)
             .map(|(_, batch)| batch.clone())
@@ -99,13 +99,13 @@ impl Machine {
     /// The amendments that its last batch names, if it has them all.
     pub fn amendments_named(&self) -> Vec<Arc<SignedAmendment>> {
         let mut log = AmendmentLog::default();
-        self.platter
-            .journal
+        self.disk
+            .wal
             .iter()
             .filter_map(Record::amendment)
             .for_each(|it| _ = log.insert(it));
         let named = self
-            .platter
+            .disk
             .last_batch()
             .map(|it| it.header().schedule.newest().editions);
         named
@@ -113,18 +113,18 @@ impl Machine {
             .unwrap_or_default()
     }
 
-    /// The last era in which its journal shows that it has had a seat.
+    /// The last era in which its write-ahead log shows that it has had a seat.
     fn last_seat(&self) -> Option<u64> {
-        self.platter.journal.iter().filter_map(standing_in).max()
+        self.disk.wal.iter().filter_map(restart_state_in).max()
     }
 }
 
-fn standing_in(record: &Record) -> Option<u64> {
+fn restart_state_in(record: &Record) -> Option<u64> {
     let (era, record) = record.clone().split_era();
-    matches!(record, Record::Standing(_)).then_some(era)
+    matches!(record, Record::RestartState(_)).then_some(era)
 }
 
-impl World<'_> {
+impl EraWorld<'_> {
     fn clocks(&self, id: ValidatorId) -> Now {
         let unix_ms = self.unix_ms() + self.machines[id.index()].clock_ahead_ms;
         Now {
@@ -151,10 +151,10 @@ impl World<'_> {
             workers: 2,
             tuning: self.scenario.tuning,
         };
-        let recent = machine.platter.recent(self.genesis.limits().late_window);
-        let seats = Seats::new(setup, recent, machine.platter.journal.clone(), make);
+        let recent = machine.disk.recent(self.genesis.limits().late_window);
+        let seats = Seats::new(setup, recent, machine.disk.wal.clone(), make);
         let (linked, inbox) = (Vec::new(), Vec::new());
-        machine.process = Some(Process {
+        machine.process = Some(EraProcess {
             seats,
             linked,
             inbox,
@@ -162,10 +162,10 @@ impl World<'_> {
             syncing: None,
         });
         machine.life += 1;
-        self.soon(0, id, Local::Step);
+        self.soon(0, id, EraLocal::Step);
     }
 
-    fn program(&self, id: ValidatorId) -> MakeSeat<Seat> {
+    fn program(&self, id: ValidatorId) -> MakeSeat<SimSeat> {
         let Role::Liar(attacks) = self.scenario.roles[id.index()].clone() else {
             return Box::new(|setup, recent, records| {
                 Box::new(Validator::new(setup, recent, records))
@@ -184,7 +184,7 @@ impl World<'_> {
                 .iter()
                 .filter_map(|it| setup.genesis.validator_with(it))
                 .collect();
-            let (submitters, plan) = (submitters.clone(), Plan::Only(attacks.clone()));
+            let (submitters, plan) = (submitters.clone(), AttackPlan::Only(attacks.clone()));
             let plot = Plot {
                 seed,
                 accomplices,
@@ -196,26 +196,26 @@ impl World<'_> {
         })
     }
 
-    pub(super) fn soon(&mut self, delay_ms: u64, id: ValidatorId, local: Local) {
+    pub(super) fn soon(&mut self, delay_ms: u64, id: ValidatorId, local: EraLocal) {
         let life = self.machines[id.index()].life;
         self.agenda
-            .add(self.agenda.now() + delay_ms, Due::Local(id, life, local));
+            .add(self.agenda.now() + delay_ms, EraDue::Local(id, life, local));
     }
 
-    pub(super) fn happen(&mut self, id: ValidatorId, life: u64, local: Local) {
+    pub(super) fn happen(&mut self, id: ValidatorId, life: u64, local: EraLocal) {
         let (now, machine) = (self.agenda.now(), &mut self.machines[id.index()]);
         let Some(process) = machine.process.as_mut().filter(|_| machine.life == life) else {
             return;
         };
         match local {
-            Local::Synced => self.finish_sync(id),
-            Local::Step
+            EraLocal::Synced => self.finish_sync(id),
+            EraLocal::Step
                 if machine.pauses > 0 || process.syncing.is_some() || now < process.step_at => {}
-            Local::Step => self.step(id),
+            EraLocal::Step => self.step(id),
             input => {
                 process.inbox.push(input);
                 if mem::replace(&mut process.step_at, now) > now {
-                    self.soon(0, id, Local::Step);
+                    self.soon(0, id, EraLocal::Step);
                 }
             }
         }
@@ -229,11 +229,11 @@ impl World<'_> {
             .expect("it is up");
         for local in mem::take(&mut process.inbox) {
             match local {
-                Local::Input(era, input) => process.seats.handle(now, era, input),
-                Local::Submit(request) => process.seats.submit(now, request),
-                Local::Amendment(signed) => process.seats.hand_in(now, signed),
-                Local::News(news) => process.seats.hear(now, news),
-                Local::Step | Local::Synced => unreachable!("these are not inputs"),
+                EraLocal::Input(era, input) => process.seats.handle(now, era, input),
+                EraLocal::Submit(request) => process.seats.submit(now, request),
+                EraLocal::Amendment(signed) => process.seats.hand_in(now, signed),
+                EraLocal::News(news) => process.seats.hear(now, news),
+                EraLocal::Step | EraLocal::Synced => unreachable!("these are not inputs"),
             }
         }
         let (mut all_writes, mut outputs, mut jobs) = (None, Vec::new(), Vec::new());
@@ -254,14 +254,14 @@ impl World<'_> {
         process.syncing = Some((writes, outputs));
         for (era, job) in jobs {
             let delay_ms = self.dice.magnitude(weather.job_ms);
-            self.soon(delay_ms, id, Local::Input(era, Input::Done(job.run())));
+            self.soon(delay_ms, id, EraLocal::Input(era, Input::Done(job.run())));
         }
         let sync_ms = if has_writes {
             self.dice.magnitude(weather.sync_ms)
         } else {
             0
         };
-        self.soon(sync_ms, id, Local::Synced);
+        self.soon(sync_ms, id, EraLocal::Synced);
     }
 
     fn finish_sync(&mut self, id: ValidatorId) {
@@ -273,13 +273,16 @@ impl World<'_> {
         let process = machine.process.as_mut().expect("it is up");
         let (writes, _) = process.syncing.as_ref().expect("a sync is under way");
         let is_delicate = !writes.batches.is_empty()
-            || writes.records.iter().any(|it| standing_in(it) > last_seat);
+            || writes
+                .records
+                .iter()
+                .any(|it| restart_state_in(it) > last_seat);
         if let Some(aftermath) = ambush.filter(|_| is_delicate && self.dice.percent(50)) {
             self.crash(id, aftermath);
             let at = self.agenda.now() + self.dice.magnitude(200);
             return self
                 .agenda
-                .add(at.min(self.scenario.calm_at), Due::Revive(id));
+                .add(at.min(self.scenario.calm_at), EraDue::Revive(id));
         }
 
         let (writes, outputs) = process.syncing.take().expect("a sync is under way");
@@ -293,7 +296,11 @@ impl World<'_> {
             .into_iter()
             .for_each(|(era, events, output)| self.release(id, era, &events, output));
         if step_at < u64::MAX {
-            self.soon(step_at.saturating_sub(self.agenda.now()), id, Local::Step);
+            self.soon(
+                step_at.saturating_sub(self.agenda.now()),
+                id,
+                EraLocal::Step,
+            );
         }
     }
 
@@ -312,8 +319,12 @@ impl World<'_> {
                 .machine_of(membership, peer)
                 .expect("it is a member");
             let delay_ms = self.dice.magnitude(200);
-            self.soon(delay_ms, id, Local::Input(era, Input::Connected(peer)));
-            self.soon(delay_ms, machine, Local::Input(era, Input::Connected(me)));
+            self.soon(delay_ms, id, EraLocal::Input(era, Input::Connected(peer)));
+            self.soon(
+                delay_ms,
+                machine,
+                EraLocal::Input(era, Input::Connected(me)),
+            );
         }
     }
 
@@ -322,7 +333,7 @@ impl World<'_> {
         if !writes.batches.is_empty() && self.agenda.now() < self.scenario.calm_at {
             machine.backups.push((
                 machine.genesis.clone(),
-                machine.platter.clone(),
+                machine.disk.clone(),
                 machine.forgotten.clone(),
             ));
         }
@@ -330,7 +341,7 @@ impl World<'_> {
             .batches
             .iter()
             .for_each(|batch| machine.learn(&batch.signed));
-        machine.platter.write(writes, &mut self.dice);
+        machine.disk.write(writes, &mut self.dice);
         writes
             .batches
             .iter()
@@ -341,7 +352,7 @@ impl World<'_> {
         events
             .iter()
             .for_each(|event| self.observe(id, era, *event));
-        let archive = &self.machines[id.index()].platter.archive;
+        let archive = &self.machines[id.index()].disk.archive;
         let read = |epoch| archive.get(&epoch).map(|batch| batch.to_bytes());
         let served: Vec<_> = output
             .serves
@@ -361,7 +372,7 @@ impl World<'_> {
     pub(super) fn set_paused(&mut self, id: ValidatorId, paused: bool) {
         let pauses = &mut self.machines[id.index()].pauses;
         *pauses = if paused { *pauses + 1 } else { *pauses - 1 };
-        self.soon(0, id, Local::Step);
+        self.soon(0, id, EraLocal::Step);
     }
 
     pub(super) fn crash(&mut self, id: ValidatorId, aftermath: Aftermath) {
@@ -369,7 +380,7 @@ impl World<'_> {
         let machine = &mut self.machines[id.index()];
         machine.crashes += 1;
         if let Some((writes, _)) = machine.process.take().and_then(|process| process.syncing) {
-            let torn = Platter::torn(writes, &mut self.dice);
+            let torn = SimDisk::torn(writes, &mut self.dice);
             self.write(id, &torn);
         }
         self.judge.hang_up(id);
@@ -379,10 +390,10 @@ impl World<'_> {
             return;
         }
         let machine = &mut self.machines[id.index()];
-        (machine.genesis, machine.platter, machine.forgotten) = match aftermath {
+        (machine.genesis, machine.disk, machine.forgotten) = match aftermath {
             Aftermath::Wiped => (
                 machine.backups[0].0.clone(),
-                Platter::default(),
+                SimDisk::default(),
                 Acts::new(),
             ),
             _ => self.dice.pick(&machine.backups),

@@ -14,22 +14,22 @@ use tidemark_protocol::{Envelope, Input, Message, News, Packet, Phase};
 use tidemark_types::{Era, FinalBatch, Genesis, ValidatorId, ValidatorSet, encode, meter};
 
 use self::judge::Judge;
-use self::machine::{Local, Machine};
+use self::machine::{EraHost, EraLocal};
 use self::operators::Operators;
-use super::Outcome;
+use super::RunOutcome;
 use super::agenda::Agenda;
-use super::network::Network;
+use super::network::SimNetwork;
 use crate::dice::Dice;
 use crate::founding::EPOCH_MS;
-use crate::log::{Log, Rule};
+use crate::log::{Rule, RunLog};
 use crate::scenario::{Harm, Scenario};
 
 /// How often a process asks over HTTP for what its seats cannot tell it.
 const FOLLOW_MS: u64 = 500;
 
-enum Due {
+enum EraDue {
     /// Inside the process that a machine had in one of its lives.
-    Local(ValidatorId, u64, Local),
+    Local(ValidatorId, u64, EraLocal),
     /// A packet of an era reaches a machine from another.
     Arrival {
         from: ValidatorId,
@@ -45,31 +45,31 @@ enum Due {
     Round,
 }
 
-pub(super) struct World<'a> {
+pub(super) struct EraWorld<'a> {
     scenario: &'a Scenario,
     dice: Dice,
-    agenda: Agenda<Due>,
-    network: Network,
-    machines: Vec<Machine>,
+    agenda: Agenda<EraDue>,
+    network: SimNetwork,
+    machines: Vec<EraHost>,
     operators: Operators,
     /// The genesis, with every era that a final batch has announced.
     genesis: Arc<Genesis>,
     anchor_log: Vec<Arc<FinalBatch>>,
     judge: Judge,
-    log: Log<'a>,
+    log: RunLog<'a>,
 }
 
-impl<'a> World<'a> {
-    pub fn new(scenario: &'a Scenario, log: Log<'a>) -> Self {
+impl<'a> EraWorld<'a> {
+    pub fn new(scenario: &'a Scenario, log: RunLog<'a>) -> Self {
         meter::remember_valid_signatures();
         let (operators, genesis) = Operators::found(scenario);
         let mut dice = Dice::new("world", scenario.seed);
-        let machine = |_| Machine::new(&genesis, dice.roll(0..=scenario.skew_ms));
+        let machine = |_| EraHost::new(&genesis, dice.roll(0..=scenario.skew_ms));
         Self {
             machines: scenario.roles.iter().map(machine).collect(),
             judge: Judge::new(scenario, &genesis),
             agenda: Agenda::new(),
-            network: Network::new(scenario),
+            network: SimNetwork::new(scenario),
             anchor_log: Vec::new(),
             scenario,
             operators,
@@ -79,7 +79,7 @@ impl<'a> World<'a> {
         }
     }
 
-    pub fn run(mut self) -> Outcome {
+    pub fn run(mut self) -> RunOutcome {
         self.everyone()
             .iter()
             .for_each(|machine| self.start(machine));
@@ -89,35 +89,37 @@ impl<'a> World<'a> {
             .enumerate()
             .filter(|(_, it)| it.span.start < calm_at)
         {
-            self.agenda.add(blow.span.start, Due::Begin(index));
-            self.agenda.add(blow.span.end.min(calm_at), Due::End(index));
+            self.agenda.add(blow.span.start, EraDue::Begin(index));
+            self.agenda
+                .add(blow.span.end.min(calm_at), EraDue::End(index));
         }
-        self.agenda.add(0, Due::Errand);
-        self.agenda.add(0, Due::Round);
+        self.agenda.add(0, EraDue::Errand);
+        self.agenda.add(0, EraDue::Round);
 
         while self.log.failures.is_empty()
             && let Some(due) = self.agenda.advance()
         {
             self.log.now = self.agenda.now();
             match due {
-                Due::Local(machine, life, local) => self.happen(machine, life, local),
-                Due::Arrival {
+                EraDue::Local(machine, life, local) => self.happen(machine, life, local),
+                EraDue::Arrival {
                     from,
                     to,
                     era,
                     packet,
                 } => self.arrive((from, to), era, packet),
-                Due::Begin(blow) => self.deal(&blows[blow].harm, true),
-                Due::End(blow) => self.deal(&blows[blow].harm, false),
-                Due::Revive(machine) => self.revive(machine),
-                Due::Errand => self.run_errand(),
-                Due::Round if self.is_over() => break,
-                Due::Round => {
+                EraDue::Begin(blow) => self.deal(&blows[blow].harm, true),
+                EraDue::End(blow) => self.deal(&blows[blow].harm, false),
+                EraDue::Revive(machine) => self.revive(machine),
+                EraDue::Errand => self.run_errand(),
+                EraDue::Round if self.is_over() => break,
+                EraDue::Round => {
                     self.operate();
                     self.everyone()
                         .iter()
                         .for_each(|machine| self.follow(machine));
-                    self.agenda.add(self.agenda.now() + FOLLOW_MS, Due::Round);
+                    self.agenda
+                        .add(self.agenda.now() + FOLLOW_MS, EraDue::Round);
                 }
             }
         }
@@ -204,7 +206,7 @@ impl<'a> World<'a> {
             {
                 self.agenda.add(
                     at,
-                    Due::Arrival {
+                    EraDue::Arrival {
                         from,
                         to,
                         era,
@@ -218,7 +220,7 @@ impl<'a> World<'a> {
     fn arrive(&mut self, (from, to): (ValidatorId, ValidatorId), era: u64, packet: Packet) {
         let sender = self.operators.seat_of(&self.era(era).membership, from);
         if let Some(sender) = sender.filter(|_| self.network.connects(from, to)) {
-            self.soon(0, to, Local::Input(era, Input::Packet(sender, packet)));
+            self.soon(0, to, EraLocal::Input(era, Input::Packet(sender, packet)));
         }
     }
 
@@ -237,7 +239,7 @@ impl<'a> World<'a> {
         let genesis = self.genesis.clone();
         for header in genesis.handovers_after(known).filter(|_| !is_ready) {
             self.machines[id.index()].learn(header);
-            self.soon(0, id, Local::News(News::Handover(header.clone())));
+            self.soon(0, id, EraLocal::News(News::Handover(header.clone())));
         }
         let sources = self.everyone() - self.scenario.liars() - ValidatorSet::of(id);
         let source = &self.machines[self.dice.one_of(sources).index()];
@@ -256,7 +258,7 @@ impl<'a> World<'a> {
             let is_new = |news: &News| !matches!(news, News::Amendment(it) if held.contains(it));
             let news: Vec<_> = amendments.filter(is_new).chain(batches).collect();
             news.into_iter()
-                .for_each(|news| self.soon(0, id, Local::News(news)));
+                .for_each(|news| self.soon(0, id, EraLocal::News(news)));
         }
     }
 

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use parking_lot::Mutex;
-use tidemark_ceremony::Coin;
+use tidemark_ceremony::CeremonyCoin;
 use tidemark_types::{
     Change, Charter, Contact, Council, Genesis, Limits, Member, Membership, SecretKey, ValidatorId,
     ValidatorSet,
 };
 
-use super::World;
-use super::machine::Local;
+use super::EraWorld;
+use super::machine::EraLocal;
 use crate::dice::Dice;
 use crate::founding::{Founding, limits};
 use crate::scenario::{Aftermath, Scenario, Term};
@@ -22,7 +22,7 @@ pub(super) struct Operators {
     /// By machine, and in ascending order.
     pub keys: Vec<SecretKey>,
     /// Each term's members and coin.
-    coins: Vec<(ValidatorSet, Arc<Coin>)>,
+    coins: Vec<(ValidatorSet, Arc<CeremonyCoin>)>,
     registrar: SecretKey,
     switched_off: ValidatorSet,
 }
@@ -67,7 +67,7 @@ impl Operators {
 
     /// A machine's share of every coin that it will need.
     pub fn shares_of(&self, machine: ValidatorId) -> Vec<Vec<u8>> {
-        let share = |(members, coin): &(ValidatorSet, Arc<Coin>)| {
+        let share = |(members, coin): &(ValidatorSet, Arc<CeremonyCoin>)| {
             Some(coin.shares[members.iter().position(|member| member == machine)?].clone())
         };
         self.coins.iter().filter_map(share).collect()
@@ -130,8 +130,8 @@ impl Operators {
 }
 
 /// The coin of some machines. A ceremony costs more than a run, so runs share them.
-fn coin(keys: &[SecretKey], members: ValidatorSet) -> Arc<Coin> {
-    type Held = BTreeMap<(usize, u128), Arc<OnceLock<Arc<Coin>>>>;
+fn coin(keys: &[SecretKey], members: ValidatorSet) -> Arc<CeremonyCoin> {
+    type Held = BTreeMap<(usize, u128), Arc<OnceLock<Arc<CeremonyCoin>>>>;
     static HELD: LazyLock<Mutex<Held>> = LazyLock::new(Mutex::default);
     let held = HELD
         .lock()
@@ -146,7 +146,7 @@ fn coin(keys: &[SecretKey], members: ValidatorSet) -> Arc<Coin> {
         .clone()
 }
 
-impl World<'_> {
+impl EraWorld<'_> {
     /// Hands the next amendment of each kind to some validator, and may switch a leaver off for good.
     pub(super) fn operate(&mut self) {
         let (genesis, now) = (self.genesis.clone(), self.agenda.now());
@@ -167,7 +167,7 @@ impl World<'_> {
                 .draft(Change::Committee(council), expires)
                 .sign(present, signers);
             let to = self.dice.one_of(members);
-            self.soon(0, to, Local::Amendment(Arc::new(signed)));
+            self.soon(0, to, EraLocal::Amendment(Arc::new(signed)));
         }
         // The registry changes too, so that newcomers have amendments to fetch.
         if let Some(last) = last.as_ref().filter(|_| self.dice.percent(10)) {
@@ -176,7 +176,7 @@ impl World<'_> {
             (amendment.number, amendment.previous) = (edition.number + 1, edition.hash);
             let signed = amendment.sign(&genesis, [&self.operators.registrar]);
             let to = self.dice.one_of(members);
-            self.soon(0, to, Local::Amendment(Arc::new(signed)));
+            self.soon(0, to, EraLocal::Amendment(Arc::new(signed)));
         }
 
         // As the guide says, a leaver may go once the new committee has signed a batch.

@@ -23,7 +23,7 @@ const CONNECTIONS: usize = 8;
 const REQUESTS: usize = 256;
 /// The attackers hold the first so many of the spare keys.
 const HOSTILE_KEYS: u32 = 5;
-pub const CROWD: usize = 10_000;
+pub const MANY_CONNECTIONS: usize = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Attack {
@@ -186,10 +186,10 @@ impl Attack {
             Self::Malformed => (64, 0),
             Self::Huge => (64, 20),
             Self::SparseForgeries => (16, 10),
-            Self::Deluge => (CROWD / 2, 0),
+            Self::Deluge => (MANY_CONNECTIONS / 2, 0),
             Self::PettyForgers => (2000, 0),
             Self::Strangers => (1200, 200),
-            Self::Idle | Self::Slow => (CROWD / targets.len(), 1000),
+            Self::Idle | Self::Slow => (MANY_CONNECTIONS / targets.len(), 1000),
             _ => (REQUESTS, 0),
         };
         let mut attackers = JoinSet::new();

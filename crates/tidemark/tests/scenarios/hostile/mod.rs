@@ -12,15 +12,15 @@ use futures_util::future::join_all;
 use tidemark_client::unix_ms;
 use tidemark_lab::audit;
 use tidemark_lab::load::{self, Plan};
-use tidemark_lab::mesh::{Mesh, Network, Node, SPARE_SUBMITTERS, Setup};
-use tidemark_lab::record::{self, Conditions, Outcome, Record};
+use tidemark_lab::mesh::{Mesh, MeshSetup, Network, Node, SPARE_SUBMITTERS};
+use tidemark_lab::record::{self, RunConditions, RunRecord, SendOutcome};
 use tidemark_lab::workload::{DEFAULT_SEED, Spec, Trace, Workload};
 use tidemark_types::{Epoch, SubmitterId, ValidatorId};
 use tokio::runtime::Builder;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use self::attacks::{Answers, Attack, CROWD, Target};
+use self::attacks::{Answers, Attack, MANY_CONNECTIONS, Target};
 use crate::harness::{PROGRAM, Scenario, clear_away, fresh_folder};
 
 const VALIDATORS: usize = 4;
@@ -107,7 +107,7 @@ async fn hostile_clients_get_clear_errors_and_cost_honest_ones_little() {
                 );
             }
             Strangers => assert!(cost.answers.keys().eq(["closed", "connected"]), "{cost}"),
-            Idle | Slow => assert!(count("connected") >= CROWD as u64, "{cost}"),
+            Idle | Slow => assert!(count("connected") >= MANY_CONNECTIONS as u64, "{cost}"),
             _ => {}
         }
     }
@@ -162,7 +162,7 @@ async fn besiege(program: &str, spec: Spec, rounds: &[Round]) -> Vec<Cost> {
     let start_ms = || Mesh::genesis_ms(&spec, Epoch(1));
     let network = Network::found(&folder, &spec, DEFAULT_SEED, start_ms).unwrap();
     let logs = folder.join("logs");
-    let setup = Setup::plain(program.into(), logs);
+    let setup = MeshSetup::plain(program.into(), logs);
     let mesh = Mesh::start(network, setup).await.unwrap();
 
     let (first, kept) = (mesh.next_whole_epoch(), folder.join("record"));
@@ -188,13 +188,13 @@ async fn besiege(program: &str, spec: Spec, rounds: &[Round]) -> Vec<Cost> {
     record::collect(&mesh.client().unwrap(), &kept)
         .await
         .unwrap();
-    Conditions {
+    RunConditions {
         other_submitters,
         ..Default::default()
     }
     .save(&kept)
     .unwrap();
-    let record = Record::open(&[kept]).unwrap();
+    let record = RunRecord::open(&[kept]).unwrap();
     assert_eq!(mesh.deaths(), [""; 0]);
     assert_eq!(audit::violations(&record), []);
     let figures = audit::figures(&record);
@@ -288,15 +288,15 @@ fn resident_mb(mesh: &Mesh) -> u64 {
 }
 
 impl Played {
-    async fn cost(self, record: &Record, figures: &audit::Figures) -> Cost {
+    async fn cost(self, record: &RunRecord, figures: &audit::Figures) -> Cost {
         let during = |at_ms| self.epochs.contains(&record.genesis.epoch_at(at_ms));
         let sends = record
             .sends
             .iter()
             .filter(|sent| !sent.forged && during(sent.at_ms));
         let wait_ms = |outcome| match outcome {
-            Outcome::Receipt { wait_us, .. } => wait_us / 1000,
-            Outcome::Refused(_) | Outcome::Unanswered => u32::MAX,
+            SendOutcome::Receipt { wait_us, .. } => wait_us / 1000,
+            SendOutcome::Refused(_) | SendOutcome::Unanswered => u32::MAX,
         };
         let [near, far] = self.newcomers;
         let lags = figures

@@ -1,8 +1,8 @@
 //! A log of groups, each synced as it is appended, and dropped from the front once it has expired.
 //!
-//! The journal is one long run of frames, kept in segment files that are named for the offset at
+//! The write-ahead log is one long run of frames, kept in segment files that are named for the offset at
 //! which they start. A frame's place is its offset in that run, and its payload is
-//! `floor (u64) ‖ expiry (u64) ‖ group`. The floor is where the journal then began, which tells a
+//! `floor (u64) ‖ expiry (u64) ‖ group`. The floor is where the write-ahead log then began, which tells a
 //! lost first segment from a pruned one.
 //!
 //! A pruned segment is kept as a spare and written over later: syncing an overwrite touches no
@@ -19,8 +19,8 @@ use crate::{Folder, frame};
 /// Enough to take in what an epoch frees at 100,000 submissions a second.
 const MAX_SPARES: usize = 16;
 
-/// The journal of a [`Folder`]. After an error it must be dropped and opened again.
-pub struct Journal {
+/// The write-ahead log of a [`Folder`]. After an error it must be dropped and opened again.
+pub struct Wal {
     dir: PathBuf,
     segment_bytes: u64,
     /// Oldest first, and never empty. The last is `file`.
@@ -36,21 +36,21 @@ struct Segment {
     expiry: u64,
 }
 
-impl Journal {
-    /// Opens the journal and returns its groups, oldest first. Everything from the first bad or
+impl Wal {
+    /// Opens the write-ahead log and returns its groups, oldest first. Everything from the first bad or
     /// missing one on is cut off, and the rest is synced. A new segment is begun whenever the last
     /// has reached `segment_bytes`.
     pub fn open(folder: &Folder, segment_bytes: u64) -> Result<(Self, Vec<Vec<u8>>)> {
         let dir = folder.path().join("journal");
         file::create_dir(&dir)?;
         let paths = file::list(&dir)?;
-        let Replay {
+        let SoundPrefix {
             mut segments,
             groups,
             last_group,
             end,
             ..
-        } = Replay::of(&paths)?;
+        } = SoundPrefix::of(&paths)?;
 
         // A crash in here leaves the same bad frame or gap for the next run to find.
         for path in paths.iter().rev() {
@@ -107,7 +107,7 @@ impl Journal {
         (0..expired).try_for_each(|_| self.retire_first())
     }
 
-    /// How many bytes the journal holds, spares aside.
+    /// How many bytes the write-ahead log holds, spares aside.
     pub fn bytes(&self) -> u64 {
         self.end - self.segments[0].start
     }
@@ -149,7 +149,7 @@ impl Journal {
 
 /// The sound prefix of the segments on disk.
 #[derive(Default)]
-struct Replay {
+struct SoundPrefix {
     segments: VecDeque<Segment>,
     groups: Vec<Vec<u8>>,
     floor: u64,
@@ -158,7 +158,7 @@ struct Replay {
     end: u64,
 }
 
-impl Replay {
+impl SoundPrefix {
     fn of(paths: &[PathBuf]) -> Result<Self> {
         let mut replay = Self::default();
         for (path, start) in paths

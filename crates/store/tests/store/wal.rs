@@ -1,7 +1,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use tidemark_store::{Folder, Journal};
+use tidemark_store::{Folder, Wal};
 
 use crate::{edit, records, scratch};
 
@@ -10,16 +10,15 @@ const SEGMENT: u64 = 150;
 
 /// Appends groups that each expire at their own number, with the clock `behind` that.
 fn write(folder: &Folder, numbers: std::ops::Range<u64>, behind: u64) {
-    let (mut journal, _) = Journal::open(folder, SEGMENT).unwrap();
+    let (mut wal, _) = Wal::open(folder, SEGMENT).unwrap();
     for (group, number) in records(numbers.clone()).iter().zip(numbers) {
-        journal
-            .append(group, number, number.saturating_sub(behind))
+        wal.append(group, number, number.saturating_sub(behind))
             .unwrap();
     }
 }
 
 fn replay(folder: &Folder) -> Vec<Vec<u8>> {
-    Journal::open(folder, SEGMENT).unwrap().1
+    Wal::open(folder, SEGMENT).unwrap().1
 }
 
 fn files(folder: &Folder) -> Vec<PathBuf> {
@@ -75,7 +74,7 @@ fn a_flipped_bit_anywhere_leaves_a_proper_prefix() {
 }
 
 #[test]
-fn a_missing_segment_cuts_the_journal_there() {
+fn a_missing_segment_cuts_the_wal_there() {
     let (_dir, folder) = scratch();
     write(&folder, 0..20, u64::MAX);
     fs::remove_file(&files(&folder)[1]).unwrap();
@@ -108,7 +107,7 @@ fn pruning_keeps_all_that_has_not_expired_and_reused_segments_show_nothing_stale
 #[test]
 fn one_lasting_group_keeps_its_segment_also_after_a_restart() {
     let (_dir, folder) = scratch();
-    Journal::open(&folder, SEGMENT)
+    Wal::open(&folder, SEGMENT)
         .unwrap()
         .0
         .append(b"lasting", 99, 0)

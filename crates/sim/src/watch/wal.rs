@@ -1,19 +1,19 @@
-//! What a journal holds of one epoch.
+//! What a write-ahead log holds of one epoch.
 
 use tidemark_protocol::subset::Note;
 use tidemark_protocol::{Record, Tip};
 use tidemark_types::{Epoch, Hash, Height, ParcelHeader, ValidatorId};
 
-use super::ballots::Statement;
-use crate::disk::Platter;
+use super::ballots::BallotPart;
+use crate::disk::SimDisk;
 
 #[derive(Clone, Copy)]
-pub(super) struct Journal<'a>(pub &'a Platter, pub Epoch);
+pub(super) struct EpochRecords<'a>(pub &'a SimDisk, pub Epoch);
 
-impl<'a> Journal<'a> {
+impl<'a> EpochRecords<'a> {
     fn records(self) -> impl Iterator<Item = &'a Record> {
         self.0
-            .journal
+            .wal
             .iter()
             .rev()
             .filter(move |record| record.epoch() == Some(self.1))
@@ -62,15 +62,15 @@ impl<'a> Journal<'a> {
     }
 
     /// Whether its owner would remember a statement after a restart, and could stand by it.
-    pub fn backs(self, owner: ValidatorId, statement: Statement) -> bool {
+    pub fn backs(self, owner: ValidatorId, statement: BallotPart) -> bool {
         let noted = self.records().any(|record| match record {
             Record::Note(_, Note::Said(ballot)) => {
-                Statement::all_in(owner, ballot).any(|said| said == statement)
+                BallotPart::all_in(owner, ballot).any(|said| said == statement)
             }
             _ => false,
         });
         match statement {
-            Statement::Echo(_, Some(pick)) => noted && self.holds_pick(pick),
+            BallotPart::Echo(_, Some(pick)) => noted && self.holds_pick(pick),
             _ => noted,
         }
     }
