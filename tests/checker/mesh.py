@@ -27,7 +27,7 @@ from record import ANCHOR, Phase, Record, name
 CORES = len(os.sched_getaffinity(0))
 QUARRY_SUBMITTERS = 40_000
 OWN_SUBMITTERS = 64
-FRAME_HEADER = struct.Struct("<IQ")  # the length and the checksum of a frame of the write-ahead log
+FRAME_HEADER = struct.Struct("<IQ")  # a write-ahead log frame's length and checksum
 TETHER = ("setpriv", "--pdeathsig", "KILL")  # so that nothing outlives us, however we end
 
 Process = subprocess.Popen[str]
@@ -267,9 +267,9 @@ class Mesh:
         self.lose_disk(server)
 
     def wal(self, server: int) -> dict[int, tuple[Path, range]]:
-        """Each live frame of the write-ahead log, by its place: the file that holds it, and its bytes there.
+        """Each live frame of the write-ahead log, by its place: its file, and its bytes there.
 
-        The write-ahead log writes over its old files, so only a frame's checksum tells it from dead bytes.
+        The log writes over its old files, so only a frame's checksum tells it from dead bytes.
         """
         frames = {}
         for path in sorted(self.disk(server).glob("journal/*.segment")):

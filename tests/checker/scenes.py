@@ -134,7 +134,10 @@ class Scenes:
         await self.await_whole(victims)
 
     async def damage(self) -> None:
-        """Damages fresh bytes of the write-ahead log, and then older ones alone, so neither hides the other."""
+        """Damages fresh bytes of the write-ahead log, and then older ones alone.
+
+        That way neither kind of damage hides the other.
+        """
         victims = self.some(self.f)
         draw = random.Random(f"damage {self.mesh.seed} {victims}")
         for age in ("fresh", "older"):

@@ -5,7 +5,7 @@
 //! 2. Each validator announces what is pending with it, as a [`Proposal`]. A peer that has nothing of
 //!    that kind pending fetches the amendment, and does the same.
 //! 3. Once a quorum have announced it, a validator puts the proposal in its digests.
-//! 4. A batch [adopts](adopted) a proposal that f + 1 of its digests make, for the epoch that it opens.
+//! 4. A batch [adopts](crate::proposal::adopted) a proposal that f + 1 of its digests make, for the epoch that it opens.
 //!
 //! So no agreement ever waits for an amendment's bytes, and the reduction never reads them. One of
 //! the f + 1 is honest, so the amendment is valid, and f + 1 honest validators have it on disk. The
@@ -14,16 +14,12 @@
 //! A validator may find that a final header names amendments that it lacks. It then fetches them
 //! by hash, and meanwhile does not open the epochs in which they are in force.
 
-#[cfg(test)]
-mod tests;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{
-    Amendment, AmendmentKind, AmendmentLog, Committee, Editions, Epoch, Hash, Membership,
-    MissingAmendments, Registry, SignedAmendment, Terms, ValidatorId, ValidatorSet,
+    Amendment, AmendmentKind, AmendmentLog, Epoch, Hash, Membership, MissingAmendments, Registry,
+    SignedAmendment, Terms, ValidatorId, ValidatorSet,
 };
 
 use crate::context::Context;
@@ -31,71 +27,8 @@ use crate::fetch::{Fetcher, Urgency};
 use crate::job::Work;
 use crate::message::Cost;
 use crate::peers::Peers;
+use crate::proposal::{Judged, Proposal, UnjudgedAmendment};
 use crate::{Fault, Mark, Message, Record};
-
-/// One validator's word that it holds a valid amendment, which leads from one membership to another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Proposal {
-    /// The membership that it was judged against.
-    pub from: Editions,
-    /// The membership that it makes.
-    pub to: Editions,
-}
-
-impl Proposal {
-    /// The kind of the amendment, and what to ask for to get it.
-    fn amendment(&self) -> (AmendmentKind, MissingAmendments) {
-        let is_registry = self.from.committee == self.to.committee;
-        let kind = if is_registry {
-            AmendmentKind::Registry
-        } else {
-            AmendmentKind::Committee
-        };
-        (
-            kind,
-            MissingAmendments {
-                last: self.to.of(kind).hash,
-                after: self.from.of(kind).number,
-            },
-        )
-    }
-}
-
-/// The editions of the epoch that a batch opens, given those of the last and its digests' proposals.
-pub(crate) fn adopted(
-    committee: Committee,
-    last: Editions,
-    proposals: impl Iterator<Item = Proposal>,
-) -> Editions {
-    let mut votes = BTreeMap::<_, usize>::new();
-    for proposal in proposals.filter(|proposal| proposal.from == last) {
-        *votes.entry(proposal.to).or_default() += 1;
-    }
-    // Editions sort by the committee's first, so its amendment goes before the registrar's.
-    votes
-        .into_iter()
-        .rfind(|(_, votes)| *votes > committee.faults())
-        .map_or(last, |(to, _)| to)
-}
-
-/// An amendment for a worker to judge.
-pub(crate) struct UnjudgedAmendment {
-    /// The peer that sent it, and what that peer had announced.
-    source: Option<(ValidatorId, Proposal)>,
-    base: Arc<Membership>,
-    signed: Arc<SignedAmendment>,
-}
-
-/// A candidate, and the membership that it makes if it is valid.
-pub(crate) struct Judged(UnjudgedAmendment, Option<Arc<Membership>>);
-
-impl UnjudgedAmendment {
-    /// The expiry is left for later. An honest peer may send an amendment that has just expired.
-    pub fn judge(self) -> Judged {
-        let after = self.base.judge(&self.signed, Epoch(0)).ok().map(Arc::new);
-        Judged(self, after)
-    }
-}
 
 struct PendingAmendment {
     proposal: Proposal,

@@ -11,8 +11,8 @@ use tidemark_types::{Epoch, Invalid, ValidatorId, ValidatorSet};
 use crate::context::Context;
 use crate::event::{Fault, Mark};
 use crate::fetch::{Fetcher, Urgency};
-use crate::machine::OldBatch;
 use crate::message::Message;
+use crate::old_batch::OldBatch;
 use crate::peers::Peers;
 
 /// The least time between two questions to one peer. A peer allows us two answers a second, and some

@@ -12,8 +12,9 @@ use tidemark_types::{
 
 use crate::event::{Event, Fault, Mark};
 use crate::job::{Job, Work};
-use crate::machine::{OldBatch, Reply, Serve, Writes};
+use crate::machine::{Reply, Serve, Writes};
 use crate::message::Message;
+use crate::old_batch::OldBatch;
 use crate::record::Record;
 
 /// A validator's own waits, in milliseconds. None affects safety, and validators need not agree on them.

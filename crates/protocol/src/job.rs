@@ -7,10 +7,10 @@ use tidemark_types::{
     SignedAmendment, Submission, ValidatorId,
 };
 
-use crate::amendments::{Judged, UnjudgedAmendment};
 use crate::check::{self, Checked, Task, Track};
-use crate::desk::Overspending;
-use crate::machine::OldBatch;
+use crate::old_batch::OldBatch;
+use crate::overspending::Overspending;
+use crate::proposal::{Judged, UnjudgedAmendment};
 use crate::reduce::{Merge, Reduction, SortedClaims};
 use crate::subset::ChosenSubset;
 

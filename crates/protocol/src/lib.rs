@@ -16,7 +16,7 @@
 //! | [`subset`] | a quorum of digests is agreed |
 //! | `reduce` | their union becomes a batch |
 //! | `finality`, `ledger` | the batch is signed, and opens another epoch |
-//! | `amendments` | a change of membership is spread, proposed and put in force |
+//! | `amendments`, `proposal` | a change of membership is spread, proposed and put in force |
 //! | `peers`, `fetch`, `clock` | peers are timed, charged and judged; what is missing is asked for; the time is agreed |
 //! | `evidence`, `catch_up`, `backfill`, `recovery` | forks, absence and lost disks are dealt with |
 //! | `seats` | one validator is run for each committee that has this process's key |
@@ -42,8 +42,11 @@ mod lane;
 mod ledger;
 mod machine;
 mod message;
+mod old_batch;
+mod overspending;
 mod peers;
 mod position;
+mod proposal;
 mod record;
 mod recovery;
 mod reduce;
@@ -51,19 +54,20 @@ mod seats;
 pub mod subset;
 mod validator;
 
-pub use amendments::Proposal;
 pub use context::Tuning;
 pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};
 pub use job::{Done, Job};
 pub use machine::{
-    Disk, Envelope, Input, Machine, MachinePeerStatus, MachineStatus, Now, OldBatch, Output, Reply,
-    Request, Serve, Step, Ticket, Unsynced, Writes,
+    Disk, Envelope, Input, Machine, MachinePeerStatus, MachineStatus, Now, Output, Reply, Request,
+    Serve, Step, Ticket, Unsynced, Writes,
 };
 pub use message::{
     Channel, Cursor, Echo, Heartbeat, Holding, Message, Packet, Ping, Pull, Push, Recalled,
 };
+pub use old_batch::OldBatch;
 pub use position::{Archived, Position, RestartState, SignedPosition};
+pub use proposal::Proposal;
 pub use record::Record;
 pub use seats::{MakeSeat, News, ProcessSetup, ProcessStatus, SeatObstacle, Seats, VERSION};
 pub use validator::{Setup, Validator};

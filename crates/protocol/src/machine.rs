@@ -10,10 +10,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_types::{
     Claim, Epoch, Evidence, FinalBatch, Genesis, JamProof, Receipt, Refusal, SignedAmendment,
-    SignedHeader, Submission, Terms, ValidatorId, ValidatorSet,
+    Submission, Terms, ValidatorId, ValidatorSet,
 };
 
-use crate::{Channel, Done, Event, Job, Message, Packet, Phase, Record};
+use crate::{Channel, Done, Event, Job, Message, OldBatch, Packet, Phase, Record};
 
 /// What a shell drives: a [`Validator`](crate::Validator), or in tests a liar built around one.
 pub trait Machine: Send {
@@ -247,40 +247,6 @@ pub struct Output {
     pub old_batches: Vec<Vec<OldBatch>>,
     /// By era, the peers whose packets will be ignored for now, and so need not be decoded.
     pub muted: BTreeMap<u64, ValidatorSet>,
-}
-
-/// A batch that has been checked, in the form in which the archive keeps it. A [`FinalBatch`] takes
-/// twenty times the memory.
-#[derive(Clone, Debug)]
-pub struct OldBatch {
-    /// Its header and signatures.
-    pub signed: Arc<SignedHeader>,
-    /// Whether it [lacks its entries](FinalBatch::is_hollow).
-    pub is_hollow: bool,
-    /// Its [compact form](FinalBatch::to_bytes).
-    pub bytes: Vec<u8>,
-}
-
-impl OldBatch {
-    /// Its epoch.
-    pub fn epoch(&self) -> Epoch {
-        self.signed.header.epoch
-    }
-
-    /// Whether it comes straight after another in the chain.
-    pub fn follows(&self, other: &Self) -> bool {
-        self.signed.header.previous == other.signed.header.hash()
-    }
-}
-
-impl From<&FinalBatch> for OldBatch {
-    fn from(batch: &FinalBatch) -> Self {
-        Self {
-            signed: batch.signed.clone(),
-            is_hollow: batch.is_hollow(),
-            bytes: batch.to_bytes(),
-        }
-    }
 }
 
 /// An addressed packet.

@@ -24,7 +24,6 @@ use tidemark_types::{
 
 use self::crowds::Crowds;
 use self::debts::Debts;
-pub(crate) use self::debts::Overspending;
 use self::gate::{Gate, Sample};
 use self::jams::Jams;
 use self::requests::{Requests, Slot};

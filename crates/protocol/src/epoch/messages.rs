@@ -2,7 +2,8 @@
 
 use tidemark_types::{Height, ValidatorId};
 
-use super::{OpenEpoch, SharedByEpochs, Tails};
+use super::tails::Tails;
+use super::{OpenEpoch, SharedByEpochs};
 use crate::check::{Checked, Purpose, Task};
 use crate::context::Context;
 use crate::event::{Fault, Mark};

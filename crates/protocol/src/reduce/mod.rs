@@ -18,9 +18,9 @@ use self::count::{Contents, count};
 pub(crate) use self::presort::{Merge, Presorter};
 pub(crate) use self::sorted::SortedClaims;
 use crate::SignedDigest;
-use crate::amendments::adopted;
 use crate::check::Authentic;
 use crate::ledger::Ledger;
+use crate::proposal::adopted;
 use crate::subset::Order;
 
 /// Everything that the next batch depends on.

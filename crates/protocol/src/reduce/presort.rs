@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidemark_types::{Height, ValidatorId};
 
-use super::SortedClaims;
+use super::sorted::SortedClaims;
 use crate::check::Authentic;
 use crate::lane::Lane;
 

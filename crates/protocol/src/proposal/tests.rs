@@ -1,4 +1,4 @@
-use tidemark_types::Edition;
+use tidemark_types::{Edition, Hash};
 
 use super::*;
 
