@@ -106,6 +106,16 @@ impl BatchReader {
         })
     }
 
+    /// Does a client's reading on the pool, in that client's turn.
+    pub(crate) fn read_in_turn<T: Send + 'static>(
+        self: &Arc<Self>,
+        account: &Account,
+        read: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> impl Future<Output = Result<T>> {
+        let this = self.clone();
+        self.pool.run(account, move || read(&this))
+    }
+
     /// Follows the first epoch that has no batch here.
     pub fn next(&self) -> watch::Receiver<Epoch> {
         self.source.next()
@@ -224,14 +234,11 @@ async fn genesis(
     State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
 ) -> Result<Json> {
-    let this = reader.clone();
-    let write = move || {
-        Ok(this
-            .genesis
-            .get_or_init(|| Json::of(this.source.genesis().charter()))
-            .clone())
+    let write = |this: &BatchReader| {
+        let charter = || Json::of(this.source.genesis().charter());
+        Ok(this.genesis.get_or_init(charter).clone())
     };
-    reader.pool.run(&account, write).await
+    reader.read_in_turn(&account, write).await
 }
 
 /// One epoch's batch, or the latest that this server has.
@@ -271,9 +278,8 @@ async fn result(
     Path((epoch, project)): Path<(EpochOrLatest, String)>,
 ) -> Result<Json> {
     let project = reader.project_number(&account, project).await?;
-    let (epoch, this) = (reader.find(epoch)?, reader.clone());
+    let epoch = reader.find(epoch)?;
     reader
-        .pool
-        .run(&account, move || this.write_result(epoch, project))
+        .read_in_turn(&account, move |this| this.write_result(epoch, project))
         .await
 }

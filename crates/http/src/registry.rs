@@ -57,9 +57,7 @@ impl BatchReader {
         if let Some(founding) = self.source.genesis().registry().find_project(&project) {
             return Ok(founding.project);
         }
-        let this = self.clone();
-        self.pool
-            .run(account, move || Ok(this.project(&project)?.project))
+        self.read_in_turn(account, move |this| Ok(this.project(&project)?.project))
             .await
     }
 
@@ -82,8 +80,7 @@ async fn registry(
     State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
 ) -> Result<Json> {
-    let this = reader.clone();
-    let write = move || {
+    let write = |this: &BatchReader| {
         let (membership, schedule) = (this.membership()?, this.schedule()?);
         let editions = membership.editions();
         let first = schedule
@@ -98,7 +95,7 @@ async fn registry(
             registrar: membership.council().registrar,
         }))
     };
-    reader.pool.run(&account, write).await
+    reader.read_in_turn(&account, write).await
 }
 
 /// One project's record, after every amendment that has been applied. It carries no proof.
@@ -116,10 +113,8 @@ async fn project(
     Extension(account): Extension<Account>,
     Path(project): Path<String>,
 ) -> Result<Json> {
-    let this = reader.clone();
     reader
-        .pool
-        .run(&account, move || Ok(Json::of(&this.project(&project)?)))
+        .read_in_turn(&account, move |this| Ok(Json::of(&this.project(&project)?)))
         .await
 }
 
@@ -138,13 +133,12 @@ async fn submitter(
     Extension(account): Extension<Account>,
     Path(submitter): Path<String>,
 ) -> Result<Json> {
-    let this = reader.clone();
-    let write = move || {
+    let write = move |this: &BatchReader| {
         let membership = this.membership()?;
         let record = membership.registry().find_submitter(&submitter);
         Ok(Json::of(record.ok_or(RefusalCode::UnknownSubmitter)?))
     };
-    reader.pool.run(&account, write).await
+    reader.read_in_turn(&account, write).await
 }
 
 #[derive(Deserialize, IntoParams)]
