@@ -26,7 +26,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, instance: ash }
             exp_annotations:
-              summary: "ash cannot reach two thirds of the validators, so it refuses all submissions."
+              summary: "ash cannot reach a quorum (over two thirds) of the validators, so it refuses all submissions."
 
   - interval: 1m
     input_series:
@@ -78,7 +78,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: ash }
             exp_annotations:
-              summary: "ash reaches just enough validators. If it loses one more, it will refuse all submissions."
+              summary: "ash reaches only just enough validators for a quorum. If it loses one more, it will refuse all submissions."
 
   - interval: 1m
     input_series:
@@ -102,7 +102,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: ash, peer: birch }
             exp_annotations:
-              summary: "ash has more to send to the validator birch than the network carries."
+              summary: "ash has more to send to the validator birch than the network can carry."
 
   - interval: 1m
     input_series:
@@ -126,7 +126,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: ash }
             exp_annotations:
-              summary: "ash is in the new committee and cannot vote. It lacks its coin share, or needs an upgrade."
+              summary: "ash is in the new committee but cannot vote. It lacks its share of the new coin key, or its program needs an upgrade."
 
   - interval: 1m
     input_series:
@@ -167,7 +167,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: ash }
             exp_annotations:
-              summary: "ash is overloaded, and refuses 10 submissions a second."
+              summary: "ash is overloaded, and refuses 10 submissions a second as busy."
 
   - interval: 1m
     input_series:
@@ -192,7 +192,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: ash }
             exp_annotations:
-              summary: "The clock of ash is wrong. It adds -30 s to agree with the other validators."
+              summary: "The clock of ash is wrong. It adds -30 s to its time to agree with the other validators."
 
   - interval: 1m
     input_series:
@@ -230,7 +230,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: ash }
             exp_annotations:
-              summary: "ash lacks 500 old batches, and is not getting them from anyone."
+              summary: "ash lacks 500 old batches, and is making no progress in fetching them."
 
   # Ash's disk is nearly full. Birch's is not, but soon will be.
   - interval: 1m

@@ -15,7 +15,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} cannot reach two thirds of the validators, so it refuses all submissions."
+          summary: "{{ $labels.instance }} cannot reach a quorum (over two thirds) of the validators, so it refuses all submissions."
 
       - alert: TidemarkStalled
         expr: tidemark_clock_epoch - tidemark_next_epoch > 3
@@ -41,7 +41,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} reaches just enough validators. If it loses one more, it will refuse all submissions."
+          summary: "{{ $labels.instance }} reaches only just enough validators for a quorum. If it loses one more, it will refuse all submissions."
 
       - alert: TidemarkPeerUnreachable
         expr: tidemark_peer_reachable == 0
@@ -54,7 +54,7 @@ groups:
         expr: min_over_time(tidemark_peer_backlog_bytes[2m]) > 65536
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has more to send to the validator {{ $labels.peer }} than the network carries."
+          summary: "{{ $labels.instance }} has more to send to the validator {{ $labels.peer }} than the network can carry."
 
       - alert: TidemarkRecovering
         expr: tidemark_state{state="recovering"} == 1
@@ -67,7 +67,7 @@ groups:
         for: 50m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} lacks {{ $value }} old batches, and is not getting them from anyone."
+          summary: "{{ $labels.instance }} lacks {{ $value }} old batches, and is making no progress in fetching them."
 
       - alert: TidemarkDiskFilling
         expr: >-
@@ -83,7 +83,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is in the new committee and cannot vote. It lacks its coin share, or needs an upgrade."
+          summary: "{{ $labels.instance }} is in the new committee but cannot vote. It lacks its share of the new coin key, or its program needs an upgrade."
 
       - alert: TidemarkSlowBatches
         expr: histogram_quantile(0.9, rate(tidemark_lag_seconds_bucket[10m])) > 4
@@ -106,7 +106,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is overloaded, and refuses {{ $value | humanize }} submissions a second."
+          summary: "{{ $labels.instance }} is overloaded, and refuses {{ $value | humanize }} submissions a second as busy."
 
       - alert: TidemarkAnchorBehind
         expr: tidemark_next_epoch - tidemark_anchor_next_epoch > 2
@@ -120,7 +120,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The clock of {{ $labels.instance }} is wrong. It adds {{ $value }} s to agree with the other validators."
+          summary: "The clock of {{ $labels.instance }} is wrong. It adds {{ $value }} s to its time to agree with the other validators."
 
       - alert: TidemarkFork
         expr: increase(tidemark_forks_total[1h]) > 0

@@ -15,13 +15,16 @@ use crate::load::{self};
 use crate::mesh::{Mesh, MeshSetup, Network, Node, SPARE_SUBMITTERS};
 use crate::workload::{self, Spec, Trace, Workload};
 
-/// Submissions a second in the `quarry` workload, of which a devnet sends a share.
+/// The `quarry` workload's rate in submissions a second. A devnet scales that workload to the rate
+/// that was asked for.
 const QUARRY_RATE: f64 = 10_000.0;
-/// The cores on which 25 validators and their clients carry Quarry's load with room to spare.
+/// How many cores 25 validators and their clients need to carry the full `quarry` workload with
+/// room to spare.
 const CORES_FOR_QUARRY: f64 = 16.0;
-/// Marks a folder as a devnet's, which the next devnet may replace, and is locked while one runs.
+/// The name of the file that marks a folder as a devnet's, so that the next devnet may replace its
+/// contents. A running devnet holds a lock on this file.
 const MARKER: &str = "DEVNET";
-/// Years, at any length of epoch.
+/// A number of epochs that lasts for years, however short the epochs are.
 const ENDLESS: u64 = 1 << 31;
 
 /// Run a whole network on this machine, with demonstration traffic, until Ctrl-C.
@@ -30,13 +33,14 @@ pub struct Args {
     /// How many validators to start.
     #[arg(long, value_name = "N", default_value_t = 25)]
     validators: usize,
-    /// The length of an epoch.
+    /// The length of an epoch, in milliseconds.
     #[arg(long, value_name = "MS", default_value_t = 12_000)]
     epoch_ms: u64,
     /// How many submissions a second to send; 0 for none [default: 10000, or fewer on a small machine].
     #[arg(long, value_name = "RATE")]
     load: Option<u32>,
-    /// Where to keep the keys, the data and the logs. An earlier devnet's are replaced.
+    /// The folder for the keys, the data and the logs. Those of an earlier devnet in it are
+    /// deleted.
     #[arg(long, value_name = "DIR", default_value = "devnet")]
     dir: PathBuf,
     /// Stop after this many epochs.
@@ -62,7 +66,8 @@ impl Args {
         let submitters = quarry
             .clone()
             .scaled(load * self.epoch_ms as f64 / quarry.epoch_ms as f64);
-        // Without traffic of its own it still has Quarry's projects, for the user's.
+        // A devnet without traffic still registers all of `quarry`'s projects, so that the user can
+        // submit for them.
         let projects = if load > 0.0 {
             submitters.projects
         } else {
@@ -73,7 +78,8 @@ impl Args {
             projects,
             ..submitters
         };
-        // With the seed that `tidemark load` assumes, it can be pointed at a devnet too.
+        // This is also the default seed of `tidemark load`, so that command derives the same
+        // submitters' keys and works against a devnet.
         let seed = workload::DEFAULT_SEED;
 
         println!(
@@ -167,7 +173,8 @@ fn line(header: &BatchHeader, lag_ms: i64) -> String {
     )
 }
 
-/// Falls faster than the cores do: a thin load makes small parcels, which cost more a submission.
+/// The default rate for this machine. It falls with the square of the number of cores, because a
+/// light load makes small parcels, which cost more for each submission.
 fn bearable_rate() -> u32 {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let share = (cores as f64 / CORES_FOR_QUARRY).powi(2).min(1.0);
@@ -181,7 +188,8 @@ fn bearable_rate() -> u32 {
     rate
 }
 
-/// Empties the folder and locks it, provided that it is new, empty or an idle devnet's.
+/// Empties the folder and locks it. Fails unless the folder is new, is empty, or belongs to a
+/// devnet that has stopped.
 fn claim(folder: &Path) -> Result<File> {
     let (marker, name) = (folder.join(MARKER), folder.display());
     fs::create_dir_all(folder).with_context(|| format!("can't make {name}"))?;

@@ -23,25 +23,26 @@ pub struct Args {
     /// The anchor log's host name.
     #[arg(long, value_name = "HOST")]
     anchor: String,
-    /// Register this workload's submitters and projects.
+    /// Register the submitters and projects of this workload.
     #[arg(long, value_name = "NAME", default_value = "quarry")]
     workload: Workload,
-    /// Multiply their numbers by this.
+    /// Multiply the numbers of submitters and projects by this factor.
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     scale: f64,
-    /// Leave every project open, as `tidemark load --trace` needs, and assign nobody.
+    /// Leave every project open to all submitters. `tidemark load --trace` needs this.
     #[arg(long)]
     open_projects: bool,
-    /// Draws the submitters' keys. Give `tidemark load` the same.
+    /// The random seed for the submitters' keys. Give `tidemark load` the same one.
     #[arg(long, value_name = "S", default_value_t = DEFAULT_SEED)]
     seed: u64,
-    /// The length of an epoch.
+    /// The length of an epoch, in milliseconds.
     #[arg(long, value_name = "MS", default_value_t = 12_000)]
     epoch_ms: u64,
     /// When epoch 0 begins, in milliseconds since the Unix epoch [default: now].
     #[arg(long, value_name = "MS")]
     start_ms: Option<u64>,
-    /// The anchor log's port. Validator i takes the two after 2i more: for peers, then for clients.
+    /// The anchor log's port. Validator i listens on PORT + 2i + 1 for peers, and on PORT + 2i + 2
+    /// for clients.
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..65_000))]
     port: u16,
     /// The address on which every server listens. The default is every interface.

@@ -1,7 +1,8 @@
-//! Looks for the liars' most harmful tactics, by breeding them.
+//! A genetic search for the attacks that do the most harm.
 //!
-//! The search starts from every plan that we know. In each generation it tries a brood of small
-//! changes to the most harmful so far, each in a short run at full scale. It depends only on its seed.
+//! The search starts from the plans in `plans.toml`. In each generation it makes small random
+//! changes to the most harmful plans so far, and tries each new plan in a short run with 25
+//! validators. The same seed always gives the same search.
 
 use std::cmp::Reverse;
 use std::thread;
@@ -13,13 +14,14 @@ use crate::liar::{Aim, Attack, AttackPlan, Tactics};
 use crate::sweep::run_or_panic;
 use crate::{RunOutcome, Scenario};
 
-/// How many of the most harmful tactics go on to breed.
+/// How many of the most harmful plans are kept as parents for the next generation.
 const SURVIVORS: usize = 8;
 
-/// The harm that a search looks for. A broken rule outranks any of them.
+/// The kind of harm that a search maximises. A run that breaks a rule always ranks above one that
+/// does not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum SearchGoal {
-    /// The longest lag, epoch after epoch.
+    /// The longest time from cutoff to final batch, sustained over many epochs.
     Lag,
     /// The longest waits for receipts.
     Receipts,
@@ -27,12 +29,12 @@ pub enum SearchGoal {
     Lateness,
 }
 
-/// Tactics, and what they did.
+/// One candidate plan, and the result of running it.
 #[derive(Clone, Debug)]
 pub struct Trial {
-    /// What the liars did.
+    /// The plan that the liars followed.
     pub tactics: Tactics,
-    /// What came of it.
+    /// The result of the run.
     pub outcome: RunOutcome,
 }
 
@@ -40,16 +42,16 @@ pub struct Trial {
 pub struct Search {
     goal: SearchGoal,
     epochs: u64,
-    /// The attacks that it may use.
+    /// The attacks that the search may use.
     attacks: Vec<Attack>,
     dice: Dice,
-    /// The most harmful first.
+    /// The most harmful plans so far, worst first.
     survivors: Vec<Trial>,
 }
 
 impl Search {
-    /// A search that plays each trial for so many epochs. Leaving some attacks out shows what the
-    /// others can do.
+    /// A search that runs each candidate for `epochs` epochs. Excluding attacks with `without`
+    /// shows how much harm the remaining ones can do.
     pub fn new(goal: SearchGoal, epochs: u64, without: &[Attack], seed: u64) -> Self {
         let attacks = Attack::ALL
             .iter()
@@ -76,7 +78,8 @@ impl Search {
             _ => (0..size).map(|_| self.child()).collect(),
         };
         self.survivors.extend(try_all(brood, self.epochs, threads));
-        // Of two that do the same harm, the simpler says more.
+        // Of two plans that do the same harm, prefer the one with fewer attacks, since it shows
+        // better what causes the harm.
         self.survivors.sort_by_key(|Trial { tactics, outcome }| {
             let attacks = tactics.attacks.len() + tactics.second_attacks.len();
             (
@@ -119,8 +122,9 @@ impl SearchGoal {
         }: &RunOutcome,
     ) -> u64 {
         match self {
-            // What can be had in every epoch matters most. Validators soon learn whom to ask last, and
-            // a slow favourite loses its seat. So that shows in the later epochs with honest favourites.
+            // Harm that can be repeated in every epoch matters most. Validators soon learn which
+            // peers to ask last, and a slow favourite is demoted. So the score rests mainly on the
+            // second half of the run, and on its epochs with an honest favourite.
             Self::Lag => {
                 let epochs = pace
                     .lags_ms
@@ -137,7 +141,8 @@ impl SearchGoal {
                     .unwrap_or(&0);
                 4 * median_ms + pace.worst_lag_ms()
             }
-            // The mean breaks ties, and shows the search the way before the slowest 1% moves.
+            // The mean breaks ties, and rewards progress that has not yet moved the 99th
+            // percentile.
             Self::Receipts => {
                 let mean_ms = pace.waits_ms.iter().sum::<u64>() / pace.waits_ms.len().max(1) as u64;
                 4 * pace.receipt_p99_ms() + mean_ms
@@ -188,7 +193,8 @@ fn mutate(tactics: &mut Tactics, mate: &Tactics, allowed: &[Attack], dice: &mut 
             *liars =
                 (*liars - dice.some_of(*liars, 1)) | dice.some_of(Tactics::EVERYONE - *liars, 1)
         }
-        // Liars that fill whole regions leave the honest validators furthest from a quorum.
+        // Choose liars that fill whole regions, which leaves the honest validators as far as
+        // possible from a quorum.
         8 => {
             let ranked = Aim::draw(dice).rank(Tactics::EVERYONE);
             *liars = ranked.into_iter().take(liars.len()).collect();

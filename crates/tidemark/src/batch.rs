@@ -1,3 +1,5 @@
+//! `tidemark batch`: fetches an epoch's batch, verifies it, and prints its results.
+
 use anyhow::{Context, Result};
 use tidemark_client::Client;
 use tidemark_types::api::BatchReply;
@@ -6,7 +8,7 @@ use tidemark_types::{BatchHeader, Epoch, ProjectId, ProjectResult};
 use crate::mesh::MeshArgs;
 use crate::output::OutputArgs;
 
-/// How many results fit a screen beside their batch's summary.
+/// How many results are printed under a batch's summary, so that the output fits on a screen.
 const SHOWN: usize = 10;
 
 /// Show an epoch's results, after checking the validators' signatures on them.
@@ -14,10 +16,10 @@ const SHOWN: usize = 10;
 pub struct BatchCommand {
     /// The epoch [default: the latest].
     epoch: Option<Epoch>,
-    /// Show only this project's result. With --json, its proof too.
+    /// Show only this project's result. With --json, the output includes its proof.
     #[arg(long, value_name = "NAME|N")]
     project: Option<String>,
-    /// Go on with each later epoch as it comes.
+    /// Keep running, and show each later epoch as it becomes final.
     #[arg(long)]
     follow: bool,
     #[command(flatten)]

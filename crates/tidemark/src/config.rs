@@ -1,4 +1,5 @@
-//! A server's local settings: flags override the environment, which overrides the file.
+//! The settings of a validator and of the anchor log. A flag overrides the environment variable,
+//! and the environment variable overrides the TOML file.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -10,22 +11,24 @@ use crate::output::read;
 
 #[derive(clap::Args)]
 pub struct ValidatorFlags {
-    /// The TOML file. Paths in it start from its folder [default: validator.toml, if there is one].
+    /// The settings file. Paths in it are relative to its folder [default: validator.toml, if there
+    /// is one].
     #[arg(long, env = "TIDEMARK_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
-    /// The network's genesis [default: genesis.json].
+    /// The genesis file, which defines the network [default: genesis.json].
     #[arg(long, env = "TIDEMARK_GENESIS", value_name = "FILE")]
     genesis: Option<PathBuf>,
     /// This validator's secret key [default: validator.key].
     #[arg(long, env = "TIDEMARK_KEY", value_name = "FILE")]
     key: Option<PathBuf>,
-    /// The secret share that `ceremony finish` wrote [default: coin.share].
+    /// This validator's secret share of the coin's key, from `ceremony finish` [default:
+    /// coin.share].
     #[arg(long, env = "TIDEMARK_COIN_SHARE", value_name = "FILE")]
     coin_share: Option<PathBuf>,
     /// The folder for this validator's data [default: data].
     #[arg(long, env = "TIDEMARK_DATA_DIR", value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// How many of the latest epochs' batches to keep [default: all].
+    /// Keep the batches of only this many of the latest epochs [default: all].
     #[arg(long, env = "TIDEMARK_KEEP_EPOCHS", value_name = "N")]
     keep_epochs: Option<u64>,
     /// Where to listen for the other validators, on UDP [default: 0.0.0.0:7400].
@@ -37,13 +40,15 @@ pub struct ValidatorFlags {
     /// The anchor log's URL [default: http://127.0.0.1:7402].
     #[arg(long, env = "TIDEMARK_ANCHOR", value_name = "URL")]
     anchor: Option<String>,
-    /// A mesh.json whose URLs to publish, so that a client need know only this validator's.
+    /// A mesh.json with every server's URL. This validator publishes them, so that a client can
+    /// start from its URL alone.
     #[arg(long, env = "TIDEMARK_DIRECTORY", value_name = "FILE")]
     directory: Option<PathBuf>,
-    /// The most threads that check signatures [default: one a core, up to 4].
+    /// The most threads to use for checking signatures [default: one for each core, up to 4].
     #[arg(long, env = "TIDEMARK_THREADS", value_name = "N")]
     threads: Option<usize>,
-    /// The other validators' addresses, separated by commas. They add to those in the file.
+    /// The other validators' addresses, separated by commas. They are added to those in the
+    /// settings file.
     #[arg(long, env = "TIDEMARK_PEERS", value_name = "NAME=HOST:PORT", value_delimiter = ',', value_parser = peer)]
     peers: Vec<(String, String)>,
 }
@@ -72,10 +77,11 @@ impl ValidatorFlags {
 
 #[derive(clap::Args)]
 pub struct AnchorFlags {
-    /// The TOML file. Paths in it start from its folder [default: anchor.toml, if there is one].
+    /// The settings file. Paths in it are relative to its folder [default: anchor.toml, if there is
+    /// one].
     #[arg(long, env = "TIDEMARK_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
-    /// The network's genesis [default: genesis.json].
+    /// The genesis file, which defines the network [default: genesis.json].
     #[arg(long, env = "TIDEMARK_GENESIS", value_name = "FILE")]
     genesis: Option<PathBuf>,
     /// The folder for the log [default: anchor-data].
@@ -97,7 +103,8 @@ impl AnchorFlags {
     }
 }
 
-/// The file's folder and its settings.
+/// Reads the settings from the `named` file, or else from the `usual` one if it exists, or else
+/// uses the defaults. Also returns the file's folder, from which its relative paths start.
 fn load<T: DeserializeOwned + Default>(
     named: Option<PathBuf>,
     usual: &str,
@@ -106,7 +113,8 @@ fn load<T: DeserializeOwned + Default>(
         return Ok(Default::default());
     };
     let text = read(&path)?;
-    // The parser's own report quotes the line, which is a secret if this is a key file by mistake.
+    // The TOML parser's own message quotes the offending line. If the user named a key file by
+    // mistake, that would print the secret, so only the line's number is reported.
     let settings = toml::from_slice(&text).map_err(|error| {
         let before = &text[..error.span().map_or(0, |span| span.start)];
         let line = before.split(|&byte| byte == b'\n').count();

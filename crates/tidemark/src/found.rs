@@ -1,4 +1,5 @@
-//! Founding a network: keys, the ceremony's steps, and the genesis.
+//! The commands that found a network: `keygen`, the five steps of `ceremony`, and `genesis`. The
+//! ceremony's cryptography is in the `tidemark-ceremony` crate; this module handles its files.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -14,10 +15,10 @@ use tidemark_types::{Charter, Genesis, Limits, Member, PublicKey, SecretKey};
 
 use crate::output::{OutputArgs, read, write, write_json};
 
-/// Make a key for a validator or a submitter, and print its public half.
+/// Make a secret key for a validator, a submitter or the registrar, and print its public key.
 #[derive(clap::Args)]
 pub struct Keygen {
-    /// Where to keep the secret. An existing file is never replaced.
+    /// The file to write the secret key to. An existing file is never replaced.
     file: PathBuf,
     #[command(flatten)]
     output: OutputArgs,
@@ -35,11 +36,13 @@ impl Keygen {
 /// Found a new network together with the other validators' operators.
 ///
 /// The ceremony makes the genesis, which is the file that defines the network. It also gives each
-/// validator a secret share of one joint key, the coin's, with which validators break tied votes.
+/// validator a secret share of one joint key, which nobody ever holds whole. Validators use that
+/// key to flip a common coin when their votes are split.
 ///
 /// Every operator takes these steps in order. Each of the first four writes a public file: send
 /// yours to the others, and wait for all of theirs before the next step. Any step can be repeated.
-/// A new committee takes the first four in a new folder, and then uses `tidemark amend`.
+/// To change the validators of a running network, the new ones and those who stay take the first
+/// four steps in a new folder, and then use `tidemark amend`.
 #[derive(clap::Subcommand)]
 pub enum Ceremony {
     /// Step 1: write your card, which has your validator's name and public keys.
@@ -60,7 +63,7 @@ pub enum Ceremony {
     Finish(Finish),
 }
 
-/// One operator's key and its copy of the public files.
+/// The options that every step takes: the operator's key, and its folder of public files.
 #[derive(clap::Args)]
 pub struct OperatorArgs {
     /// This validator's secret key, from `tidemark keygen`.
@@ -71,7 +74,7 @@ pub struct OperatorArgs {
         default_value = "validator.key"
     )]
     key: PathBuf,
-    /// The folder of public files, everyone's and this operator's own.
+    /// The folder that holds the ceremony's public files, both yours and the other operators'.
     #[arg(long, value_name = "DIR", default_value = "ceremony")]
     dir: PathBuf,
     #[command(flatten)]
@@ -80,7 +83,7 @@ pub struct OperatorArgs {
 
 #[derive(clap::Args)]
 pub struct Finish {
-    /// The first submitters: one public key on each line.
+    /// A file with the public keys of the first submitters, one on each line.
     #[arg(long, value_name = "FILE", required_unless_present = "registrar")]
     submitters: Option<PathBuf>,
     /// How many projects there are at first. They are open to every submitter, and have no names.
@@ -91,7 +94,9 @@ pub struct Finish {
         required_unless_present = "registrar"
     )]
     projects: u32,
-    /// The public key that may change the registry later. Without one, the committee must name one first.
+    /// The public key of the registrar, who may add and change submitters and projects later.
+    /// Without one, the registry is fixed until the operators name a registrar with
+    /// `tidemark amend`.
     #[arg(long, value_name = "KEY")]
     registrar: Option<PublicKey>,
     /// When epoch 0 begins, in UTC, such as 2027-03-01T12:00:00Z.
@@ -100,7 +105,7 @@ pub struct Finish {
     /// Accept a start time that is more than a day ago.
     #[arg(long)]
     allow_past_start: bool,
-    /// The length of an epoch.
+    /// The length of an epoch, in milliseconds.
     #[arg(long, value_name = "MS", default_value_t = 12_000)]
     epoch_ms: u32,
     /// Where to write the genesis.
@@ -111,7 +116,7 @@ pub struct Finish {
         default_value = "genesis.json"
     )]
     genesis: PathBuf,
-    /// Where to write the secret share.
+    /// Where to write this validator's secret share of the coin's key.
     #[arg(
         long,
         env = "TIDEMARK_COIN_SHARE",
@@ -218,7 +223,8 @@ impl Files<'_> {
     }
 }
 
-/// The validators of a ceremony whose files are all there, the coin, and the share of `key`'s holder.
+/// Reads a ceremony in which every operator has taken the `close` step. Returns its validators, and
+/// the outcome for the holder of `key`: the coin's public key and that operator's share.
 pub fn finish_ceremony(dir: &Path, key: &SecretKey) -> Result<(Vec<Member>, CeremonyOutput)> {
     let (files, roster) = (Files { dir }, Files { dir }.roster()?);
     let operator = Operator::new(&roster, key)?;
@@ -266,7 +272,8 @@ impl Finish {
             "{} already holds another genesis: move it aside if this one is to replace it",
             self.genesis.display()
         );
-        // With the genesis there already, this is an operator who is making a lost share again.
+        // If the genesis file exists already, the operator is repeating this step to recover a lost
+        // share, so a start time in the past is expected.
         if !self.allow_past_start && !self.genesis.exists() {
             refuse_past_start(self.start, self.epoch_ms)?;
         }
@@ -280,7 +287,8 @@ impl Finish {
     }
 }
 
-/// Operators may finish some hours after the time that they agreed on. More is probably a typo.
+/// Refuses a start time that is more than a day ago, which is probably a typo. A smaller delay is
+/// allowed, because operators may finish some hours after the time that they agreed on.
 fn refuse_past_start(start: SystemTime, epoch_ms: u32) -> Result<()> {
     const DAY: Duration = Duration::from_secs(24 * 3600);
     let past = start.elapsed().unwrap_or_default();
@@ -310,7 +318,7 @@ fn read_registry(path: &Path) -> Result<Vec<PublicKey>> {
 /// Check a network's genesis file, and print its hash, its validators and its start time.
 #[derive(clap::Args)]
 pub struct ShowGenesis {
-    /// The genesis.
+    /// The genesis file.
     #[arg(env = "TIDEMARK_GENESIS", default_value = "genesis.json")]
     file: PathBuf,
     #[command(flatten)]

@@ -1,4 +1,5 @@
-//! The command line. It parses, calls the other crates and prints; it decides nothing.
+//! The `tidemark` program. It parses the command line, calls the other crates and prints their
+//! results. No rule of the protocol is implemented here.
 
 mod amend;
 mod batch;
@@ -17,7 +18,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-/// The system's allocator keeps what a flood of clients made it take. This one gives it back.
+/// We use jemalloc because it returns freed memory to the operating system. The system's allocator
+/// would keep the memory that it took during a flood of clients.
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
@@ -97,7 +99,8 @@ impl Command {
 
 fn main() -> ExitCode {
     Command::parse().run().unwrap_or_else(|error| {
-        // `head` has seen enough, which is not worth a message.
+        // A broken pipe only means that a program such as `head` stopped reading our output, so no
+        // error is printed for it.
         if !matches!(error.downcast_ref::<std::io::Error>(), Some(io) if io.kind() == ErrorKind::BrokenPipe) {
             eprintln!("error: {error:#}");
         }

@@ -1,4 +1,4 @@
-//! What the commands that talk to a mesh have in common.
+//! The `--mesh` and `--network` options, shared by every command that talks to a running network.
 
 use std::path::PathBuf;
 
@@ -23,7 +23,7 @@ pub struct MeshArgs {
 }
 
 impl MeshArgs {
-    /// A client that knows the present committee, if any server answers.
+    /// Opens a client, and has it learn the present committee if any server answers.
     pub async fn client(&self) -> Result<Client> {
         let client = self.open().await?;
         client.refresh().await;
@@ -56,7 +56,8 @@ pub fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
         .enable_all()
         .build()?;
     let outcome = runtime.block_on(command);
-    // A name lookup for a server that was not needed after all cannot be interrupted.
+    // Do not wait for the runtime's threads. One may be blocked in a DNS lookup, which cannot be
+    // cancelled, for a server that we no longer need.
     runtime.shutdown_background();
     outcome
 }

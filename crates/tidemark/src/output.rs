@@ -1,4 +1,4 @@
-//! Readable by default, JSON for scripts.
+//! Printing and file helpers. Commands print readable text by default, and JSON with `--json`.
 
 use std::fmt::Display;
 use std::io::Write;
@@ -9,13 +9,13 @@ use serde::Serialize;
 
 #[derive(clap::Args)]
 pub struct OutputArgs {
-    /// Print JSON, one value a line.
+    /// Print JSON, one value on each line.
     #[arg(long)]
     json: bool,
 }
 
 impl OutputArgs {
-    /// Prints one of two forms of the same answer.
+    /// Prints `value` as JSON if `--json` was given, and `text` otherwise.
     pub fn show(&self, value: &impl Serialize, text: impl Display) -> Result<()> {
         let line = if self.json {
             serde_json::to_string(value)?

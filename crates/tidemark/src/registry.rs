@@ -1,4 +1,5 @@
-//! The registrar's command, and a way for anyone to read the registry.
+//! `tidemark registry`: `apply`, with which the registrar changes the submitters and projects, and
+//! `show`, with which anyone reads them. See `docs/registry.md`.
 
 use std::path::PathBuf;
 
@@ -41,7 +42,7 @@ The file has one order on each line, and # starts a comment:
 A PROJECT is a name or a number. A SUBMITTER is a number, or a key that it has or once had.
 An order that has been carried out already does nothing, so it is safe to run the file again.";
 
-/// As the registrar, carry out a file of orders, and wait until batches have applied them.
+/// As the registrar, make the changes that a file of orders lists, and wait until they are applied.
 #[derive(clap::Args)]
 #[command(after_help = ORDERS)]
 pub struct Apply {
@@ -58,10 +59,10 @@ pub struct Apply {
     /// Only check the file, and say what it would change.
     #[arg(long)]
     dry_run: bool,
-    /// For how many epochs each amendment stays valid, if it is not applied.
+    /// For how many epochs each signed change (amendment) may wait to be applied before it expires.
     #[arg(long, value_name = "EPOCHS", default_value_t = 25)]
     lifetime: u32,
-    /// Keep each signed amendment in this folder, before it is sent.
+    /// Save a copy of each signed amendment in this folder before sending it.
     #[arg(long, value_name = "DIR")]
     save: Option<PathBuf>,
     #[command(flatten)]
@@ -150,7 +151,8 @@ fn summary(before: &tidemark_types::Registry, change: &RegistryChange) -> String
     )
 }
 
-/// Show the registry in brief, or one record in it, verified against the genesis.
+/// Show a summary of the registry, or one project or submitter, after verifying it against the
+/// genesis.
 #[derive(clap::Args)]
 pub struct Show {
     /// Show this project.

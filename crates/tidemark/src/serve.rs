@@ -1,4 +1,5 @@
-//! Running a validator, an observer or the anchor log.
+//! The commands that run a server (`validator`, `observer` and `anchor`), and those that prepare a
+//! validator's data folder (`init` and `rescue`).
 
 use std::io::IsTerminal;
 use std::net::SocketAddr;
@@ -13,9 +14,11 @@ use crate::config::{AnchorFlags, ValidatorFlags};
 use crate::mesh::MeshArgs;
 use crate::output::OutputArgs;
 
-/// Prepare a validator's data folder, once, before the network's first start.
+/// Prepare a validator's data folder, once, before that validator's first start.
 ///
-/// Never run it for a replaced disk: a validator that finds its folder empty recovers by itself.
+/// Never run it after losing or replacing a disk. It tells the validator that it has never voted,
+/// so the validator could contradict its earlier votes. A validator that finds its folder empty
+/// recovers by itself.
 #[derive(clap::Args)]
 pub struct Init {
     #[command(flatten)]
@@ -60,7 +63,7 @@ impl ValidatorCommand {
 pub struct ObserverCommand {
     #[command(flatten)]
     mesh: MeshArgs,
-    /// The folder for the archive.
+    /// The folder in which to store the batches.
     #[arg(
         long,
         env = "TIDEMARK_DATA_DIR",
@@ -76,13 +79,14 @@ pub struct ObserverCommand {
         default_value = "127.0.0.1:7403"
     )]
     api_listen: SocketAddr,
-    /// How many of the latest epochs' batches to keep [default: all].
+    /// Keep the batches of only this many of the latest epochs [default: all].
     #[arg(long, env = "TIDEMARK_KEEP_EPOCHS", value_name = "N")]
     keep_epochs: Option<u64>,
-    /// Another observer, to ask for each batch before any validator. Repeat it for each.
+    /// Another observer's URL, which is asked for each batch before any validator is. May be
+    /// repeated.
     #[arg(long, value_name = "URL")]
     from: Vec<String>,
-    /// Offer the anchor log the batches that it lacks, as validators do.
+    /// Send the anchor log any batches that it lacks, as validators do.
     #[arg(long)]
     refill_anchor_log: bool,
     #[command(flatten)]
@@ -136,18 +140,20 @@ impl Anchor {
     }
 }
 
-/// Let a stopped validator go on after more than a third of the mesh lost their disks at once.
+/// Prepare a stopped validator to restart from the anchor log, after a third or more of the
+/// validators lost their disks at once.
 #[derive(clap::Args)]
 pub struct RescueCommand {
     #[command(flatten)]
     flags: ValidatorFlags,
-    /// The API of a validator or an observer that has the recent batches. Repeat it for each.
+    /// The URL of a validator or an observer that has the recent batches. May be repeated.
     #[arg(long, value_name = "URL")]
     from: Vec<String>,
-    /// Keep just the anchor log's part of any batch whose entries nobody has.
+    /// If no server has a batch's list of submissions (its entries), keep only its header and
+    /// results, from the anchor log.
     #[arg(long)]
     without_entries: bool,
-    /// Go ahead. Without this it only says what is at risk.
+    /// Carry out the rescue. Without this, the command only explains what may be lost.
     #[arg(long)]
     accept_the_risk: bool,
     #[command(flatten)]
@@ -190,7 +196,7 @@ struct Logs {
         default_value = "info"
     )]
     log: Targets,
-    /// Log JSON, one event a line.
+    /// Log in JSON, one event on each line.
     #[arg(long, env = "TIDEMARK_LOG_JSON")]
     json: bool,
 }

@@ -1,3 +1,5 @@
+//! `tidemark status`: asks every validator and the anchor log for its status, and prints a table.
+
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
@@ -124,7 +126,7 @@ impl<T> StatusOrError<T> {
     fn describe(&self, row: impl Fn(&T) -> String) -> String {
         match self {
             Self::Given(status) => row(status),
-            // A server chooses the words of its own refusal.
+            // The error may quote text from the server, so terminal escapes are removed from it.
             Self::Failed { error } => error.replace(char::is_control, " "),
         }
     }
@@ -155,7 +157,8 @@ fn same_network(client: &Client, genesis: Hash) -> Result<()> {
     Ok(())
 }
 
-/// A validator chooses the words of its own status, so only names from the genesis are printed.
+/// Warns if peers have seen a second process use this validator's key. A status is not trusted, so
+/// only the names in it that belong to the committee are printed.
 fn duplicate_key_warning(name: &str, status: &api::Status, members: &[Member]) -> Option<String> {
     let mut names: Vec<_> = members.iter().map(|member| member.name.clone()).collect();
     names.retain(|name| status.duplicate_key_reporters.contains(name));
@@ -195,7 +198,8 @@ fn history(status: &api::Status) -> String {
         unchecked,
     } = status.history;
     match status.state {
-        // It does not know yet how much there is.
+        // A validator in these states does not know yet how many batches exist, so its `complete`
+        // means nothing.
         State::Starting | State::Recovering | State::Behind if complete => "-".into(),
         _ if complete && kept_from.0 == 0 => "complete".into(),
         _ if complete => format!("complete from epoch {kept_from}"),

@@ -1,3 +1,5 @@
+//! `tidemark submit`: signs one hash, gets a receipt for it, and can wait for its batch.
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -16,7 +18,7 @@ use crate::verify;
 /// The receipt is the validators' signed promise that a batch will list the submission.
 #[derive(clap::Args)]
 pub struct Submit {
-    /// The submitter's secret key.
+    /// The file with the submitter's secret key.
     #[arg(long, env = "TIDEMARK_SUBMITTER_KEY", value_name = "FILE")]
     key: PathBuf,
     /// The name or the number of the project that the hash is for.
@@ -27,7 +29,7 @@ pub struct Submit {
     /// The epoch that the hash is for [default: the one in progress].
     #[arg(long, value_name = "N")]
     epoch: Option<Epoch>,
-    /// Keep the receipt in this new file, for `tidemark verify`.
+    /// Save the receipt in this file, for `tidemark verify`. The file must not exist yet.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Then wait for the epoch's batch, and say what became of the submission.
@@ -48,7 +50,7 @@ struct Content {
     /// The content's SHA-256, as hex or as an IPFS CID.
     #[arg(long)]
     hash: Option<Hash>,
-    /// The content itself, to be hashed.
+    /// A file whose SHA-256 is to be submitted. The file itself is not sent.
     #[arg(long)]
     file: Option<PathBuf>,
 }
@@ -84,7 +86,8 @@ impl Submit {
             answer => answer?,
         };
 
-        // Printed first, so that a file that cannot be written does not lose it.
+        // The receipt is printed before it is saved, so that it is not lost if the file cannot be
+        // written.
         self.output.show(&receipt, verify::promise(&receipt))?;
         if let Some(out) = &self.out {
             create_json(out, &receipt)?;
@@ -97,7 +100,8 @@ impl Submit {
     }
 }
 
-/// Calls each validator once more, to say what went wrong: an untrusted certificate, for example.
+/// Finds the cause when no validator answered a submission, such as an untrusted certificate. It
+/// asks each validator for its status, and reports the first error.
 async fn why_unanswered(client: &Client) -> Error {
     let roster = client.roster();
     let statuses = join_all(roster.validators().map(|(_, server)| server.status())).await;

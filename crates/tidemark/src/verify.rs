@@ -1,4 +1,4 @@
-//! Checking what validators hand out, trusting none of them.
+//! `tidemark verify`: checks a saved receipt, batch, result or proof, without trusting any server.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -16,7 +16,8 @@ use crate::batch;
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, read};
 
-/// The exit code while the batch that will tell is not anchored. A usage error has 2.
+/// The exit code when it is too early to tell, because the batch that decides is not anchored yet.
+/// It is 3 because `clap` exits with 2 for a usage error.
 const PENDING: u8 = 3;
 const POLL: Duration = Duration::from_millis(500);
 
@@ -28,12 +29,13 @@ const POLL: Duration = Duration::from_millis(500);
 /// Exits with 0 if all is well, 3 if it is too early to tell, and 1 otherwise.
 #[derive(clap::Args)]
 pub struct Verify {
-    /// The JSON file, as `submit`, `batch`, the API or the status page gave it.
+    /// The JSON file to check, as saved from `submit`, `batch`, the API or the status page.
     file: PathBuf,
-    /// Use no network: check only the signatures and proofs, against this genesis.
+    /// Use no network. Check only the signatures and proofs, against this genesis file.
     #[arg(long, value_name = "GENESIS")]
     offline: Option<PathBuf>,
-    /// With --offline: the reply of /v1/handovers, for what a later committee has signed.
+    /// With --offline: a saved reply of /v1/handovers. It is needed if the validators have changed
+    /// since the genesis.
     #[arg(long, value_name = "FILE", requires = "offline")]
     handovers: Vec<PathBuf>,
     /// If the receipt's batch is not in the anchor log yet, wait for it.
@@ -102,7 +104,7 @@ fn with_handovers(mut genesis: Genesis, files: &[PathBuf]) -> Result<Genesis> {
 }
 
 impl Document {
-    /// What the document proves.
+    /// Verifies the document's signatures and proofs, and returns text that says what it proves.
     fn check(&self, genesis: &Genesis) -> Result<String, Invalid> {
         match self {
             Self::Receipt(receipt) => receipt.verify(genesis).map(|()| promise(receipt)),
@@ -149,7 +151,7 @@ impl Document {
     }
 }
 
-/// What a valid receipt promises.
+/// Describes in words what a valid receipt promises.
 pub fn promise(receipt: &Receipt) -> String {
     let (claim, deadline) = (receipt.claim(), receipt.deadline());
     let place = if deadline == claim.epoch {
@@ -174,7 +176,8 @@ fn describe(
     format!("submitter {submitter} says {hash} for project {project} in epoch {epoch}")
 }
 
-/// Says whether the anchor log's batches keep a receipt's promise.
+/// Checks whether a final batch lists the receipt's submission in time, prints the verdict, and
+/// returns the exit code. With `wait`, it polls until the verdict is no longer pending.
 pub async fn judge(
     client: &Client,
     receipt: &Receipt,

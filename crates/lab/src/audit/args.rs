@@ -1,4 +1,4 @@
-//! `tidemark audit`.
+//! The command line of `tidemark audit`.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -12,16 +12,17 @@ use tidemark_types::SubmitterId;
 use super::{Figures, Violation};
 use crate::record::{self, RunRecord};
 
-/// Check a record of `tidemark load` against the five promises, and report its figures.
+/// Check what `tidemark load` recorded against Tidemark's five promises, and report performance.
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// The record's folders. Shard 0's comes first.
+    /// The folders that `tidemark load` wrote, one for each shard. Name that of shard 0 first.
     #[arg(value_name = "DIR", required = true)]
     record: Vec<PathBuf>,
-    /// Read the batches from this mesh into the record first. It is needed once, while the mesh runs.
+    /// First download the batches into the record, from the network in this mesh.json. Do this
+    /// once, while the network is still running.
     #[arg(long, value_name = "FILE")]
     mesh: Option<PathBuf>,
-    /// Allow batches to list submitters that the load did not play.
+    /// Allow the batches to list submitters that `tidemark load` did not send for.
     #[arg(long)]
     other_traffic: bool,
     /// Print the report as JSON.

@@ -15,9 +15,10 @@ use crate::workload::{DEFAULT_SEED, Trace, Workload};
 const VALIDATORS: usize = 25;
 const EPOCHS: u64 = 25;
 
-/// Start a fresh mesh, load it, audit the record, stop everything and report.
+/// Run a benchmark: start a new network, send it traffic, check the results, stop it and report.
 ///
-/// Exits with 1 if a promise was broken, a process ended unasked or a validator never recovered.
+/// Exits with 1 if a promise was broken, a process exited unexpectedly or a validator never
+/// recovered.
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("traffic").required(true))]
 pub struct Args {
@@ -30,16 +31,18 @@ pub struct Args {
     /// How many epochs to measure [default: 25, or the whole trace].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     epochs: Option<u64>,
-    /// Draws the traffic, the submitters' keys, the faulty validators and the random faults.
+    /// The random seed for the traffic, the submitters' keys, the choice of faulty validators and
+    /// the random faults.
     #[arg(long, value_name = "S", default_value_t = DEFAULT_SEED)]
     pub(super) seed: u64,
     /// How many validators to start [default: 25, or as the trace says].
     #[arg(long, value_name = "N")]
     validators: Option<usize>,
-    /// Delay every link by this table of round trips, such as data/world-rtt.csv.
+    /// Delay every link according to this table of round-trip times, such as data/world-rtt.csv.
     #[arg(long, value_name = "FILE")]
     pub(super) rtt: Option<PathBuf>,
-    /// Make K validators crashed, frozen, slow or lying, from the first epoch's cutoff on.
+    /// Make K validators faulty from the end of the first epoch on, as in 8:crashed. HOW is
+    /// crashed, frozen, slow or lying.
     #[arg(long, value_name = "K:HOW")]
     pub(super) faulty: Option<Faulty>,
     /// Keep the report, the record, the logs and the plots in this folder.
@@ -49,23 +52,25 @@ pub struct Args {
     #[arg(long)]
     json: bool,
 
-    /// Multiply the workload's submitters and projects, and so its rate, by this.
+    /// Multiply the workload's submitters and projects, and so its rate, by this factor.
     #[arg(long, value_name = "FACTOR", conflicts_with = "trace", help_heading = MORE)]
     scale: Option<f64>,
-    /// The share of the submitters that send in each epoch, as in 0.2,1,1,0.2. The last one holds
-    /// to the end.
+    /// The fraction of the submitters that send in each epoch, as in 0.2,1,1,0.2. The last value
+    /// applies to all later epochs.
     #[arg(long, value_name = "SHARE,...", value_delimiter = ',', help_heading = MORE)]
     shares: Vec<f64>,
-    /// The length of an epoch. Each carries as many submissions as before [default: 12000].
+    /// The length of an epoch. The submissions in each epoch stay the same, so shorter epochs raise
+    /// the rate [default: 12000].
     #[arg(long, value_name = "MS", conflicts_with = "trace", help_heading = MORE)]
     epoch_ms: Option<u64>,
-    /// Play these faults: a JSON list like the one in a trace's workload.json.
+    /// Inject the faults in this file: a JSON list like the one in a trace's workload.json.
     #[arg(long, value_name = "FILE", conflicts_with = "trace", help_heading = MORE)]
     faults: Option<PathBuf>,
-    /// Play random faults throughout, drawn by the seed.
+    /// Inject random faults throughout the run, chosen by the seed.
     #[arg(long, help_heading = MORE)]
     pub(super) chaos: bool,
-    /// Which validators are faulty, as in 0,1,2. The lowest are the busiest [default: drawn by the seed].
+    /// Which validators are faulty, as in 0,1,2. Those with the lowest indexes get the most traffic
+    /// [default: chosen by the seed].
     #[arg(long, value_name = "I,...", value_delimiter = ',', requires = "faulty", help_heading = MORE)]
     faulty_validators: Vec<usize>,
     /// The liars' plan of attack, such as `worst`; see `tidemark-liar --help`.
@@ -74,8 +79,8 @@ pub struct Args {
     /// Add this delay to every link between validators, each way.
     #[arg(long, value_name = "MS", default_value_t = 0, help_heading = MORE)]
     stretch_ms: u64,
-    /// Where the validators keep their data during the run. On a memory file system syncs are free,
-    /// and the figures mean little.
+    /// Where the validators keep their data during the run. Use a real disk: on an in-memory file
+    /// system `fsync` costs nothing, so the figures would mean little.
     #[arg(long, value_name = "DIR", env = "TMPDIR", default_value = "/var/tmp", help_heading = MORE)]
     pub(super) scratch: PathBuf,
 }
@@ -100,7 +105,7 @@ impl Args {
         })
     }
 
-    /// What to send, checked against the other options.
+    /// The traffic and faults to play, after checking that they agree with the other options.
     pub(super) fn trace(&self) -> Result<Trace> {
         let mut trace = match (&self.trace, self.workload) {
             (Some(folder), _) => {
@@ -159,7 +164,8 @@ impl Args {
             .transpose()
     }
 
-    /// The state of the links at the start, or `None` if this run can do without them.
+    /// The initial delays of the simulated links, or `None` if this run never delays or cuts a
+    /// link.
     pub(super) fn conditions(&self, trace: &Trace) -> Result<Option<Conditions>> {
         let needed = self.rtt.is_some()
             || self.stretch_ms > 0

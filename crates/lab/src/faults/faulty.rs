@@ -14,15 +14,16 @@ use crate::clock::sleep_until_ms;
 use crate::workload::{Action, PlannedFault};
 
 const SLOWEST_MS: u64 = 600;
-/// Keeps this draw apart from the workload's, which has the same seed.
+/// The random generator's stream. It makes this choice independent of the workload's random
+/// numbers, which come from the same seed.
 const STREAM: u64 = u64::from_le_bytes(*b"  faulty");
 
 /// How many validators are faulty, and how.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Faulty {
-    /// How many.
+    /// How many validators are faulty.
     pub count: usize,
-    /// How.
+    /// In what way they are faulty.
     pub how: How,
 }
 
@@ -31,9 +32,9 @@ pub struct Faulty {
 pub enum How {
     /// Killed, and never restarted.
     Crashed,
-    /// Frozen with its connections open, so that only silence shows it.
+    /// Frozen with its connections open, so that peers notice only its silence.
     Frozen,
-    /// Everything it sends is late, by its own draw.
+    /// Everything that it sends is delayed, by a random amount that is fixed for each validator.
     Slow,
     /// It runs `tidemark-liar`.
     Lying,
@@ -42,15 +43,15 @@ pub enum How {
 /// The validators that are faulty in one run.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Culprits {
-    /// How.
+    /// In what way they are faulty.
     pub how: How,
-    /// Each one's index, and how late it sends if they are slow.
+    /// Each faulty validator's index, and its delay. The delay is used only if they are slow.
     delays: BTreeMap<usize, Duration>,
 }
 
 impl Faulty {
-    /// Which of `size` validators they are: those `named`, or if none is, a draw. One seed draws
-    /// the same ones for every way.
+    /// Chooses the faulty validators among `size`: those `named`, or random ones if none is named.
+    /// A seed chooses the same validators whatever the kind of fault.
     pub fn choose(self, size: usize, named: &[usize], seed: u64) -> Result<Culprits> {
         let Self { count, how } = self;
         ensure!(
@@ -100,7 +101,7 @@ impl FromStr for Faulty {
 }
 
 impl Player<'_> {
-    /// Makes these validators faulty at `at_ms`, for good.
+    /// Makes these validators faulty from `at_ms` until the end of the run.
     pub async fn afflict(&self, culprits: &Culprits, at_ms: u64) -> Result<()> {
         let validators = culprits.validators();
         let action = match culprits.how {
@@ -111,7 +112,7 @@ impl Player<'_> {
                 eprintln!("fault: slow {:?}", culprits.delays);
                 return self.change_links(|conditions| conditions.slow = culprits.delays.clone());
             }
-            // They were told at their start when to begin.
+            // There is nothing to do here: each liar was told at its start in which epoch to begin.
             How::Lying => return Ok(()),
         };
         self.play(&[PlannedFault { at_ms: 0, action }], at_ms).await

@@ -1,4 +1,4 @@
-//! `tidemark load`.
+//! The command line of `tidemark load`.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -16,14 +16,15 @@ use crate::links::{Conditions, Links, RoundTrips};
 use crate::mesh::seen_from_regions;
 use crate::workload::{self, Trace, Workload};
 
-/// Enough to make and sign the first requests.
+/// The least time before the first epoch begins, which is enough to make and sign the first
+/// requests.
 const HEAD_START_MS: u64 = 2_000;
 
-/// Send a workload or a trace to a running mesh, and keep a record for `tidemark audit`.
+/// Send test traffic to a running network, and record the answers for `tidemark audit`.
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("traffic").required(true))]
 pub struct Args {
-    /// The mesh's directory.
+    /// The file with the URLs of the network's servers.
     #[arg(
         long,
         value_name = "FILE",
@@ -31,16 +32,17 @@ pub struct Args {
         default_value = "mesh.json"
     )]
     mesh: PathBuf,
-    /// A named workload, with the mesh's own validators and epoch length.
+    /// Send this workload, adapted to the network's number of validators and length of epoch.
     #[arg(long, value_name = "NAME", group = "traffic")]
     workload: Option<Workload>,
-    /// A folder with workload.json and trace.csv. Its faults are not played.
+    /// Replay the traffic in this folder's workload.json and trace.csv. Its faults are not
+    /// injected.
     #[arg(long, value_name = "DIR", group = "traffic")]
     trace: Option<PathBuf>,
-    /// How many epochs to play [default: 25, or the whole trace].
+    /// For how many epochs to send [default: 25, or the whole trace].
     #[arg(long, value_name = "N")]
     epochs: Option<u64>,
-    /// The share of the workload's submitters and projects to use.
+    /// The fraction of the workload's submitters and projects to use.
     #[arg(
         long,
         value_name = "SHARE",
@@ -48,20 +50,22 @@ pub struct Args {
         conflicts_with = "trace"
     )]
     scale: f64,
-    /// The share of the submitters that send in each epoch, as in 0.2,1,1,0.2. The last one holds
-    /// to the end.
+    /// The fraction of the submitters that send in each epoch, as in 0.2,1,1,0.2. The last value
+    /// applies to all later epochs.
     #[arg(long, value_name = "SHARE,...", value_delimiter = ',')]
     shares: Vec<f64>,
-    /// Decides the workload's rows and the submitters' keys.
+    /// The random seed for the traffic and the submitters' keys.
     #[arg(long, value_name = "S", default_value_t = workload::DEFAULT_SEED)]
     seed: u64,
     /// The folder for the record.
     #[arg(long, value_name = "DIR", default_value = "record")]
     out: PathBuf,
-    /// Play only this part of the submitters, such as 0/4. Each part needs the same --first-epoch.
+    /// Split the submitters into K parts, and send only for part I, as in 0/4. Give every part the
+    /// same --first-epoch.
     #[arg(long, value_name = "I/K", requires = "first_epoch")]
     shard: Option<Shard>,
-    /// Make part I the clients of validators I, I + K and so on, so that it can run beside them.
+    /// Split by validator: part I has the clients of validators I, I + K and so on, so that it can
+    /// run on a machine near them.
     #[arg(long, requires = "shard")]
     by_validator: bool,
     /// The mesh's epoch in which to begin [default: the next].
@@ -70,14 +74,15 @@ pub struct Args {
     /// Spread the requests over this many connections or more.
     #[arg(long, value_name = "N", default_value_t = 1)]
     connections: usize,
-    /// Delay the clients by this table of round trips, as `tidemark bench --rtt` does. It is for a
-    /// mesh on this machine.
+    /// Delay the clients according to this table of round-trip times, as `tidemark bench --rtt`
+    /// does. Use it for a network on this machine.
     #[arg(long, value_name = "FILE")]
     rtt: Option<PathBuf>,
     /// How long a client keeps trying for a receipt.
     #[arg(long, value_name = "MS", default_value_t = Options::default().patience.as_millis() as u64)]
     patience_ms: u64,
-    /// Send nothing: print the submitters' keys, one a line, for a genesis to register.
+    /// Send nothing: print the submitters' public keys, one on each line, for
+    /// `ceremony finish --submitters`.
     #[arg(long, conflicts_with = "save_trace")]
     print_registry: bool,
     /// Send nothing: write the workload as a trace, for 25 validators and 12 s epochs.
@@ -161,7 +166,8 @@ impl Args {
     }
 }
 
-/// Sends each region's clients by links of their own, which last until the result is dropped.
+/// Routes each region's clients through their own delaying relays. The relays run until the
+/// returned value is dropped.
 fn delay(plan: &mut Plan, table: &Path) -> Result<Links> {
     let round_trips = RoundTrips::read(table)?;
     let regions = round_trips.regions();

@@ -3,25 +3,26 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-/// The workloads that need no trace.
+/// The built-in workloads, which are generated from a seed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Workload {
     /// 40,000 submitters on 2,000 projects: 10,000 submissions a second.
     Quarry,
-    /// Quarry, with half of each epoch sent inside one second.
+    /// Quarry, with half of each epoch's submissions sent within one second.
     Burst,
     /// Quarry, with every client sending to 9 validators at once.
     Fanout,
     /// Quarry with ten times the submitters and projects.
     Tenfold,
-    /// Quarry, with a quarter of each epoch sent in its last 200 ms.
+    /// Quarry, with a quarter of each epoch's submissions sent in its last 200 ms.
     Cutoff,
     /// Quarry, where each submitter has its own connection and waits for its verified outcomes.
     Outcomes,
 }
 
 impl Workload {
-    /// This workload at its full size. A small machine lowers the fields before generating rows.
+    /// This workload at its full size. On a small machine, scale the result down before generating
+    /// the traffic.
     pub fn spec(self, validators: usize, epochs: u64) -> Spec {
         let (name, size) = match self {
             Self::Quarry => ("quarry", 1),
@@ -108,7 +109,7 @@ pub struct PlannedFault {
 #[serde(tag = "action", rename_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
 pub enum Action {
-    /// End these validators without warning.
+    /// Kill these validators without warning.
     Kill { validators: Vec<usize> },
     /// Start them again on their own disks.
     Restart { validators: Vec<usize> },
@@ -118,25 +119,26 @@ pub enum Action {
     Rollback { validators: Vec<usize> },
     /// Start them again on corrupted disks.
     Damage { validators: Vec<usize> },
-    /// Hold back the later faults until these validators have recovered from a lost disk.
+    /// Delay the later faults until these validators have recovered from a lost disk.
     AwaitWhole { validators: Vec<usize> },
-    /// Hand their seats to new processes with new keys and empty disks, through a real amendment.
-    /// Later faults are held back until the new committee has signed a batch, and mean the new processes.
+    /// Replace these validators with new processes that have new keys and empty disks, through a
+    /// real amendment. Later faults wait until the new committee has signed a batch, and their
+    /// indexes then refer to the new processes.
     Replace { validators: Vec<usize> },
     /// Freeze them, with their connections left open.
     Pause { validators: Vec<usize> },
-    /// Let them go on.
+    /// Let paused validators run again.
     Resume { validators: Vec<usize> },
-    /// Cut the links between these sides, replacing the last partition. Validators on no side form
-    /// one more. Clients and the anchor log reach them all.
+    /// Cut the links between these sides, replacing any earlier partition. The validators that are
+    /// not listed form one more side. Clients and the anchor log still reach every validator.
     Partition { sides: Vec<Vec<usize>> },
     /// End the partition.
     Heal,
-    /// Move their wall clocks by this much, forward or back. Steps add up, and outlast a restart.
+    /// Move their wall clocks by this much, forward or back. Steps add up, and survive a restart.
     StepClock { validators: Vec<usize>, by_ms: i64 },
-    /// Add this delay to every link between validators, each way, in place of the last one added.
+    /// Add this delay to every link between validators, each way. It replaces any earlier stretch.
     Stretch { by_ms: u64 },
-    /// End the anchor log without warning.
+    /// Kill the anchor log without warning.
     KillAnchor,
     /// Start the anchor log again on its own disk.
     RestartAnchor,

@@ -1,4 +1,5 @@
-//! A validator that lies, on the real shell: real sockets, real disks and the real API.
+//! A validator that breaks the rules on purpose (a Byzantine validator), for testing. It makes the
+//! simulator's attacks from a real process, with real sockets, a real disk and the real API.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,26 +20,26 @@ use tidemark_types::{
 };
 use tokio::runtime::{Builder, Runtime};
 
-/// Runs a lying validator, to test a mesh of your own.
+/// Runs a validator that breaks the protocol on purpose (a liar), to test a mesh of your own.
 #[derive(Parser)]
 struct Args {
     /// A validator's configuration file.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Be honest until this epoch begins.
+    /// Behave honestly until this epoch begins.
     #[arg(long, value_name = "EPOCH", default_value = "0")]
     from_epoch: Epoch,
-    /// The seed that all the liars share. If the lab founded the mesh with it, they also hold the keys
-    /// of its spare submitters.
+    /// The random seed, which must be the same for all the liars. If `bench`, `devnet` or `layout`
+    /// made the network with this seed, the liars also derive the keys of its spare submitters.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The indexes of all the liars, with commas between.
+    /// The indexes of all the lying validators, separated by commas.
     #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
     accomplices: Vec<ValidatorId>,
-    /// `mix` for many attacks at once, `turns` for one liar an epoch, `worst` for what the
-    /// simulator's search found to cost the most lag, another plan in `crates/sim/plans.toml`, a
-    /// `.toml` file with one such plan, or
-    /// attacks by name, with commas between, as in `Replay,LastMoment`.
+    /// Which attacks to make: `mix` for many at once, `turns` for one liar in each epoch, or
+    /// `worst` for those that delayed batches most in the simulator's search. You may also give the
+    /// name of another plan in `crates/sim/plans.toml`, a `.toml` file with one such plan, or names
+    /// of attacks separated by commas, as in `Replay,LastMoment`.
     #[arg(long, default_value = "mix")]
     plan: AttackPlan,
 }
@@ -50,7 +51,7 @@ fn main() -> Result<()> {
         .canonicalize()
         .context("cannot find the configuration")?;
     let config: Config = toml::from_str(&std::fs::read_to_string(&path)?)?;
-    // Paths in the file start from its folder.
+    // Relative paths in the configuration file start from the folder that holds the file.
     std::env::set_current_dir(path.parent().context("the configuration is not a file")?)?;
     let apis = Arc::new(Apis::find(Path::new("../mesh.json"))?);
     let make = move |setup: Setup, recent, records| {
@@ -90,7 +91,8 @@ struct Apis {
 }
 
 impl Apis {
-    /// Reads the directory that the lab keeps beside the validators' folders. Without one, no API is known.
+    /// Reads the validators' URLs from the `mesh.json` that the lab writes beside their folders. If
+    /// there is no such file, the liar makes no attacks as a client.
     fn find(directory: &Path) -> Result<Self> {
         let urls = if directory.exists() {
             Directory::load(directory)?.validators
@@ -111,7 +113,7 @@ impl Apis {
         })
     }
 
-    /// Sends submissions, and pays no heed to the answers.
+    /// Sends submissions to one validator's API, and ignores the answers.
     fn submit(&self, to: ValidatorId, submissions: &[Submission]) {
         let Some(url) = self.urls.get(to.index()) else {
             return;
@@ -131,7 +133,8 @@ impl Apis {
     }
 }
 
-/// Does what the simulator would do for a liar, besides running it.
+/// Runs a liar in a real node. It also carries out the attacks that need a socket or a thread,
+/// which in a simulated run are the simulator's job.
 struct RealLiar {
     liar: Liar,
     apis: Arc<Apis>,
@@ -143,7 +146,8 @@ impl Machine for RealLiar {
     }
 
     fn step(&mut self, now: Now) -> Step {
-        // A slow reader's sockets really fill up only if the thread that drains them is held up.
+        // To read slowly in earnest, the liar must let its sockets' buffers fill up. That happens
+        // only if the thread that drains them is blocked.
         if self.liar.is_making(Attack::ReadSlowly) && now.steady_ms % 8_000 < 1_000 {
             std::thread::sleep(Duration::from_secs(4));
         }

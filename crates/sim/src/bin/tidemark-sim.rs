@@ -1,4 +1,5 @@
-//! Runs the simulator on many seeds, or tells the whole story of one.
+//! The simulator's command line. It runs many seeds, traces one seed, measures performance under
+//! attack, or searches for the most harmful attacks.
 
 use std::io::{BufWriter, Write};
 use std::ops::Range;
@@ -18,16 +19,18 @@ use tidemark_types::{ValidatorId, ValidatorSet};
 struct Args {
     #[command(subcommand)]
     command: Option<Command>,
-    /// The seeds to run.
+    /// The range of seeds to run. Each seed determines one whole run, including its faults.
     #[arg(long, value_name = "FROM..TO", default_value = "0..1000", value_parser = range)]
     seeds: Range<u64>,
-    /// Run just this seed, and print its scenario and all that happens in it.
+    /// Run only this seed, and print its scenario and every event in it.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     trace: Option<u64>,
-    /// The size of the mesh. By default seeds take turns at 4, 6 and 7, and now and then 25.
+    /// How many validators to simulate. By default the seeds alternate between 4, 6 and 7, and a
+    /// few have 25.
     #[arg(long, value_parser = clap::value_parser!(u8).range(4..=100))]
     validators: Option<u8>,
-    /// Draw scenarios in which the committee changes. Give it with --trace too, to replay one of them.
+    /// Generate scenarios in which the committee changes. To replay one of those with --trace, give
+    /// this option again.
     #[arg(long)]
     handovers: bool,
     /// Stop once this many seeds have failed.
@@ -40,46 +43,49 @@ struct Args {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Measures 25 validators around the world, of which 8 lie. Exits non-zero if a target is missed.
+    /// Measures lag and receipt times for 25 simulated validators around the world, of which 8 may
+    /// lie. Exits non-zero if a performance target is missed.
     Pace {
-        /// What the liars do, as `tidemark-liar --plan` takes it. Without a plan, nobody lies.
+        /// The liars' attacks, in any form that `tidemark-liar --plan` accepts. Without a plan, all
+        /// the validators are honest.
         plan: Option<AttackPlan>,
-        /// Play one of the benchmark's workloads, in place of a light load.
+        /// Send one of the benchmark's workloads, instead of a light load.
         #[arg(long, value_name = "NAME")]
         workload: Option<Workload>,
-        /// Each machine's bandwidth.
+        /// Each machine's bandwidth, in Mbit/s.
         #[arg(long, default_value_t = MBIT_PER_S)]
         mbit_per_s: u64,
         /// How many epochs to run.
         #[arg(long, default_value_t = 25)]
         epochs: u64,
-        /// The indexes of the liars, with commas between, if not those that the plan names.
+        /// The indexes of the liars, separated by commas. By default the plan says which they are.
         #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
         liars: Vec<ValidatorId>,
-        /// Fixes the load and the jitter.
+        /// The random seed for the load and for the network's jitter.
         #[arg(long, default_value_t = 0)]
         seed: u64,
-        /// Print all that happens.
+        /// Print every event.
         #[arg(long)]
         trace: bool,
     },
-    /// Searches for the liars' most harmful tactics, and prints them in the form of `plans.toml`.
+    /// Searches for the most harmful attacks with a genetic algorithm, and prints them in the
+    /// format of `plans.toml`.
     Search {
-        /// The harm to look for.
+        /// The kind of harm to maximise.
         goal: SearchGoal,
-        /// How many generations to breed.
+        /// How many generations to run.
         #[arg(long, default_value_t = 20)]
         generations: usize,
-        /// How many tactics to try in each.
+        /// How many candidate plans to try in each generation.
         #[arg(long, default_value_t = 32)]
         brood: usize,
-        /// How many epochs to try each for.
+        /// For how many epochs to run each candidate.
         #[arg(long, default_value_t = 8)]
         epochs: u64,
-        /// Attacks to leave out, with commas between.
+        /// Attacks that the search may not use, separated by commas.
         #[arg(long, value_name = "ATTACKS", value_delimiter = ',')]
         without: Vec<Attack>,
-        /// Fixes the search's choices.
+        /// The random seed for the search.
         #[arg(long, default_value_t = 0)]
         seed: u64,
     },
@@ -212,7 +218,8 @@ fn search(mut search: Search, generations: usize, brood: usize, threads: usize) 
 
 fn trace(scenario: &Scenario) -> bool {
     let mut out = BufWriter::new(std::io::stdout().lock());
-    // The reader may well stop early, as `head` does.
+    // Write errors are ignored, because the output may be piped to a program such as `head` that
+    // closes it early.
     let mut print = |line: std::fmt::Arguments<'_>| _ = writeln!(out, "{line}");
     print(format_args!("{scenario:#?}"));
     scenario.trace(print).failures.is_empty()

@@ -1,4 +1,5 @@
-//! Writing an amendment, as changes to the council that is in office.
+//! `tidemark amend draft`: writes an unsigned amendment, by applying the changes that the options
+//! name to the present council.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -13,15 +14,16 @@ use crate::found::finish_ceremony;
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, create_json};
 
-/// Write an amendment, with no signatures yet. What no option names stays as it is.
+/// Write an unsigned amendment to a file. Whatever the options do not mention stays as it is.
 #[derive(clap::Args)]
 pub struct DraftCommand {
-    /// Where to write it. An existing file is never replaced.
+    /// The file to write. An existing file is never replaced.
     file: PathBuf,
-    /// A ceremony among the next committee, after its `close` step. Its cards say who is in that committee.
+    /// To change the validators: the folder of a ceremony that the next committee has taken through
+    /// its `close` step. The next committee is those who have a card in that folder.
     #[arg(long, value_name = "DIR")]
     ceremony: Option<PathBuf>,
-    /// The secret key of one who took part in that ceremony.
+    /// The secret key of any validator that took part in that ceremony.
     #[arg(
         long,
         env = "TIDEMARK_KEY",
@@ -29,7 +31,8 @@ pub struct DraftCommand {
         default_value = "validator.key"
     )]
     key: PathBuf,
-    /// Where peers and clients find a validator. Give it for each newcomer, and any that has moved.
+    /// A validator's name, its address for other validators, and its URL for clients. Give this
+    /// once for each new validator, and for any that has moved.
     #[arg(long, value_name = "NAME=HOST:PORT,URL", value_parser = contact)]
     address: Vec<Contact>,
     /// A new value for one of the limits in the genesis, such as submitter_quota=16.
@@ -38,13 +41,13 @@ pub struct DraftCommand {
     /// The public key of a new registrar.
     #[arg(long, value_name = "KEY")]
     registrar: Option<PublicKey>,
-    /// Dismiss the registrar, and name no other.
+    /// Remove the registrar without naming another, so that nobody can change the registry.
     #[arg(long, conflicts_with = "registrar")]
     no_registrar: bool,
     /// The version of the protocol to switch to.
     #[arg(long, value_name = "N")]
     protocol: Option<u32>,
-    /// How long it stays good. Nobody can withdraw a signature, or a word that they are ready, sooner.
+    /// How long the amendment stays valid. A signature on it cannot be withdrawn before then.
     #[arg(long, value_name = "TIME", default_value = "1day", value_parser = humantime::parse_duration)]
     expires_in: Duration,
     #[command(flatten)]

@@ -1,4 +1,5 @@
-//! Changing the council: the validators, the limits, the registrar or the protocol's version.
+//! `tidemark amend`: the commands with which operators change the council, which is the validators,
+//! the limits, the registrar and the protocol's version. See `docs/committee.md`.
 
 mod draft;
 mod ready;
@@ -21,7 +22,8 @@ use crate::output::{OutputArgs, read, write_json};
 
 /// Change the validators, the limits, the registrar or the protocol's version.
 ///
-/// One operator drafts an amendment, each signs it on their own machine, and anyone submits it.
+/// Such a change is called an amendment. One operator drafts it, each operator signs it on their
+/// own machine, and then anyone submits it.
 #[derive(clap::Subcommand)]
 pub enum Amend {
     Draft(DraftCommand),
@@ -30,14 +32,15 @@ pub enum Amend {
     /// Exits with 0 if it can be submitted, and 1 otherwise.
     Show(Copies),
     Sign(Box<Sign>),
-    /// Hand an amendment to the validators, and wait until a batch has applied it.
+    /// Send a signed amendment to the validators, and wait until a batch has applied it.
     Submit(Copies),
     Share(Box<ShareCommand>),
 }
 
 #[derive(clap::Args)]
 pub struct Copies {
-    /// The amendment. Name several copies of it to put their signatures together.
+    /// The amendment's file. If operators signed separate copies, name them all to merge their
+    /// signatures.
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     #[command(flatten)]
@@ -48,13 +51,14 @@ pub struct Copies {
 
 /// Add this operator's signature to an amendment.
 ///
-/// If the next committee has this validator, the signature also says that it is ready. So it must be
-/// running, be up to date and speak the version. Its share of a new coin is written beside its first.
+/// If your validator is in the next committee, your signature also says that it is ready. So this
+/// command first checks that it is running, is up to date and supports the protocol's version. If
+/// the amendment has a new coin key, your share of it is written next to your present share.
 #[derive(clap::Args)]
 pub struct Sign {
-    /// The amendment, which is changed in place.
+    /// The amendment's file. The signature is added to it.
     file: PathBuf,
-    /// The folder of the ceremony's public files, if the amendment has a new coin.
+    /// The folder of the ceremony's public files. It is needed if the amendment has a new coin key.
     #[arg(long, value_name = "DIR")]
     ceremony: Option<PathBuf>,
     #[command(flatten)]
@@ -65,7 +69,7 @@ pub struct Sign {
     output: OutputArgs,
 }
 
-/// Write this operator's share of a new committee's coin, as `sign` does, without signing anything.
+/// Write your secret share of a new committee's coin key, as `sign` does, but sign nothing.
 #[derive(clap::Args)]
 pub struct ShareCommand {
     /// The folder of the ceremony's public files.

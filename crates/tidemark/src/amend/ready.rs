@@ -1,4 +1,5 @@
-//! Whether this operator's validator is ready for its seat in the next committee.
+//! The checks that `tidemark amend sign` makes before an operator signs. The signature promises
+//! that the operator's validator is ready to vote in the next committee, so these make sure of it.
 
 use std::net::Ipv4Addr;
 use std::path::Path;
@@ -12,7 +13,8 @@ use tidemark_types::{Council, Membership, SecretKey};
 
 use crate::found::finish_ceremony;
 
-/// If the next council has a new coin, checks it against the ceremony and writes our share of it.
+/// If the next council has a new coin, checks that the coin and the validators are those of the
+/// ceremony, and writes this validator's share of the coin to disk.
 pub fn keep_share(
     config: &Config,
     key: &SecretKey,
@@ -33,7 +35,8 @@ pub fn keep_share(
     Ok(write_secret(&file, &outcome.share)?)
 }
 
-/// Fails, saying what to do, unless our validator could vote in the `future` era from its first epoch.
+/// Checks that this operator's validator could vote from the first epoch of the `future` era. If it
+/// could not, the error says what to do.
 pub async fn check(
     client: &Client,
     config: &Config,

@@ -1,4 +1,5 @@
-//! What an amendment does, and what it still lacks.
+//! The report that `tidemark amend` prints: what an amendment changes, and whose signatures it
+//! still needs.
 
 use std::fmt;
 
@@ -12,17 +13,19 @@ pub struct AmendmentReport {
     hash: Hash,
     number: u64,
     expires: Epoch,
-    /// One sentence for each thing that differs from the council in office.
+    /// One line for each difference from the present council.
     changes: Vec<String>,
-    /// The validators in office that have not agreed, and how many more of them must.
+    /// The validators of the present committee that have not signed. The next field says how many
+    /// more of them must.
     not_agreed: Vec<String>,
     agreements_needed: usize,
-    /// The next committee's validators that have not said that they are ready, and how many more must.
+    /// The validators of the next committee that have not signed to say that they are ready. The
+    /// next field says how many more of them must.
     not_ready: Vec<String>,
     readiness_needed: usize,
-    /// The newcomers among those, all of whom must.
+    /// Those in `not_ready` that are new to the committee. Every one of them must sign.
     newcomers_not_ready: Vec<String>,
-    /// Why the validators would not take it now.
+    /// Why the validators would refuse the amendment if it were submitted now.
     pub obstacle: Option<String>,
 }
 
@@ -147,7 +150,8 @@ impl fmt::Display for AmendmentReport {
             Some(obstacle) => format!("It cannot be submitted: {obstacle}."),
             None => "It has all that it needs. Next: tidemark amend submit".into(),
         });
-        // Whoever wrote the amendment chose the names in it, and must not be able to redraw the screen.
+        // The amendment's author chose the names in it. Control characters are removed so that a
+        // name cannot use terminal escapes to hide what the amendment does.
         let lines: Vec<_> = lines
             .iter()
             .map(|line| line.replace(char::is_control, " "))
