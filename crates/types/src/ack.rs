@@ -1,8 +1,8 @@
-//! Acks: a validator's signed word that it has saved a parcel.
+//! Acks: a validator's signed promise that it has stored a parcel on its disk.
 //!
 //! Checking the submitters' signatures is most of a validator's work, and it is enough that one
-//! honest validator does it. So an ack says whether its signer has, and a set of acks counts only if
-//! it is a quorum in which f + 1 have.
+//! honest validator does it. So each ack says whether its signer has checked them. A set of acks
+//! counts only if it comes from a quorum, and f + 1 of its signers have checked.
 
 use std::collections::BTreeMap;
 
@@ -13,11 +13,12 @@ use crate::{
     data,
 };
 
-/// One validator's ack. It says: this parcel and those before it are on my disk, and unless they
-/// hold a forged submission, my digest for their epoch will list them.
+/// One validator's ack. It promises that this parcel and the earlier ones in its lane are on the
+/// signer's disk. It also promises that the signer's digest for the epoch will list them, unless
+/// they hold a forged submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ack {
-    /// Whether it also says that they hold no forged submission.
+    /// Whether the signer also vouches that none of those parcels holds a forged submission.
     pub valid: bool,
     /// The signature on the hash of the parcel's header.
     pub signature: Signature,
@@ -50,7 +51,8 @@ data! {
 }
 
 impl Acks {
-    /// Chooses just enough of `acks`, if there are enough.
+    /// Chooses a quorum from `acks`, preferring those that call the parcel valid. Returns `None` if
+    /// there is no quorum, or fewer than f + 1 call it valid.
     pub fn gather(membership: &Membership, acks: &BTreeMap<ValidatorId, Ack>) -> Option<Self> {
         let committee = membership.committee();
         let saying = |valid| acks.iter().filter(move |(_, ack)| ack.valid == valid);
@@ -69,7 +71,8 @@ impl Acks {
         })
     }
 
-    /// Adds the signatures to `checks`. Fails if they would be too few even if all were genuine.
+    /// Adds the signatures to `checks`, for the caller to verify. Fails at once if there would be
+    /// too few even if all were genuine.
     pub fn check(
         &self,
         membership: &Membership,

@@ -1,9 +1,9 @@
 //! Amendments: signed files that change a network's [membership](crate::Membership) while it runs.
 //!
 //! There are two kinds. The registrar signs those that change the registry, and a quorum of the
-//! committee signs those that change the council. Each kind forms a chain of its own, in which an
-//! amendment names the hash of the one before. If they shared one chain, a registrar could keep
-//! extending it faster than operators can gather signatures, and so could never be dismissed.
+//! committee signs those that change the council. Each kind forms its own hash chain, in which an
+//! amendment names the hash of the one before. If both shared one chain, a registrar could keep
+//! extending it faster than operators can gather signatures, and so could never be removed.
 
 use crate::{
     Council, Domain, Epoch, Hash, Membership, PublicKey, RegistryChange, RegistryError, SecretKey,
@@ -11,12 +11,12 @@ use crate::{
 };
 
 data! {
-    /// One change, and its place in the chain of its kind.
+    /// One change to the membership, and its position in the chain of amendments of its kind.
     #[serde(deny_unknown_fields)]
     pub struct Amendment {
         /// One more than the number of the amendment before it. The first of each kind is 1.
         pub number: u64,
-        /// The hash of the amendment before it, or of the genesis.
+        /// The hash of the previous amendment of this kind, or of the genesis for the first.
         pub previous: Hash,
         /// The last epoch whose batch may apply it.
         pub expires: Epoch,
@@ -27,9 +27,10 @@ data! {
     /// What an amendment changes.
     #[serde(rename_all = "snake_case")]
     pub enum Change {
-        /// The committee puts this council in place of the present one.
+        /// The committee replaces the present council with this one.
         Committee(Council),
-        /// The registrar puts these records into the registry.
+        /// The registrar adds these records to the registry, or replaces those with the same
+        /// numbers.
         Registry(RegistryChange),
     }
 
@@ -52,7 +53,8 @@ data! {
         pub signature: Signature,
     }
 
-    /// The two kinds of amendment. When one of each is ready, the first here goes first.
+    /// The two kinds of amendment. A batch applies at most one amendment, and prefers a committee
+    /// amendment if one of each kind is ready.
     #[derive(Copy, PartialOrd, Ord)]
     #[serde(rename_all = "snake_case")]
     pub enum AmendmentKind {
@@ -62,7 +64,8 @@ data! {
         Registry,
     }
 
-    /// The end of one chain of amendments. It commits to the whole chain, and so to what the chain made.
+    /// The head of one chain of amendments. Its hash commits to the whole chain, so it identifies
+    /// one version of the council or of the registry.
     #[derive(Copy, PartialOrd, Ord)]
     pub struct Edition {
         /// How many amendments the chain has.
@@ -71,7 +74,7 @@ data! {
         pub hash: Hash,
     }
 
-    /// The ends of both chains, which together name one membership.
+    /// The heads of both chains of amendments, which together identify one membership.
     #[derive(Copy, PartialOrd, Ord)]
     pub struct Editions {
         /// The amendments that the committee has signed.
@@ -81,7 +84,7 @@ data! {
     }
 }
 
-/// Why an amendment is not taken. None of these changes anything.
+/// Why an amendment was rejected. A rejected amendment changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is the documentation")]
 pub enum AmendmentError {
@@ -125,7 +128,8 @@ impl AmendmentKind {
 }
 
 impl Amendment {
-    /// The amendment's identity, and what is signed. The signatures are no part of it.
+    /// The hash that identifies the amendment, and that its signers sign. It does not cover the
+    /// signatures.
     pub fn hash(&self) -> Hash {
         Hash::tagged("tidemark/v1/amendment-hash", self)
     }
@@ -138,7 +142,7 @@ impl Amendment {
         }
     }
 
-    /// The end of the chain that it extends.
+    /// The edition that this amendment extends.
     pub fn follows(&self) -> Edition {
         Edition {
             number: self.number.wrapping_sub(1),
@@ -165,11 +169,11 @@ impl Amendment {
 }
 
 impl SignedAmendment {
-    /// The most that an amendment's encoding may take, with its signatures. That is room for about
+    /// The largest encoding that an amendment may have, with its signatures. That is room for about
     /// 20,000 new submitters with three projects each.
     pub const MOST_BYTES: usize = 1 << 20;
 
-    /// Whether it lists a signature of this key, genuine or not.
+    /// Whether the amendment lists a signature by this key. The signature is not verified.
     pub fn is_signed_by(&self, key: &PublicKey) -> bool {
         self.signatures.iter().any(|approval| approval.key == *key)
     }
@@ -193,7 +197,7 @@ impl Editions {
         }
     }
 
-    /// The end of one kind's chain.
+    /// The edition of one kind of amendment.
     pub fn of(&self, kind: AmendmentKind) -> Edition {
         match kind {
             AmendmentKind::Committee => self.committee,
@@ -201,7 +205,7 @@ impl Editions {
         }
     }
 
-    /// These editions, with another end for one kind's chain.
+    /// A copy in which the edition of one kind is replaced.
     pub fn with(self, kind: AmendmentKind, edition: Edition) -> Self {
         match kind {
             AmendmentKind::Committee => Self {

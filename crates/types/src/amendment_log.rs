@@ -1,4 +1,4 @@
-//! Amendments by their hashes.
+//! A collection of amendments, indexed by hash.
 //!
 //! A final header names the last amendment of each kind, and each amendment names the one before.
 //! So whoever has one recent header can fetch both chains backwards from anyone, check every
@@ -10,11 +10,12 @@ use imbl::OrdMap;
 
 use crate::{AmendmentKind, Edition, Editions, Hash, Membership, SignedAmendment};
 
-/// The amendments that somebody holds, applied or not. It is cheap to clone.
+/// The amendments that a server or client holds, whether or not they have been applied. It is cheap
+/// to clone.
 #[derive(Clone, Debug, Default)]
 pub struct AmendmentLog(OrdMap<Hash, Arc<SignedAmendment>>);
 
-/// A stretch of one chain that a log lacks.
+/// A range of one chain of amendments that the requester lacks.
 #[derive(
     Clone,
     Copy,
@@ -28,14 +29,14 @@ pub struct AmendmentLog(OrdMap<Hash, Arc<SignedAmendment>>);
     utoipa::ToSchema,
 )]
 pub struct MissingAmendments {
-    /// The hash of the last amendment that is lacking.
+    /// The hash of the newest amendment that is missing.
     pub last: Hash,
     /// The amendments up to this number are not needed.
     pub after: u64,
 }
 
 impl AmendmentLog {
-    /// Keeps an amendment, and says whether that changed anything.
+    /// Stores an amendment. Returns false if exactly this one was already stored.
     pub fn insert(&mut self, signed: Arc<SignedAmendment>) -> bool {
         self.0
             .insert(signed.amendment.hash(), signed.clone())
@@ -47,12 +48,12 @@ impl AmendmentLog {
         self.0.get(hash)
     }
 
-    /// Every amendment, in no useful order.
+    /// Every amendment, in order of hash.
     pub fn iter(&self) -> impl Iterator<Item = &Arc<SignedAmendment>> {
         self.0.values()
     }
 
-    /// The amendments that claim to come next after these editions.
+    /// The amendments that name these editions as their predecessors. They may be invalid.
     pub fn successors(&self, editions: Editions) -> impl Iterator<Item = &Arc<SignedAmendment>> {
         self.iter()
             .filter(move |it| it.amendment.follows() == editions.of(it.amendment.kind()))
@@ -83,7 +84,7 @@ impl AmendmentLog {
         Ok(path)
     }
 
-    /// As much of a stretch as one answer holds, last first.
+    /// The missing amendments that this log can supply, newest first, as many as fit in one reply.
     pub fn answer(&self, missing: MissingAmendments) -> Vec<Arc<SignedAmendment>> {
         let mut bytes = 0;
         let chain = std::iter::successors(self.get(&missing.last), |it| {
@@ -98,7 +99,8 @@ impl AmendmentLog {
 }
 
 impl MissingAmendments {
-    /// Whether these are some of the missing amendments, last first, as their hashes prove.
+    /// Checks by their hashes that `answer` holds one or more of the missing amendments, newest
+    /// first and with none skipped.
     pub fn are_met_by(&self, answer: &[Arc<SignedAmendment>]) -> bool {
         let mut expected = self.last;
         let mut is_next = |signed: &Arc<SignedAmendment>| {
@@ -110,10 +112,12 @@ impl MissingAmendments {
 }
 
 impl Membership {
-    /// The membership at the end of a [path](AmendmentLog::path) to the editions of a final header.
+    /// The membership that results from applying a [path](AmendmentLog::path) of amendments that
+    /// leads to the editions of a final header.
     ///
     /// # Panics
-    /// If one of them does not apply. An honest validator judged each before any header named it.
+    /// If one of them does not apply. That cannot happen for a final header, because an honest
+    /// validator checked each amendment before any header named it.
     pub fn after(&self, path: &[Arc<SignedAmendment>]) -> Self {
         path.iter().fold(self.clone(), |before, signed| {
             before

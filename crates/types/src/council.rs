@@ -1,4 +1,5 @@
-//! The council: all that only a quorum of the committee can change, and the rules for changing it.
+//! The council: the settings that only a quorum of the validators can change, and the rules that a
+//! new council must keep. `docs/committee.md` describes how it is changed.
 
 use std::collections::BTreeSet;
 
@@ -12,11 +13,12 @@ data! {
         pub validators: Vec<Member>,
         /// Where to find the validators that have joined since the genesis, and any that have moved.
         pub contacts: Vec<Contact>,
-        /// The coin's public polynomial, as the key ceremony wrote it.
+        /// The public key of the validators' common coin: the polynomial that the key ceremony
+        /// made.
         #[serde(with = "crate::genesis::hex_vec")]
         #[schema(value_type = String)]
         pub coin: Vec<u8>,
-        /// What bounds a validator's work and memory.
+        /// The limits that bound a validator's work and memory.
         pub limits: Limits,
         /// The key that may amend the registry, if any may.
         pub registrar: Option<PublicKey>,
@@ -24,12 +26,13 @@ data! {
         pub version: u32,
     }
 
-    /// Where to find one validator. A wrong address costs only time, since a validator proves its key.
+    /// One validator's addresses. A wrong address costs only time, because a validator must prove
+    /// that it holds its key.
     #[serde(deny_unknown_fields)]
     pub struct Contact {
         /// The validator's name.
         pub name: String,
-        /// The `host:port` at which its peers call it.
+        /// The `host:port` at which other validators connect to it.
         pub peer: String,
         /// The base URL of its API.
         pub api: String,
@@ -37,7 +40,8 @@ data! {
 }
 
 impl Council {
-    /// The most that a council's encoding may take. It travels in digests and in a batch's header.
+    /// The largest encoding that a council may have. It is bounded because a council is carried in
+    /// digests and in a batch's header.
     pub const MOST_BYTES: usize = 32 << 10;
 
     /// The validator with this name.
@@ -57,14 +61,15 @@ impl Council {
             .filter(|member| !other.validators.contains(member))
     }
 
-    /// Checks the rules that every council keeps, and gives its thresholds.
+    /// Checks the rules that apply to every council, and returns its committee's thresholds.
     pub(crate) fn check(&self) -> Result<Committee, GenesisError> {
         let size = self.validators.len();
         let committee = Committee::new(size).ok_or(GenesisError::Size(size))?;
         if !self.validators.is_sorted_by(|a, b| a.key < b.key) {
             return Err(GenesisError::Order);
         }
-        // The registrar does not ask the committee before it adds projects.
+        // The limits must hold for the most projects that a registry can have, because the
+        // registrar can add projects without asking the committee.
         self.limits
             .check(committee, Registry::MOST_PROJECTS)
             .map_err(GenesisError::Limit)?;
@@ -77,10 +82,11 @@ impl Council {
             .map_or(Ok(committee), |key| Err(GenesisError::UnsoundKey(*key)))
     }
 
-    /// Checks that `next` may take the place of this council, or says in a sentence why not.
+    /// Checks that `next` may replace this council. The error is a sentence that says why not.
     pub(crate) fn check_successor(&self, next: &Self) -> Result<Committee, String> {
         let committee = next.check().map_err(|why| why.to_string())?;
-        // Operators and clients find a validator by its name, so a name must never change hands.
+        // Operators and clients find a validator by its name, so a name must never pass to another
+        // key.
         for Member { name, key } in next.missing_from(self) {
             if self
                 .validators

@@ -1,10 +1,12 @@
-//! Ed25519's batch equation, for processors that have AVX2 and lack AVX-512.
+//! Batch verification of Ed25519 signatures, for processors that have AVX2 but not AVX-512.
 //!
-//! Our Ed25519 library has no vector code for these, and `curve25519-dalek` has. That library
-//! supplies all the arithmetic here. This module only adds up ZIP-215's equation. A signature
-//! `(R, s)` by the key `A` is valid if `8 (R + h A − s B) = 0`, where `B` is the curve's base point
-//! and `h` is the hash of `R`, `A` and the message. A batch multiplies each signature's equation by a
-//! random 128-bit weight, and checks that the sum of them all is zero.
+//! Our main Ed25519 library has no vector code for these processors, but `curve25519-dalek` has. So
+//! that crate does all the curve arithmetic here, and this module only assembles the equation of
+//! ZIP-215.
+//!
+//! A signature `(R, s)` by the key `A` is valid if `8 (R + h A − s B) = 0`, where `B` is the
+//! curve's base point and `h` is the hash of `R`, `A` and the message. A batch multiplies each
+//! signature's equation by a random 128-bit weight, and checks that their sum is zero.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
@@ -19,13 +21,13 @@ use sha2::{Digest, Sha512};
 
 use crate::{Domain, PublicKey, Signature};
 
-/// Turning a key into a point takes a square root, which is a fifth of a check. The same keys sign
-/// in every epoch, so this many points are kept. They take about 15 MB.
+/// How many decompressed public keys to cache, which takes about 15 MB. Decompressing a key needs a
+/// square root, which is a fifth of the cost of a check, and the same keys sign in every epoch.
 const KEPT_KEYS: usize = 1 << 16;
 
 static POINTS: LazyLock<Cache<PublicKey, EdwardsPoint>> = LazyLock::new(|| Cache::new(KEPT_KEYS));
 
-/// A signature, and all that it is said to sign.
+/// One signature to verify, with its key and its message.
 pub(crate) struct Signed<'a> {
     pub key: &'a PublicKey,
     pub domain: Domain,
@@ -33,7 +35,8 @@ pub(crate) struct Signed<'a> {
     pub signature: &'a Signature,
 }
 
-/// Whether every signature is valid. Whoever chose them must be unable to foresee the `weights`.
+/// Whether every signature is valid. Whoever made the signatures must be unable to predict
+/// `weights`.
 pub(crate) fn holds<'a>(
     batch: impl Iterator<Item = Signed<'a>>,
     weights: &mut impl CryptoRng,
@@ -41,13 +44,14 @@ pub(crate) fn holds<'a>(
     weighted_sum(batch, weights).is_some_and(|sum| sum.mul_by_cofactor().is_identity())
 }
 
-/// Gives nothing if a key or an `R` is not on the curve, or an `s` is not reduced.
+/// The weighted sum of the signatures' equations. Returns `None` if a key or an `R` is not on the
+/// curve, or an `s` is not reduced.
 fn weighted_sum<'a>(
     batch: impl Iterator<Item = Signed<'a>>,
     weights: &mut impl CryptoRng,
 ) -> Option<EdwardsPoint> {
     let (mut factors, mut points) = (vec![Scalar::ZERO], vec![ED25519_BASEPOINT_POINT]);
-    // The signatures of one key share one term.
+    // The signatures by one key are combined into one term, which saves a multiplication for each.
     let mut by_key = BTreeMap::<&PublicKey, Scalar>::new();
     for signed in batch {
         let (r, s) = (
@@ -67,7 +71,8 @@ fn weighted_sum<'a>(
     Some(EdwardsPoint::vartime_multiscalar_mul(factors, points))
 }
 
-/// The `h` of the equation. The message is signed behind its domain's tag and the tag's length.
+/// The `h` of the equation. What is signed is the length of the domain's tag, the tag, and then the
+/// message.
 fn challenge(
     r: &[u8; 32],
     Signed {

@@ -1,7 +1,8 @@
-//! Eras: the stretches of epochs that each have one council. `docs/committee.md` explains them.
+//! Eras. An era is a run of epochs that share one council. `docs/committee.md` explains them.
 //!
 //! The batch that applies a committee amendment is a *handover*. Its header carries the new council
-//! and is signed by the old committee, so the handovers lead from the genesis to every later era.
+//! and is signed by the old committee, so the handovers form a chain of trust from the genesis to
+//! every later era.
 
 use std::sync::Arc;
 
@@ -10,11 +11,12 @@ use crate::{Epoch, Invalid, Membership, SignedHeader};
 /// One era. It lasts until the next begins.
 #[derive(Debug)]
 pub struct Era {
-    /// Its council, with the registry of the genesis. An epoch's terms say which registry it has.
+    /// The era's council, paired with the registry of the genesis. For the registry that is in
+    /// force in an epoch, use that epoch's terms.
     pub membership: Membership,
     /// Its first epoch, which may be a gap.
     pub first_epoch: Epoch,
-    /// How many agreements the eras before it have.
+    /// How many batches were agreed in earlier eras, not counting gaps.
     pub agreements_before: u64,
     /// The header that announced it. Era 0 has none.
     pub handover: Option<Arc<SignedHeader>>,
@@ -35,7 +37,7 @@ impl Era {
         self.membership.editions().committee.number
     }
 
-    /// The era that a handover of this one announces. The signatures are left to the caller.
+    /// The next era, as the handover `signed` announces it. The caller must verify the signatures.
     pub(crate) fn next(&self, signed: &SignedHeader) -> Result<Self, Invalid> {
         let header = &signed.header;
         let (Some(council), [.., last_old, first_new]) = (&header.handover, &*header.schedule.open)

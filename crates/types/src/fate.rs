@@ -1,4 +1,4 @@
-//! "What became of my submission?", and the proof of the answer.
+//! A submission's fate, such as `Backed` or `Late`, and the Merkle proofs that establish it.
 
 use serde::{Deserialize, Serialize};
 
@@ -25,24 +25,25 @@ pub enum Fate {
     Pending,
     /// No batch lists it, and none ever will.
     Absent,
-    /// The validator lacks the batches that would tell.
+    /// The validator that was asked lacks the batches or entries that would tell.
     Unknown,
 }
 
 data! {
     /// What one final batch says about a claim.
     pub struct FateProof {
-        /// The batch.
+        /// The batch's signed header.
         pub batch: SignedHeader,
-        /// The entries around the claim's place.
+        /// The pages of entries that show that the batch lists the claim, or that it does not.
         pub entries: RangeProof<Entry>,
-        /// The results around the project's place.
+        /// The pages of results that show the project's result, or that it has none.
         pub results: RangeProof<ProjectResult>,
     }
 }
 
 impl FateProof {
-    /// Proves what a batch says about a claim. A hollow batch can prove nothing.
+    /// Proves what a batch says about a claim. Returns `None` for a hollow batch, which has lost
+    /// its entries.
     pub fn new(batch: &FinalBatch, claim: &Claim) -> Option<Self> {
         Some(Self {
             batch: SignedHeader::clone(&batch.signed),
@@ -79,8 +80,9 @@ impl Fate {
         }))
     }
 
-    /// The fate that proofs from consecutive batches establish, starting with the claim's own epoch.
-    /// Proofs that stop short of both a listing and the end of the late window establish `Pending`.
+    /// Verifies proofs from consecutive batches, starting with the claim's own epoch, and returns
+    /// the fate that they establish. That is `Pending` if none lists the claim and they end before
+    /// the late window does.
     pub fn verify(genesis: &Genesis, claim: &Claim, proofs: &[FateProof]) -> Result<Self, Invalid> {
         let window = claim.window(genesis);
         for (offset, proof) in (0..).zip(proofs) {

@@ -1,4 +1,5 @@
-//! The files that every program starts from: the genesis, as JSON, and secrets, as a line of hex.
+//! Reads and writes the files that every program starts from: the genesis, as JSON, and secrets, as
+//! a line of hex.
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
@@ -54,7 +55,8 @@ pub fn read_secret(path: &Path) -> Result<Vec<u8>, FileError> {
     const_hex::decode(read(path)?.trim_ascii()).map_err(|_| FileError::NotSecret(path.into()))
 }
 
-/// Writes a secret that only its owner can read. It never replaces a different one.
+/// Writes a secret to a file that only its owner can read. Fails if the file already holds a
+/// different secret.
 pub fn write_secret(path: &Path, secret: &[u8]) -> Result<(), FileError> {
     let write = || {
         let mut file = OpenOptions::new()

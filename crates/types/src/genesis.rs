@@ -1,4 +1,8 @@
-//! What every member of one network agrees on before it starts.
+//! The genesis, which defines a network: its start time, and its first validators, registry and
+//! limits.
+//!
+//! [`Charter`] is the contents of the file. [`Genesis`] is a charter that has been checked and
+//! hashed, together with the later committees that are known.
 
 use std::sync::Arc;
 
@@ -17,11 +21,12 @@ data! {
         pub start_ms: u64,
         /// The length of an epoch, in milliseconds.
         pub epoch_ms: u32,
-        /// What bounds a validator's work and memory.
+        /// The limits that bound a validator's work and memory.
         pub limits: Limits,
         /// The validators, in ascending order of key.
         pub validators: Vec<Member>,
-        /// The coin's public polynomial, as the key ceremony wrote it.
+        /// The public key of the validators' common coin: the polynomial that the key ceremony
+        /// made.
         #[serde(with = "hex_vec")]
         #[schema(value_type = String)]
         pub coin: Vec<u8>,
@@ -31,7 +36,8 @@ data! {
         pub submitters: Vec<PublicKey>,
         /// The projects that have a name or are not open, in ascending order of number.
         pub described: Vec<Project>,
-        /// The projects that each submitter is assigned to. Those past the end of this list have none.
+        /// The projects that each submitter is assigned to, in the order of `submitters`. The list
+        /// may be shorter, and the remaining submitters then have no assignments.
         pub assignments: Vec<Arc<[ProjectId]>>,
         /// The key that may amend the registry, if any may.
         pub registrar: Option<PublicKey>,
@@ -42,11 +48,12 @@ data! {
     pub struct Member {
         /// What its operator calls it.
         pub name: String,
-        /// The key that it signs with, and proves to its peers.
+        /// The key with which it signs, and with which it authenticates to its peers.
         pub key: PublicKey,
     }
 
-    /// The limits that validity reads. Those of a lane hold for each epoch apart.
+    /// The limits that decide whether a parcel or a batch is valid, so all validators must use the
+    /// same. The limits on a lane apply to each epoch separately.
     #[derive(Copy)]
     #[serde(deny_unknown_fields)]
     pub struct Limits {
@@ -60,11 +67,14 @@ data! {
         pub lane_parcels: u32,
         /// The most submissions in a lane.
         pub lane_submissions: u32,
-        /// The most submissions of one submitter in a lane. One that has assignments may have fewer.
+        /// The most submissions of one submitter in a lane. A submitter with assigned projects may
+        /// have a smaller allowance.
         pub submitter_quota: u32,
-        /// How many parcels a lane may run past the last quorum of acks that it has shown.
+        /// How many parcels a lane may have after the last parcel whose certificate it has
+        /// published.
         pub lead_parcels: u32,
-        /// How many submissions a lane may run past the last quorum of acks that it has shown.
+        /// How many submissions a lane may have after the last parcel whose certificate it has
+        /// published.
         pub lead_submissions: u32,
         /// For how many epochs after a fork its lane may carry no submissions.
         pub bar_epochs: u32,
@@ -83,10 +93,12 @@ impl Limits {
         Self::for_network(25, submitters)
     }
 
-    /// Limits under which one lane can take a whole network's traffic, at three projects a submitter;
-    /// or as much of it as keeps a batch under 4 GiB when every lane is full.
+    /// The default limits. They let one lane carry the whole network's traffic, at three projects
+    /// for each submitter. They are lowered if a batch could otherwise pass 4 GiB when every lane
+    /// is full.
     pub fn for_network(validators: usize, submitters: usize) -> Self {
-        // Each lane may bring its own submissions, and a sixteenth more for each liar's fork.
+        // Each lane may bring its full limit, plus a sixteenth of that (one lead) for each of f
+        // forks.
         let sixteenths = validators.max(1) * (16 + validators.saturating_sub(1) / 3);
         let most = Self::DEFAULT_MOST_ENTRIES * 16 / sixteenths;
         let lane_submissions = submitters.saturating_mul(5).max(200_000).min(most) as u32;
@@ -103,15 +115,16 @@ impl Limits {
         }
     }
 
-    /// No submitter's [allowance](Registry::allowance) is smaller, so a count up to this needs no look-up.
+    /// A lower bound on every submitter's [allowance](Registry::allowance). A count up to this is
+    /// allowed without looking the submitter up.
     pub fn least_allowance(&self) -> u32 {
         self.submitter_quota.min(4)
     }
 
-    /// The most that a batch's compact form can take. Every lane is full, and each of f liars has
-    /// also shown every validator a fork of its own, as long as the lead allows.
+    /// An upper bound on the size of a batch's compact form. In the worst case every lane is full,
+    /// and each of f liars has shown each validator a different fork, as long as the lead allows.
     fn most_batch_bytes(&self, committee: Committee, projects: u32) -> u64 {
-        /// Far more than a signed header takes, with whatever frames the batch.
+        /// A generous allowance for the signed header and any framing around the batch.
         const HEADER_BYTES: u64 = 1 << 20;
         /// A project, a hash that may be absent, and two counts.
         const RESULT_BYTES: u64 = 4 + 33 + 8;
@@ -124,8 +137,9 @@ impl Limits {
     pub(crate) fn check(&self, committee: Committee, projects: u32) -> Result<(), &'static str> {
         let rules = [
             ((2..=8).contains(&self.window), "window must be from 2 to 8"),
-            // A validator that loses its disk sits out `window` + 1 agreements, and no longer knows
-            // of a rescue. By then the batches from before the rescue must have ceased to matter.
+            // A validator that loses its disk also forgets that there was a rescue, and sits out
+            // `window` + 1 agreements. The batches from before the rescue must have left the late
+            // window by the time that it votes again.
             (
                 (1..=self.window.saturating_add(1)).contains(&self.late_window),
                 "late_window must be from 1 to window + 1",
@@ -178,9 +192,10 @@ pub enum GenesisError {
     Limit(&'static str),
 }
 
-/// A checked charter, and the [eras](Era) that are known to follow from it. It is cheap to clone.
+/// A checked charter, and the [eras](Era) that are known to follow it. It is cheap to clone.
 ///
-/// It dereferences to the membership of one era: era 0, unless another has been [chosen](Self::in_era).
+/// It dereferences to the membership of one era. That is era 0, unless another has been
+/// [chosen](Self::in_era).
 #[derive(Clone, Debug)]
 pub struct Genesis {
     charter: Arc<Charter>,
@@ -227,7 +242,7 @@ impl Genesis {
         self.eras.last().expect("era 0 is always known")
     }
 
-    /// The era of an epoch, as far as is known.
+    /// The era that an epoch belongs to, according to the handovers that are known so far.
     pub fn at(&self, epoch: Epoch) -> &Era {
         &self.eras[self.eras.partition_point(|era| era.first_epoch <= epoch) - 1]
     }
@@ -250,7 +265,8 @@ impl Genesis {
             .skip(known)
     }
 
-    /// Learns the era that a header from anywhere announces, and says whether that was news.
+    /// If `signed` is the next handover, verifies it and adds the era that it announces. Returns
+    /// whether an era was added.
     pub fn follow(&mut self, signed: &SignedHeader) -> Result<bool, Invalid> {
         if self.is_news(signed) {
             signed.verify(self)?;
@@ -258,7 +274,7 @@ impl Genesis {
         self.follow_trusted(signed)
     }
 
-    /// The same for a header whose signatures have been checked.
+    /// Like [`follow`](Self::follow), for a header whose signatures have already been verified.
     pub fn follow_trusted(&mut self, signed: &SignedHeader) -> Result<bool, Invalid> {
         let is_news = self.is_news(signed);
         if is_news {

@@ -1,3 +1,5 @@
+//! SHA-256 hashes, and how they are parsed from hex or from an IPFS identifier.
+
 use borsh::BorshSerialize;
 use sha2::{Digest, Sha256};
 
@@ -9,7 +11,8 @@ crate::hex::hex_bytes! {
 }
 
 impl Hash {
-    /// Stands where there is nothing to hash: before a lane's first parcel, and for an empty tree.
+    /// The placeholder where there is nothing to hash: the predecessor of a lane's first parcel,
+    /// and the root of an empty tree.
     pub const ZERO: Self = Self([0; 32]);
 
     /// The plain SHA-256 of some bytes, as a snapshotter would hash its content.
@@ -18,7 +21,8 @@ impl Hash {
         Self(Sha256::digest(bytes).into())
     }
 
-    /// The hash of a value's encoding, behind a tag that keeps kinds of value apart.
+    /// The hash of a tag followed by a value's encoding. Each type has its own tag (domain
+    /// separation), so values of different types never share a hash.
     pub fn tagged(tag: &str, value: &impl BorshSerialize) -> Self {
         Self::of(&crate::encode(&(tag, value)))
     }

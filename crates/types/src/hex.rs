@@ -1,4 +1,5 @@
-//! Fixed-size byte strings, which people and JSON see as hex.
+//! A macro that defines fixed-size byte strings, such as hashes and keys, which are written as hex
+//! in text and in JSON.
 
 /// The text is not hex of the right length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

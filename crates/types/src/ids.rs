@@ -1,4 +1,5 @@
-//! Numbers that must not be mixed up, and the arithmetic of quorums.
+//! Distinct types for the numbers that identify validators, submitters, projects and epochs, so
+//! that they cannot be mixed up. Also sets of validators, and the size of a quorum.
 
 use std::fmt;
 use std::ops::{BitAnd, BitOr, Sub};
@@ -30,7 +31,7 @@ macro_rules! number {
 }
 
 number! {
-    /// A validator's index in the genesis. It also names that validator's lane.
+    /// A validator's index in the committee of its era. It also identifies that validator's lane.
     ValidatorId(u8);
     /// A submitter's number in the registry.
     SubmitterId(u32);
@@ -50,7 +51,7 @@ impl ValidatorId {
 }
 
 impl Height {
-    /// This parcel's place in its chain.
+    /// The height as an index into a lane's list of parcels.
     pub fn index(self) -> usize {
         self.0 as usize
     }
@@ -92,10 +93,10 @@ impl Epoch {
 pub struct ValidatorSet(pub u128);
 
 impl ValidatorSet {
-    /// Nobody.
+    /// The empty set.
     pub const EMPTY: Self = Self(0);
 
-    /// The set of one validator. An index that no committee can have gives the empty set.
+    /// The set of one validator. An index of 128 or more gives the empty set.
     pub fn of(validator: ValidatorId) -> Self {
         Self(1u128.checked_shl(validator.0.into()).unwrap_or(0))
     }
@@ -225,7 +226,8 @@ impl Committee {
         (self.size() - 1) / 3
     }
 
-    /// n − f, the most that can be waited for. Any two quorums share an honest validator.
+    /// n − f, the most validators that can be waited for, since f may never answer. Any two quorums
+    /// share an honest validator.
     pub fn quorum(self) -> usize {
         self.size() - self.faults()
     }
@@ -240,7 +242,7 @@ impl Committee {
         (0..self.0).map(ValidatorId)
     }
 
-    /// Whether the genesis has such a validator.
+    /// Whether the committee has a validator with this index.
     pub fn contains(self, validator: ValidatorId) -> bool {
         validator.0 < self.0
     }

@@ -1,8 +1,11 @@
+//! Proof that the whole mesh is overloaded (*jammed*), which tells clients to stop retrying.
+
 use data_encoding::BASE64;
 
 use crate::{Domain, Genesis, Hash, Invalid, Quorum, data, decode, encode};
 
-/// For how many seconds a client believes a proof. Its clock may be a little ahead.
+/// For how many seconds a client accepts a proof. This allows for a client's clock being a little
+/// ahead.
 const BELIEVED_FOR: u64 = 3;
 
 data! {
@@ -28,7 +31,7 @@ impl JamProof {
             .verify(genesis, Domain::Jam, Self::hash(self.second))
     }
 
-    /// Whether it still says anything about the mesh. A liar may have saved it from an earlier jam.
+    /// Whether the proof is recent enough to act on. A liar could replay one from an earlier jam.
     pub fn is_fresh(&self, unix_ms: u64) -> bool {
         unix_ms / 1000 <= self.second.saturating_add(BELIEVED_FOR)
     }
@@ -38,7 +41,7 @@ impl JamProof {
         BASE64.encode(&encode(self))
     }
 
-    /// Reads that form, without verifying it.
+    /// Parses the value of that header, without verifying the signatures.
     pub fn from_header(value: &[u8]) -> Result<Self, Invalid> {
         decode(&BASE64.decode(value).map_err(|_| Invalid::Encoding)?)
     }
@@ -48,7 +51,7 @@ impl JamProof {
 mod tests {
     use super::*;
 
-    /// The expected value was worked out apart from this code, by `docs/formats.md`.
+    /// The expected value was computed independently of this code, from `docs/formats.md`.
     #[test]
     fn what_is_signed_is_what_the_formats_say() {
         let expected = "0343ae6e80ecd0681c78045e193a6528b48cafd3f40bf1ac966f762a508d80a0";

@@ -1,7 +1,9 @@
-//! What Tidemark signs and hashes, its one encoding, and how to verify it.
+//! The data types that validators, the anchor log and clients share: submissions, parcels,
+//! receipts, batches, the genesis and the HTTP API's messages.
 //!
-//! Everything here can be checked offline against a [`Genesis`]. The encoding is
-//! [Borsh](https://borsh.io); `docs/formats.md` spells out every byte.
+//! Everything that is signed can be verified offline against a [`Genesis`]. The binary encoding is
+//! [Borsh](https://borsh.io), and `docs/formats.md` specifies every byte. `docs/glossary.md`
+//! explains the terms.
 
 mod ack;
 mod amendment;
@@ -55,16 +57,16 @@ pub use registry::{Access, Project, Registration, Registry, RegistryChange, Regi
 pub use signature::{Arithmetic, Checks, Domain, PublicKey, SecretKey, Signature};
 pub use submission::{Claim, Submission};
 
-/// Why something that should prove itself does not.
+/// Why a signed object or a proof failed verification.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Invalid {
     /// The bytes are not an encoding of the expected thing.
     #[error("the encoding is malformed")]
     Encoding,
-    /// A signature fails, or its signer is not in the genesis.
+    /// A signature does not verify, or its signer is unknown.
     #[error("a signature does not verify against this genesis")]
     Signature,
-    /// It claims to be signed by a committee of which the handovers so far say nothing.
+    /// The signers belong to a later committee than any whose handover is known.
     #[error("it is signed by a later committee than any that is known: fetch /v1/handovers")]
     Era,
     /// Fewer than n − f validators signed.
@@ -73,17 +75,17 @@ pub enum Invalid {
     /// The contents are not those that the header commits to.
     #[error("the contents do not match the signed header")]
     Contents,
-    /// The proof is sound as far as it goes, but does not settle the question.
+    /// The proof is genuine, but does not answer the question that was asked.
     #[error("the proof does not cover what was asked")]
     Coverage,
 }
 
-/// The one encoding of a value.
+/// The canonical binary encoding of a value.
 pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to memory cannot fail")
 }
 
-/// The value that `bytes` encode, with nothing left over.
+/// Decodes a value. Fails if any bytes are left over.
 pub fn decode<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Result<T, Invalid> {
     borsh::from_slice(bytes).map_err(|_| Invalid::Encoding)
 }
@@ -98,7 +100,8 @@ macro_rules! encodable {
 }
 pub(crate) use encodable;
 
-/// The same, with its schema. The schema of a generic type cannot be derived from inside a macro.
+/// Like `encodable!`, and also derives the OpenAPI schema. Generic types must use `encodable!`,
+/// because their schemas cannot be derived inside a macro.
 macro_rules! data {
     ($($item:item)*) => {
         crate::encodable! { $(#[derive(utoipa::ToSchema)] $item)* }

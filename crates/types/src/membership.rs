@@ -1,8 +1,8 @@
-//! Who belongs to a network in one epoch.
+//! A network's membership: its council and its registry, as they stand in one epoch.
 //!
-//! A network's identity never changes: its genesis hash, its start and the length of its epochs.
-//! Everything else is its membership, which [amendments](crate::Amendment) change. Each epoch has
-//! exactly one, which its [terms](crate::Terms) name before anyone acts in it.
+//! A network's genesis hash, its start time and the length of its epochs never change. Everything
+//! else is its membership, which [amendments](crate::Amendment) change. Each epoch has exactly one
+//! membership, which the epoch's [terms](crate::Terms) fix before anyone acts in it.
 
 #[cfg(test)]
 mod tests;
@@ -45,7 +45,7 @@ impl Membership {
         })
     }
 
-    /// The unsigned amendment that would make this change next.
+    /// Makes an unsigned amendment for this change, numbered as the next of its kind.
     pub fn draft(&self, change: Change, expires: Epoch) -> Amendment {
         let unplaced = Amendment {
             number: 0,
@@ -61,7 +61,8 @@ impl Membership {
         }
     }
 
-    /// The membership after an amendment from anywhere, if the batch of `epoch` may apply it.
+    /// Fully validates an untrusted amendment for the batch of `epoch`: its size, its position in
+    /// the chain, its expiry, its signatures and its contents. Returns the membership after it.
     pub fn judge(&self, signed: &SignedAmendment, epoch: Epoch) -> Result<Self, AmendmentError> {
         let (amendment, size) = (&signed.amendment, signed.size());
         if size > SignedAmendment::MOST_BYTES {
@@ -78,8 +79,8 @@ impl Membership {
         self.apply(amendment)
     }
 
-    /// The membership after an amendment. This reads neither signatures nor the expiry, so use it
-    /// only for an amendment that a final header vouches for, or to see what one would do.
+    /// The membership after an amendment. This checks neither the signatures nor the expiry, so use
+    /// it only for an amendment that a final header names, or to preview what one would do.
     pub fn apply(&self, amendment: &Amendment) -> Result<Self, AmendmentError> {
         self.check_place(amendment)?;
         let edition = Edition {
@@ -118,7 +119,8 @@ impl Membership {
         }
     }
 
-    /// Checks that enough of those who may sign an amendment have, and nobody else.
+    /// Checks that an amendment has enough valid signatures, and none by a key that may not sign
+    /// it.
     pub fn authorize(&self, signed: &SignedAmendment) -> Result<(), AmendmentError> {
         let (signers, needed): (BTreeSet<_>, _) = match signed.amendment.kind() {
             AmendmentKind::Registry => (
@@ -164,8 +166,9 @@ impl Membership {
         }
     }
 
-    /// The newcomers that have not signed a committee amendment, and how many more of the next
-    /// committee must. A signature of one of its validators says that it is ready.
+    /// What a committee amendment still needs from the next committee, whose signatures say that
+    /// they are ready. Returns the newcomers that have not signed, and how many more signatures
+    /// would make a quorum of that committee.
     pub fn unready<'a>(&'a self, signed: &'a SignedAmendment) -> (Vec<&'a Member>, usize) {
         let Change::Committee(next) = &signed.amendment.change else {
             return (Vec::new(), 0);
@@ -180,7 +183,7 @@ impl Membership {
         (silent.collect(), quorum.saturating_sub(ready.count()))
     }
 
-    /// This membership under the council that a final header announces.
+    /// This membership with its council replaced by the one that a final header announces.
     pub(crate) fn under(&self, edition: Edition, council: &Arc<Council>) -> Option<Self> {
         Some(Self {
             editions: self.editions.with(AmendmentKind::Committee, edition),
@@ -190,8 +193,9 @@ impl Membership {
         })
     }
 
-    /// The hash that a signature of this domain covers. A validator's signature is good in its own
-    /// era only, or a reader who knew only a smaller committee would take too few for a quorum.
+    /// The hash that a signature in this domain covers besides its payload. For a validator's
+    /// signature it identifies the era. Otherwise a reader that knew only an earlier, smaller
+    /// committee could mistake too few signatures for a quorum.
     pub(crate) fn scope(&self, domain: Domain) -> Hash {
         if domain.outlasts_eras() {
             self.genesis_hash
@@ -205,7 +209,7 @@ impl Membership {
         self.genesis_hash
     }
 
-    /// The amendments that made this membership.
+    /// The last amendment of each kind that this membership includes.
     pub fn editions(&self) -> Editions {
         self.editions
     }
@@ -225,7 +229,7 @@ impl Membership {
         self.committee
     }
 
-    /// The limits that validity reads.
+    /// The limits that decide whether a parcel or a batch is valid.
     pub fn limits(&self) -> &Limits {
         &self.council.limits
     }

@@ -8,14 +8,15 @@ use commonware_parallel::Sequential;
 
 use crate::Hash;
 
-/// The first byte of what is hashed for a leaf, and for a node above two others.
+/// The prefix bytes that distinguish the hash of a leaf from that of an inner node.
 const LEAF: u8 = 0;
 const NODE: u8 = 1;
 
 /// A tree with all its levels, from which any path can be read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tree {
-    /// The leaves first. A level's odd last node is carried up unchanged.
+    /// The levels, starting with the leaves. If a level has an odd number of nodes, the last is
+    /// carried up unchanged.
     levels: Vec<Vec<Hash>>,
 }
 
@@ -74,17 +75,17 @@ impl TreeBuilder {
     }
 }
 
-/// Hashes the encodings of many values, several side by side where the processor can.
+/// Hashes the encodings of many values, several in parallel where the processor has SIMD for it.
 #[derive(Default)]
 struct Hasher {
     hashes: Vec<Hash>,
-    /// The encodings that have yet to be hashed, end to end, and where each one lies.
+    /// The encodings that have yet to be hashed, concatenated. `places` has the range of each.
     waiting: Vec<u8>,
     places: Vec<Range<usize>>,
 }
 
 impl Hasher {
-    /// As many messages as AVX-512 hashes at once.
+    /// How many messages AVX-512 hashes at once.
     const WIDTH: usize = 16;
 
     fn push(&mut self, value: &impl BorshSerialize) {
@@ -117,7 +118,8 @@ impl Hasher {
     }
 }
 
-/// The root that `path` leads to from `item`, as leaf `index` of `leaves`; none if it cannot be such a path.
+/// Computes the root from `item` and its Merkle `path`, taking the item as leaf `index` of
+/// `leaves`. Returns `None` if the index is out of range or the path has the wrong length.
 pub fn root_from(
     item: &impl BorshSerialize,
     mut index: u32,

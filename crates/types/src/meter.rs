@@ -1,8 +1,9 @@
-//! Counts the costly operations that a thread performs, so that the simulator can charge for them.
+//! Counts the costly operations that a thread performs, so that the simulator can charge simulated
+//! processor time for them.
 //!
-//! The counts are taken where the work is done. They therefore include work that the protocol's own
-//! list of prices has overlooked, which is the work that an attacker would ask for. Nothing in a
-//! validator reads them, and keeping them costs one addition for each operation.
+//! The counts are taken where the work is done. So they include any work that the protocol forgot
+//! to charge to a peer, which is exactly the work that an attacker would ask for. A real validator
+//! never reads them, and keeping them costs one addition for each operation.
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
@@ -29,7 +30,7 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// All of them.
+    /// Every operation.
     pub const ALL: [Self; 7] = [
         Self::Sign,
         Self::CheckAlone,
@@ -58,15 +59,15 @@ thread_local! {
     static PASSED: RefCell<Option<HashSet<[u8; 32]>>> = const { RefCell::new(None) };
 }
 
-/// Makes this thread remember the signatures that pass, and skip the arithmetic when it meets one
-/// again. No verdict and no count changes. This is for the simulator, in which one thread plays
-/// every validator and would otherwise check each signature once for each of them.
+/// Makes this thread cache the signatures that it has verified, and skip the arithmetic when it
+/// meets one again. Neither the verdicts nor the counts change. This is for the simulator, in which
+/// one thread runs every validator and would otherwise verify each signature once for each.
 pub fn remember_valid_signatures() {
     PASSED.set(Some(HashSet::new()));
 }
 
-/// Whether all of `checks` pass. `verify` does the arithmetic, unless every one of them has passed
-/// before. Each check is given as bytes that hold its key, its signature and all that was signed.
+/// Whether all of `checks` pass. It calls `verify`, unless every check is in the cache. Each check
+/// is given as bytes that hold its key, its signature and its message.
 pub(crate) fn unless_remembered<'a>(
     checks: impl Iterator<Item = &'a [u8]>,
     verify: impl FnOnce() -> bool,

@@ -1,4 +1,7 @@
-//! Parcels: how submissions travel between validators.
+//! Parcels: the signed bundles in which submissions travel between validators.
+//!
+//! Each parcel names the hash of the one before, so one validator's parcels for one epoch form a
+//! chain, called its lane. Two different parcels at the same height are evidence of a fork.
 
 use crate::merkle::Tree;
 use crate::{
@@ -7,7 +10,7 @@ use crate::{
 };
 
 data! {
-    /// Commits to everything that a parcel's validity reads.
+    /// A parcel's header. It commits to everything that decides whether the parcel is valid.
     #[derive(Copy)]
     pub struct ParcelHeader {
         /// The epoch whose batch will list the submissions, unless an earlier one does.
@@ -22,9 +25,9 @@ data! {
         pub count: u32,
         /// The Merkle root of those submissions, signatures included.
         pub root: Hash,
-        /// The hash of the certificate that it shows, if any.
+        /// The hash of the certificate that the parcel carries for an earlier one, if any.
         pub shown: Option<Hash>,
-        /// Whether it is the lane's last in this epoch.
+        /// Whether this is the lane's last parcel in this epoch.
         pub closes: bool,
     }
 
@@ -45,17 +48,19 @@ data! {
         pub acks: Acks,
     }
 
-    /// Submissions packed by one validator. Nothing about it has been checked.
+    /// Submissions packed by one validator. A value of this type has not been checked in any way.
     pub struct Parcel {
         /// The header, and the owner's signature.
         pub signed: SignedParcelHeader,
-        /// Acks for an earlier parcel of the lane, which let it run further.
+        /// The certificate of an earlier parcel in the lane. A lane may run only a limited distance
+        /// past its last certificate, so publishing a new one lets it go on.
         pub shown: Option<Certificate>,
         /// The submissions.
         pub submissions: Vec<Submission>,
     }
 
-    /// Proof that a validator forked its lane: two headers that it signed for one place.
+    /// Proof that a validator forked its lane (equivocated): two different headers that it signed
+    /// for the same epoch and height.
     #[derive(Copy)]
     pub struct Evidence {
         /// One header.
@@ -81,7 +86,7 @@ impl ParcelHeader {
 }
 
 impl SignedParcelHeader {
-    /// Adds the owner's signature to `checks`. Fails if the genesis has no such lane.
+    /// Adds the owner's signature to `checks`. Fails if the committee has no such validator.
     pub fn check(&self, membership: &Membership, checks: &mut Checks) -> Result<(), Invalid> {
         let key = membership
             .validator_key(self.header.lane)
@@ -92,7 +97,7 @@ impl SignedParcelHeader {
 }
 
 impl Certificate {
-    /// What a header that shows this certificate commits to.
+    /// The hash by which a parcel's header commits to this certificate.
     pub fn hash(&self) -> Hash {
         Hash::tagged("tidemark/v1/certificate", self)
     }
@@ -129,8 +134,8 @@ impl Evidence {
         self.first.header.epoch
     }
 
-    /// The first epoch in which the lane may carry submissions again. The term counts from the
-    /// fork's own epoch, so old evidence cannot be used to bar a lane a second time.
+    /// The first epoch in which the lane may carry submissions again. The bar is counted from the
+    /// epoch of the fork, so old evidence cannot be used to bar a lane a second time.
     pub fn bar_until(&self, limits: &Limits) -> Epoch {
         self.epoch().plus(limits.bar_epochs)
     }

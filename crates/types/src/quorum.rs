@@ -1,3 +1,5 @@
+//! A quorum's signatures on one hash, as on a batch's header or a proof of a jam.
+
 use std::collections::BTreeMap;
 
 use crate::{
@@ -15,7 +17,7 @@ data! {
 }
 
 impl Quorum {
-    /// Gathers signatures, if there are enough of them.
+    /// Takes exactly a quorum of `signatures`, or returns `None` if there are too few.
     pub fn gather(
         membership: &Membership,
         signatures: &BTreeMap<ValidatorId, Signature>,
@@ -27,7 +29,8 @@ impl Quorum {
         })
     }
 
-    /// Adds the signatures to `checks`. Fails if they could not be a quorum's even if all were valid.
+    /// Adds the signatures to `checks`, for the caller to verify. Fails at once if there would be
+    /// too few even if all were valid.
     pub fn check(
         &self,
         membership: &Membership,

@@ -1,4 +1,5 @@
-//! Receipts: a quorum's promise that a submission is saved.
+//! Receipts: a quorum's promise that a batch will list a submission. A receipt can be verified
+//! offline, with only the genesis and any later handovers.
 
 use std::sync::Arc;
 
@@ -12,7 +13,8 @@ data! {
     pub struct AckedParcel {
         /// The header.
         pub header: ParcelHeader,
-        /// They say that the parcel is valid and on a quorum of disks, whose digests will list it.
+        /// The acks. They say that the parcel is valid, and is stored by a quorum of validators
+        /// whose digests will list it.
         pub acks: Acks,
     }
 
@@ -23,7 +25,7 @@ data! {
         Acked {
             /// The submission as it was packed.
             submission: Submission,
-            /// Its place in the parcel.
+            /// Its index in the parcel.
             index: u32,
             /// The Merkle path from it to the header's root.
             path: Vec<Hash>,
@@ -34,9 +36,9 @@ data! {
         Listed {
             /// The submission's identity.
             claim: Claim,
-            /// The pages of the batch's entries around it.
+            /// The page of the batch's entries that holds the submission, with its Merkle path.
             proof: RangeProof<Entry>,
-            /// The batch.
+            /// The batch's signed header.
             batch: Arc<SignedHeader>,
         },
     }
@@ -53,7 +55,7 @@ impl AckedParcel {
 }
 
 impl Receipt {
-    /// What is promised to be listed.
+    /// The claim that the receipt promises will be listed.
     pub fn claim(&self) -> &Claim {
         match self {
             Self::Acked { submission, .. } => &submission.claim,
@@ -61,7 +63,7 @@ impl Receipt {
         }
     }
 
-    /// The last batch in which the submission may appear.
+    /// The epoch of the last batch that may be the one to list the submission.
     pub fn deadline(&self) -> Epoch {
         match self {
             Self::Acked { parcel, .. } => parcel.header.epoch,
@@ -78,8 +80,8 @@ impl Receipt {
         }
     }
 
-    /// Checks only that the header covers the submission, for a caller that has already
-    /// verified the signatures on this very header.
+    /// Checks only the Merkle proof that ties the submission to the header. Use it only if the
+    /// signatures on that same header have already been verified.
     pub fn verify_inclusion(&self) -> Result<(), Invalid> {
         let included = match self {
             Self::Acked {

@@ -1,14 +1,18 @@
+//! The reasons for which a validator refuses a submission.
+
 use serde::{Deserialize, Serialize};
 
-/// Why a submission got no receipt. It means "not promised", never "not included".
+/// Why a submission got no receipt. A refusal means only that nothing is promised: a batch may
+/// still list the submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{code}")]
 pub struct Refusal {
     /// The reason.
     pub code: RefusalCode,
-    /// How long to wait before sending it here again, where that can help.
+    /// How long to wait before sending it to this validator again. `None` if waiting cannot help.
     pub retry_after_ms: Option<u64>,
-    /// Why the server is busy, if it is. This is for its own metrics, and is never sent.
+    /// For a `busy` refusal, which limit caused it. The server uses this for its metrics, and never
+    /// sends it.
     #[serde(skip)]
     pub busy: Option<BusyReason>,
 }
@@ -39,21 +43,25 @@ macro_rules! busy_reasons {
 busy_reasons! {
     /// The request had waited too long in its socket before it could be read.
     StaleRequest = "stale_request",
-    /// The connection has no credit, and clients together are wasting all the work that they may.
+    /// The connection has earned no credit, and the shared budget for wasted submissions, such as
+    /// forgeries and replays, is used up.
     WastedWork = "wasted_work",
     /// The request waited too long behind other readers.
     Readers = "readers",
-    /// The protocol has just said that too many submissions wait, and as many still do.
+    /// The request was refused unparsed, because the protocol has just reported that too many
+    /// submissions await receipts and their number has not fallen.
     AtTheDoor = "at_the_door",
     /// The queue to the thread that runs the protocol is full, or the server is stopping.
     QueueFull = "queue_full",
-    /// As many submissions await receipts as the mesh is acknowledging promptly.
+    /// The number of submissions that await receipts is already as high as the mesh can acknowledge
+    /// promptly.
     TooManyWaiting = "too_many_waiting",
     /// The submission waited too long for a place in a parcel, or for its acks.
     WaitedTooLong = "waited_too_long",
     /// This validator's lane can carry no more in this epoch.
     LaneFull = "lane_full",
-    /// Another lane has carried the submission for a while, and too many such receipts are asked for.
+    /// Another lane has carried the submission for a while, and the limit on building receipts for
+    /// such repeats has been reached.
     OldReceipts = "old_receipts",
 }
 
@@ -146,7 +154,8 @@ impl RefusalCode {
         }
     }
 
-    /// A refusal that may not stand after a wait. A server says `busy` through [`BusyReason`].
+    /// A refusal with a hint to try again after `ms` milliseconds. For `busy`, use [`BusyReason`]
+    /// instead, so that the metrics count the reason.
     pub fn retry_after(self, ms: u64) -> Refusal {
         Refusal {
             code: self,

@@ -1,8 +1,8 @@
 //! The registry: who may submit, with which key, and for which projects.
 //!
 //! Submitters and projects are numbered in the order in which they were added. A number is never
-//! given to anyone else, so a submitter that changes its key is still one voter, and an old batch
-//! means what it always meant.
+//! reused, so a submitter that changes its key is still one voter, and the numbers in an old batch
+//! keep their meaning.
 
 #[cfg(test)]
 mod tests;
@@ -14,7 +14,7 @@ use imbl::{OrdMap, Vector};
 use crate::{Claim, Limits, ProjectId, PublicKey, RefusalCode, SubmitterId, data};
 
 data! {
-    /// What the registry says of one project.
+    /// One project's record in the registry.
     #[serde(deny_unknown_fields)]
     pub struct Project {
         /// Its number.
@@ -33,11 +33,11 @@ data! {
         Open,
         /// Only the submitters that are assigned to it.
         Restricted,
-        /// Nobody, ever again.
+        /// Nobody. A retired project can never be reopened.
         Retired,
     }
 
-    /// What the registry says of one submitter.
+    /// One submitter's record in the registry.
     #[serde(deny_unknown_fields)]
     pub struct Registration {
         /// Its number.
@@ -48,8 +48,8 @@ data! {
         pub projects: Arc<[ProjectId]>,
     }
 
-    /// New records for the registry. Each takes the place of the record with the same number, or is
-    /// added if its number is the next. Both lists are in ascending order of number.
+    /// New records for the registry. Each replaces the record with the same number, or is appended
+    /// if its number is the next unused one. Both lists are in ascending order of number.
     #[derive(Default)]
     #[serde(deny_unknown_fields)]
     pub struct RegistryChange {
@@ -61,7 +61,8 @@ data! {
 }
 
 impl Project {
-    /// Whether this can be a name. A name is safe in a URL's path, and does not look like a number.
+    /// Whether this is a valid project name: one that is safe in a URL's path, and cannot be
+    /// mistaken for a number.
     pub fn is_name(name: &str) -> bool {
         name.len() <= 128
             && name.starts_with(|first: char| first.is_ascii_alphanumeric())
@@ -73,8 +74,9 @@ impl Project {
 }
 
 impl RegistryChange {
-    /// Checks that only its holder can sign for each key. This costs ten times as much as the change
-    /// itself, so it is not repeated for an amendment that a final header vouches for.
+    /// Checks that each key is sound, so that only its holder can sign for it. This costs ten times
+    /// as much as applying the change, so it is not repeated for an amendment that a final header
+    /// names.
     pub fn check_keys(&self) -> Result<(), RegistryError> {
         let mut keys = self.submitters.iter().filter_map(|submitter| submitter.key);
         keys.find(|key| !key.is_sound())
@@ -126,17 +128,19 @@ pub struct Registry {
     projects: Vector<Project>,
     submitters: Vector<Registration>,
     names: OrdMap<String, ProjectId>,
-    /// Every key that was ever registered, so that one that has leaked can never come back.
+    /// Every key that was ever registered, so that a key that has leaked cannot be registered
+    /// again.
     keys: OrdMap<PublicKey, SubmitterId>,
 }
 
 impl Registry {
-    /// The most projects. The limits allow for a batch with a result for each.
+    /// The most projects that a registry may hold. The limits are checked to allow a batch with a
+    /// result for each.
     pub const MOST_PROJECTS: u32 = 1_000_000;
-    /// The most submitters.
+    /// The most submitters that a registry may hold.
     pub const MOST_SUBMITTERS: u32 = 10_000_000;
 
-    /// The registry after a change. If any record is bad, none is taken.
+    /// The registry after a change. If any record is invalid, the whole change is rejected.
     pub fn changed(&self, change: &RegistryChange) -> Result<Self, RegistryError> {
         let RegistryChange {
             projects,
@@ -213,7 +217,8 @@ impl Registry {
         Ok(())
     }
 
-    /// The key that must have signed a claim, or why no signature could make it count.
+    /// The key that must have signed a claim, or the reason why the registry does not allow the
+    /// claim at all.
     pub fn signer(&self, claim: &Claim) -> Result<&PublicKey, RefusalCode> {
         let submitter = self
             .submitter(claim.submitter)
@@ -231,8 +236,9 @@ impl Registry {
         }
     }
 
-    /// How many submissions of a submitter's one lane may carry in an epoch. For one that has
-    /// assignments that is two for each and two to spare, and never more than `submitter_quota`.
+    /// How many of this submitter's submissions one lane may carry in an epoch. That is two for
+    /// each assigned project plus two, up to `submitter_quota`. A submitter with no assignments
+    /// gets the whole quota.
     pub fn allowance(&self, submitter: SubmitterId, limits: &Limits) -> u32 {
         match self
             .submitter(submitter)

@@ -1,6 +1,9 @@
-//! Ed25519 under one exact rule, ZIP-215, so that a signature is valid for everyone or for no one,
-//! singly or in a batch. No other module names the library that does the arithmetic. On
-//! processors for which that library is slow, batches go to [`equation`] instead.
+//! Ed25519 keys and signatures.
+//!
+//! Ed25519 libraries disagree about some edge cases, and validators must not. So we follow one
+//! exact rule, ZIP-215, under which a signature is valid for everyone or for no one, whether it is
+//! checked alone or in a batch. No other module uses the Ed25519 library directly. On processors
+//! for which that library is slow, batches go to [`equation`] instead.
 
 use borsh::BorshSerialize;
 use commonware_codec::{Copying, DecodeExt};
@@ -25,15 +28,17 @@ crate::hex::hex_bytes! {
     Signature, 64
 }
 
-/// What a signature is for. It is signed too, so a signature made for one purpose serves no other.
+/// The purpose of a signature. The domain is part of what is signed, so a signature made for one
+/// purpose cannot be reused for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Domain {
     /// A submitter's claim.
     Submission,
-    /// The header's hash of a parcel that the signer has stored and knows to be valid. The lane's
-    /// owner signs its headers so.
+    /// The hash of the header of a parcel that the signer has stored and knows to be valid. A
+    /// lane's owner signs its own headers in this domain too.
     Ack,
-    /// The header's hash of a parcel that the signer has stored, without checking its submissions.
+    /// The hash of the header of a parcel that the signer has stored without checking its
+    /// submissions.
     Stored,
     /// A digest's hash.
     Digest,
@@ -41,16 +46,16 @@ pub enum Domain {
     Batch,
     /// How far a validator's write-ahead log is synced.
     Position,
-    /// The hash of an echo of the favourite's pick.
+    /// The hash of an echo, which is a validator's vote for the favourite's proposal.
     Echo,
     /// An amendment's hash.
     Amendment,
-    /// The hash of a second in which the signer was overloaded.
+    /// The hash of the time, in whole seconds, at which the signer was overloaded.
     Jam,
 }
 
 impl Domain {
-    /// Whether such a signature is good under every committee, and not only under one.
+    /// Whether a signature in this domain stays valid when the committee changes.
     pub(crate) fn outlasts_eras(self) -> bool {
         matches!(self, Self::Submission | Self::Amendment)
     }
@@ -137,7 +142,8 @@ impl PublicKey {
         checks.all_pass()
     }
 
-    /// Whether only the key's holder can sign for it. Anyone can for a point of small order.
+    /// Whether only the key's holder can sign for it. That is false if the key is not on the curve,
+    /// or is a point of small order, for which anyone can forge signatures.
     pub fn is_sound(&self) -> bool {
         CompressedEdwardsY(self.0)
             .decompress()
@@ -145,7 +151,8 @@ impl PublicKey {
     }
 }
 
-/// The code that checks a batch. Both kinds run on every processor, and give the same verdicts.
+/// Which implementation verifies a batch of signatures. Both run on every processor, and give the
+/// same verdicts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arithmetic {
     /// The Ed25519 library's own, which is the quicker with AVX-512 and on ARM.
@@ -164,13 +171,13 @@ impl Arithmetic {
     }
 }
 
-/// Signatures to be checked together, which costs about a quarter as much as one by one.
+/// Signatures to be verified as a batch, which costs about a quarter as much as one by one.
 pub struct Checks {
     genesis: Hash,
     era: Hash,
     arithmetic: Arithmetic,
     checks: Vec<Check>,
-    /// Every check's key, signature, domain and message, end to end.
+    /// Every check's key, signature, domain and message, concatenated.
     transcript: Vec<u8>,
 }
 
@@ -184,12 +191,13 @@ struct Check {
 }
 
 impl Checks {
-    /// Below this many, a batch saves the library nothing.
+    /// Fewer signatures than this are verified one by one, since a batch would be no faster.
     const SMALLEST_BATCH: usize = 5;
-    /// A failed batch is split this many ways. Wide splits bound what sparse forgeries can cost.
+    /// Into how many parts a failed batch is split, to find the bad signatures. A wide split limits
+    /// the work that a few scattered forgeries can cause.
     const SPLIT: usize = 8;
 
-    /// No checks yet.
+    /// An empty batch.
     pub fn new(membership: &Membership) -> Self {
         let arithmetic = Arithmetic::quickest();
         Self {
@@ -252,8 +260,9 @@ impl Checks {
         verdicts
     }
 
-    /// A batch is sound if whoever made it cannot choose its random weights. Drawing them from a
-    /// hash of the whole batch ensures that, with no ambient randomness.
+    /// The source of the batch's random weights. Batch verification is sound only if whoever made
+    /// the signatures cannot choose the weights. Seeding them with a hash of the whole batch
+    /// ensures that, and keeps the check deterministic.
     fn weights(&self) -> ChaCha20Rng {
         ChaCha20Rng::from_seed(Hash::of(&self.transcript).0)
     }
@@ -305,8 +314,9 @@ impl Checks {
     }
 }
 
-/// Unless a batch is large, the library builds 5 kB of tables for each key and each signature. Those
-/// of a few hundred outgrow the processor's cache, so such a batch is checked in pieces.
+/// The size of the pieces in which a batch below `LARGE_BATCH` is verified. For such a batch the
+/// library builds 5 kB of tables for each key and each signature, and the tables of a few hundred
+/// would not fit in the processor's cache.
 const PIECE: usize = 64;
 const LARGE_BATCH: usize = 320;
 

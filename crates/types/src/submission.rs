@@ -1,17 +1,21 @@
+//! Claims and submissions. A claim says which hash a submitter reports for a project and an epoch,
+//! and a submission is a claim with the submitter's signature.
+
 use crate::{
     Checks, Domain, Epoch, Hash, Invalid, Membership, ProjectId, Registry, SecretKey, Signature,
     SubmitterId, data,
 };
 
 data! {
-    /// What a submitter says: a submission's identity. Batches list claims in this order of fields.
+    /// A submitter's report of one hash for one project and epoch. It identifies the submission.
+    /// Batches sort claims by these fields, in this order.
     #[derive(Copy, PartialOrd, Ord, Hash)]
     pub struct Claim {
         /// The project that was snapshotted.
         pub project: ProjectId,
         /// The epoch of the snapshot.
         pub epoch: Epoch,
-        /// Who says so.
+        /// The submitter that reports the hash.
         pub submitter: SubmitterId,
         /// The snapshot's content hash.
         pub hash: Hash,
@@ -36,7 +40,8 @@ impl Claim {
         }
     }
 
-    /// The epochs whose batches can list this claim: its own, and then as late.
+    /// The epochs whose batches can list this claim: its own, and the `late_window` after it, in
+    /// which it is listed as late.
     pub fn window(&self, membership: &Membership) -> std::ops::RangeInclusive<Epoch> {
         self.epoch..=self.epoch.plus(membership.limits().late_window)
     }

@@ -1,8 +1,8 @@
 use super::json;
 
 json! {
-    /// Where clients find a mesh's servers. Wrong addresses can deny a client its answers, but
-    /// cannot make it accept a false one.
+    /// The URLs of a network's servers. They need not be trusted: a wrong URL can keep a client
+    /// from getting an answer, but cannot make it accept a false one.
     pub struct Addresses {
         /// Each validator's base URL, in the order of the genesis.
         pub validators: Vec<String>,

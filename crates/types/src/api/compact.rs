@@ -1,7 +1,8 @@
-//! The binary reply to a submission, which is about half the size of the JSON one.
+//! The binary reply to a request that submits, which is about half the size of the JSON reply.
 //!
-//! A busy validator sends a thousand of these a second, on the same uplink as its lane. So a reply
-//! leaves out what the client sent, and says nothing twice.
+//! A busy validator sends a thousand of these a second, on the same uplink as its parcels. So the
+//! reply leaves out what the client sent, and includes each parcel's acks and each shared part of a
+//! Merkle path only once.
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use crate::{
     SignedHeader, Submission,
 };
 
-/// What became of each submission in a request.
+/// A receipt or a refusal for each submission in a request.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CompactReply {
     parcels: Vec<Arc<AckedParcel>>,
@@ -22,14 +23,16 @@ pub struct CompactReply {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum CompactOutcome {
     Acked {
-        /// The parcel's place in `parcels`.
+        /// The parcel's index in `parcels`.
         parcel: u16,
         index: u32,
-        /// The Merkle path is these hashes, and then the last `shared` of the path before it in the
-        /// reply. Submissions that are sent together are packed together, so most of it is shared.
+        /// The start of the Merkle path. The rest is the last `shared` hashes of the previous path
+        /// in this reply. Submissions that are sent together are packed together, so their paths
+        /// are mostly the same.
         path: Vec<Hash>,
         shared: u8,
-        /// The signature that was packed, if the claim was signed twice and it is the other one.
+        /// The signature in the parcel, if it differs from the one that was sent. That happens when
+        /// a submitter signs the same claim twice.
         signature: Option<Signature>,
     },
     Listed {
@@ -87,8 +90,8 @@ impl CompactReply {
         Self { parcels, outcomes }
     }
 
-    /// A self-contained receipt or a refusal for each submission that was `sent`. Each receipt
-    /// names the claim that was sent, and has yet to be verified.
+    /// Expands the reply into a full receipt or a refusal for each submission that was `sent`. Each
+    /// receipt is for the claim that was sent, and the caller must still verify it.
     pub fn into_answers(
         self,
         sent: &[Submission],

@@ -1,7 +1,7 @@
-//! What clients and servers say to each other over HTTP. `docs/api.md` lists the routes.
+//! The requests and replies of the HTTP API. `docs/api.md` lists the routes.
 //!
-//! Nothing here is signed as such. A reply carries the signed things that prove it, and what it says
-//! beside them is a convenience that a careful client checks or ignores.
+//! Replies are not signed themselves. They carry signed objects and Merkle proofs that establish
+//! their contents. Any other field is a convenience, which a careful client checks or ignores.
 
 mod addresses;
 mod compact;
@@ -26,13 +26,13 @@ pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
 /// The header that carries a [`JamProof`](crate::JamProof) in the replies to submissions.
 pub const JAM_HEADER: &str = "tidemark-jam";
 
-/// The content type with which a request is sent, and so answered, in the binary encoding.
+/// The content type of a request in the binary encoding. The reply to it is binary too.
 pub const BINARY: &str = "application/x-borsh";
 
 /// The header in which a server names the newest era that it knows, if that is not era 0.
 pub const ERA_HEADER: &str = "tidemark-era";
-/// The most that the handovers in one reply take in the binary encoding. That is room for three of
-/// the largest, or about twenty of a committee of 25.
+/// The most bytes that the handovers in one reply may take in the binary encoding. That is room for
+/// three of the largest possible, or about twenty for a committee of 25.
 pub const MAX_HANDOVERS_BYTES: usize = 128 << 10;
 
 /// Gives a plain data type its JSON form and its schema.

@@ -1,5 +1,7 @@
-//! What became of several submissions at once. This is what every submitter asks the moment that a
-//! batch is final, so a reply carries each signed header once, and nothing that the asker knows.
+//! The request and reply of `/v1/outcomes`, which proves what became of several submissions.
+//!
+//! Every submitter asks this as soon as a batch is final, so the reply is kept small. It carries
+//! each signed header once, and does not repeat the claims.
 
 use std::sync::Arc;
 
@@ -14,7 +16,7 @@ pub const MAX_CLAIMS: usize = 64;
 data! {
     /// Asks what became of some submissions of one epoch.
     pub struct OutcomesRequest {
-        /// The submissions' identities.
+        /// The claims of the submissions. All must name the same epoch.
         #[schema(max_items = 64)]
         pub claims: Vec<Claim>,
         /// The validator answers once this epoch's batch is final, or after 30 s without it.
@@ -25,7 +27,8 @@ data! {
     /// Proof of what the final batches say about each claim in a request.
     #[derive(Default)]
     pub struct OutcomesReply {
-        /// The signed header of each batch that the proofs rest on, from the claims' own epoch on.
+        /// The signed headers that the proofs refer to, for consecutive epochs from the claims'
+        /// own.
         #[schema(value_type = Vec<SignedHeader>)]
         pub batches: Vec<Arc<SignedHeader>>,
         /// For each claim, in the request's order: a proof from each final batch, from the claim's
@@ -35,25 +38,26 @@ data! {
 
     /// What one batch says about one claim.
     pub struct ClaimProof {
-        /// The entries around the claim's place.
+        /// The pages of entries that show that the batch lists the claim, or that it does not.
         pub entries: RangeProof<Entry>,
-        /// The results around the project's place. Empty unless the claim is listed as counted.
+        /// The pages of results that show the project's result. Empty unless the claim is listed as
+        /// counted.
         pub results: RangeProof<ProjectResult>,
     }
 }
 
-/// How far a reply's proofs go for one claim.
+/// What a reply's proofs establish about one claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Proved {
-    /// Its fate is settled for good.
+    /// The claim's fate is known, and can no longer change.
     Settled(Fate),
-    /// No batch before this epoch lists it.
+    /// No batch before this epoch lists the claim. A later one still may.
     NotBefore(Epoch),
 }
 
 impl ClaimProof {
-    /// Proves what a batch says about a claim, and says whether it lists it. A hollow batch can
-    /// prove nothing.
+    /// Proves what a batch says about a claim, and returns whether the batch lists it. Returns
+    /// `None` for a hollow batch, which has lost its entries.
     pub fn new(batch: &FinalBatch, claim: &Claim) -> Option<(Self, bool)> {
         let entries = batch.prove_entry(claim)?;
         let mut shown = entries.0.iter().flat_map(|page| &page.items);
@@ -69,9 +73,9 @@ impl ClaimProof {
 }
 
 impl OutcomesReply {
-    /// What the proofs establish for each of the claims that were asked about, **provided that** the
-    /// caller also verifies the signatures on each of [`batches`](Self::batches). Those are left to
-    /// it, because it may have verified them before.
+    /// What the proofs establish for each of the claims that were asked about, **provided that**
+    /// the caller also verifies the signatures on each of [`batches`](Self::batches). That is left
+    /// to the caller, which may have verified the same headers before.
     pub fn read(&self, genesis: &Genesis, claims: &[Claim]) -> Result<Vec<Proved>, Invalid> {
         let most_batches = genesis.limits().late_window as usize + 1;
         if self.proofs.len() != claims.len() || self.batches.len() > most_batches {

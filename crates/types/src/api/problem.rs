@@ -2,20 +2,21 @@ use super::json;
 use crate::{BusyReason, Refusal, RefusalCode};
 
 json! {
-    /// Why a request, or one submission in it, was refused. The body of every reply but a success.
+    /// Why a request, or one submission in it, was refused. It is the body of every error reply.
     #[derive(thiserror::Error)]
     #[error("{message}")]
     pub struct Problem {
-        /// The reason, for programs. It is stable.
+        /// The reason, as a code for programs to match on. Codes do not change between versions.
         pub code: Code,
-        /// What to do about it, for people.
+        /// A sentence that tells a person what to do.
         pub message: String,
-        /// The HTTP status that fits.
+        /// The HTTP status for this code.
         pub status: u16,
-        /// How long to wait before asking here again, where that can help.
+        /// How long to wait before asking this server again. It is absent if waiting cannot help.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub retry_after_ms: Option<u64>,
-        /// Why the server is busy, if it is. This is for its own metrics, and is never sent.
+        /// For a `busy` refusal, which limit caused it. The server uses this for its metrics, and
+        /// never sends it.
         #[serde(skip)]
         pub busy: Option<BusyReason>,
     }
@@ -24,13 +25,13 @@ json! {
     #[derive(Copy)]
     #[serde(untagged)]
     pub enum Code {
-        /// One that can befall a submission.
+        /// A reason for refusing a submission.
         Refusal(RefusalCode),
-        /// Any other.
+        /// A reason for refusing any other request.
         Request(RequestCode),
     }
 
-    /// The reasons that concern reading, anchoring, or HTTP itself.
+    /// The reasons that concern reading, anchoring, amendments, or HTTP itself.
     #[derive(Copy)]
     #[serde(rename_all = "snake_case")]
     pub enum RequestCode {
@@ -44,11 +45,12 @@ json! {
         NotFinal,
         /// This server's operator keeps only later epochs. Another server may have that one.
         NotKept,
-        /// The batch's entries were lost with more than f disks.
+        /// The batch's entries were lost when more than f validators lost their disks. Only its
+        /// header and results remain.
         EntriesLost,
-        /// This server's disk would not give back the batch.
+        /// This server could not read the batch from its disk.
         Unreadable,
-        /// An offered batch is not signed by a quorum, or its results are not its header's.
+        /// An offered batch is not signed by a quorum, or its results do not match its header.
         InvalidBatch,
         /// An offered batch would leave a hole in the anchor log, or an amendment in its chain.
         OutOfOrder,
@@ -56,9 +58,9 @@ json! {
         Rival,
         /// The amendment has been applied already.
         Replayed,
-        /// The amendment does not follow the last of its kind.
+        /// The amendment does not follow the last applied amendment of its kind.
         Stale,
-        /// No batch that could apply the amendment is left.
+        /// The amendment has expired: no future batch may apply it.
         Expired,
         /// Another amendment with the same number is waiting to be applied.
         Conflicting,
@@ -127,7 +129,7 @@ impl Problem {
         }
     }
 
-    /// The same problem, which may be gone after a wait.
+    /// The same problem, with a hint to try again after `ms` milliseconds.
     #[must_use]
     pub fn retry_after(self, ms: u64) -> Self {
         Self {
@@ -136,12 +138,12 @@ impl Problem {
         }
     }
 
-    /// Whether this is the reason.
+    /// Whether the problem has this code.
     pub fn is(&self, code: impl Into<Code>) -> bool {
         self.code == code.into()
     }
 
-    /// The refusal of a submission, if that is what this is.
+    /// The problem as a submission's refusal, or `None` if its code is not one of those.
     pub fn refusal(&self) -> Option<Refusal> {
         let Code::Refusal(code) = self.code else {
             return None;

@@ -1,4 +1,5 @@
-//! Reading batches, and offering them to the anchor log.
+//! The replies that carry batches, results and proofs, and the types for offering batches to the
+//! anchor log.
 
 use super::json;
 use crate::{
@@ -10,7 +11,7 @@ use crate::{
 pub const MAX_OFFER_BYTES: usize = 32 << 20;
 
 json! {
-    /// A final batch. A stream is one of these on each line.
+    /// A final batch. `/v1/stream` sends one of these on each line.
     pub struct BatchReply {
         /// Its epoch.
         pub epoch: Epoch,
@@ -25,19 +26,20 @@ json! {
 
     /// One project's result in one epoch.
     pub struct ResultReply {
-        /// What the proof shows.
+        /// The result, as the proof establishes it.
         pub result: ProjectResult,
-        /// The batch.
+        /// The batch's signed header.
         pub batch: SignedHeader,
-        /// The pages of the batch's results around the project.
+        /// The Merkle proof: the pages of the batch's results that hold this project, or that show
+        /// its absence.
         pub proof: RangeProof<ProjectResult>,
     }
 
-    /// A run of a batch's entries, in order.
+    /// Consecutive entries of one batch, in order.
     pub struct EntriesReply {
-        /// How many the batch has in all.
+        /// How many entries the batch has in all.
         pub total: u32,
-        /// How many come before these.
+        /// How many of the batch's entries come before these.
         pub offset: u32,
         /// The entries.
         pub entries: Vec<Entry>,
@@ -47,26 +49,27 @@ json! {
     pub struct FateReply {
         /// The claim that was asked about, so that a saved reply can be verified by itself.
         pub claim: Claim,
-        /// What the proofs establish; or `unknown`, where they stop short and the validator is
-        /// missing batches or entries.
+        /// The fate that the proofs establish. It is `unknown` if they do not settle it because
+        /// this validator lacks batches or entries.
         pub fate: Fate,
-        /// Whether it is pending, and the validator has seen it in a parcel. This is no promise.
+        /// True if the submission is pending and this validator has seen it in a parcel. Unlike a
+        /// receipt, this promises nothing.
         pub held: bool,
-        /// One for each final batch from the submission's own epoch on, up to the one that lists it
-        /// or the last that could have.
+        /// A proof from each final batch, from the submission's own epoch up to the batch that
+        /// lists it or the last that could have.
         pub proofs: Vec<FateProof>,
     }
 
-    /// Where the anchor log stands after an offer. All before it is on its disk.
+    /// The anchor log's reply to an offer of batches.
     #[derive(Copy)]
     pub struct AnchorReply {
-        /// The epoch that it needs next.
+        /// The first epoch that the log lacks. Every earlier batch is on its disk.
         pub next: Epoch,
     }
 }
 
 data! {
-    /// A batch as the anchor log takes and keeps it.
+    /// A batch in the form that the anchor log accepts and stores: without its entries.
     pub struct Offer {
         /// The header and signatures.
         pub batch: SignedHeader,
@@ -74,11 +77,13 @@ data! {
         pub results: Vec<ProjectResult>,
     }
 
-    /// Two headers, each signed by a quorum, that cannot be in one chain: more than f have lied.
+    /// Two headers that are each signed by a quorum, but cannot both be in one chain. This proves
+    /// that more than f validators lied, or that a rescue was done wrongly.
     pub struct Rival {
-        /// What the anchor log holds.
+        /// The header that the anchor log holds.
         pub anchored: SignedHeader,
-        /// What it rejected: another header for that epoch, or a next one that follows another.
+        /// The header that the log rejected. It is either another header for the same epoch, or one
+        /// for the next epoch that names a different predecessor.
         pub rejected: SignedHeader,
     }
 }

@@ -1,14 +1,15 @@
-//! What servers say of the registry and of amendments.
+//! The replies of the routes for the registry and for amendments.
 
 use super::{Problem, RequestCode, json};
 use crate::{AmendmentError, Editions, Epoch, Hash, MissingAmendments, PublicKey, RefusalCode};
 
 json! {
-    /// The registry after every amendment that this server's batches have applied.
+    /// A summary of the registry, after every amendment that this server's batches have applied.
     pub struct RegistryReply {
-        /// Those amendments. A new one must follow the last of its kind.
+        /// The last applied amendment of each kind. A new amendment must name that of its kind as
+        /// its predecessor.
         pub editions: Editions,
-        /// The first open epoch in which they are all in force.
+        /// The first open epoch in which all those amendments are in force.
         pub in_force: Epoch,
         /// How many projects there are, the retired included.
         pub projects: u32,
@@ -18,7 +19,8 @@ json! {
         pub registrar: Option<PublicKey>,
     }
 
-    /// A validator's word that it has stored an amendment. Only a batch's header shows it applied.
+    /// A validator's reply when it has stored an amendment. This does not mean that the amendment
+    /// has been applied: only a batch's header shows that.
     pub struct AmendmentReply {
         /// The amendment's hash.
         pub hash: Hash,
@@ -26,7 +28,7 @@ json! {
 
     /// What the anchor log says after an offer of amendments.
     pub struct AnchorAmendmentsReply {
-        /// What its batches name and it still lacks, if anything.
+        /// Amendments that the log's batches name and that the log still lacks, if there are any.
         pub missing: Option<MissingAmendments>,
     }
 }

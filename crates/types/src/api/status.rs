@@ -1,4 +1,4 @@
-//! What servers say of themselves. None of it is signed.
+//! The replies of `/v1/status`, in which a server describes its own state. They are not signed.
 
 use super::json;
 use crate::{BatchHeader, Epoch, Hash, PublicKey, Totals, ValidatorId, ValidatorSet};
@@ -6,13 +6,14 @@ use crate::{BatchHeader, Epoch, Hash, PublicKey, Totals, ValidatorId, ValidatorS
 json! {
     /// A validator's view of itself and of the mesh.
     pub struct Status {
-        /// Its number in the committee of `era`, unless it only observes.
+        /// Its index in the committee of `era`. Null if it is only observing.
         pub validator: Option<ValidatorId>,
         /// Its name in the last committee that it was in. A newcomer has none yet.
         pub name: String,
         /// Its public key. A plain observer has none.
         pub key: Option<PublicKey>,
-        /// The era in which it has its seat, or the newest that it knows if it only observes.
+        /// The era in whose committee it votes. If it is only observing, the newest era that it
+        /// knows.
         pub era: u64,
         /// The version of its program.
         pub version: String,
@@ -26,11 +27,11 @@ json! {
         pub epoch: Epoch,
         /// The epoch after its last final batch.
         pub next: Epoch,
-        /// The first epoch that the anchor log lacks, as of its last answer.
+        /// The first epoch that the anchor log lacked when the log last answered this validator.
         pub anchor_next: Option<Epoch>,
         /// How much of the history it holds.
         pub history: HistoryStatus,
-        /// The epochs that are open.
+        /// The epochs that validators may be working on now.
         pub open: Vec<Epoch>,
         /// The other validators.
         pub peers: Vec<PeerStatus>,
@@ -46,32 +47,33 @@ json! {
     #[derive(Copy)]
     #[serde(rename_all = "snake_case")]
     pub enum State {
-        /// It is asking a quorum whether its disk is up to date.
+        /// It has just started, and is asking a quorum of its peers whether its disk is up to date.
         Starting,
         /// Its disk was empty, old or damaged, and it does not vote yet.
         Recovering,
-        /// It is fetching batches that its peers have.
+        /// It is catching up, by fetching batches that its peers already have.
         Behind,
         /// It cannot reach a quorum.
         NoQuorum,
-        /// It votes and gives receipts, but its history is not complete yet.
+        /// It votes and gives receipts, but is still fetching or checking old batches.
         Voting,
         /// It votes and gives receipts, and its history is complete.
         Ready,
-        /// It is not in the committee, and follows the batches.
+        /// It is not in the committee. It only fetches and verifies the batches.
         Observing,
     }
 
     /// How much of the history a server holds.
     #[derive(Copy, Default)]
     pub struct HistoryStatus {
-        /// Whether it has every batch from `kept_from` on, and doubts none of them.
+        /// Whether it has every batch from `kept_from` on, with none left to check.
         pub complete: bool,
         /// The first epoch that its operator wants kept. By default that is epoch 0.
         pub kept_from: Epoch,
         /// How many of those batches it has yet to fetch, because it skipped them or found them damaged.
         pub missing: u64,
-        /// How many it has yet to read back, after finding its disk old or damaged.
+        /// How many batches it has yet to read back and check, after finding its disk old or
+        /// damaged.
         pub unchecked: u64,
     }
 
@@ -81,7 +83,8 @@ json! {
         pub validator: ValidatorId,
         /// Its name in the committee.
         pub name: String,
-        /// The newest version of the protocol that its program speaks, once it has been heard.
+        /// The newest version of the protocol that its program speaks. Null until it has been heard
+        /// from.
         pub protocol: Option<u32>,
         /// Whether it has been heard from lately.
         pub reachable: bool,
@@ -89,9 +92,10 @@ json! {
         pub muted: bool,
         /// The usual round trip to it, once that has been measured.
         pub round_trip_ms: Option<u64>,
-        /// How many submissions of this validator's lane it is not known to hold yet.
+        /// How many submissions in this validator's lane the peer is not yet known to hold.
         pub backlog: u32,
-        /// Who is sending this validator the peer's lane: the peer itself, unless it has fallen behind.
+        /// The validator from which this one receives the peer's lane. That is the peer itself,
+        /// unless its stream has fallen behind and another validator is supplying the lane.
         pub lane_source: ValidatorId,
     }
 
@@ -105,15 +109,16 @@ json! {
         pub entries: u32,
         /// How many projects it has a result for.
         pub results: u32,
-        /// How much of it is out of the ordinary.
+        /// How many of its entries are late or in conflict, and how many results have no consensus.
         pub totals: Totals,
-        /// Whose digests counted. Nobody's, if the epoch is a gap.
+        /// The validators whose digests the batch was built from. Empty if the epoch is a gap.
         pub digests: ValidatorSet,
-        /// From its cutoff until it was final here, if that happened since this validator started.
+        /// The time from the epoch's cutoff until the batch was final at this validator. Null if
+        /// that happened before the validator last started.
         pub lag_ms: Option<u64>,
     }
 
-    /// Where the anchor log stands.
+    /// The anchor log's status.
     pub struct AnchorStatus {
         /// The version of its program.
         pub version: String,
@@ -121,7 +126,8 @@ json! {
         pub genesis: Hash,
         /// The first epoch that it lacks.
         pub next: Epoch,
-        /// How many rivals it has recorded. Any at all means that more than f validators lied.
+        /// How many signed batches it has seen that contradict its own. Even one means that a
+        /// promise has been broken.
         pub rivals: u64,
     }
 }

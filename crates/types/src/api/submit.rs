@@ -1,5 +1,7 @@
-//! Submitting, which is the hot path. Most of a receipt is its parcel's acks, so a reply carries
-//! those once however many of its receipts share them.
+//! The request and JSON reply of `/v1/submissions`, the busiest route.
+//!
+//! Most of a receipt is its parcel's acks, so a reply carries those once however many of its
+//! receipts share them.
 
 use std::sync::Arc;
 
@@ -22,13 +24,13 @@ json! {
         /// The submissions.
         #[schema(max_items = 256)]
         pub submissions: Vec<Submission>,
-        /// "Sent only to you": no other validator is being asked right now, so none need wait to
-        /// see whether another packs them.
+        /// Set this if you are asking no other validator right now. This validator then packs the
+        /// submissions at once, without waiting to see whether another packs them.
         #[serde(default)]
         pub sole: bool,
     }
 
-    /// What became of each submission in a request.
+    /// A receipt or a refusal for each submission in a request.
     #[derive(Default)]
     pub struct SubmitReply {
         /// One for each submission, in the request's order.
@@ -38,29 +40,31 @@ json! {
         pub parcels: Vec<Base64<Arc<AckedParcel>>>,
     }
 
-    /// A receipt, less what the request and the rest of the reply already say; or a refusal.
+    /// A refusal, or the parts of a receipt that are not already in the request or in the reply's
+    /// `parcels`.
     #[serde(rename_all = "snake_case")]
     pub enum Outcome {
         /// The submission is in a parcel that a quorum has acked.
         Acked {
-            /// The parcel's place in the reply's `parcels`.
+            /// The parcel's index in the reply's `parcels`.
             parcel: usize,
-            /// The submission's place in the parcel.
+            /// The submission's index in the parcel.
             index: u32,
             /// Its Merkle path: base64 of the encoding of a list of hashes.
             #[schema(value_type = String)]
             path: Base64<Vec<Hash>>,
-            /// The signature that was packed. If the claim was signed twice, it may be the other.
+            /// The signature in the parcel. If the same claim was signed twice, it may differ from
+            /// the one that was sent.
             signature: Signature,
         },
         /// The submission is already in a final batch.
         Listed {
-            /// The pages of the batch's entries around it.
+            /// The page of the batch's entries that holds the submission, with its Merkle path.
             proof: RangeProof<Entry>,
-            /// The batch.
+            /// The batch's signed header.
             batch: Arc<SignedHeader>,
         },
-        /// The submission is not promised.
+        /// The submission got no receipt. A batch may still list it.
         Refused(Problem),
     }
 }
@@ -97,8 +101,8 @@ impl SubmitReply {
         self.outcomes.push(outcome);
     }
 
-    /// A self-contained receipt or a refusal for each submission that was `sent`. Each receipt
-    /// names the claim that was sent, and has yet to be verified.
+    /// Expands the reply into a full receipt or a refusal for each submission that was `sent`. Each
+    /// receipt is for the claim that was sent, and the caller must still verify it.
     pub fn into_answers(
         self,
         sent: &[Submission],

@@ -1,8 +1,9 @@
-//! Entries in about three bytes each, for the archive and for peers that catch up.
+//! The compact encoding of a batch's entries, at about three bytes each. It is used in the archive
+//! and when a batch is sent whole.
 //!
-//! Entries that share a project and an epoch form a group. Within it each hash is spelled out once,
-//! and each submitter is a difference from the last. All numbers are LEB128. Nothing hashes or signs
-//! this form.
+//! Entries that share a project and an epoch form a group. Within a group each hash is written out
+//! only once, and each submitter's number is written as the difference from the previous one. All
+//! numbers are LEB128. This encoding is never hashed or signed.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,8 @@ use crate::{Claim, Epoch, Hash, ProjectId, SubmitterId};
 
 const LISTINGS: [Listing; 3] = [Listing::Counted, Listing::Late, Listing::Conflict];
 
-/// The most that an entry takes: a group to itself, the largest numbers, and its hash.
+/// The most bytes that one entry can take: it has a group to itself, the largest numbers, and a new
+/// hash.
 pub(crate) const MOST_ENTRY_BYTES: usize = (5 + 10 + 1) + 5 + 1 + 32;
 
 pub(super) fn write(entries: &Entries, out: &mut Vec<u8>) {
@@ -33,7 +35,7 @@ fn write_group(group: &[Entry], out: &mut Vec<u8>) {
     write_number(group.len() as u64, out);
     let mut hashes = BTreeMap::new();
     let mut last = 0;
-    // Neighbours mostly agree, so the hash is looked up once for each run of them.
+    // Neighbouring entries mostly have the same hash, so it is looked up once for each run.
     for run in group.chunk_by(|a, b| a.claim.hash == b.claim.hash) {
         let fresh = hashes.len() as u64;
         let index = *hashes.entry(&run[0].claim.hash).or_insert(fresh);
@@ -48,7 +50,7 @@ fn write_group(group: &[Entry], out: &mut Vec<u8>) {
     }
 }
 
-/// Reads at most `limit` entries.
+/// Decodes entries. Returns `None` if the bytes are malformed or hold more than `limit`.
 pub(super) fn read(mut bytes: &[u8], mut limit: usize) -> Option<Entries> {
     let bytes = &mut bytes;
     let mut entries = EntriesBuilder::with_capacity(limit.min(bytes.len() / 2));

@@ -1,7 +1,8 @@
-//! A batch's entries in memory, at about a fifth of their plain size.
+//! A batch's entries in memory, at about a fifth of the size of a plain `Vec<Entry>`.
 //!
-//! Most submitters of a project say the same thing, so their entries differ only in who said it.
-//! What they share is kept once, and each entry is a submitter's number and a pointer to the rest.
+//! Most submitters of a project send the same hash, so their entries differ only in the submitter.
+//! The shared part, a *statement*, is stored once. Each entry is then a submitter's number and the
+//! index of a statement.
 
 use std::ops::Range;
 
@@ -10,8 +11,8 @@ use super::{Entry, Listing};
 use crate::merkle::{Tree, TreeBuilder};
 use crate::{Claim, Epoch, Hash, ProjectId, SubmitterId};
 
-/// How many of the latest statements a new entry is compared with. A statement that lies further
-/// back is stored again, so a project with a million different hashes costs space, but no search.
+/// How many of the latest statements a new entry is compared with. An older match is stored again,
+/// so a project with a million different hashes costs memory, but never a long search.
 const RECENT_STATEMENTS: usize = 8;
 
 /// Entries in the order of their claims, with the Merkle tree over their pages.
@@ -30,7 +31,7 @@ struct EntryRow {
     statement: u32,
 }
 
-/// All of an entry but its submitter.
+/// Every field of an entry except its submitter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Statement {
     hash: Hash,
@@ -55,7 +56,7 @@ impl Entries {
         self.range(0..self.len())
     }
 
-    /// The entries at these places. Places past the end are left out.
+    /// The entries with these indexes. Indexes past the end are ignored.
     pub fn range(
         &self,
         places: Range<usize>,
@@ -67,18 +68,18 @@ impl Entries {
         rows.iter().map(|row| self.entry(row))
     }
 
-    /// Every entry, at its plain size.
+    /// Every entry, expanded to its full size.
     pub fn to_vec(&self) -> Vec<Entry> {
         self.iter().collect()
     }
 
-    /// The place of the entry with this claim, or else the place where it would be.
+    /// The index of the entry with this claim, or else the index at which it would be inserted.
     pub fn position(&self, claim: &Claim) -> Result<usize, usize> {
         self.rows
             .binary_search_by(|row| self.entry(row).claim.cmp(claim))
     }
 
-    /// What a header holds of this list.
+    /// The count and Merkle root of this list, as a batch's header holds them.
     pub fn commitment(&self) -> Commitment {
         Commitment::with(self.len(), &self.tree)
     }
@@ -123,7 +124,8 @@ impl FromIterator<Entry> for Entries {
     }
 }
 
-/// Takes entries in order, and hashes each page as soon as it is full, while it is in the cache.
+/// Builds [`Entries`] from entries in sorted order. It hashes each page as soon as the page is
+/// full, while it is still in the processor's cache.
 pub struct EntriesBuilder {
     rows: Vec<EntryRow>,
     statements: Vec<Statement>,

@@ -1,4 +1,7 @@
-//! A batch's header: all that a reader needs to trust its contents, and a validator to carry on from it.
+//! A batch's header, which is what validators sign.
+//!
+//! It commits to the batch's results and entries, so a reader can verify them. It also holds the
+//! schedule, which is what a validator needs to carry on with the next epoch.
 
 use std::sync::Arc;
 
@@ -16,21 +19,22 @@ data! {
         pub epoch: Epoch,
         /// The hash of the header before it, or of the genesis for epoch 0.
         pub previous: Hash,
-        /// The results, sorted by project.
+        /// The count and Merkle root of the results, which are sorted by project.
         pub results: Commitment,
-        /// The entries, sorted by claim.
+        /// The count and Merkle root of the entries, which are sorted by claim.
         pub entries: Commitment,
-        /// A summary of the two.
+        /// Counts of the unusual entries and results.
         pub totals: Totals,
-        /// Whose digests were agreed. Nobody's, if the epoch is a gap.
+        /// The validators whose digests the batch was built from. Empty if the epoch is a gap.
         pub digests: ValidatorSet,
-        /// What comes after this batch.
+        /// The epochs that are open after this batch.
         pub schedule: Schedule,
         /// The council of the next [era](crate::Era), if this batch applies a committee amendment.
         pub handover: Option<Arc<Council>>,
     }
 
-    /// How much of a batch is out of the ordinary.
+    /// How many of a batch's entries are late or in conflict, and how many of its results have no
+    /// consensus.
     #[derive(Copy, Default)]
     pub struct Totals {
         /// Entries listed as late.
@@ -43,30 +47,31 @@ data! {
 
     /// The epochs that are open after a batch, and the terms on which they run.
     pub struct Schedule {
-        /// How many epochs have been agreed so far, gaps aside.
+        /// How many batches have been agreed so far, not counting gaps.
         pub agreements: u64,
-        /// The open epochs, in order. Any epoch that they skip is a gap.
+        /// The open epochs, in order. An epoch that this list skips is a gap.
         pub open: Vec<Terms>,
         /// Every validator, in the order in which the next agreement prefers their proposals.
         pub order: Vec<ValidatorId>,
-        /// For each validator, the lag of its slowest recent epoch at the head of that order.
+        /// For each validator, the longest lag of its recent epochs as the favourite, which is the
+        /// first in `order`. A validator with a long lag is moved down the order.
         pub handicaps_ms: Vec<u32>,
-        /// The lanes that have forked, in order.
+        /// The lanes that are barred because they forked, in order of validator.
         pub bars: Vec<Bar>,
     }
 
-    /// What was fixed about an epoch when it opened.
+    /// The conditions that were fixed for an epoch when it opened.
     #[derive(Copy)]
     pub struct Terms {
         /// The epoch.
         pub epoch: Epoch,
         /// The lanes that may carry no submissions in it.
         pub barred: ValidatorSet,
-        /// The amendments that are in force in it, which name its membership.
+        /// The last amendments that are in force in it. They identify its membership.
         pub editions: Editions,
     }
 
-    /// A lane's penalty for a fork.
+    /// The penalty for a fork: for a time, the lane may carry no submissions.
     #[derive(Copy)]
     pub struct Bar {
         /// The lane.
@@ -101,7 +106,7 @@ impl Schedule {
         }
     }
 
-    /// The terms of the last open epoch. They have every amendment that has been applied so far.
+    /// The terms of the last open epoch. Their editions include every amendment applied so far.
     pub fn newest(&self) -> &Terms {
         self.open.last().expect("some epoch is always open")
     }
@@ -132,7 +137,8 @@ impl BatchHeader {
             .ok_or(Invalid::Contents)
     }
 
-    /// The result that a proof shows for a project.
+    /// Verifies a proof against this header, and returns the project's result. A project that is
+    /// proved absent reads as no-consensus.
     pub fn result(
         &self,
         project: ProjectId,
@@ -144,7 +150,8 @@ impl BatchHeader {
             .unwrap_or(ProjectResult::unsubmitted(project)))
     }
 
-    /// The entry that a proof shows for a claim, or that there is none.
+    /// Verifies a proof against this header, and returns the claim's entry, or `None` if the proof
+    /// shows that the batch does not list it.
     pub fn entry(
         &self,
         claim: &Claim,
@@ -173,7 +180,7 @@ impl SignedHeader {
         })
     }
 
-    /// The most that this batch's compact form can take, whichever quorum's signatures it has.
+    /// An upper bound on the size of this batch's compact form, whichever validators signed it.
     pub fn most_bytes(&self) -> usize {
         let result = ProjectResult {
             hash: Some(Hash::ZERO),

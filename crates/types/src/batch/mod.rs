@@ -1,4 +1,7 @@
 //! Batches: what the mesh decided about one epoch.
+//!
+//! A batch has a signed header, a result for each project, and an entry for each submission. The
+//! header holds the Merkle roots of the two lists, so one result or entry can be proved by itself.
 
 mod compact;
 mod entries;
@@ -29,22 +32,24 @@ data! {
     #[derive(Copy)]
     #[serde(rename_all = "snake_case")]
     pub enum Listing {
-        /// On time, and its submitter's only hash for the project: it backs that hash.
+        /// It was on time, and is its submitter's only hash for the project. It counts as a vote
+        /// for that hash.
         Counted,
         /// It names an earlier epoch, and changes no result.
         Late,
-        /// On time, but so is another hash of its submitter's. It backs neither.
+        /// It was on time, but its submitter also sent another hash for the project. Neither counts
+        /// as a vote.
         Conflict,
     }
 
-    /// What an epoch's submitters said of one project.
+    /// The outcome of one project's vote in one epoch.
     #[derive(Copy)]
     pub struct ProjectResult {
         /// The project.
         pub project: ProjectId,
         /// The hash that a strict majority backed, or none for no-consensus.
         pub hash: Option<Hash>,
-        /// How many backed the best-backed hash.
+        /// How many submitters backed the hash with the most votes.
         pub backers: u32,
         /// How many distinct submitters were on time, those in conflict included.
         pub submitters: u32,
@@ -52,7 +57,7 @@ data! {
 }
 
 impl ProjectResult {
-    /// How a project that a batch leaves out reads.
+    /// The result of a project that nobody submitted for, and that the batch therefore leaves out.
     pub fn unsubmitted(project: ProjectId) -> Self {
         Self {
             project,
@@ -101,7 +106,8 @@ impl Batch {
 }
 
 impl FinalBatch {
-    /// The batch as the anchor log knows it: without its entries. Only a rescue keeps one.
+    /// A batch without its entries, made from what the anchor log keeps. A validator stores one
+    /// only after a rescue.
     pub fn hollow(signed: SignedHeader, results: Vec<ProjectResult>) -> Self {
         Self {
             signed: Arc::new(signed),
@@ -110,7 +116,8 @@ impl FinalBatch {
         }
     }
 
-    /// Whether the batch had entries that were lost with more than f disks.
+    /// Whether the batch lacks the entries that its header counts. They were lost when more than f
+    /// validators lost their disks.
     pub fn is_hollow(&self) -> bool {
         self.entries.is_empty() && self.header().entries.count > 0
     }
@@ -157,17 +164,20 @@ impl FinalBatch {
         BorshDeserialize::deserialize(&mut bytes).map_err(|_| Invalid::Encoding)
     }
 
-    /// Reads the compact form from a source that is trusted for its signatures. It may be hollow.
+    /// Decodes the compact form, and checks its contents against its header, but not the header's
+    /// signatures. Use it only for a trusted source. The batch may be hollow.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Invalid> {
         Self::read(bytes, |_| Ok(()))
     }
 
-    /// Reads the compact form from anywhere, checking everything. It may be hollow.
+    /// Decodes the compact form from any source, and verifies both its signatures and its contents.
+    /// The batch may be hollow.
     pub fn from_untrusted(genesis: &Genesis, bytes: &[u8]) -> Result<Self, Invalid> {
         Self::read(bytes, |signed| signed.verify(genesis))
     }
 
-    /// The header is checked first, so that only a quorum can make us expand many entries.
+    /// Decodes the compact form. `check` runs on the header before the entries are expanded, so an
+    /// attacker cannot make us allocate for many entries without a quorum's signatures.
     fn read(
         mut bytes: &[u8],
         check: impl FnOnce(&SignedHeader) -> Result<(), Invalid>,

@@ -1,7 +1,8 @@
-//! Sorted lists in which an item can be proved present or absent.
+//! Sorted lists with a Merkle tree, in which an item can be proved present or absent.
 //!
-//! A Merkle leaf is a page of items, not one item. That makes the tree a sixteenth the size, which
-//! matters because it is built between the agreement and the signatures, while everyone waits.
+//! Each Merkle leaf is a page of 16 items. That makes the tree a sixteenth of the size, which
+//! matters because building it adds to the lag: it happens after the agreement and before the batch
+//! can be signed.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -11,7 +12,7 @@ use borsh::BorshSerialize;
 use crate::merkle::{self, Tree};
 use crate::{Hash, Invalid, data, encodable};
 
-/// The items in every page but the last.
+/// How many items a page holds. The last page may hold fewer.
 pub const PAGE: usize = 16;
 
 data! {
@@ -26,10 +27,10 @@ data! {
 }
 
 encodable! {
-    /// One page, and its way to the root.
+    /// One page of a list, with the Merkle path that proves it.
     #[derive(utoipa::ToSchema)]
     pub struct Page<T> {
-        /// Its place among the pages.
+        /// The page's index in the list.
         pub index: u32,
         /// Its items.
         pub items: Vec<T>,
@@ -37,7 +38,8 @@ encodable! {
         pub path: Vec<Hash>,
     }
 
-    /// The page that holds an item, or the one or two between whose items it would be.
+    /// Proof that an item is in a sorted list, or is not. It is the page that holds the item, or
+    /// the one or two pages with the items on either side of where it would be.
     #[derive(utoipa::ToSchema)]
     #[serde(transparent)]
     pub struct RangeProof<T>(pub Vec<Page<T>>);
@@ -73,12 +75,12 @@ impl<T: BorshSerialize + Clone> Paged<T> {
         }
     }
 
-    /// What a header holds of this list.
+    /// The count and Merkle root of this list, as a batch's header holds them.
     pub fn commitment(&self) -> Commitment {
         Commitment::with(self.items.len(), &self.tree)
     }
 
-    /// Proves the presence or absence of the item that `compare` calls equal.
+    /// Proves that the list has an item for which `compare` returns `Equal`, or that it has none.
     pub fn prove(&self, compare: impl FnMut(&T) -> Ordering) -> RangeProof<T> {
         let items = |places: Range<usize>| self.items[places].to_vec();
         prove(
@@ -90,7 +92,7 @@ impl<T: BorshSerialize + Clone> Paged<T> {
     }
 }
 
-/// The pages that show what a binary search `found` in a list of `count` items.
+/// Builds the proof for the result of a binary search, `found`, in a list of `count` items.
 pub(super) fn prove<T>(
     tree: &Tree,
     count: usize,
@@ -121,7 +123,8 @@ impl<T> std::ops::Deref for Paged<T> {
 }
 
 impl<T: BorshSerialize> RangeProof<T> {
-    /// The committed item that `compare` calls equal, or none if the list has none.
+    /// Verifies the proof against `list`, and returns the item for which `compare` returns `Equal`,
+    /// or `None` if the proof shows that there is no such item.
     pub fn find(
         &self,
         list: &Commitment,
@@ -137,7 +140,8 @@ impl<T: BorshSerialize> RangeProof<T> {
         if let Some(item) = items().find(|item| compare(item).is_eq()) {
             return Ok(Some(item));
         }
-        // Absence needs an unbroken run of pages that passes the item's place, or the list's end, on both sides.
+        // To prove absence, the pages must be consecutive, and on each side of the missing item
+        // they must reach either another item or the end of the list.
         let unbroken = self.0.is_sorted_by(|a, b| a.index + 1 == b.index);
         let below = self.0.first().is_some_and(|page| page.index == 0)
             || items().any(|item| compare(item).is_lt());
