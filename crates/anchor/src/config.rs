@@ -1,3 +1,5 @@
+//! The anchor log's settings, as in `anchor.toml`.
+
 use std::net::SocketAddr;
 use std::path::PathBuf;
 

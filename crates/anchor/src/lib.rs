@@ -1,9 +1,12 @@
-//! The anchor log: an append-only record of final batches, standing in for a chain.
+//! The anchor log: a service that publishes final batches in an append-only record. It stands in
+//! for a blockchain.
 //!
-//! It trusts nobody and decides nothing. It takes the next batch from whoever has it, if a quorum
-//! signed it and it links to the last; syncs before it answers or shows it to anyone; takes a repeat
-//! as success; and rejects and records a rival. Agreement never leans on it, and if it loses its disk
-//! the validators fill it again.
+//! The log trusts nobody. It accepts the next batch from anyone, provided that a quorum signed it
+//! and that it names the previous batch's hash. It syncs a batch to disk before it answers or shows
+//! the batch to a reader. Offering a batch again succeeds and changes nothing. A signed batch that
+//! contradicts the log, a *rival*, is rejected and recorded.
+//!
+//! The validators reach agreement without the log. If it loses its disk, they fill it again.
 
 mod config;
 mod log;
@@ -24,7 +27,8 @@ use crate::log::Log;
 /// Runs the anchor log until `stop` resolves or its disk fails.
 pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
     let genesis = read_genesis(&config.genesis)?;
-    // The port comes before the folder, so that a taken port changes nothing on disk.
+    // Bind the port before opening the folder, so that nothing on disk changes if the port is
+    // taken.
     let address = config.listen;
     let listener = tidemark_http::listen(address).map_err(|error| {
         anyhow!("cannot listen on {address} ({error}): free that port, or change `listen`")

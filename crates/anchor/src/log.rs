@@ -1,4 +1,4 @@
-//! The log itself: what it accepts, and what it keeps.
+//! The anchor log's storage, and the checks that an offered batch must pass.
 
 use std::collections::HashSet;
 use std::path::Path;
@@ -12,19 +12,21 @@ use tidemark_types::api::{Offer, Rival};
 use tidemark_types::{Epoch, Genesis, Hash, Invalid, SignedHeader, decode, encode};
 use tokio::sync::watch;
 
-/// One rival proves that more than f lied. Those liars could sign enough more to fill the disk.
+/// The most rivals to record. One is enough to prove that more than f validators lied, and those
+/// validators could sign enough others to fill the disk.
 const MAX_RIVALS: usize = 1000;
 /// Fewer batches than this are not worth another thread.
 const BATCHES_A_THREAD: usize = 64;
 
 const OURS: &str = "the log decodes what it encoded";
 
-/// Why an offer was not taken in full. Any sound batches before the one named were.
+/// Why an offer was not accepted in full. Valid batches before the named epoch may still have been
+/// stored.
 #[derive(Debug)]
 pub enum Rejection {
-    /// The batches are not one chain, or this one fails a check.
+    /// The offered batches do not form a chain, or this epoch's batch fails a check.
     Invalid(Epoch, Invalid),
-    /// The offer starts after the epoch that the log needs next, which is this one.
+    /// The offer would leave a hole. The value is the epoch that the log needs next.
     OutOfOrder(Epoch),
     /// This batch is signed by a quorum and contradicts the log.
     Rival(Epoch),
@@ -39,22 +41,23 @@ pub struct Log {
     genesis: Genesis,
     /// The genesis, with the eras that the handovers announce.
     eras: RwLock<Arc<Genesis>>,
-    /// A copy of each handover, written before its batch, so that a start need not read every batch.
+    /// A copy of each handover, so that the log need not read every batch at startup to learn the
+    /// eras. The copy is written before its batch.
     handovers: Archive,
     batches: Archive,
     rivals: Archive,
     /// The amendments that the batches name.
     pub library: Library,
-    /// Gone once a write has failed.
+    /// `None` once a write has failed, which stops all further writes.
     writer: Mutex<Option<LogWriter>>,
     next: watch::Sender<Epoch>,
     _folder: Folder,
 }
 
 struct LogWriter {
-    /// What the next batch must name as its previous.
+    /// The hash of the last anchored header, which the next batch must name as its predecessor.
     tip: Hash,
-    /// The rejected headers on record.
+    /// The hashes of the rival headers that have been recorded.
     rivals: HashSet<Hash>,
 }
 
@@ -101,7 +104,7 @@ impl Log {
         &self.genesis
     }
 
-    /// The genesis, with every era that has been announced here.
+    /// The genesis, with every era that the log's batches have announced.
     pub fn eras(&self) -> Arc<Genesis> {
         self.eras.read().clone()
     }
@@ -111,7 +114,7 @@ impl Log {
         *self.next.borrow()
     }
 
-    /// Follows [`next`](Self::next), which moves only after a sync.
+    /// A channel that follows [`next`](Self::next). It advances only after a batch is synced.
     pub fn watch(&self) -> watch::Receiver<Epoch> {
         self.next.subscribe()
     }
@@ -142,7 +145,8 @@ impl Log {
             .collect()
     }
 
-    /// Takes consecutive batches, of which the log may already hold any. On success all are on disk.
+    /// Appends consecutive batches, skipping any that the log already holds. On success all of them
+    /// are on disk.
     pub fn offer(&self, offers: &[Offer]) -> Result<(), Rejection> {
         for (before, after) in offers.iter().zip(offers.iter().skip(1)) {
             let (before, after) = (&before.batch.header, &after.batch.header);
@@ -150,11 +154,12 @@ impl Log {
                 return Err(Rejection::Invalid(after.epoch, Invalid::Coverage));
             }
         }
-        // Every validator offers the same batches at once. Checking them under the lock means that
-        // one offer is checked, and the rest find themselves repeats.
+        // Every validator offers the same batches at about the same time. Verifying under the lock
+        // means that only the first offer is verified, and the others are recognised as repeats.
         let mut slot = self.writer.lock();
         let mut writer = slot.take().ok_or(Rejection::Stopped)?;
-        // A handover says who signs the batches after it, so those are checked only once it is in.
+        // A handover changes who signs the later batches, so those can be verified only after the
+        // handover has been stored.
         let mut runs = offers.split_inclusive(|offer| offer.batch.header.handover.is_some());
         let outcome = runs.try_for_each(|run| self.extend(&mut writer, run));
         if !outcome.as_ref().is_err_and(Rejection::is_fatal) {
@@ -168,7 +173,8 @@ impl Log {
         let (repeats, fresh) =
             offers.split_at(offers.partition_point(|offer| offer.batch.header.epoch < next));
 
-        // The offers are one chain, so if the last repeat is ours, so are those before it.
+        // The offers form a hash chain, so if the last repeated batch matches the log, so do all
+        // those before it.
         if let Some(Offer { batch: last, .. }) = repeats.last() {
             let hash = last.header.hash();
             if hash != writer.tip {
@@ -193,7 +199,8 @@ impl Log {
             return self.reject_rival(writer, self.read(Epoch(before))?.batch, first);
         }
 
-        // Keeping what is sound means that nobody can make us check the same batches twice.
+        // Store the valid batches even if a later one is invalid. Otherwise an attacker could make
+        // us verify the same batches again and again.
         let fault = self.first_fault(fresh);
         let sound = &fresh[..fault.map_or(fresh.len(), |(epoch, _)| (epoch.0 - next.0) as usize)];
         if let Some(last) = sound.last() {
@@ -207,7 +214,7 @@ impl Log {
         fault.map_or(Ok(()), |(epoch, why)| Err(Rejection::Invalid(epoch, why)))
     }
 
-    /// Keeps a header that has been checked, if it announces an era.
+    /// If a verified header is a handover, stores a copy of it and adds the era that it announces.
     fn learn(&self, signed: &SignedHeader) -> Result<(), Rejection> {
         let mut eras = Genesis::clone(&self.eras());
         let invalid = |why| Rejection::Invalid(signed.header.epoch, why);
@@ -218,7 +225,8 @@ impl Log {
         Ok(())
     }
 
-    /// Checks signatures and results, on every core if there are many: an outage's gaps come at once.
+    /// Verifies the offers' signatures and results, and returns the first failure. It uses every
+    /// core for a long list, because all the gaps of an outage arrive at once.
     fn first_fault(&self, offers: &[Offer]) -> Option<(Epoch, Invalid)> {
         let eras = self.eras();
         let check = |share: &[Offer]| {
@@ -243,7 +251,8 @@ impl Log {
         })
     }
 
-    /// Rejects a header that contradicts the log, and keeps the pair if a quorum really signed it.
+    /// Rejects a header that contradicts the log. If a quorum really signed it, records both
+    /// headers as proof.
     fn reject_rival(
         &self,
         writer: &mut LogWriter,
@@ -267,7 +276,8 @@ impl Log {
 }
 
 impl Rejection {
-    /// Whether the process must stop. One damaged record is no reason to stop serving the rest.
+    /// Whether the process must stop. A disk error is fatal, except for one damaged record, which
+    /// is no reason to stop serving the others.
     pub fn is_fatal(&self) -> bool {
         matches!(self, Self::Disk(error) if !matches!(error, tidemark_store::Error::Damaged { .. }))
     }

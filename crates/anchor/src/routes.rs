@@ -1,4 +1,5 @@
-//! The anchor log's HTTP API.
+//! The anchor log's own HTTP routes: offers of batches and amendments, rivals, status and metrics.
+//! The routes for reading batches are shared with validators, and are in `tidemark-http`.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -25,13 +26,15 @@ pub type BusyCounts = Mutex<BTreeMap<&'static str, u64>>;
 struct AnchorApi {
     log: Arc<Log>,
     reader: Arc<BatchReader>,
-    /// Apart from the readers' pool, so that no amount of reading delays anchoring.
+    /// The threads that handle offers. They are separate from the readers' pool, so that no amount
+    /// of reading delays anchoring.
     offers: Pool,
     busy: Arc<BusyCounts>,
     failure: mpsc::Sender<tidemark_store::Error>,
 }
 
-/// Every route. A failure of the disk, after which the process must stop, is sent to `failure`.
+/// Builds the router with every route. A fatal disk error is sent to `failure`, and the caller must
+/// then stop the process.
 pub fn router(
     log: Log,
     busy: Arc<BusyCounts>,
@@ -81,7 +84,7 @@ impl BatchSource for AnchoredBatches {
         Ok(self.0.read(epoch).map_err(unreadable)?)
     }
 
-    /// What the log lacks is by definition not anchored.
+    /// The log is the authority on what is anchored, so it is never behind.
     fn vouch(&self) -> Result<()> {
         Ok(())
     }
@@ -117,7 +120,7 @@ impl AnchorApi {
             ),
             Rejection::Disk(error) if !fatal => unreadable(error),
             Rejection::Disk(error) => {
-                // One failure is enough to stop the process, and there is room for one.
+                // The channel holds one error. If it is full, the process is already stopping.
                 let _ = self.failure.try_send(error);
                 self.explain(Rejection::Stopped)
             }
@@ -132,7 +135,10 @@ impl AnchorApi {
     }
 }
 
-/// Offers consecutive final batches. Repeats are a success, and an empty list only asks.
+/// Offers consecutive final batches to the log.
+///
+/// Batches that the log already holds count as a success. Send an empty list to learn which epoch
+/// the log needs next.
 #[utoipa::path(
     post,
     path = "/v1/batches",
@@ -163,7 +169,9 @@ async fn offer(
     service.offers.run(&account, take).await
 }
 
-/// Offers amendments that the log's batches name. Any others are ignored, and an empty list only asks.
+/// Offers amendments that the log's batches name.
+///
+/// Any other amendments are ignored. Send an empty list to learn which ones the log lacks.
 #[utoipa::path(
     post,
     path = "/v1/amendments",
@@ -183,7 +191,8 @@ async fn offer_amendments(
 ) -> Result<Json> {
     let this = service.clone();
     let take = move || {
-        // Small records take many times their bytes in memory, so a long list is not even decoded.
+        // Small records take many times their encoded size in memory, so an oversized list is
+        // refused before it is decoded.
         if body.len() > SignedAmendment::MOST_BYTES + size_of::<u32>() {
             return Err(RefusalCode::TooLarge.into());
         }
@@ -205,7 +214,7 @@ async fn offer_amendments(
     service.reader.pool.run(&account, take).await
 }
 
-/// The batches that a quorum signed and the log rejected. There should never be one.
+/// The batches that a quorum signed but that contradict the log. The list should always be empty.
 #[utoipa::path(get, path = "/v1/rivals", responses(
     (status = 200, description = "The rivals, oldest first.", body = Vec<Rival>),
     (status = "default", description = "`busy` or `unreadable`.", body = Problem),
@@ -224,7 +233,7 @@ async fn rivals(
         .await
 }
 
-/// Where the log stands.
+/// The log's status, including the first epoch that it lacks.
 #[utoipa::path(get, path = "/v1/status", responses(
     (status = 200, description = "The status.", body = AnchorStatus),
 ))]
@@ -237,7 +246,7 @@ async fn status(State(service): State<Arc<AnchorApi>>) -> Json {
     })
 }
 
-/// Whether the log takes offers, which it does from the moment it answers.
+/// Whether the log is ready for offers. It is ready as soon as it answers.
 #[utoipa::path(get, path = "/readyz", responses((status = 200, description = "It does.", body = String)))]
 async fn readyz() -> &'static str {
     "ready\n"

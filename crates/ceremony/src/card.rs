@@ -1,3 +1,5 @@
+//! An operator's card: the signed public file with which it enters a ceremony.
+
 use borsh::BorshSerialize;
 use commonware_cryptography::ed25519;
 use serde::{Deserialize, Serialize};
@@ -8,7 +10,7 @@ use crate::secrets::{self, Secrets};
 
 const TAG: &str = "tidemark/v1/card";
 
-/// All that an operator publishes about itself.
+/// An operator's name and public keys, signed by that operator.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Card {
@@ -16,14 +18,14 @@ pub struct Card {
     pub name: String,
     /// The validator's Ed25519 key.
     pub key: PublicKey,
-    /// The X25519 key to which its shares are sealed.
+    /// The X25519 key with which other operators encrypt this operator's shares.
     pub sealing_key: PublicKey,
-    /// Shows that the holder of `key` chose the rest.
+    /// The signature by `key` on the name and the sealing key.
     pub signature: Signature,
 }
 
 impl Card {
-    /// The card of a key's holder.
+    /// Makes and signs the card for the holder of `key`.
     pub fn new(name: &str, key: &SecretKey) -> Result<Self, Error> {
         check_name(name)?;
         let secrets = Secrets::of(key);
@@ -37,7 +39,7 @@ impl Card {
         })
     }
 
-    /// The key that signed this card, if it did.
+    /// The card's key, if the card's signature verifies.
     pub(crate) fn signer(&self) -> Option<ed25519::PublicKey> {
         secrets::identity(&self.key).filter(|key| {
             secrets::verify(key, TAG, &(&self.name, self.sealing_key), &self.signature)
@@ -45,7 +47,8 @@ impl Card {
     }
 }
 
-/// Names become file names, TOML keys and metric labels.
+/// Checks a validator's name. Few characters are allowed, because names are used as file names,
+/// TOML keys and metric labels.
 pub(crate) fn check_name(name: &str) -> Result<(), Error> {
     let plain = name
         .bytes()

@@ -1,4 +1,5 @@
-//! The files that operators pass to each other. All are public, and all are signed.
+//! The files that operators send to each other in the ceremony's steps, called *letters*. Every
+//! letter is public and signed, and names the roster that it was made for.
 
 use std::num::NonZeroU32;
 
@@ -59,16 +60,17 @@ pub(crate) fn read<M: LetterBody>(
     M::parse(roster, sender, &envelope.parts).ok_or(FileProblem::Wrong)
 }
 
-/// What a letter of one step holds.
+/// The contents of the letter for one step.
 pub trait LetterBody: Sized + Send {
-    /// What such a letter is called, in errors and as its file's extension.
+    /// The name of this kind of letter, used in errors and as its file's extension.
     const FILE: &'static str;
 
     /// Reads the parts of a letter whose signature has been checked.
     fn parse(roster: &Roster, sender: &ed25519::PublicKey, parts: &[Vec<u8>]) -> Option<Self>;
 }
 
-/// A dealer's commitment to its polynomial, and each operator's share of it, sealed.
+/// The first step's letter: the dealer's commitment to its secret polynomial, and each operator's
+/// share of it, encrypted for that operator.
 pub struct Dealing {
     pub(crate) commitment: DealerPubMsg<MinSig>,
     pub(crate) commitment_hash: Hash,
@@ -90,7 +92,8 @@ impl LetterBody for Dealing {
     }
 }
 
-/// An operator's word to each dealer that its share matches that dealer's commitment.
+/// The second step's letter: an operator's signed acknowledgement, for each dealer, that its share
+/// matches that dealer's commitment.
 pub struct Acceptance(pub(crate) Vec<PlayerAck<ed25519::PublicKey>>);
 
 impl LetterBody for Acceptance {
@@ -106,7 +109,8 @@ impl LetterBody for Acceptance {
     }
 }
 
-/// A dealer's commitment with everyone's ack of it, which shows that all saw the same one.
+/// The third step's letter: a dealer's commitment with every operator's acknowledgement of it,
+/// which shows that they all saw the same commitment.
 pub struct Closing(pub(crate) DealerLog<MinSig, ed25519::PublicKey>);
 
 impl LetterBody for Closing {

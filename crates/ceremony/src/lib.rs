@@ -1,21 +1,25 @@
-//! Founding a network, with nobody holding another's secret.
+//! The key ceremony: a distributed key generation (DKG) that gives each validator a share of the
+//! coin's key, while nobody ever learns the whole key.
 //!
-//! Each operator publishes a [`Card`]. The cards make a [`Roster`], and its members make the coin
-//! key by commonware's Joint-Feldman ceremony, in which everyone deals a part and nobody learns
-//! the whole. They need only a way to pass public files, three each:
+//! Each operator publishes a [`Card`]. Together the cards form a [`Roster`], whose members run
+//! commonware's Joint-Feldman DKG. In it every operator deals shares of a random polynomial, and
+//! the key is the sum of all the polynomials. The operators need only a way to exchange public
+//! files, three each after the card:
 //!
 //! | step | reads everyone's | publishes |
 //! |---|---|---|
-//! | [`Operator::deal`] | card | a commitment, and a share sealed to each operator |
+//! | [`Operator::deal`] | card | a commitment, and a share encrypted for each operator |
 //! | [`Operator::accept`] | [`Dealing`] | an ack of each dealer's share |
 //! | [`Operator::close`] | [`Acceptance`] | the acks of its own dealing |
 //! | [`Operator::finish`] | [`Dealing`] and [`Closing`] | nothing: it has the coin's public key and its share |
 //!
-//! The library can finish without some players, by revealing their shares. We never do: founding
-//! can wait, so a step fails and names who is missing or wrong, and no share is ever public.
+//! The library can finish without some operators, by revealing their shares. We never use that,
+//! because founding a network can wait. Instead a step fails and names whose file is missing or
+//! wrong, so no share is ever public.
 //!
 //! Every secret here is derived from the operator's key and the roster. So a step keeps no state,
-//! running it twice gives the same file, and a lost share can be had again from the public files.
+//! running it twice gives the same file, and a lost share can be recomputed from the operator's key
+//! and the public files.
 
 mod card;
 mod letter;
@@ -72,7 +76,7 @@ pub enum FileProblem {
     Wrong,
 }
 
-/// The coin key, as a ceremony among all of a mesh's validators leaves it.
+/// The coin's public key and all of its shares, as [`in_memory`] returns them.
 pub struct CeremonyCoin {
     /// The public polynomial, for the charter.
     pub public: Vec<u8>,
@@ -80,7 +84,7 @@ pub struct CeremonyCoin {
     pub shares: Vec<Vec<u8>>,
 }
 
-/// Runs every operator's steps in this process, for a mesh whose keys are all in one place.
+/// Runs a whole ceremony in this process. It is for test networks, whose keys are all in one place.
 ///
 /// # Panics
 ///

@@ -1,4 +1,5 @@
-//! One operator's four steps.
+//! The four steps that each operator takes after publishing its card: deal, accept, close and
+//! finish.
 
 use chacha20poly1305::{Nonce, aead::Aead};
 use commonware_codec::{Copying, DecodeExt, Encode};
@@ -22,7 +23,7 @@ pub struct Operator<'a> {
     secrets: Secrets,
 }
 
-/// What an operator takes away from a ceremony.
+/// One operator's result of a ceremony.
 pub struct CeremonyOutput {
     /// The coin's public polynomial, the same for everyone.
     pub coin: Vec<u8>,
@@ -52,13 +53,13 @@ impl<'a> Operator<'a> {
         &self.roster.cards()[self.index].name
     }
 
-    /// Step 1: commits to a polynomial, and seals each operator's share of it.
+    /// Step 1: commits to a random polynomial, and encrypts each operator's share of it.
     pub fn deal(&self) -> Letter {
         let (_, commitment, shares) = self.dealer();
         self.seal(&commitment, &shares)
     }
 
-    /// Step 2: checks its share of every dealing.
+    /// Step 2: checks this operator's share of every dealing, and acknowledges each.
     pub fn accept(&self, dealings: &[Dealing]) -> Result<Letter, Error> {
         let acks = self.receive(&mut self.player(), dealings)?;
         Ok(letter::write::<Acceptance>(
@@ -68,7 +69,7 @@ impl<'a> Operator<'a> {
         ))
     }
 
-    /// Step 3: gathers everyone's ack of its own dealing.
+    /// Step 3: collects every operator's acknowledgement of this operator's dealing.
     pub fn close(&self, acceptances: &[Acceptance]) -> Result<Letter, Error> {
         let (mut dealer, ..) = self.dealer();
         let acks =
@@ -90,7 +91,7 @@ impl<'a> Operator<'a> {
         ))
     }
 
-    /// Step 4: adds up the dealings.
+    /// Step 4: adds up the dealings, to get the coin's public key and this operator's share.
     pub fn finish(
         &self,
         dealings: &[Dealing],
@@ -153,7 +154,7 @@ impl<'a> Operator<'a> {
         letter::write::<Dealing>(&self.secrets, self.roster, parts)
     }
 
-    /// Unseals and checks this operator's share of each dealing, and returns its acks.
+    /// Decrypts and checks this operator's share of each dealing, and returns its acknowledgements.
     fn receive(
         &self,
         player: &mut Player<MinSig, ed25519::PrivateKey>,
@@ -188,7 +189,7 @@ impl<'a> Operator<'a> {
             FinalizeError::Failure(Failure::InsufficientLogs { faults, .. }) => {
                 faults.get_value(key).is_some()
             }
-            // It closed a dealing other than the one that it gave us.
+            // The dealer's closing is for a different dealing than the one that it sent us.
             FinalizeError::Error(dkg::Error::InvalidPersistedDealing { dealer }) => {
                 *dealer == format!("{key:?}")
             }

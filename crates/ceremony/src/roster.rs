@@ -1,3 +1,5 @@
+//! The roster: the verified cards of everyone who takes part in one ceremony.
+
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::{Info, Reveal};
 use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
 use commonware_cryptography::ed25519;
@@ -68,7 +70,8 @@ impl Roster {
         &self.cards
     }
 
-    /// What operators compare to know that they hold the same cards.
+    /// The hash of all the cards. Every letter includes it, which shows that the operators hold the
+    /// same cards.
     pub fn hash(&self) -> Hash {
         self.hash
     }
@@ -104,7 +107,8 @@ impl Roster {
     }
 }
 
-/// One value for each card, or everyone at fault: nobody should fix a ceremony one name at a time.
+/// Collects one result for each card. If any failed, the error names every operator at fault, so
+/// that all the problems can be fixed at once.
 pub(crate) fn blame<T>(
     cards: &[Card],
     file: &'static str,

@@ -1,4 +1,8 @@
-//! What an operator derives from its one key, and how it signs before there is a genesis to sign for.
+//! The secrets that an operator derives from its validator key: one to sign letters, one to encrypt
+//! shares, and one to seed its polynomial.
+//!
+//! Signatures here cover a tag of their own. They cannot cover the genesis hash as others do,
+//! because there may be no genesis yet.
 
 use borsh::BorshSerialize;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
@@ -37,13 +41,15 @@ impl Secrets {
         PublicKey(x25519_dalek::PublicKey::from(&self.sealing).to_bytes())
     }
 
-    /// The source of this operator's polynomial, which differs from one roster to the next.
+    /// The random generator for this operator's polynomial. It is deterministic, and different for
+    /// each roster.
     pub(crate) fn randomness(&self, roster: Hash) -> ChaCha20Rng {
         ChaCha20Rng::from_seed(Hash::tagged("tidemark/v1/polynomial", &(self.dealing, roster)).0)
     }
 
-    /// The cipher for one share between this operator and another. The commitment and the player
-    /// fix the share, so no key ever seals two messages, and the nonce may be constant.
+    /// The cipher for one share that passes between this operator and another. The commitment and
+    /// the recipient determine the share, so no key ever encrypts two different messages, and the
+    /// nonce may be constant.
     pub(crate) fn cipher(
         &self,
         other: &PublicKey,
@@ -56,7 +62,8 @@ impl Secrets {
     }
 }
 
-/// The key as the ceremony's library knows it, if only its holder can sign for it.
+/// Converts a key to the DKG library's type. Returns `None` for a weak key, for which anyone could
+/// sign.
 pub(crate) fn identity(key: &PublicKey) -> Option<ed25519::PublicKey> {
     DecodeExt::decode(Copying(&key.0))
         .ok()
