@@ -1,4 +1,8 @@
-"""A client for Tidemark that trusts the genesis, and no single server."""
+"""A client for Tidemark that trusts only the genesis, and verifies what servers say.
+
+`Client` blocks, and `AsyncClient` is for asyncio. Either one submits hashes, failing over between
+validators, and reads results. README.md has examples.
+"""
 
 from .aio import AsyncClient, AsyncSubmitter
 from .client import Client, Submitter

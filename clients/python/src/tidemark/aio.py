@@ -1,4 +1,4 @@
-"""The client for asyncio. Every answer is verified."""
+"""The client for asyncio, which the blocking client also runs on. Every answer is verified."""
 
 import asyncio
 import contextlib
@@ -46,7 +46,7 @@ PATIENCE_S = 15
 _POLL_S = 0.25
 # How long after the cutoff a validator may wait for the batch before the next is asked as well.
 _BATCH_HEDGE_S = 3
-# How long a client that nobody has answered waits for the anchor log to name a new committee.
+# When no validator answers, how long to wait for the anchor log to name a new committee.
 _QUICK_LOOK_S = 1
 # The most claims in one request for outcomes.
 _MAX_CLAIMS = 64
@@ -70,10 +70,11 @@ class _ResultReply:
 
 
 class AsyncClient:
-    """A way into one mesh. It prefers the first of `validators`. Use it in `async with`.
+    """An asyncio client of one network. Use it in `async with`.
 
-    It follows changes of the committee by itself. `names` says which validator of the genesis each
-    URL leads to, so that it can stop asking those that have left.
+    It asks the first of `validators` first, and follows changes of the committee by itself. `names`
+    maps each URL to that validator's name in the genesis, so that the client can stop asking the
+    validators that have left.
     """
 
     def __init__(
@@ -93,7 +94,7 @@ class AsyncClient:
 
     @property
     def validators(self) -> list[str]:
-        """The URLs of the committee in office, as far as this client knows."""
+        """The URLs of the present committee's validators, as far as this client knows."""
         return self._roster().urls
 
     def _roster(self, at_least: int = 0) -> Roster:
@@ -146,7 +147,7 @@ class AsyncClient:
         return AsyncSubmitter(self, key)
 
     async def project(self, project: int | str, timeout: float = 30) -> int:
-        """The number of the project with this name. A number is taken as it is."""
+        """The number of the project with this name. A number is returned unchecked."""
         if isinstance(project, int):
             return project
         if project not in self._projects:
@@ -155,7 +156,7 @@ class AsyncClient:
                 url = f"{server}/v1/projects/{quote(project, safe='')}"
                 return load(Project, await self._http.fetch(url)).project
 
-            # A name stands for one project for ever.
+            # A project's name never changes, so the answer can be cached.
             self._projects[project] = await self._agreed(ask, timeout)
         return self._projects[project]
 
@@ -169,10 +170,10 @@ class AsyncClient:
         return await self._agreed(ask, timeout)
 
     async def send(self, submission: Submission, timeout: float = PATIENCE_S) -> Receipt:
-        """Gets a receipt from whichever validator will give one.
+        """Gets a verified receipt, failing over between validators as needed.
 
-        Raises `Refused` once more validators than can lie have refused for good, and otherwise
-        `Unavailable`.
+        Raises `Refused` if f + 1 validators, and so an honest one, refuse it with no retry time.
+        Raises `Unavailable` if it gets no receipt for any other reason.
         """
         [answer] = await self.send_many([submission], timeout)
         if isinstance(answer, Exception):
@@ -191,7 +192,7 @@ class AsyncClient:
         return [answer for errand in errands for answer in errand.answers()]
 
     async def _run(self, errand: Submitting, timeout: float) -> None:
-        """Asks the committee in office, and then the next if that one has handed over or is gone."""
+        """Asks the present committee, and then the next if this one has been replaced."""
         roster = self._roster()
         while True:
             await roster.failover.run(errand, roster.urls, timeout)
@@ -205,7 +206,7 @@ class AsyncClient:
             errand.start_again()
 
     async def _has_moved_on_from(self, era: int) -> bool:
-        """Whether another committee is in office, now that the anchor log has been asked."""
+        """Asks the anchor log for handovers, and returns whether a later era has begun."""
         with contextlib.suppress(*FAILURES):
             async with asyncio.timeout(_QUICK_LOOK_S):
                 await self._http.fetch(f"{self.anchor}/v1/handovers?after={era}")
@@ -259,7 +260,7 @@ class AsyncClient:
     async def _agreed(self, ask: Callable[[str], Coroutine[Any, Any, T]], timeout: float) -> T:
         try:
             async with asyncio.timeout(timeout):
-                # The validators that this client knows of may all have left.
+                # Learn the present committee first, since the known validators may all have left.
                 await self._has_moved_on_from(self._roster().era.number)
                 return await reading.agreed_answer(self.validators, ask, self.genesis.faults)
         except TimeoutError:
@@ -283,7 +284,7 @@ class AsyncClient:
                     return None
             return {claim: fate for claim, fate in fates.items() if fate != Fate.PENDING}
 
-        # Before the cutoff every validator would be silent, and so would be taken for dead.
+        # No validator answers before the cutoff, so asking earlier would make them all look dead.
         until_cutoff = self.genesis.cutoff(wait_for) - time.time()
         await asyncio.sleep(max(0, min(until_cutoff, end - time.monotonic())))
         settled = await self._read(ask, end - time.monotonic(), hedge=_BATCH_HEDGE_S)
@@ -297,7 +298,7 @@ class AsyncClient:
         wait: bool = True,
         hedge: float = reading.HEDGE_S,
     ) -> T | None:
-        """Asks the validators until one answers. Only if not told to `wait` may it give None."""
+        """Asks the validators until one answers. It returns None only if `wait` is false."""
         reason, pause = "no validator answered in time", _POLL_S
         try:
             async with asyncio.timeout(timeout):
@@ -318,7 +319,7 @@ class AsyncClient:
 
 
 class Signer:
-    """One registered key."""
+    """Signs claims with one submitter's key."""
 
     def __init__(self, genesis: Genesis, key: SecretKey | str | Path) -> None:
         key = key if isinstance(key, SecretKey) else SecretKey.read(key)
@@ -355,14 +356,17 @@ class AsyncSubmitter(Signer):
         self._client = client
 
     async def look_up(self) -> None:
-        """Finds the number of a key that was registered after the genesis. Submitting does too."""
+        """Looks up the number of a key that was registered after the genesis.
+
+        Call it before `sign` for such a key. `submit` and `submit_many` call it themselves.
+        """
         if self._index is None:
             self._index = await self._client.submitter_number(self._key.public)
 
     async def submit(
         self, project: int | str, content_hash: bytes | str, epoch: int | None = None
     ) -> Receipt:
-        """Signs and sends. Once this returns, the submission is saved."""
+        """Signs a hash and submits it. The receipt promises that a batch will list it."""
         await self.look_up()
         number = await self._client.project(project)
         return await self._client.send(self.sign(number, content_hash, epoch))

@@ -18,7 +18,10 @@ T = TypeVar("T")
 
 
 class Client:
-    """A way into one mesh. It prefers the first of `validators`. Threads may share it."""
+    """A blocking client of one network, which threads may share.
+
+    It asks the first of `validators` first.
+    """
 
     def __init__(self, genesis: Genesis, validators: list[str], anchor: str) -> None:
         self._inner = AsyncClient(genesis, validators, anchor)
@@ -57,7 +60,7 @@ class Client:
         return Submitter(self, key)
 
     def project(self, project: int | str, timeout: float = 30) -> int:
-        """The number of the project with this name. A number is taken as it is."""
+        """The number of the project with this name. A number is returned unchecked."""
         return self._run(self._inner.project(project, timeout))
 
     def submitter_number(self, key: bytes, timeout: float = 30) -> int:
@@ -65,10 +68,10 @@ class Client:
         return self._run(self._inner.submitter_number(key, timeout))
 
     def send(self, submission: Submission, timeout: float = PATIENCE_S) -> Receipt:
-        """Gets a receipt from whichever validator will give one.
+        """Gets a verified receipt, failing over between validators as needed.
 
-        Raises `Refused` once more validators than can lie have refused for good, and otherwise
-        `Unavailable`.
+        Raises `Refused` if f + 1 validators, and so an honest one, refuse it with no retry time.
+        Raises `Unavailable` if it gets no receipt for any other reason.
         """
         return self._run(self._inner.send(submission, timeout))
 
@@ -122,7 +125,7 @@ class Submitter(Signer):
     def submit(
         self, project: int | str, content_hash: bytes | str, epoch: int | None = None
     ) -> Receipt:
-        """Signs and sends. Once this returns, the submission is saved."""
+        """Signs a hash and submits it. The receipt promises that a batch will list it."""
         return self._client.send(self.sign(self._client.project(project), content_hash, epoch))
 
     def submit_many(

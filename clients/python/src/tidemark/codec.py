@@ -1,4 +1,4 @@
-"""The two forms of every value, Borsh and JSON, both read off its type annotations."""
+"""Converts values to and from Borsh and JSON. Both forms follow from the type annotations."""
 
 import dataclasses
 import enum
@@ -19,7 +19,7 @@ ValidatorSet = Annotated[list[U8], 16]
 
 
 class Invalid(ValueError):
-    """Something that should prove itself does not."""
+    """Data is malformed, or a signature or a proof failed verification."""
 
 
 class Hex(bytes):
@@ -32,7 +32,7 @@ class Hex(bytes):
 
 
 def encode(value: Any, shape: Any = None) -> bytes:
-    """The one binary encoding of a value. A dataclass is its own shape."""
+    """The canonical binary encoding of a value. A dataclass needs no `shape`."""
     shape, width = _split(shape or (bytes if isinstance(value, Hex) else type(value)))
     origin, arguments = typing.get_origin(shape), typing.get_args(shape)
     if shape is bool:
@@ -55,7 +55,7 @@ def encode(value: Any, shape: Any = None) -> bytes:
 
 
 def decode(shape: type[T], data: bytes) -> T:
-    """Reads a binary encoding from anywhere."""
+    """Decodes untrusted bytes. Raises `Invalid` if they are malformed."""
     try:
         value = _decode(shape, io.BytesIO(data))
     except (IndexError, ValueError) as error:
@@ -66,7 +66,7 @@ def decode(shape: type[T], data: bytes) -> T:
 
 
 def load(shape: type[T], json: Any) -> T:
-    """Reads parsed JSON from anywhere. Whatever it returns can be encoded."""
+    """Converts untrusted, parsed JSON to `shape`. The result is checked, so it can be encoded."""
     try:
         return typing.cast(T, _load(shape, json))
     except (KeyError, TypeError, ValueError) as error:

@@ -1,8 +1,8 @@
-"""What a client remembers between requests: where to start, how long to wait, and its budget.
+"""What a client remembers between requests: whom to ask first, and how long to wait.
 
-It follows the Rust client's `experience.rs`. Up to f validators may lie, so one rule holds
-throughout: it takes f + 1 validators to make a client more patient, and one receipt to make it
-less so.
+It also holds the retry budget, and mirrors the Rust client's `experience.rs`. Up to f validators
+may lie, so one rule holds throughout: it takes f + 1 validators to make a client wait longer, and
+one receipt to make it wait less.
 """
 
 import random
@@ -11,12 +11,14 @@ from enum import Enum, auto
 
 # How many seconds a receipt may take in a healthy mesh. A validator that takes longer is overdue.
 PROMPT = 0.7
-# What one retry costs, where each receipt earns 1.
+# What one retry costs from the budget, to which each receipt adds 1.
 _RETRY_PRICE = 10
 _FULL_BUDGET = 5 * _RETRY_PRICE
-# For how many good requests a client stays slow to hedge, after the whole mesh was in trouble.
+# After the whole mesh was in trouble, a client keeps waiting longer before it asks a second
+# validator, until this many requests have been served promptly.
 _CONVALESCENCE = 4
-# After this many failures in a row, a validator is left alone for 8 to 16 requests at a time.
+# The cap on the count of consecutive failures. At the cap, the preferred validator is avoided for 8
+# to 16 requests at a time.
 _MOST_STRIKES = 4
 
 
@@ -30,20 +32,23 @@ class Service(Enum):
 
 
 class Experience:
-    """Validators are named by their URLs. "Home" is the one that the client prefers."""
+    """What one client has learned about the validators.
+
+    Validators are identified by their URLs. "Home" is the one that the client prefers.
+    """
 
     def __init__(self, faults: int, rng: random.Random | None = None) -> None:
         self.faults = faults
         self._rng = rng or random.Random()
-        # The validators that were overdue lately, and how long each took at the least.
+        # The validators that were overdue lately, each with a lower bound on how long it took.
         self._slow: dict[str, float] = {}
         # Up to f + 1 validators that lately said `busy` or were overdue.
         self._strained: set[str] = set()
         self._convalescence = 0
         self._budget = _FULL_BUDGET
-        # How often in a row home has let us down, and how many requests are to start elsewhere.
+        # How many times in a row home has done badly, and how many more requests start elsewhere.
         self._strikes = self._requests_away = 0
-        # Whether home was left because it gave no receipt at all.
+        # Whether home is being avoided because it gave no receipt at all.
         self._left_for_failing = False
         # The validator that last gave a prompt receipt in home's place.
         self._substitute: str | None = None
@@ -53,12 +58,13 @@ class Experience:
         away = self._requests_away > 0
         self._requests_away = max(0, self._requests_away - 1)
         if self.mesh_is_strained:
-            # This spreads the load, and keeps a liar from pretending that the trouble goes on.
+            # Starting at random spreads the load, and keeps a lying home from pretending that the
+            # overload continues after it has ended.
             return self._rng.choice(validators)
         return self.choose(validators[1:] or validators) if away else validators[0]
 
     def choose(self, candidates: Collection[str]) -> str:
-        """The substitute if possible, or else any candidate that has been no trouble."""
+        """The substitute if possible, or else a random candidate that has not been busy or slow."""
         untroubled = [validator for validator in candidates if validator not in self._strained]
         if self._substitute in untroubled:
             return self._substitute
@@ -94,7 +100,7 @@ class Experience:
         return pause * self._rng.uniform(0.5, 1.5)
 
     def note_wait(self, validator: str, wait: float) -> None:
-        """Notes that a validator kept us waiting for at least so long."""
+        """Records that a validator kept us waiting for at least `wait` seconds."""
         if wait > PROMPT:
             self._slow[validator] = wait
             self.note_strain(validator)
@@ -109,11 +115,11 @@ class Experience:
             self.note_trouble_everywhere()
 
     def note_trouble_everywhere(self) -> None:
-        """Notes that f + 1 validators have let us down, so home did no worse than the others."""
+        """Records that f + 1 validators have done badly, so home was no worse than the others."""
         self._convalescence, self._strikes, self._requests_away = _CONVALESCENCE, 0, 0
 
     def note_receipt(self, validator: str, wait: float) -> None:
-        """Notes a verified receipt, which shows that the mesh is no slower than this."""
+        """Records a verified receipt, which shows that the mesh can answer within `wait`."""
         self._budget = min(_FULL_BUDGET, self._budget + 1)
         shortened = {other: min(slow, wait) for other, slow in self._slow.items()}
         self._slow = shortened if wait > PROMPT else {}

@@ -1,9 +1,9 @@
-"""Whom to ask for a receipt, and when.
+"""Failover: which validators to ask for a receipt, and when.
 
 The rules are those of the Rust client, and are listed under "Failing over" in `docs/api.md`. In
-short, a request may ask f + 1 validators for free. Each further retry waits for a pause that
-doubles, and is paid for from a budget. A `busy` with proof that a quorum are overloaded ends the
-request at once.
+short, a request may ask f + 1 validators without using the retry budget. Each further retry waits
+for a pause that doubles, and is paid for from that budget. A `busy` with proof that a quorum is
+overloaded ends the request at once.
 """
 
 import asyncio
@@ -14,44 +14,46 @@ from typing import Any, Protocol
 
 from .experience import PROMPT, Experience, Service
 
-# The second validator's share of the first one's time. All f + 1 have then been asked by 1.3 s.
+# How long the second validator is waited for, as a fraction of the wait for the first. All f + 1
+# have then been asked by 1.3 s.
 _SECOND_HEDGE = 6 / 7
-# How long requests that lost a race may run on. Their times tell whether the whole mesh is slow.
+# How long the requests to other validators may run on after one has answered. Their times show
+# whether the whole mesh is slow.
 _LINGER_S = 3
 
 
 @dataclass(frozen=True)
 class Heard:
-    """What one reply amounts to. The default is a validator that is down, or that lied."""
+    """A summary of one reply. The default stands for a validator that is down, or that lied."""
 
     receipt: bool = False
     busy: bool = False
-    # With that, it proves that the whole mesh is overloaded.
+    # Whether the `busy` came with proof that the whole mesh is overloaded.
     jammed: bool = False
     too_early: bool = False
     retry_after: float = 0
 
 
 class Errand(Protocol):
-    """Something that any validator can do for us."""
+    """A request that any validator can serve."""
 
     def ask(self, validator: str) -> Coroutine[Any, Any, Heard]:
-        """Sends what is still to be done, and keeps what is good in the reply."""
+        """Sends the unfinished part to one validator, and keeps what verifies in the reply."""
 
     def time_wanted(self) -> float:
-        """How long it may be left before this is asked again. Zero means that it is done."""
+        """How many more seconds it is worth asking. Zero means that the request is done."""
 
 
 class Failover:
-    """Runs errands, and learns from each."""
+    """Runs requests with failover, and records in an `Experience` how each validator did."""
 
     def __init__(self, experience: Experience) -> None:
         self._experience = experience
-        # The event loop keeps no hold on its tasks.
+        # The event loop holds only weak references to tasks, so we must keep them alive.
         self._attempts: set[asyncio.Task[Heard]] = set()
 
     async def close(self) -> None:
-        """Ends the requests that are still lingering."""
+        """Cancels the requests that are still running in the background."""
         for attempt in self._attempts:
             attempt.cancel()
         await asyncio.gather(*self._attempts, return_exceptions=True)
@@ -96,7 +98,8 @@ class Failover:
             if not attempt.cancelled():
                 wait = loop.time() - asked_at
                 self._experience.note_wait(validator, wait)
-                # It has only lost a race, so the next request gives it a fair chance.
+                # Home answered promptly and was only beaten by another validator, so the next
+                # request starts there without asking a second at once.
                 if request.doubts_home and validator == request.first and wait <= PROMPT:
                     self._experience.note_home(Service.PROMPT)
 
@@ -105,7 +108,7 @@ class Failover:
 
 
 class _Request:
-    """The decisions of one request. It is given the time, and does no I/O."""
+    """Decides whom to ask next for one request. It is passed the time, and does no I/O."""
 
     def __init__(
         self, experience: Experience, validators: list[str], patience: float, now: float
@@ -128,7 +131,7 @@ class _Request:
         self._has_receipt = self._believes_busy = self._too_early = self._is_hopeless = False
 
     def next(self, now: float) -> str | None:
-        """A validator to ask now, if any. Call it until there is none."""
+        """The next validator to ask now, if any. Call it repeatedly until it returns None."""
         if now < self.wake_at():
             return None
         if not self._is_free():
@@ -151,7 +154,7 @@ class _Request:
         if self._is_hopeless:
             return math.inf
         if self._is_free():
-            # This counts from the start, so that no answer can put it off.
+            # This time is counted from the start, so that a liar cannot delay it by answering.
             ask_the_rest_at = self._started_at + self._hedge * (1 + _SECOND_HEDGE)
             match list(self.waiting.values()):
                 case []:

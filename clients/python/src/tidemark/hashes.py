@@ -31,7 +31,7 @@ def to_cid(content_hash: bytes) -> str:
 
 
 def tagged(tag: str, value: Any, shape: Any = None) -> bytes:
-    """The hash of a value's encoding, behind a tag that keeps kinds of value apart."""
+    """The hash of a tag and a value's encoding. Each type has its own tag (domain separation)."""
     return sha256(encode(f"tidemark/v1/{tag}") + encode(value, shape)).digest()
 
 

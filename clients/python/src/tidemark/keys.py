@@ -1,8 +1,9 @@
-"""Ed25519, verified by the validators' rule: ZIP-215.
+"""Ed25519 keys, and signature checks under the rule that validators use, ZIP-215.
 
-OpenSSL accepts only a part of what ZIP-215 does. A lying validator could sign an ack that its peers
-accept and OpenSSL does not, and so spoil every receipt that holds it. So whatever OpenSSL rejects
-gets a second, slower look, with arithmetic that only ever touches public values.
+OpenSSL accepts only some of the signatures that ZIP-215 does. A lying validator could sign an ack
+that its peers accept and OpenSSL rejects, and so spoil every receipt that holds it. So a signature
+that OpenSSL rejects is checked again in plain Python. That code is slow and not constant-time,
+which is safe because it handles only public values.
 """
 
 from hashlib import sha512

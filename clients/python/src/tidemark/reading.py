@@ -1,4 +1,4 @@
-"""Reading from whichever server can prove its answer, at a pace that no server can set."""
+"""Reads from several servers with failover, so that no slow or lying server can stall a reader."""
 
 import asyncio
 import contextlib
@@ -14,7 +14,7 @@ from .verify import Genesis
 
 T = TypeVar("T")
 
-# How long servers may keep a reader waiting before as many more are asked as well.
+# How long a read waits before it doubles the number of servers that it is asking.
 HEDGE_S = 0.5
 # A healthy mesh has anchored a batch well within this time of its cutoff.
 _OVERDUE_S = 2.0
@@ -28,9 +28,9 @@ async def first_answer(
 ) -> T | None:
     """The first answer that any server gives, where None means "not yet".
 
-    A server that fails is replaced at once, and silence doubles the number being asked. "Not yet"
-    can't be proved, so it is believed only from f + 1, or when nobody is left to ask. The same goes
-    for a refusal.
+    A server that fails is replaced at once, and the number being asked doubles after each `hedge`
+    seconds. "Not yet" cannot be proved, so it is believed only from f + 1 servers, or when nobody
+    is left to ask. A refusal is likewise raised only when f + 1 have given it.
     """
     clock = asyncio.get_running_loop().time
     unasked, width, widen_at = deque(servers), 1, clock() + hedge
@@ -102,9 +102,9 @@ async def follow(
 ) -> AsyncGenerator[Batch, None]:
     """Every batch from `epoch` on, from the servers that `sources` names at the time.
 
-    It reads one server's stream. When a batch is overdue it opens more streams beside that one,
-    and stays with the first to deliver. So a server that withholds batches, or drips them out,
-    costs one short wait and loses its reader.
+    It reads one server's stream. When a batch is overdue it opens streams to more servers, and
+    keeps the first that delivers. So a server that withholds batches, or sends them slowly, delays
+    the reader once and is then dropped.
     """
 
     async def batches(server: str, epoch: int) -> AsyncGenerator[Batch, None]:
@@ -114,7 +114,8 @@ async def follow(
                 if batch.epoch != epoch:
                     raise Invalid("the stream skips or repeats a batch")
                 genesis.verify_batch(batch)
-                # A stream names the newest era only as it begins.
+                # A stream names the newest era only when it begins, so later handovers must be
+                # learned from the batches themselves.
                 genesis.follow(batch.batch)
                 yield batch
                 epoch += 1
@@ -163,7 +164,8 @@ async def _race(
                     return server, task.result()
                 idle.append(server)
                 failures += 1
-                # Once every server has had its chance, the timer alone gives them another.
+                # A failed server is replaced at once until there have been as many failures as
+                # servers. After that, only the timer starts new attempts.
                 more = int(failures < len(servers))
             else:
                 lacking = enough - len(reading)

@@ -12,7 +12,7 @@ class Roster:
     """The URLs of one era's validators, the preferred one first, and what is known of them."""
 
     def __init__(self, era: Era, urls: Sequence[str], names: Mapping[str, str]) -> None:
-        """`urls` are those of the genesis's validators, and `names` says whose each is, if known."""
+        """`urls` lead to the validators of the genesis, and `names` says whose each is."""
         self.era = era
         self.failover = Failover(Experience(era.faults))
         moved = {contact.name: contact.api.rstrip("/") for contact in era.contacts}
@@ -20,6 +20,6 @@ class Roster:
         known = [url for url in urls if names.get(url) in staying]
         known += random.sample(list(moved.values()), len(moved))
         if era.number > 0:
-            # The founders' clients would otherwise leave the newcomers idle.
+            # Without this, clients would keep preferring the founders and leave newcomers idle.
             random.shuffle(known)
         self.urls = list(dict.fromkeys(known + [url for url in urls if url not in names]))

@@ -1,4 +1,4 @@
-"""The values of `docs/formats.md`. The order of fields is the order of their bytes."""
+"""The data types that `docs/formats.md` specifies. Fields are encoded in the order declared."""
 
 from dataclasses import dataclass, field
 from enum import StrEnum, auto
@@ -68,7 +68,7 @@ class Charter:
 
 @dataclass(frozen=True, order=True)
 class Claim:
-    """What a submitter says: a submission's identity."""
+    """A submitter's report of one hash for one project and epoch. It identifies a submission."""
 
     project: U32
     epoch: U64
@@ -90,7 +90,7 @@ class Quorum:
 
 @dataclass(frozen=True)
 class JamProof:
-    """A quorum's word that they were overloaded in one second of Unix time."""
+    """A quorum's signed statement that they were overloaded in one second of Unix time."""
 
     second: U64
     signatures: Quorum
@@ -135,7 +135,7 @@ class Entry:
 
 @dataclass(frozen=True)
 class ProjectResult:
-    """What an epoch's submitters said of one project. No hash means no-consensus."""
+    """The outcome of one project's vote in one epoch. No hash means no-consensus."""
 
     project: U32
     hash: Bytes32 | None
@@ -165,7 +165,7 @@ class Totals:
 
 @dataclass(frozen=True)
 class Edition:
-    """The end of one chain of amendments."""
+    """The number and hash of the last amendment of one kind."""
 
     number: U64
     hash: Bytes32
@@ -210,7 +210,7 @@ class Contact:
 
 @dataclass(frozen=True)
 class Council:
-    """All that only a quorum of the committee can change."""
+    """The settings that only a quorum of the validators can change."""
 
     validators: list[Member]
     contacts: list[Contact]

@@ -1,4 +1,4 @@
-"""Getting receipts: sends the requests that the failover asks for, and judges the answers."""
+"""Gets receipts: sends submissions to the validators that failover chooses, and verifies them."""
 
 import base64
 import math
@@ -14,14 +14,14 @@ from .transport import FAILURES, Http, Refused, Unavailable
 from .verify import Genesis
 
 MAX_SUBMISSIONS = 256
-# Bounds a reply, for each submission in it. A receipt with 100 signatures fits twice.
+# The limit on a reply, for each submission in it: twice the size of a receipt with 100 signatures.
 _MAX_RECEIPT_BYTES = 64 << 10
 
 Answer = Receipt | Refused | Unavailable
 
 
 class Submitting:
-    """As many submissions as fit in one request, on their way to receipts."""
+    """The state of one request for receipts, while it is sent to one validator after another."""
 
     def __init__(self, genesis: Genesis, http: Http, submissions: Sequence[Submission]) -> None:
         self._genesis, self._http = genesis, http
@@ -87,7 +87,7 @@ class Submitting:
 
 
 def _unpack(outcome: Any, parcels: Any, sent: Submission) -> Receipt | Refused:
-    """Makes a whole receipt of an outcome, which leaves out what the reply says elsewhere."""
+    """Expands one outcome into a full receipt, using the reply's parcels and what was sent."""
     if "refused" in outcome:
         return Refused.from_problem(outcome["refused"])
     if "listed" in outcome:
@@ -103,14 +103,15 @@ def _unpack(outcome: Any, parcels: Any, sent: Submission) -> Receipt | Refused:
 
 
 class _Item:
-    """One submission, and what has been said of it so far."""
+    """One submission, and the receipts and refusals that it has had so far."""
 
     def __init__(self, genesis: Genesis, submission: Submission) -> None:
         self._genesis, self.submission = genesis, submission
         # The receipt with the earliest deadline.
         self._receipt: Receipt | None = None
         self._refusals: list[Refused] = []
-        # Those that say nothing better is to be had. Any f of them may be lying.
+        # The validators whose answer was final: a receipt, perhaps a late one, or a refusal with no
+        # retry time. Any f of them may be lying, so it takes f + 1 to stop asking.
         self._naysayers: set[str] = set()
 
     def add(self, validator: str, answer: Receipt | Refused) -> None:
@@ -127,7 +128,8 @@ class _Item:
         epoch = self.submission.claim.epoch
         if self._is_final() or (self._receipt and self._receipt.deadline <= epoch):
             return 0
-        # One validator must not be able to make us late while the epoch is still running.
+        # A late receipt is not good enough while the epoch is still running, or else a single liar
+        # could make the submission late.
         return max(0, self._genesis.cutoff(epoch) - time.time()) if self._receipt else math.inf
 
     def answer(self, last_failure: str) -> Answer:

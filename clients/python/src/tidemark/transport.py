@@ -1,7 +1,7 @@
-"""HTTP to servers that may be down, slow or lying.
+"""HTTP requests to servers that may be down, slow or lying.
 
-Connections stay open between requests. Every reply has a greatest size, and the callers give every
-wait a deadline that no trickle of bytes can put off.
+Connections stay open between requests. Every reply has a size limit. The callers put an overall
+deadline on every wait, so a server cannot prolong one by sending a byte at a time.
 """
 
 import asyncio
@@ -19,10 +19,10 @@ from .verify import Genesis
 
 MAX_REPLY_BYTES = 32 << 20
 _MAX_PROBLEM_BYTES = 16 << 10
-# More than a reply that lists handovers takes.
+# The limit on a reply that lists handovers.
 _MAX_HANDOVERS_BYTES = 1 << 20
-# How long a server that has named an era, and has not shown it, is left unasked. A liar could
-# otherwise have us fetch and parse megabytes with every receipt.
+# How long to stop asking a server for handovers after it named a new era and did not prove it.
+# Otherwise a liar could make us fetch and parse megabytes with every receipt.
 _ERA_DISBELIEF_S = 20
 # Servers close a connection that has been idle for 60 s.
 _KEEP_OPEN_S = 50
@@ -31,13 +31,13 @@ _SILENCE_S = 15
 
 
 class Refused(Exception):
-    """A server's refusal. It means "not promised", never "not included"."""
+    """A server's refusal. Nothing is promised, but a batch may still list a refused submission."""
 
     def __init__(self, code: str, message: str, retry_after: float | None = None) -> None:
         super().__init__(message)
         self.code = code
         self.retry_after = retry_after
-        """In how many seconds the same server may say otherwise, if it ever may."""
+        """How many seconds to wait before asking this server again. None if that cannot help."""
         self.headers: Mapping[str, str] = {}
 
     @classmethod
@@ -61,8 +61,8 @@ FAILURES = (Refused, Invalid, OSError, aiohttp.ClientError)
 class Http:
     """A pool of connections, each opened when it is first needed.
 
-    Every reply names the newest era that its server knows. If that is news to `genesis`, the
-    handovers are fetched from that server before the reply is looked at.
+    Every reply names the newest era that its server knows. If `genesis` does not know that era, the
+    handovers are fetched from the same server before the reply is read.
     """
 
     def __init__(self, genesis: Genesis | None = None) -> None:
@@ -119,7 +119,7 @@ class Http:
         return reply
 
     async def _learn(self, server: str, era: str) -> None:
-        """Fetches and verifies a server's handovers, for as long as they lead on toward an era."""
+        """Fetches and verifies a server's handovers, until `era` is known or none is new."""
         genesis = self._genesis
         while genesis and era.isdecimal() and len(genesis.eras) <= int(era[:20]):
             known = len(genesis.eras)
@@ -130,7 +130,7 @@ class Http:
                     return
                 url = f"{server}/v1/handovers?after={known - 1}"
                 async with await self._request(url, None) as reply:
-                    # An honest server may be too busy, and its next reply has it asked again.
+                    # An honest server may be busy, so it is asked again after its next reply.
                     if reply.status != 200:
                         return
                     self._disbelieved_until[server] = time.monotonic() + _ERA_DISBELIEF_S

@@ -1,4 +1,4 @@
-"""Everything that can be signed or checked offline, with the genesis and its handovers."""
+"""Signs submissions, and verifies receipts, batches and proofs. Nothing here uses the network."""
 
 import json
 import time
@@ -41,7 +41,7 @@ _JAM_BELIEVED_FOR_S = 3
 
 @dataclass(frozen=True)
 class Era:
-    """The epochs that have one committee. It lasts until the next begins."""
+    """A run of epochs that share one committee. It lasts until the next era begins."""
 
     number: int
     first_epoch: int
@@ -57,7 +57,10 @@ class Era:
 
 
 class Genesis:
-    """One network. Each `verify_` method raises `Invalid` unless its argument proves itself."""
+    """A network's genesis, and the later committees that are known.
+
+    Each `verify_` method raises `Invalid` if a signature or a proof in its argument fails.
+    """
 
     def __init__(self, charter: Charter) -> None:
         self.charter = charter
@@ -71,7 +74,7 @@ class Genesis:
 
     @property
     def faults(self) -> int:
-        """How many validators of the committee in office may be faulty."""
+        """How many validators of the present committee may be faulty. This is f."""
         return self.era_at(self.current_epoch()).faults
 
     def era_at(self, epoch: int) -> Era:
@@ -124,7 +127,7 @@ class Genesis:
                 raise Invalid("the batch does not list the submission")
 
     def verify_receipts(self, receipts: Iterable[Receipt]) -> None:
-        """All of a parcel's receipts share their acks, which this checks only once."""
+        """Verifies several receipts. Those from one parcel share their acks, checked only once."""
         verified = []
         for receipt in receipts:
             if isinstance(receipt, AckedReceipt) and receipt.parcel in verified:
@@ -159,7 +162,7 @@ class Genesis:
         return self._fate(claim, proofs, self.verify_header)
 
     def verify_outcomes(self, claims: list[Claim], outcomes: Outcomes) -> list[Fate]:
-        """The same for several claims of one epoch. Each header is verified once for them all."""
+        """Like `verify_fate`, for several claims of one epoch. Each header is verified once."""
         batches = outcomes.batches
         if (
             len(outcomes.proofs) != len(claims)
@@ -236,7 +239,8 @@ def _find(
     for item in items:
         if key(item) == sought:
             return item
-    # Absence needs an unbroken run of pages that passes the place, or the list's end, both ways.
+    # To prove absence, the pages must be consecutive, and on each side of the missing item they
+    # must reach either another item or the end of the list.
     if pages == 0 or (
         proof
         and all(a.index + 1 == b.index for a, b in pairwise(proof))
