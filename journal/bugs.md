@@ -251,3 +251,7 @@ What was wrong, how it was found, and what changed.
   Such a validator asks a peer's API for handovers each second. Replies with headers or handovers are now read up to 1 MB.
 - **A committee of newcomers could be left for good without the registry** (by reading, never released). Of the amendments that a process fetched over HTTP,
   its seat took only the one that it was waiting for, and the fetching stopped once the old era was final. Peers that are all new cannot fill the gap.
+- **After a rescue, one liar could split the mesh with a batch that the rescue had replaced** (by reading, never released). Catching up trusted
+  a quorum's signatures, which such a batch has. A rescued validator now wants f + 1 peers' word or its own new signature, and a newcomer asks the anchor log.
+- **After a rescue, one liar could keep every validator from serving** (by reading, never released). It showed a replaced header as its latest, and
+  each validator waited to catch up with it. A validator no longer waits for such a header just after a rescue, or once it is past that epoch.

@@ -56,8 +56,9 @@ history of full batches, nor what it does to receipts meanwhile.
 - Each volume holds two files open. By default that is 40 files a year.
 - That a disk is to be read back is not written down, so a restart in the middle ends the reading.
 - A long gap is filled only while the anchor log answers. Asking f + 1 peers for a header would do without it, but not if fewer keep that epoch.
-- A validator that catches up with the present still trusts signatures alone, as it always has, and so does an observer while the anchor
-  log is down. If it fetches the very epochs at which a rescue went on, a liar can give it a replaced batch, and it then needs an empty folder.
+- A validator that does not know of a rescue, because its disk is new, still trusts signatures alone when it catches up. So do an observer
+  and a newcomer while the anchor log is down. [docs/faults.md](../docs/faults.md#what-is-not-promised) lists what a replaced batch can then do.
+  Only signatures that name the rescue would end that, and every reader would need a proof of each rescue to check them.
 - After `--without-entries`, a stretch whose first batch no peer has is taken from the anchor log 16,384 epochs at a time, although
   a peer that keeps less may have the entries of its later part.
 

@@ -19,7 +19,7 @@ use tidemark_client::{Error as ClientError, Server, unix_ms};
 use tidemark_protocol::News;
 use tidemark_store::Error;
 use tidemark_types::api::{RequestCode, State};
-use tidemark_types::{Epoch, Genesis};
+use tidemark_types::{Epoch, FinalBatch, Genesis};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::debug;
@@ -32,6 +32,8 @@ use crate::{Config, Handle};
 const POLL: Duration = Duration::from_millis(250);
 /// The time between two questions about handovers. Others' batches bring them sooner.
 const HANDOVER_POLL: Duration = Duration::from_secs(1);
+/// How long a batch waits for the anchor log's header. A silent log must not keep a newcomer behind.
+const LOG_PATIENCE: Duration = Duration::from_millis(500);
 /// With more epochs than this to fetch, it skips to the last few, and fills in the rest afterwards.
 pub const MOST_MISSED: u32 = 100;
 
@@ -49,7 +51,7 @@ pub async fn follow(
     tokio::select! {
         error = follow_handovers(&handle, Some(anchor_log.clone()), validators()) => error,
         error = follow_handovers(&handle, None, validators()) => error,
-        never = follow_batches(&handle, validators()) => never,
+        never = follow_batches(&handle, &anchor_log, validators()) => never,
         error = fill_gaps(&handle, &anchor_log, validators()) => error,
         never = follow_amendments(&handle, validators()) => never,
         never = find_shares(&handle, &config) => never,
@@ -130,7 +132,7 @@ async fn follow_handovers(
 }
 
 /// While a batch is due, asks one more server at each poll, so that none can hold us up by silence.
-async fn follow_batches(handle: &Handle, mut validators: Validators) -> Error {
+async fn follow_batches(handle: &Handle, log: &Server, mut validators: Validators) -> Error {
     let (mut asking, mut source) = (FuturesUnordered::new(), None);
     loop {
         let (genesis, next) = (handle.history.genesis(), handle.history.next());
@@ -149,6 +151,7 @@ async fn follow_batches(handle: &Handle, mut validators: Validators) -> Error {
                 let others = validators.shuffled(&handle.history.genesis());
                 fetch(
                     handle,
+                    log,
                     epoch,
                     [server.clone()].into_iter().chain(others).collect(),
                 )
@@ -189,18 +192,18 @@ async fn epoch_to_fetch(genesis: &Genesis, next: Epoch, server: &Server) -> Resu
 }
 
 /// Fetches a batch from the first of these servers that gives it, and waits until it is on the disk.
-async fn fetch(handle: &Handle, epoch: Epoch, servers: Vec<Server>) -> Result<()> {
-    let batch = Sources::new(handle.history.clone(), servers)
-        .batch(epoch, 0)
-        .await;
+async fn fetch(handle: &Handle, log: &Server, epoch: Epoch, servers: Vec<Server>) -> Result<()> {
+    let (genesis, sources) = (
+        handle.history.genesis(),
+        Sources::new(handle.history.clone(), servers),
+    );
+    let batch = unless_replaced(&genesis, log, epoch, sources.batch(epoch, 0)).await?;
     let news = if epoch > handle.history.next() {
         News::Skip
     } else {
         News::Batch
     };
-    handle
-        .inbox
-        .news(news(Arc::new(batch.context("nobody gave it whole")?)));
+    handle.inbox.news(news(Arc::new(batch)));
     let mut archived = handle.history.watch();
     timeout(
         HANDOVER_POLL,
@@ -208,6 +211,25 @@ async fn fetch(handle: &Handle, epoch: Epoch, servers: Vec<Server>) -> Result<()
     )
     .await??;
     Ok(())
+}
+
+/// The batch that is being fetched for an epoch, unless the anchor log proves that it has another.
+/// A liar may have kept a batch that a rescue replaced.
+async fn unless_replaced(
+    genesis: &Genesis,
+    log: &Server,
+    epoch: Epoch,
+    fetching: impl Future<Output = Option<FinalBatch>>,
+) -> Result<FinalBatch> {
+    let (batch, anchored) = tokio::join!(fetching, timeout(LOG_PATIENCE, log.header(epoch)));
+    let batch = batch.context("nobody gave it whole")?;
+    if let Ok(Ok(Some(anchored))) = anchored
+        && anchored.batch.header != *batch.header()
+    {
+        let is_proved = anchored.epoch == epoch && anchored.verify(genesis).is_ok();
+        ensure!(!is_proved, "it gave a batch that a rescue has replaced");
+    }
+    Ok(batch)
 }
 
 fn is_not_kept<T>(answer: &Result<T, ClientError>) -> bool {

@@ -3,7 +3,9 @@
 //! It needs only the last `late_window` of them to vote. So one that is far behind may **skip** to
 //! those, and leave the rest to the [backfill](crate::backfill).
 
-use tidemark_types::{Epoch, FinalBatch, Invalid, ValidatorId, ValidatorSet};
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_types::{Epoch, FinalBatch, Hash, Invalid, ValidatorId, ValidatorSet};
 
 use crate::context::Context;
 use crate::event::{Fault, Mark};
@@ -24,6 +26,8 @@ pub(crate) struct CatchUp {
     hollow: ValidatorSet,
     /// Peers that do not have it at all.
     lacking: ValidatorSet,
+    /// Just after a rescue, the hashes of the batches in each peer's last answer.
+    given: BTreeMap<ValidatorId, BTreeSet<Hash>>,
 }
 
 /// How soon a validator should ask for the batches that its peers have.
@@ -116,6 +120,35 @@ impl CatchUp {
         if self.fetcher.admit(&epoch, from) && Some(epoch) == self.aim() {
             self.lacking.insert(from);
             self.fetcher.pass_over(&epoch, from);
+        }
+    }
+
+    /// Just after a rescue, cuts a peer's answer off at the first batch that the rescue may have replaced.
+    ///
+    /// A liar may have kept such a batch, and it has a quorum's signatures. No honest validator has
+    /// it, so a batch is real if f + 1 peers have given it. A batch that is final at fewer has been
+    /// signed by f + 1 honest validators since the rescue. They take it from anyone, and the rest from them.
+    pub fn drop_unconfirmed(
+        &mut self,
+        cx: &Context,
+        ledger: &Ledger,
+        from: ValidatorId,
+        batches: &mut Vec<FinalBatch>,
+        is_signed_here: impl Fn(&Hash) -> bool,
+    ) {
+        let Some(asked) = batches.first().map(FinalBatch::epoch) else {
+            return;
+        };
+        batches.retain(|batch| batch.epoch() >= ledger.next_epoch());
+        let hashes = Vec::from_iter(batches.iter().map(|batch| batch.header().hash()));
+        self.given.insert(from, hashes.iter().copied().collect());
+        let is_confirmed = |hash: &&Hash| {
+            let givers = self.given.values().filter(|given| given.contains(hash));
+            is_signed_here(hash) || givers.count() > cx.committee().faults()
+        };
+        batches.truncate(hashes.iter().take_while(is_confirmed).count());
+        if batches.is_empty() {
+            self.fetcher.pass_over(&asked, from);
         }
     }
 

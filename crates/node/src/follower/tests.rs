@@ -74,6 +74,11 @@ impl Network {
 
     /// What the follower makes of a server that gives `header` for any epoch, and `latest` as its last.
     async fn advice(&self, header: BatchReply, latest: BatchReply) -> Option<Epoch> {
+        let server = Self::server(header, latest);
+        epoch_to_fetch(&self.genesis, NEXT, &server).await.ok()
+    }
+
+    fn server(header: BatchReply, latest: BatchReply) -> Server {
         let answer = async move |Path(epoch): Path<String>| {
             serde_json::to_string(if epoch == "latest" { &latest } else { &header }).unwrap()
         };
@@ -85,7 +90,7 @@ impl Network {
             std::future::pending(),
         );
         tokio::spawn(tidemark_http::serve(listener, router, limits, drop, never));
-        epoch_to_fetch(&self.genesis, NEXT, &server).await.ok()
+        server
     }
 }
 
@@ -115,4 +120,30 @@ async fn a_skip_lands_a_late_window_before_a_batch_that_a_quorum_has_signed() {
     let mut invented = network.signed(202);
     invented.batch.signatures = network.signed(199).batch.signatures;
     assert_eq!(network.advice(network.signed(199), invented).await, None);
+}
+
+#[tokio::test]
+async fn a_newcomer_refuses_a_batch_if_the_anchor_log_proves_that_it_has_another() {
+    let network = Network::at(12);
+    let real = network.signed(10).batch;
+    let mut replaced = real.clone();
+    replaced.header.totals.late = 1;
+    let takes = async |given, anchored: BatchReply| {
+        let log = Network::server(anchored.clone(), anchored);
+        let fetching = async { Some(FinalBatch::hollow(given, Vec::new())) };
+        unless_replaced(&network.genesis, &log, NEXT, fetching)
+            .await
+            .is_ok()
+    };
+    assert!(takes(real.clone(), network.signed(10)).await);
+    assert!(!takes(replaced.clone(), network.signed(10)).await);
+
+    // The log is not trusted either.
+    let forged = BatchReply {
+        hash: replaced.header.hash(),
+        batch: replaced,
+        ..network.signed(10)
+    };
+    assert!(takes(real.clone(), forged).await);
+    assert!(takes(real, network.signed(11)).await);
 }

@@ -72,15 +72,20 @@ impl DiskTrust {
 struct CatchUpGoal {
     /// The agreements in the highest final batch that anyone has shown.
     agreements: u64,
+    /// The epoch of that batch.
+    epoch: Epoch,
     /// The first epoch that is not final at f + 1 answerers.
     next_epoch: Epoch,
 }
 
 impl CatchUpGoal {
-    fn is_reached_by(&self, ledger: &Ledger) -> bool {
+    fn is_reached_by(&self, ledger: &Ledger, is_just_rescued: bool) -> bool {
         // Only its signers' word says that the highest batch shown can be had. The one before it can.
+        let is_near_highest = ledger.schedule().agreements + 1 >= self.agreements;
+        // A liar may show a batch that a rescue replaced, and nobody else has the one before that.
+        let may_be_replaced = is_just_rescued || ledger.next_epoch() > self.epoch;
         ledger.is_whole()
-            && ledger.schedule().agreements + 1 >= self.agreements
+            && (is_near_highest || may_be_replaced)
             && ledger.next_epoch() >= self.next_epoch
     }
 }
@@ -118,10 +123,13 @@ impl Recovery {
     }
 
     pub fn phase(&self, ledger: &Ledger) -> Phase {
+        let is_just_rescued = self.is_just_rescued(ledger);
         match self.stage {
             _ if self.has_forgotten(ledger) => Phase::Recovering,
             RecoveryStage::Recalling(_) | RecoveryStage::Announcing(_) => Phase::Starting,
-            RecoveryStage::Running if self.goal.is_reached_by(ledger) => Phase::Serving,
+            RecoveryStage::Running if self.goal.is_reached_by(ledger, is_just_rescued) => {
+                Phase::Serving
+            }
             RecoveryStage::Running => Phase::CatchingUp,
         }
     }
@@ -148,6 +156,14 @@ impl Recovery {
         self.restart_state
             .silent
             .saturating_sub(beyond_reach(cx, 0))
+    }
+
+    /// Whether the next batch may be for an epoch that was final before the last rescue, too.
+    ///
+    /// The first agreement after a rescue opens an epoch that has not ended yet, so the rescue
+    /// replaced no batch of it. That epoch is agreed `window` agreements later.
+    pub fn is_just_rescued(&self, ledger: &Ledger) -> bool {
+        ledger.schedule().agreements < self.restart_state.silent
     }
 
     /// The first epoch in which our lane may have parcels.
@@ -215,7 +231,9 @@ impl Recovery {
                         Some(Err(_)) => return cx.blame(from, Fault::BadHistory),
                         _ => {}
                     }
-                    self.goal.agreements = self.goal.agreements.max(agreements);
+                    if agreements > self.goal.agreements {
+                        (self.goal.agreements, self.goal.epoch) = (agreements, latest.header.epoch);
+                    }
                     next_epoch = latest.header.epoch.next();
                 }
                 if let Some(reached) = recalling.count(cx.committee(), from, next_epoch) {

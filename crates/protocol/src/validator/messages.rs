@@ -131,15 +131,18 @@ impl Validator {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
     use crate::catch_up::CatchUpUrgency;
     use crate::fixtures::{Network, exchange_heartbeats};
+    use crate::job::Finding;
     use crate::subset::CoinKey;
     use crate::validator::Setup;
+    use crate::{Phase, Record};
+    use tidemark_types::Epoch;
 
-    /// A validator that has asked all three of its peers for epoch 0, and had no answer.
-    fn asking_everyone() -> Validator {
-        let network = Network::new();
+    fn restored(network: &Network, records: Vec<Record>) -> Validator {
         let cx = network.context();
         let coin = CoinKey::new(&cx.genesis, cx.me, &network.coin_shares[cx.me.index()]).unwrap();
         let (genesis, key, tuning) = (cx.genesis, cx.key, cx.tuning);
@@ -152,7 +155,12 @@ mod tests {
             workers: 1,
             tuning,
         };
-        let mut validator = Validator::new(setup, Vec::new(), []);
+        Validator::new(setup, Vec::new(), records)
+    }
+
+    /// A validator that has asked all three of its peers for epoch 0, and had no answer.
+    fn asking_everyone() -> Validator {
+        let mut validator = restored(&Network::new(), Vec::new());
         let Validator {
             cx,
             shared,
@@ -183,5 +191,77 @@ mod tests {
             validator.on_batches(ValidatorId(0), vec![vec![0; 1 << 20]; batches]);
             assert_eq!(validator.cx.out.jobs.len(), jobs);
         }
+    }
+
+    const LIAR: ValidatorId = ValidatorId(0);
+
+    /// A validator that was rescued at epoch 0 and has started. The liar showed it this batch as its latest.
+    fn rescued(network: &Network, shown: Option<&FinalBatch>) -> Validator {
+        let mut validator = restored(network, vec![Record::Rescued]);
+        while !validator.recovery.has_started() {
+            let positions = [validator.recovery.position(), None];
+            for (peer, latest) in [(LIAR, shown), (ValidatorId(1), None)] {
+                let answer = Recalled {
+                    nonce: 0,
+                    positions,
+                    latest: latest.map(|batch| batch.signed.clone()),
+                    forgotten: false,
+                };
+                validator.on_message(peer, Message::Recalled(Box::new(answer)));
+            }
+        }
+        validator
+    }
+
+    #[test]
+    fn just_after_a_rescue_a_batch_is_taken_only_from_f_plus_one_peers() {
+        let network = Network::new();
+        let (mut validator, batches) = (rescued(&network, None), network.batches(8));
+        let mut next_after = |peer, epochs: std::ops::Range<usize>| {
+            validator.on_done(Finding::Batches(peer, Ok(batches[epochs].to_vec())));
+            validator.ledger.next_epoch()
+        };
+        // The rescue may have replaced these, however often the liar gives them.
+        assert_eq!(next_after(LIAR, 0..8), Epoch(0));
+        assert_eq!(next_after(LIAR, 0..8), Epoch(0));
+        assert_eq!(next_after(ValidatorId(1), 0..2), Epoch(2));
+        assert_eq!(next_after(ValidatorId(2), 2..4), Epoch(4));
+
+        // No replaced batch can follow `window` + 1 new ones, so one peer is enough again.
+        let later = network.batches(10)[4..].to_vec();
+        validator.on_done(Finding::Batches(LIAR, Ok(later)));
+        assert_eq!(validator.ledger.next_epoch(), Epoch(10));
+    }
+
+    #[test]
+    fn just_after_a_rescue_one_peer_is_enough_for_a_batch_that_we_have_signed() {
+        let network = Network::new();
+        let (mut validator, batches) = (rescued(&network, None), network.batches(2));
+        let mut ours = crate::reduce::gap(
+            Epoch(0),
+            network.genesis.hash(),
+            validator.ledger.schedule().clone(),
+        );
+        ours.header = batches[0].header().clone();
+        validator.finality.sign(&mut validator.cx, vec![ours]);
+        validator.on_done(Finding::Batches(ValidatorId(1), Ok(batches)));
+        assert_eq!(validator.ledger.next_epoch(), Epoch(1));
+    }
+
+    #[test]
+    fn a_liar_cannot_make_a_rescued_validator_wait_for_batches_that_were_replaced() {
+        let network = Network::new();
+        let mut validator = rescued(&network, network.batches(8).last());
+        assert_eq!(validator.recovery.phase(&validator.ledger), Phase::Serving);
+
+        // After the gap that the outage left, the real chain has fewer agreements than the replaced one.
+        let mut present = network.batches(21).split_off(19);
+        for (batch, agreements) in present.iter_mut().zip(4..) {
+            Arc::make_mut(&mut batch.signed).header.schedule.agreements = agreements;
+        }
+        present
+            .into_iter()
+            .for_each(|batch| validator.ledger.push(Arc::new(batch)));
+        assert_eq!(validator.recovery.phase(&validator.ledger), Phase::Serving);
     }
 }

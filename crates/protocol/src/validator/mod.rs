@@ -305,7 +305,14 @@ impl Validator {
             Finding::Overspending(overspending) => self.desk.debts.add(overspending),
             Finding::Reduced { .. } | Finding::Freed => {}
             Finding::OldBatches(from, batches) => self.backfill.on_checked(cx, from, batches),
-            Finding::Batches(from, batches) => {
+            Finding::Batches(from, mut batches) => {
+                if let Ok(batches) = &mut batches
+                    && self.recovery.is_just_rescued(&self.ledger)
+                {
+                    let is_signed_here = |hash: &_| self.finality.has_signed(hash);
+                    self.catch_up
+                        .drop_unconfirmed(cx, &self.ledger, from, batches, is_signed_here);
+                }
                 let batches = self.catch_up.on_checked(cx, &self.ledger, from, batches);
                 if self.recovery.has_started() {
                     self.finalize(batches);
