@@ -1,9 +1,9 @@
-//! The checks of a parcel that need no other parcel. They run on the workers.
+//! The checks of a parcel that need no other parcel. They run on worker threads.
 //!
-//! There are two. The first finds a parcel *authentic*: its owner signed its header, its contents
-//! are those that the header commits to, and the acks that it shows are genuine. Every validator
-//! does that for every parcel. The second checks the submitters' signatures. That is far more work,
-//! and a validator does it only when it has to: see [`intake`](crate::epoch).
+//! There are two checks. The first shows that a parcel is *authentic*: its owner signed its header,
+//! its contents match the header, and any certificate that it carries is genuine. Every validator
+//! makes this check of every parcel. The second verifies the submitters' signatures. That is far
+//! more work, so a validator does it only when it has to: see `epoch/intake.rs`.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use tidemark_types::{Checks, Epoch, Genesis, Hash, Invalid, Parcel, Registry, Va
 
 use crate::message::Pull;
 
-/// A parcel that has passed the first check. It may yet hold a forged submission.
+/// A parcel that is known to be authentic. It may still hold a forged submission.
 #[derive(Clone)]
 pub(crate) struct Authentic {
     parcel: Arc<Parcel>,
@@ -19,7 +19,9 @@ pub(crate) struct Authentic {
 }
 
 impl Authentic {
-    /// Vouches for a parcel that this validator packed, or read from its own write-ahead log.
+    /// Marks a parcel as authentic without checking it. This is for parcels that this validator
+    /// packed or read from its own write-ahead log, and for those that have just passed their
+    /// check.
     pub fn own(parcel: Arc<Parcel>) -> Self {
         Self {
             hash: parcel.header().hash(),
@@ -47,7 +49,8 @@ impl std::ops::Deref for Authentic {
 /// A parcel, and which of its submitters' signatures to check.
 pub(crate) struct Unchecked {
     pub parcel: Arc<Parcel>,
-    /// Places in the parcel. A copy of a submission that is known to be genuine needs no check.
+    /// The indexes of the submissions to check. A copy of a submission that is already known to be
+    /// genuine is left out.
     pub signatures: Vec<u32>,
     /// The registry of the parcel's epoch, by which all its submissions are judged, late ones too.
     pub registry: Arc<Registry>,
@@ -56,31 +59,32 @@ pub(crate) struct Unchecked {
 /// Why parcels are being checked.
 #[derive(Clone, Copy)]
 pub(crate) enum Purpose {
-    /// Their owner pushed them. Their submissions are checked too if `in_full`.
+    /// Their owner pushed them. If `in_full` is set, the submitters' signatures are checked too.
     Push { in_full: bool },
-    /// They answer this pull, which has been moved on to where the answer ends.
+    /// They answer a pull. Its `from` has been advanced to the height at which the answer ends.
     Pull(Pull),
-    /// They are held already, and only their submissions are left to check.
+    /// They are already held, and only their submitters' signatures remain to be checked.
     Audit,
 }
 
-/// Parcels that stand or fall together.
+/// Parcels that are checked together, and that pass or fail together.
 pub(crate) struct Task<P = Vec<Unchecked>> {
-    /// The peer that is to blame if they fail, and whose turn on the workers they take.
+    /// The peer that sent them. It is blamed if they fail, and they wait in its queue.
     pub from: ValidatorId,
     pub epoch: Epoch,
     pub purpose: Purpose,
     pub parcels: P,
 }
 
-/// A task that has been done.
+/// A finished task, and its result.
 pub(crate) struct Checked {
     pub task: Task<Vec<Arc<Parcel>>>,
     /// The same parcels, if they passed.
     pub passed: Option<Vec<Authentic>>,
 }
 
-/// Which kind of job a task is done in. Small tasks share one, and a large task has its own.
+/// The kind of job in which a task runs. Small tasks share a light job, and each large task gets a
+/// heavy job to itself.
 #[derive(Clone, Copy)]
 pub(crate) enum Track {
     Light,
@@ -88,13 +92,14 @@ pub(crate) enum Track {
 }
 
 impl Task {
-    /// About how much work it is, in signature checks.
+    /// Roughly how much work the task is, counted in signature checks.
     pub fn weight(&self) -> usize {
         let weight = |it: &Unchecked| 8 + it.signatures.len() + it.parcel.submissions.len() / 16;
         1 + self.parcels.iter().map(weight).sum::<usize>()
     }
 
-    /// How many submissions it keeps in memory that no lane holds yet. A header counts as two.
+    /// The memory that the task holds and no lane does, counted in submissions. A parcel's header
+    /// counts as two.
     pub fn size(&self) -> usize {
         let size = |it: &Unchecked| 2 + it.parcel.submissions.len();
         if matches!(self.purpose, Purpose::Audit) {
@@ -105,7 +110,8 @@ impl Task {
     }
 }
 
-/// Does tasks together, which is much cheaper, and apart only if that fails.
+/// Verifies all the tasks in one batch, which is much cheaper. Only if that fails are they verified
+/// one by one.
 pub(crate) fn run(genesis: &Genesis, tasks: Vec<Task>) -> Vec<Checked> {
     let (all_pass, alone) = (check(genesis, &tasks).is_ok(), tasks.len() == 1);
     let judge = |task: Task| {

@@ -1,8 +1,9 @@
-//! Parcels that wait for a worker to [check](crate::check) them.
+//! The queue of parcels that are waiting for a worker to [check](crate::check) them.
 //!
 //! Each peer has a bounded queue of its own, and the queues are served in turn, so a peer that
-//! floods delays only itself. Small tasks from all peers are done as one batch, which is much
-//! cheaper. Large ones go singly, on other threads, so that the small never wait behind them.
+//! floods us delays only itself. Small tasks from all peers are verified in one batch, which is
+//! much cheaper. Each large task runs alone on another thread, so that small ones never wait behind
+//! it.
 
 use std::collections::VecDeque;
 
@@ -13,27 +14,30 @@ use crate::context::Context;
 use crate::job::Work;
 use crate::message::Pull;
 
-/// The most that one peer adds to a shared batch, in signatures.
+/// The most work that one peer may add to a shared batch, counted in signature checks. A larger
+/// task runs alone.
 const LIGHT: usize = 512;
 
 pub(crate) struct CheckQueue {
     queues: Vec<TaskQueue>,
-    /// Peers with a task in a running job. Their next must wait, to keep their order.
+    /// The peers that have a task in a running job. Their next tasks must wait, so that each peer's
+    /// parcels stay in order.
     busy: ValidatorSet,
-    /// When the first task of the next shared batch came, and whether anyone is waiting for that batch.
+    /// When the first task of the next shared batch arrived, and whether that batch has an urgent
+    /// task.
     gathering: Option<(u64, bool)>,
     light_running: bool,
     heavy_slots: usize,
-    /// The peer whose turn it is on the heavy track.
+    /// The index of the peer that is first in line for the next heavy job.
     turn: usize,
 }
 
 #[derive(Default)]
 struct TaskQueue {
-    /// Each with the time at which it came.
+    /// The waiting tasks, each with the time at which it arrived.
     tasks: VecDeque<(u64, Task)>,
     size: usize,
-    /// When the task that was taken last had come.
+    /// The arrival time of the task that was last taken from this queue.
     taken: u64,
 }
 
@@ -62,7 +66,8 @@ impl CheckQueue {
         }
     }
 
-    /// Whether a peer may add more. An honest one sends no further ahead than we have room for.
+    /// Whether a peer's queue has room for more. The limit is large enough for all that an honest
+    /// peer can send ahead.
     pub fn has_room(&self, cx: &Context, peer: ValidatorId) -> bool {
         let limits = cx.limits();
         let stream = limits.lead_submissions + limits.parcel_submissions + 2 * limits.lane_parcels;
@@ -71,7 +76,8 @@ impl CheckQueue {
     }
 
     pub fn push(&mut self, cx: &Context, task: Task) {
-        // Parcels of one beat come close together. But everyone waits on a closing or pulled one.
+        // Validators pack at the same moments, so it pays to wait briefly for more pushed parcels.
+        // But a closing parcel, a pulled one or an audit may be holding up the agreement.
         let urgent = !matches!(task.purpose, Purpose::Push { .. })
             || task.parcels.iter().any(|it| it.parcel.header().closes);
         self.gathering.get_or_insert((cx.now, false)).1 |= urgent;
@@ -80,7 +86,7 @@ impl CheckQueue {
         queue.tasks.push_back((cx.now, task));
     }
 
-    /// Drops all that a peer has waiting.
+    /// Drops all of a peer's waiting tasks.
     pub fn clear(&mut self, peer: ValidatorId) {
         let queue = &mut self.queues[peer.index()];
         *queue = TaskQueue {
@@ -89,7 +95,8 @@ impl CheckQueue {
         };
     }
 
-    /// How long parcels have waited, from more peers than can be flooding us on purpose.
+    /// How long parcels are waiting to be checked. This is the (f+1)-th longest wait among the
+    /// peers, so f peers that flood their own queues cannot raise it.
     pub fn backlog_ms(&self, cx: &Context) -> u64 {
         let oldest = |peer: ValidatorId| match &self.queues[peer.index()] {
             queue if self.busy.contains(peer) => Some(queue.taken),
@@ -107,7 +114,8 @@ impl CheckQueue {
         let Some((since, urgent)) = self.gathering else {
             return;
         };
-        // Far apart, the parcels of one beat come spread out, and a few milliseconds matter little.
+        // When validators are far apart, parcels that were packed at the same moment arrive spread
+        // out, and a few more milliseconds of waiting matter little.
         let gather_ms = (distance_ms / 32).clamp(cx.tuning.fill_ms / 8, cx.tuning.fill_ms / 4);
         if !self.light_running && (urgent || cx.due(since + gather_ms)) {
             self.dispatch_light(cx);

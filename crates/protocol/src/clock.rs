@@ -1,21 +1,24 @@
 //! The mesh's clock: the time of day by which this validator closes epochs.
 //!
 //! Closing an epoch cannot be undone, and a wall clock can jump. So the time of day is the steady
-//! clock plus an *offset*, and the offset changes only as far as the peers' wall clocks bear out.
+//! (monotonic) clock plus an *offset*, and the offset changes only as far as the peers' wall clocks
+//! confirm.
 //!
-//! Each heartbeat gives a [`Reading`]: two bounds between which its sender's wall clock lies. The
-//! (f+1)-th highest lower bound and the (f+1)-th lowest upper bound each have a sound clock to
-//! vouch for them, so f clocks can say anything and move neither. Delay only loosens the bounds.
-//! Within them we follow our own wall clock, and outside them the nearer bound.
+//! Each heartbeat gives a [`Reading`], which is a lower and an upper bound on its sender's wall
+//! clock. We take the (f+1)-th highest lower bound and the (f+1)-th lowest upper bound. At least
+//! one correct clock supports each of those, so f wrong clocks cannot move either, and network
+//! delay only widens them. We follow our own wall clock while it is between the two, and otherwise
+//! the nearer bound.
 //!
-//! Heartbeats carry raw wall clocks and not this clock. The steady clock stops while a machine is
-//! suspended, so a mesh that was suspended would otherwise agree that it is still yesterday.
+//! Heartbeats carry the raw wall clock, and not this corrected one. The steady clock stops while a
+//! machine is suspended, so a mesh that was suspended overnight would otherwise agree that it is
+//! still yesterday.
 
 use tidemark_types::Committee;
 
 use crate::machine::Now;
 
-/// A change of the offset up to this size is drift, and is made at once.
+/// A change of the offset up to this size counts as ordinary drift, and is made at once.
 const DRIFT_MS: u64 = 100;
 
 /// Bounds on one wall clock, each as an offset from our steady clock.
@@ -27,14 +30,17 @@ pub(crate) struct Reading {
 
 #[derive(Default)]
 pub(crate) struct Clock {
-    /// None until a quorum's clocks have been compared with ours.
+    /// What we add to the steady clock to get the time of day. It is `None` until our clock has
+    /// been compared with a quorum's.
     offset: Option<i64>,
-    /// A step that the readings have called for without a break, and since when.
+    /// A large change of the offset that the readings have called for without a break, and the
+    /// steady time at which they began to.
     proposed: Option<(i64, u64)>,
 }
 
 impl Clock {
-    /// Whether it has been compared with the peers'. Until then it must close no epoch.
+    /// Whether the clock has been compared with the peers'. Until then the validator must not close
+    /// an epoch.
     pub fn is_set(&self) -> bool {
         self.offset.is_some()
     }
@@ -50,10 +56,11 @@ impl Clock {
         difference(self.unix_ms(now), now.unix_ms)
     }
 
-    /// Compares the clock with fresh readings of the peers'.
+    /// Compares the clock with fresh readings of the peers' wall clocks, and adjusts the offset.
     ///
-    /// A reading stays fresh for up to `fresh_ms`, so clocks that were stepped one after another can
-    /// seem for that long to be stepped together. A large step must therefore be called for as long.
+    /// A reading stays fresh for up to `fresh_ms`. So several clocks that were each wrong for a
+    /// moment, one after another, can seem for that long to be wrong together. A large change is
+    /// therefore made only after the readings have called for it for longer than that.
     pub fn compare(&mut self, now: Now, committee: Committee, peers: &[Reading], fresh_ms: u64) {
         let wall = difference(now.unix_ms, now.steady_ms);
         let Some((low, high)) = bounds(committee, peers, wall) else {
@@ -64,8 +71,8 @@ impl Clock {
             self.offset = Some(wall.clamp(low, high));
             return;
         };
-        // Loose bounds may leave room for a wall clock that has jumped. It is followed only toward
-        // their middle.
+        // Wide bounds may still contain our wall clock after it has jumped. So we follow a jump
+        // only if it takes us nearer to the middle of the bounds.
         let middle = low.midpoint(high);
         let follow =
             wall.abs_diff(offset) <= DRIFT_MS || wall.abs_diff(middle) < offset.abs_diff(middle);
@@ -92,7 +99,8 @@ impl Clock {
     }
 }
 
-/// The offsets that sound clocks vouch for, if the readings and our own wall clock are a quorum.
+/// The lowest and highest offsets that a correct clock supports. Returns `None` unless the readings
+/// and our own wall clock make a quorum.
 fn bounds(committee: Committee, peers: &[Reading], wall: i64) -> Option<(i64, i64)> {
     let readings = peers.iter().map(|reading| (reading.least, reading.most));
     let (mut least, mut most): (Vec<_>, Vec<_>) = readings.chain([(wall, wall)]).unzip();
@@ -101,12 +109,12 @@ fn bounds(committee: Committee, peers: &[Reading], wall: i64) -> Option<(i64, i6
     }
     least.sort_unstable_by(|a, b| b.cmp(a));
     most.sort_unstable();
-    // The two cross if sound clocks differ by more than the delays between them.
+    // The two bounds cross if correct clocks differ by more than the network delay between them.
     let (least, most) = (least[committee.faults()], most[committee.faults()]);
     Some((least.min(most), least.max(most)))
 }
 
-/// `a - b`, for times that may be anything at all.
+/// `a - b`, saturating instead of overflowing, since a peer may send any time at all.
 pub(crate) fn difference(a: u64, b: u64) -> i64 {
     a.checked_signed_diff(b)
         .unwrap_or(if a > b { i64::MAX } else { i64::MIN })
@@ -127,8 +135,9 @@ mod tests {
     }
 
     impl Scene {
-        /// Runs for a while in which our wall clock is `ours` ahead, and the first `stepped` of our 24
-        /// peers' are `theirs` ahead. Gives how far ahead the clock then is.
+        /// Runs for `ms`, with our wall clock `ours` ahead of the true time, and the first
+        /// `stepped` of our 24 peers' wall clocks `theirs` ahead. Returns how far ahead our
+        /// corrected clock then is.
         fn run(&mut self, ms: u64, ours: i64, stepped: usize, theirs: i64) -> i64 {
             let lead = |peer| START + if peer < stepped { theirs } else { 0 };
             let reading = |peer| Reading {

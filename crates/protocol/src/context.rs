@@ -1,7 +1,9 @@
-//! What every part of a validator is handed: who it is, what time it is, and where its output goes.
+//! The context that is passed to every part of a validator: its identity, the current time, and a
+//! buffer for the output of the next step.
 //!
-//! Nothing here steers the validator. Whatever it learns about the network belongs to
-//! [`Peers`](crate::peers::Peers), and is passed on in the open.
+//! The context holds no state that one part could use to steer another. What the validator learns
+//! about the network is kept in [`Peers`](crate::peers::Peers), which is passed as a separate
+//! argument to the parts that need it.
 
 use std::sync::Arc;
 
@@ -17,7 +19,8 @@ use crate::message::Message;
 use crate::old_batch::OldBatch;
 use crate::record::Record;
 
-/// A validator's own waits, in milliseconds. None affects safety, and validators need not agree on them.
+/// A validator's intervals and timeouts, in milliseconds. None of them affects safety, and
+/// validators need not agree on them.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// How long submissions are collected for one parcel.
@@ -32,7 +35,7 @@ pub struct Tuning {
     pub slack_ms: u64,
     /// How long a request may wait for its receipts.
     pub request_ms: u64,
-    /// How far ahead a client's clock may be.
+    /// How far ahead of the validators' clocks a client's clock may be.
     pub skew_ms: u64,
 }
 
@@ -55,14 +58,14 @@ pub(crate) struct Context {
     pub me: ValidatorId,
     pub key: SecretKey,
     pub tuning: Tuning,
-    /// The steady time.
+    /// The steady (monotonic) time, in milliseconds.
     pub now: u64,
     /// The time of day, by the [mesh's clock](crate::clock).
     pub unix_ms: u64,
     pub out: Effects,
 }
 
-/// All that the next step will do.
+/// The writes and output that have been collected for the next step.
 #[derive(Default)]
 pub(crate) struct Effects {
     pub writes: Writes,
@@ -72,7 +75,7 @@ pub(crate) struct Effects {
     pub old_batches: Vec<Vec<OldBatch>>,
     pub jobs: Vec<Job>,
     pub events: Vec<Event>,
-    /// The peers that have been blamed and are not muted yet.
+    /// The peers that have been blamed for a fault, and have yet to be muted for it.
     pub blamed: ValidatorSet,
     pub wake_at: Option<u64>,
 }
@@ -108,7 +111,7 @@ impl Context {
         self.out.writes.records.push(record);
     }
 
-    /// Has a worker do something. The result comes back as an input.
+    /// Queues a job for a worker thread. The result comes back as an input.
     pub fn start(&mut self, work: Work) {
         self.out.jobs.push(Job::new(self.genesis.clone(), work));
     }
@@ -131,20 +134,21 @@ impl Context {
         self.out.events.push(event);
     }
 
-    /// Notes a rare path, once a step.
+    /// Reports that a rare path was taken. Each mark is reported at most once in a step.
     pub fn mark(&mut self, mark: Mark) {
         if !self.out.events.contains(&Event::Mark(mark)) {
             self.report(Event::Mark(mark));
         }
     }
 
-    /// Reports something that no honest validator does. The peer is muted before its next message.
+    /// Reports that a peer did something that no honest validator does. The peer is muted before
+    /// its next message is read.
     pub fn blame(&mut self, peer: ValidatorId, fault: Fault) {
         self.out.blamed.insert(peer);
         self.report(Event::Fault(peer, fault));
     }
 
-    /// Whether a steady time has come. If not, asks for a step when it does.
+    /// Whether the steady clock has reached `at`. If not, this also schedules a step for that time.
     pub fn due(&mut self, at: u64) -> bool {
         if at > self.now {
             self.out.wake_at = Some(self.out.wake_at.map_or(at, |earlier| earlier.min(at)));
@@ -152,7 +156,8 @@ impl Context {
         at <= self.now
     }
 
-    /// Whether a time of day has come. If not, asks for a step when it does.
+    /// Whether the time of day has reached `unix_ms`. If not, this also schedules a step for that
+    /// time.
     pub fn due_by_clock(&mut self, unix_ms: u64) -> bool {
         self.due(
             self.now
@@ -161,8 +166,9 @@ impl Context {
     }
 }
 
-/// Fires once in each period of the time of day. Every validator's fires at about the same moment,
-/// so what they send arrives together, and is checked in one batch and synced in one write.
+/// A periodic timer that is aligned to the time of day. Every validator's timer fires at about the
+/// same moment, so their messages arrive together, and can be verified in one batch and synced in
+/// one write.
 #[derive(Default)]
 pub(crate) struct PeriodicTimer {
     beat: u64,

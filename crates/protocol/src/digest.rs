@@ -1,4 +1,7 @@
-//! Digests: what each validator puts forward for an epoch. About a kilobyte, at any load.
+//! A *digest* is one validator's signed list of how far it holds each lane of an epoch. It is a
+//! message, and not a hash. Each validator seals one just after the cutoff, and the common subset
+//! then chooses the digests from which the batch is computed. A digest names only the last parcel
+//! of each lane, so it takes about a kilobyte at any load.
 
 use std::sync::Arc;
 
@@ -10,28 +13,33 @@ use tidemark_types::{
 use crate::Proposal;
 use crate::subset::Hint;
 
-/// All that one validator acked in an epoch, and perhaps more.
+/// One validator's list of parcels for an epoch. It covers every valid parcel that the validator
+/// acked, and perhaps more.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Digest {
     /// The epoch.
     pub epoch: Epoch,
-    /// Whose it is.
+    /// The validator that made it.
     pub owner: ValidatorId,
-    /// The end of the chain that the owner follows in each lane. A tip lists every parcel before it too.
+    /// For each lane, the last parcel that the owner lists. Listing a parcel also lists every
+    /// parcel before it.
     pub tips: Vec<Option<Tip>>,
     /// The epoch that the owner's clock showed, which tells the mesh how far to jump after an outage.
     pub clock: Epoch,
-    /// How long the last epoch took, by which its favourite is judged.
+    /// The owner's report on how long the last epoch took, which is used to judge that epoch's
+    /// favourite.
     pub hint: Hint,
-    /// Forks that no batch has punished yet.
+    /// Evidence of forks for which no batch has barred the lane yet.
     pub evidence: Vec<Evidence>,
-    /// An amendment that the owner and a quorum hold, for this epoch's batch to apply.
+    /// An amendment that the owner proposes for this epoch's batch to apply. A quorum have
+    /// announced that they hold it.
     pub proposal: Option<Proposal>,
-    /// That amendment, if it is the committee's. The batch's header must carry its council.
+    /// The proposed amendment itself, if it changes the committee. The batch's header must then
+    /// carry the new council.
     pub handover: Option<Arc<Amendment>>,
 }
 
-/// The last parcel of a chain.
+/// The last parcel of a chain of parcels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Tip {
     /// Its height.
@@ -40,7 +48,7 @@ pub struct Tip {
     pub hash: Hash,
 }
 
-/// A digest that anyone can pass on.
+/// A digest with its owner's signature, so that anyone can pass it on.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct SignedDigest {
     /// The digest.
@@ -50,7 +58,7 @@ pub struct SignedDigest {
 }
 
 impl Digest {
-    /// The name by which the common subset knows it.
+    /// The hash by which the common subset refers to this digest.
     pub fn hash(&self) -> Hash {
         Hash::tagged("tidemark/v1/digest", self)
     }
@@ -63,7 +71,7 @@ impl Digest {
         }
     }
 
-    /// Each lane in which it lists anything, with the tip.
+    /// The lanes in which this digest lists any parcels, each with its tip.
     pub(crate) fn listed(&self) -> impl Iterator<Item = (ValidatorId, Tip)> {
         (0..)
             .map(ValidatorId)
@@ -71,14 +79,14 @@ impl Digest {
             .filter_map(|(lane, tip)| Some((lane, (*tip)?)))
     }
 
-    /// The height of the first parcel of a lane that it does not list.
+    /// The height of the first parcel of `lane` that this digest does not list.
     pub(crate) fn height(&self, lane: ValidatorId) -> Height {
         Height(self.tips[lane.index()].map_or(0, |tip| tip.height.0.saturating_add(1)))
     }
 }
 
 impl SignedDigest {
-    /// Whether it has the right shape, and its owner's signature.
+    /// Whether the digest is well formed and signed by its owner.
     pub(crate) fn is_genuine(&self, genesis: &Genesis) -> bool {
         let (digest, size) = (&self.digest, genesis.committee().size());
         digest.tips.len() == size

@@ -1,4 +1,5 @@
-//! What a validator reports about itself, for logs, metrics and tests. Nothing here changes what it does.
+//! The events that a validator reports for logs, metrics and tests. They are only reports: the
+//! validator never reads them to make a decision.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,8 @@ pub enum Event {
     Fault(ValidatorId, Fault),
     /// There is new evidence that this lane forked in this epoch.
     Forked(ValidatorId, Epoch),
-    /// The local clock is far from the peers'. The validator now adds this many milliseconds to it.
+    /// The wall clock is far from the peers' clocks, so the validator now adds this many
+    /// milliseconds to it. Zero means that the wall clock is right again.
     ClockCorrected(i64),
     /// The validator reached a stage of an epoch.
     Stage(Epoch, Stage),
@@ -21,7 +23,7 @@ pub enum Event {
     Mark(Mark),
 }
 
-/// How far a validator is from taking part.
+/// The phases that a validator goes through between starting and taking part.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -31,20 +33,21 @@ pub enum Phase {
     Starting,
     /// Its disk is current, and it is fetching the batches that it missed.
     CatchingUp,
-    /// It has forgotten something, and is sitting out every epoch that it might have touched.
+    /// Its disk was empty, old or damaged, so it is sitting out every epoch in which it might
+    /// already have acted.
     Recovering,
     /// It packs, acks and votes.
     Serving,
 }
 
-/// The stages between an epoch's cutoff and its final batch.
+/// The stages that a validator passes through between an epoch's cutoff and its final batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
     /// This validator's lane is closed.
     Closed,
     /// Its digest is sealed.
     Sealed,
-    /// The common subset is agreed, and all that it lists is held.
+    /// The common subset is agreed, and the validator holds every parcel that it lists.
     Agreed,
     /// The batch is reduced and signed.
     Signed,
@@ -82,14 +85,14 @@ pub enum Fault {
     BadAmendment,
 }
 
-/// A path that ordinary running seldom takes. Tests count these to prove that they got there.
+/// A rare path through the code. Tests count marks to prove that they reached those paths.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mark {
     /// A parcel was lost on its way, and its owner's stream was rewound.
     Rewound,
     /// An owner's stream fell behind, and was paused while its lane was pulled from others.
     StreamPaused,
-    /// Some of a lane was not acked, because too much of it had no certificate so near the cutoff.
+    /// Part of a lane was not acked yet, because too much of the lane had no certificate.
     TailHeldBack,
     /// A parcel that was held turned out to have a forged submission.
     ForgeryFound,
@@ -97,29 +100,31 @@ pub enum Mark {
     CheckersFailed,
     /// A missing parcel was pulled from a peer.
     Pulled,
-    /// A parcel off the acked chain was fetched, because a digest lists it.
+    /// A parcel on another branch of a forked lane was fetched, because a digest lists it.
     ForkFetched,
-    /// The agreed digests listed both sides of a fork.
+    /// The agreed digests listed both branches of a fork.
     ForkAgreed,
     /// A batch barred a lane.
     Barred,
-    /// A parcel missed its quorum, and its submissions went round again.
+    /// A parcel may have missed its quorum at the cutoff, so its submissions were packed again in a
+    /// later epoch.
     Repacked,
-    /// A submission was answered with the acks of another lane's parcel.
+    /// A submission was left to take its receipt from another lane's parcel, which holds a copy.
     Borrowed,
-    /// A submission waited, because its submitter keeps sending to several lanes.
+    /// A submission waited for another lane to pack it, because its submitter keeps sending to
+    /// several validators at once.
     Deferred,
     /// A digest was sealed without a quorum of closed lanes.
     SealedAlone,
-    /// READY was sent on others' READYs, without a quorum of ECHOs.
+    /// READY was sent because enough peers had sent READY, without a quorum of ECHOs.
     ReadyAmplified,
-    /// A quorum promised never to echo some pick, which decided against it.
+    /// A quorum promised never to echo some pick, so that pick was rejected.
     PickAbandoned,
-    /// The first pick in the order lost, or was about to.
+    /// The favourite's pick lost, or was about to.
     FavouriteSkipped,
-    /// A BVAL was relayed in a round already left.
+    /// A BVAL was relayed for a round that the validator had already left.
     LateBvalRelay,
-    /// An agreement outlasted its fixed coins, and tossed a real one.
+    /// A binary agreement went past the rounds whose coins are fixed, and used the common coin.
     RealCoin,
     /// A coin's shares did not combine, and were checked one by one.
     BadCoinShare,
@@ -127,11 +132,12 @@ pub enum Mark {
     Gap,
     /// A final batch was taken from a peer.
     CaughtUp,
-    /// The validator went on from a recent batch, and left a gap in its archive.
+    /// The validator skipped ahead to a recent batch, and left earlier ones missing from its
+    /// archive.
     Skipped,
-    /// Old batches were taken from a peer, for a gap or in place of damaged ones.
+    /// Old batches were fetched from a peer, in place of missing or damaged ones.
     Backfilled,
-    /// The validator found that it had forgotten something.
+    /// The validator found that its disk was empty, old or damaged.
     Forgot,
     /// An epoch was opened with a new membership.
     Amended,

@@ -1,4 +1,8 @@
-//! Evidence of forks, and the bars that it earns.
+//! Evidence of forks. A validator *forks* its lane (it equivocates) by signing two different
+//! parcels for the same height, and the two signed headers prove that to anyone.
+//!
+//! This module keeps that evidence. Our digests carry it until a batch bars the lane, and meanwhile
+//! we stop acking the lane.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +18,8 @@ pub(crate) struct EvidencePool {
 }
 
 impl EvidencePool {
-    /// Keeps evidence if it is news, and says whether it was.
+    /// Keeps the evidence if it is from a later epoch than any that we have against that validator.
+    /// Returns whether it was kept.
     pub fn keep(&mut self, evidence: Evidence) -> bool {
         let news = self
             .newest
@@ -33,8 +38,8 @@ impl EvidencePool {
         }
     }
 
-    /// The lanes that forked too recently for their bars to cover this epoch. Until it does, such a
-    /// lane gets no acks, and its parcels are taken only if a digest lists them.
+    /// The lanes that forked so recently that a bar cannot be in force in this epoch yet. We give
+    /// such a lane no acks, and take its parcels only if a digest lists them.
     pub fn shunned(&self, cx: &Context, epoch: Epoch) -> ValidatorSet {
         let is_recent = |evidence: &&Evidence| epoch <= evidence.epoch().plus(cx.limits().window);
         self.newest
@@ -44,7 +49,8 @@ impl EvidencePool {
             .collect()
     }
 
-    /// The evidence that a digest for this epoch should carry.
+    /// The evidence that a digest for this epoch should carry: that which would bar a lane for
+    /// longer than the schedule already does.
     pub fn unpunished(&self, epoch: Epoch, schedule: &Schedule, limits: &Limits) -> Vec<Evidence> {
         let served = |lane| {
             schedule

@@ -1,13 +1,15 @@
-//! The one way in which a validator gets something from whichever peer has it.
+//! Chooses which peers to ask for something that is missing here.
 //!
-//! Parcels, digests and batches are all fetched like this:
+//! Parcels, digests and batches are all fetched in the same way. A *holder* is a peer that should
+//! have the thing, and a *suspect* is a peer that has recently [kept us waiting](crate::peers).
 //!
-//! 1. Ask one holder, and one that is not a [suspect](crate::peers) as soon as there is one.
-//! 2. If it has not delivered within its timeout it becomes a suspect, and more are asked.
+//! 1. Ask one holder. If only suspects have been asked, ask a holder that is not a suspect as soon
+//!    as there is one.
+//! 2. If the holder does not deliver within its timeout, make it a suspect, and ask more holders.
 //!
-//! No peer can put off the asking of another, and every answer that was asked for is read, however
-//! late it comes. The fetcher only chooses whom to ask. Its caller sends the questions, and stops
-//! wanting a thing once it has it.
+//! No peer can delay our asking another, and every answer that was asked for is read, however late
+//! it comes. The fetcher only chooses whom to ask. Its caller sends the requests, and drops a key
+//! once it has the thing.
 
 use std::collections::BTreeMap;
 
@@ -18,19 +20,21 @@ use crate::peers::Peers;
 
 /// After this many timeouts in a row, the wait stops doubling.
 const MOST_DOUBLINGS: u32 = 2;
-/// How many doublings the wait for something [idle](Urgency::Idle) has from the start.
+/// The timeout for an [idle](Urgency::Idle) fetch is the usual one, doubled this many times.
 const IDLE_DOUBLINGS: u32 = 4;
 
-/// How much is at stake, which decides how many copies are worth risking.
+/// How urgent a fetch is. This decides how many holders are asked at once, at the risk of getting
+/// several copies.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Urgency {
-    /// An agreement waits for it. The nearest holder is asked, and after one timeout f + 1 are, of
-    /// whom one is honest.
+    /// An agreement is waiting. The nearest holder is asked first. After one timeout f + 1 are
+    /// asked, so that at least one of them is honest.
     Urgent,
-    /// It is large, and can wait. Holders take turns, and each timeout doubles the number asked.
+    /// The thing is large, and can wait. Holders are asked in turn, and each timeout doubles the
+    /// number that are asked at once, up to f + 1.
     Background,
-    /// Nothing waits for it, and it may fill our own link. One holder is asked at a time, with a long
-    /// timeout, since more copies would only be slower.
+    /// Nothing is waiting, and the answer may fill our own link. One holder is asked at a time,
+    /// with a long timeout, since more copies would only slow each other down.
     Idle,
 }
 
@@ -42,13 +46,14 @@ pub(crate) struct Fetcher<K> {
 
 #[derive(Default)]
 struct Want {
-    /// Those who owe an answer. Nobody else's is read.
+    /// The peers that were asked and have not answered. An answer from anyone else is ignored.
     awaited: ValidatorSet,
-    /// Those asked since the last timeout.
+    /// The peers that have been asked since the last timeout.
     wave: ValidatorSet,
-    /// The one whose timeout ends the wave, and when it was asked.
+    /// The peer whose timeout ends the current wave, and when it was asked.
     pacer: Option<(ValidatorId, u64)>,
-    /// Those asked before that. They are asked again only when no other holder is left.
+    /// The peers that were asked in earlier waves, or that lack the thing. They are asked again
+    /// only when no other holder is left.
     tried: ValidatorSet,
     timeouts: u32,
 }
@@ -63,7 +68,8 @@ impl<K> Default for Fetcher<K> {
 }
 
 impl<K: Ord> Fetcher<K> {
-    /// Says that something is still wanted, and gives the holders to ask for it now.
+    /// Notes that `key` is still wanted, and returns the holders that the caller should ask for it
+    /// now.
     pub fn want(
         &mut self,
         cx: &mut Context,
@@ -111,7 +117,8 @@ impl<K: Ord> Fetcher<K> {
         ask
     }
 
-    /// Whether this answer was asked for. Each question admits one answer.
+    /// Whether we were waiting for this peer's answer. Only one answer is accepted for each
+    /// request.
     pub fn admit(&mut self, key: &K, from: ValidatorId) -> bool {
         self.wants.get_mut(key).is_some_and(|want| {
             let awaited = want.awaited.contains(from);
@@ -120,15 +127,16 @@ impl<K: Ord> Fetcher<K> {
         })
     }
 
-    /// Notes that a holder is being asked for the rest of its answer. That buys it no time.
+    /// Notes that a holder is being asked for the rest of its answer. This does not extend its
+    /// timeout.
     pub fn follow_up(&mut self, key: &K, holder: ValidatorId) {
         if let Some(want) = self.wants.get_mut(key) {
             want.awaited.insert(holder);
         }
     }
 
-    /// Starts afresh on something of which a part has come, so that another holder is asked for the
-    /// rest at once. Answers that are still owed will be read.
+    /// Starts a fetch afresh after part of the thing has come, so that another holder is asked for
+    /// the rest at once. Answers to the earlier requests are still accepted.
     pub fn restart(&mut self, key: &K) {
         if let Some(want) = self.wants.get_mut(key) {
             *want = Want {
@@ -138,7 +146,8 @@ impl<K: Ord> Fetcher<K> {
         }
     }
 
-    /// Stops waiting for a holder that has answered in good faith, and has not got it.
+    /// Stops waiting for a holder that has answered that it lacks the thing. It does not become a
+    /// suspect.
     pub fn pass_over(&mut self, key: &K, holder: ValidatorId) {
         if let Some(want) = self.wants.get_mut(key) {
             want.wave.remove(holder);
@@ -146,8 +155,9 @@ impl<K: Ord> Fetcher<K> {
         }
     }
 
-    /// Makes suspects of those that were asked after a timeout, and never answered. Nobody waited for
-    /// them if another holder delivered, and each would otherwise cost a timeout of its own later.
+    /// Makes suspects of the peers that were asked after a timeout and never answered. If another
+    /// holder delivered first, these peers never timed out, and each would otherwise cost us a
+    /// timeout in a later fetch.
     pub fn suspect_the_silent(&self, cx: &Context, peers: &mut Peers) {
         let has_had_time = |want: &&Want| {
             let asked_at = want.pacer.filter(|_| want.timeouts > 0).map(|(_, at)| at);
@@ -189,8 +199,9 @@ impl Want {
         }
     }
 
-    /// Whether the wave's time is up. If not, asks for a step when it will be. The timeout is read
-    /// afresh each time, so a question asked during an outage does not outwait its end.
+    /// Whether the current wave has timed out. If not, this schedules a step for when it will. The
+    /// timeout is computed afresh on each call, so that a long one from during an outage does not
+    /// outlast the outage.
     fn is_overdue(&self, cx: &mut Context, peers: &Peers, urgency: Urgency) -> bool {
         let doublings = match urgency {
             Urgency::Urgent => self.timeouts.min(MOST_DOUBLINGS),
@@ -215,7 +226,7 @@ mod tests {
     }
 
     impl Scene {
-        /// 24 peers, the lowest nearest.
+        /// A validator with 24 peers. The lower a peer's number, the nearer it is.
         fn new() -> Self {
             let mut cx = Network::of(25).context();
             let mut peers = Peers::new(&cx, 0);

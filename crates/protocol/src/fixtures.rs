@@ -1,4 +1,5 @@
-//! A small network, and parcels made to order, for this crate's unit tests.
+//! Helpers for this crate's unit tests: a small network, and ways to build its parcels, batches and
+//! heartbeats.
 
 use std::sync::Arc;
 
@@ -169,7 +170,8 @@ impl Network {
         Authentic::own(Arc::new(parcel))
     }
 
-    /// The parcel, showing a certificate for `earlier` that nobody has signed.
+    /// A copy of `parcel` that carries a certificate for `earlier`. The certificate has no
+    /// signatures.
     pub fn showing(&self, parcel: &Authentic, earlier: &Authentic) -> Authentic {
         self.edit(parcel, |parcel| {
             let (signers, signatures, checkers) = Default::default();
@@ -187,7 +189,8 @@ impl Network {
     }
 }
 
-/// Has the first peers send some heartbeats each, with these round trips. They have finalized epoch 0.
+/// Feeds in `beats` heartbeats from each of the first peers, with these round trips. Each heartbeat
+/// says that epoch 0 is final there.
 pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u64], beats: usize) {
     cx.now = cx.now.max(round_trips.iter().copied().max().unwrap_or(0));
     for _ in 0..beats {
@@ -219,7 +222,8 @@ pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u
     }
 }
 
-/// Has the first peers say how far each has finalized.
+/// Feeds in a heartbeat from each of the first peers, with these as their first epochs that are not
+/// final.
 pub fn hear_next_epochs(cx: &Context, peers: &mut Peers, next_epochs: &[u64]) {
     for (peer, next) in cx.peers().iter().zip(next_epochs) {
         let (phase, next_epoch) = (Phase::Serving, Epoch(*next));

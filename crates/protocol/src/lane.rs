@@ -1,13 +1,19 @@
-//! One lane of one epoch: the parcels that are held of it, and the rules that read their ancestors.
+//! One lane of one epoch: the parcels that we hold of it, and the rules that each new parcel must
+//! keep.
 //!
-//! A validator packs the submissions that it is given into a chain of parcels, its lane. A peer
-//! [checks](crate::check) that each parcel is authentic, and then adds it here. A parcel is *valid*
-//! if neither it nor any before it holds a forged submission. A validator knows that either from
-//! checking the signatures itself, or from a certificate for a later parcel, since one of the f + 1
-//! who vouch in a certificate is honest.
+//! A validator packs the submissions that it is given into a chain of parcels, called its *lane*. A
+//! peer first [checks](crate::check) that each parcel is authentic, and then adds it here. A parcel
+//! is *valid* if neither it nor any parcel before it holds a forged submission. We learn that
+//! either by checking the signatures ourselves, or from a certificate for that parcel or a later
+//! one. A certificate includes f + 1 validators that call the parcel valid, and one of them is
+//! honest.
 //!
-//! The rules read only the epoch's terms, its membership and the lane's earlier parcels. So they give
-//! the same answer everywhere, and an honest validator never refuses an honest parcel.
+//! A parcel may *show* (carry) the certificate of an earlier parcel of its lane. The part of a lane
+//! beyond the last certificate shown is its *tail*, and the *lead* is the longest that a tail may
+//! be.
+//!
+//! The rules depend only on the epoch's terms, its membership and the lane's earlier parcels. So
+//! they give the same answer everywhere, and an honest validator never refuses an honest parcel.
 
 #[cfg(test)]
 mod tests;
@@ -27,19 +33,22 @@ pub(crate) struct Lane {
     barred: bool,
     registry: Arc<Registry>,
     held: HashMap<Hash, HeldParcel>,
-    /// The one chain that this validator acks and lists: the first parcel that it got at each height.
+    /// The parcels that this validator acks and lists: the first that it received at each height.
+    /// If the owner has forked, the other branches are in `held`, but not here.
     chain: Vec<Hash>,
-    /// How many of the chain's parcels we are willing to ack and list. The rest are only held.
+    /// How many of the chain's parcels we are willing to ack and list. The rest are stored, but
+    /// wait until the tail is short enough.
     accepted: u32,
-    /// How many submissions beyond its last certificate we are willing to accept of a fork.
+    /// The longest tail, in submissions, that we accept on a branch other than the chain.
     fork_tail: u64,
     /// How many of the chain's parcels are known to be valid.
     valid: u32,
     /// The first of the chain's parcels that was found to hold a forged submission.
     forged: Option<Height>,
-    /// Submissions by submitter, up to the end of the chain.
+    /// How many submissions each submitter has in the chain.
     usage: Usage,
-    /// The same for the fork that last grew, so that a long fork is not counted afresh at each parcel.
+    /// The same counts for the branch that last grew, with the hash of its last parcel. This saves
+    /// counting a long branch from its start for each new parcel.
     fork_usage: Option<(Hash, Usage)>,
 }
 
@@ -47,13 +56,14 @@ type Usage = HashMap<SubmitterId, u32>;
 
 struct HeldParcel {
     parcel: Authentic,
-    /// Whether its own submissions have been checked here.
+    /// Whether we have checked the signatures of this parcel's own submissions.
     checked: bool,
-    /// It is valid once this many of the chain's parcels are. A parcel off the chain is always checked.
+    /// This parcel is valid once this many of the chain's parcels are. That is enough for a parcel
+    /// on another branch too, since such parcels are always checked before they are added.
     rests_on: u32,
-    /// The chain up to and including this parcel.
+    /// The size of the lane up to and including this parcel.
     total: LaneSize,
-    /// The chain up to the last parcel whose quorum of acks has been shown.
+    /// The size of the lane up to the last certificate that this parcel or an ancestor has shown.
     shown: LaneSize,
 }
 
@@ -64,15 +74,15 @@ struct LaneSize {
     submissions: u32,
 }
 
-/// How a parcel stands to those that are held.
+/// Where a new parcel fits among the parcels that are held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fit {
     Held,
-    /// It follows the end of the chain.
+    /// Its parent is the last parcel of the chain.
     Extends,
-    /// It follows a held parcel, off the chain.
+    /// It starts or extends a branch other than the chain.
     Forks,
-    /// The parcel before it is not held.
+    /// Its parent is not held.
     Orphan,
 }
 
@@ -113,12 +123,13 @@ impl Lane {
         Height(self.valid.min(self.accepted))
     }
 
-    /// The height of the first parcel of the chain that no certificate shown in it covers.
+    /// The height of the first parcel of the chain that is not covered by a certificate that the
+    /// chain has shown.
     pub fn certified_height(&self) -> Height {
         Height(self.end().map_or(0, |link| link.shown.parcels))
     }
 
-    /// The heights of the accepted parcels that may yet turn out to be valid.
+    /// The heights of the accepted parcels that are not yet known to be valid or forged.
     pub fn undecided(&self) -> Range<u32> {
         self.valid
             ..self
@@ -132,13 +143,13 @@ impl Lane {
             .into()
     }
 
-    /// Whether some of the chain is held and not accepted.
+    /// Whether the chain has parcels that are stored but not yet accepted.
     pub fn is_held_back(&self) -> bool {
         self.accepted < self.next_height().0
     }
 
-    /// Accepts the chain below a height, and any branch up to so many submissions beyond its last
-    /// certificate. What has been accepted stays so.
+    /// Accepts the chain below the height `below`, and also any branch up to `tail` submissions
+    /// beyond its last certificate. A parcel that has been accepted stays accepted.
     pub fn accept(&mut self, below: Height, tail: u64) {
         self.fork_tail = self.fork_tail.max(tail);
         let certified = self.certified_height();
@@ -168,7 +179,7 @@ impl Lane {
         below(to).saturating_sub(below(from))
     }
 
-    /// What the chain's next parcel must name as the one before it.
+    /// The hash that the chain's next parcel must name as its parent.
     pub fn previous(&self) -> Hash {
         self.chain.last().copied().unwrap_or(Hash::ZERO)
     }
@@ -198,7 +209,7 @@ impl Lane {
         (!link.checked).then_some(&link.parcel)
     }
 
-    /// Notes whether the submissions of the chain's parcel at a height are all genuine.
+    /// Records the result of checking the submitters' signatures in the chain's parcel at a height.
     pub fn judge(&mut self, height: Height, genuine: bool) {
         if genuine {
             self.held
@@ -210,7 +221,8 @@ impl Lane {
         }
     }
 
-    /// The answer to a peer's pull. Only what is valid is passed on, so a forgery is its sender's fault.
+    /// The parcels with which to answer a peer's pull. We pass on only parcels that we know to be
+    /// valid, so a peer that sends a forgery can always be blamed for it.
     pub fn answer(&self, pull: &Pull) -> Vec<Arc<Parcel>> {
         let tip = pull
             .tip
@@ -255,7 +267,7 @@ impl Lane {
         }
     }
 
-    /// The evidence that a parcel makes together with the chain, if any.
+    /// Evidence of a fork, if the chain has a different parcel at this parcel's height.
     pub fn contradiction(&self, parcel: &Authentic) -> Option<Evidence> {
         let ours = self
             .at(parcel.header().height)
@@ -266,8 +278,9 @@ impl Lane {
         })
     }
 
-    /// Holds a parcel that [extends or forks](Fit) the lane, if it keeps the rules. The caller says
-    /// whether its submissions have been `checked`, as those of a fork must have been.
+    /// Adds a parcel that [extends or forks](Fit) the lane, if it keeps the rules. `checked` says
+    /// whether its submitters' signatures have been checked, and must be true for a parcel that is
+    /// not on the chain.
     pub fn add(&mut self, parcel: Authentic, checked: bool) -> Result<(), Breach> {
         let header = *parcel.header();
         let parent = self.held.get(&header.previous);
@@ -327,7 +340,8 @@ impl Lane {
         Ok(())
     }
 
-    /// How many submissions the chain's next parcel may carry, if it shows the acks of `showing`.
+    /// How many submissions the chain's next parcel may carry, if it shows the certificate of the
+    /// parcel `showing`.
     pub fn room(&self, showing: Option<Hash>) -> u32 {
         let shown = self
             .shown_after(self.previous(), showing)
@@ -338,12 +352,12 @@ impl Lane {
         )
     }
 
-    /// Whether the chain can take no more submissions, whatever it shows.
+    /// Whether the chain can take no more submissions, even by showing a newer certificate.
     pub fn is_full(&self) -> bool {
         self.room(self.chain.last().copied()) == 0
     }
 
-    /// Whether half of the lead is used, so that the packer should show a newer certificate.
+    /// Whether half of the lead is used up, so that the owner should show a newer certificate.
     pub fn is_short_of_lead(&self) -> bool {
         self.end().is_some_and(|HeldParcel { total, shown, .. }| {
             total.parcels - shown.parcels >= self.limits.lead_parcels.div_ceil(2)
@@ -361,8 +375,9 @@ impl Lane {
         self.registry.allowance(submitter, &self.limits)
     }
 
-    /// How many more submissions the chain is sure to have room for, once its next parcel has so many
-    /// `drafted`. Each may come in a beat of its own, so it is no more than the parcels that are left.
+    /// How many more submissions the chain is sure to have room for, after the `drafted` ones in
+    /// its next parcel. At worst each needs a parcel of its own, so the answer is never more than
+    /// the number of parcels that the lane has left.
     pub fn places_left(&self, drafted: u32) -> u32 {
         let used = self.end().map_or_else(LaneSize::default, |link| link.total);
         let parcels = self.limits.lane_parcels.saturating_sub(used.parcels);
@@ -384,7 +399,8 @@ impl Lane {
         self.chain.last().map(|hash| &self.held[hash])
     }
 
-    /// How much of a chain has been shown, once the parcel after `previous` shows the acks of `showing`.
+    /// How much of the lane is covered by shown certificates, once the parcel after `previous`
+    /// shows the certificate of the parcel `showing`.
     fn shown_after(&self, previous: Hash, showing: Option<Hash>) -> Result<LaneSize, Breach> {
         let inherited = self
             .held
@@ -403,7 +419,9 @@ impl Lane {
         }
     }
 
-    /// Two forks cannot both gather a quorum of acks, so the lead caps the size of every fork.
+    /// How many submissions a parcel may carry, given the size of the lane `before` it and how much
+    /// of that is covered by `shown` certificates. Two conflicting branches cannot both get a
+    /// certificate, so the lead limits the size of every branch but one.
     fn room_after(&self, before: LaneSize, shown: LaneSize) -> u32 {
         let limits = &self.limits;
         if self.barred
@@ -426,7 +444,8 @@ impl Lane {
     }
 }
 
-/// Counts a parcel against its submitters, or leaves the counts as they were.
+/// Adds a parcel's submissions to their submitters' counts. If that puts a submitter over its
+/// allowance, this fails and leaves the counts as they were.
 fn charge(
     usage: &mut Usage,
     parcel: &Authentic,

@@ -1,5 +1,6 @@
-//! The last few final batches. They say which epochs are open, and they are all the memory that
-//! deduplication needs, since nothing older can be submitted.
+//! The last few final batches, held in memory. The newest says which epochs are open. Together they
+//! are all that is needed to detect a duplicate submission, because a claim that is older than they
+//! are can no longer be submitted.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -37,7 +38,8 @@ impl Ledger {
         self.rescued_at = agreements;
     }
 
-    /// Takes the next batch, or a later one if the validator [skips](crate::catch_up).
+    /// Appends the next batch. The batch may also be a later one, if the validator
+    /// [skips](crate::catch_up) ahead.
     pub fn push(&mut self, batch: Arc<FinalBatch>) {
         if batch.epoch() != self.next_epoch {
             self.recent.clear();
@@ -51,13 +53,15 @@ impl Ledger {
         }
     }
 
-    /// Whether a batch is beyond the next, and no handover that is unknown here lies between.
+    /// Whether the validator may skip ahead to this batch. The batch must be later than the next
+    /// one, and must not come after a handover that we do not know of.
     pub fn may_skip_to(&self, genesis: &Genesis, batch: &FinalBatch) -> bool {
         batch.epoch() > self.next_epoch
             && batch.header().schedule.newest().era() <= genesis.newest().number()
     }
 
-    /// Whether it has all the batches that the next reduction reads. Just after a skip it has not.
+    /// Whether the ledger has all the batches that the next reduction reads. Just after a skip it
+    /// does not.
     pub fn is_whole(&self) -> bool {
         self.recent.len() as u64 == self.next_epoch.0.min(self.keep as u64)
     }
@@ -67,7 +71,7 @@ impl Ledger {
         self.next_epoch
     }
 
-    /// What the next header must name as the one before it.
+    /// The hash that the next batch's header must name as its predecessor.
     pub fn previous(&self) -> Hash {
         self.previous
     }
@@ -76,7 +80,8 @@ impl Ledger {
         &self.schedule
     }
 
-    /// Whose picks the next agreement prefers. Each era begins with an order of its own.
+    /// The order in which the next agreement prefers the validators' picks. Each era starts with a
+    /// new order.
     pub fn order(&self, era: &Era) -> Order {
         if self.schedule.agreements == era.agreements_before {
             (&Schedule::at_genesis(&era.membership)).into()
@@ -114,8 +119,9 @@ impl Ledger {
             .find(|batch| batch.lists(claim))
     }
 
-    /// Whether the next batch must leave a claim out. Every validator has to answer alike, and a
-    /// batch from before a rescue may be hollow at some, so none goes by those.
+    /// Whether the next batch must leave this claim out, because a recent batch lists it. Batches
+    /// from before a rescue are ignored, because some validators may lack their entries, and all
+    /// validators must give the same answer.
     pub fn has_listed(&self, claim: &Claim) -> bool {
         self.listing(claim)
             .is_some_and(|batch| batch.header().schedule.agreements > self.rescued_at)

@@ -1,8 +1,10 @@
-//! The boundary between the protocol and whatever runs it.
+//! The interface between the protocol and the *shell*, which is the code that runs it and does the
+//! real input and output.
 //!
-//! The shell feeds [`Input`]s in, takes a [`Step`] out, and carries it out. All that a step would
-//! say to the world is locked inside [`Unsynced`], which opens only by syncing the step's writes.
-//! So nothing leaves before what it depends on is on disk, and syncs come in groups.
+//! The shell feeds in [`Input`]s, asks for a [`Step`], and carries that step out. The packets and
+//! replies of a step are held inside [`Unsynced`], which releases them only after syncing the
+//! step's writes. So no message leaves before the records that it depends on are on disk, and many
+//! writes share one sync.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,17 +17,19 @@ use tidemark_types::{
 
 use crate::{Channel, Done, Event, Job, Message, OldBatch, Packet, Phase, Record};
 
-/// What a shell drives: a [`Validator`](crate::Validator), or in tests a liar built around one.
+/// The state machine that a shell drives. It is a [`Validator`](crate::Validator) or, in tests, a
+/// Byzantine wrapper around one.
 pub trait Machine: Send {
     /// Takes in one input. Its effects appear in the next step.
     fn handle(&mut self, now: Now, input: Input);
 
-    /// Does everything that has become possible. The next step may be taken before this one is
-    /// synced, but steps must be synced, and their output released, in order.
+    /// Does all the work that the inputs so far, and the passing of time, have made possible. The
+    /// next step may be taken before this one is synced, but steps must be synced, and their output
+    /// released, in order.
     fn step(&mut self, now: Now) -> Step;
 
-    /// How the validator stands. Ask straight after a step, and show nobody the answer until that
-    /// step is synced, or it runs ahead of the disk.
+    /// The validator's current status. Call this straight after a step, and publish the answer only
+    /// once that step is synced. Otherwise it could report something that a crash would undo.
     fn status(&self, now: Now) -> MachineStatus;
 
     /// Whether a parcel of an open epoch carries this claim.
@@ -57,12 +61,14 @@ impl Machine for Box<dyn Machine> {
     }
 }
 
-/// The time, by two clocks.
+/// The current time, by the wall clock and by the steady (monotonic) clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Now {
-    /// Milliseconds since the Unix epoch. It decides cutoffs, and may jump or be wrong.
+    /// The wall clock, in milliseconds since the Unix epoch. It may jump or be wrong, so the
+    /// validator compares it with its peers' before using it for cutoffs.
     pub unix_ms: u64,
-    /// Milliseconds since any fixed moment. It times waits, and never goes back.
+    /// The steady clock, in milliseconds since any fixed moment. It never goes back, and is used
+    /// for timeouts.
     pub steady_ms: u64,
 }
 
@@ -73,35 +79,39 @@ pub enum Input {
     Packet(ValidatorId, Packet),
     /// A peer sent bytes that [`Message::decode`] refuses.
     Malformed(ValidatorId),
-    /// A connection to a peer is new, so earlier packets may have been lost.
+    /// A new connection to this peer has been made, so earlier packets to it may have been lost.
     Connected(ValidatorId),
     /// A client wants receipts. Every request gets exactly one [`Reply`].
     Submit(Request),
-    /// The archive lacks the old batches that begin at each of these few epochs, or cannot read them.
-    /// An epoch is wanted until the next such input, or until its batch is in [`Output::old_batches`].
+    /// The shell wants the old batches that begin at each of these few epochs, because the archive
+    /// lacks them or cannot read them. An epoch stays wanted until the next such input, or until
+    /// its batch appears in [`Output::old_batches`].
     WantOldBatches(Vec<Epoch>),
-    /// Somebody has handed in an amendment. If it is taken, a [`Record::Amendment`] is written.
+    /// A client has posted an amendment. If the validator accepts it, it writes a
+    /// [`Record::Amendment`].
     Amendment(Arc<SignedAmendment>),
-    /// A final header names this amendment, and someone else writes it.
+    /// A final header names this amendment. The caller stores it, so the validator does not.
     Applied(Arc<SignedAmendment>),
-    /// A job has been run.
+    /// A worker has finished a job.
     Done(Done),
-    /// These batches are final, and someone else writes them. Any that are here already are ignored.
+    /// These batches are final. The caller stores them, so the validator does not. Any that the
+    /// validator already has are ignored.
     Final(Vec<Arc<FinalBatch>>),
-    /// More eras are known. The genesis still dereferences to this validator's.
+    /// Replaces the genesis with one that knows of more eras. It must still dereference to the era
+    /// in which this validator has its seat.
     Eras(Arc<Genesis>),
 }
 
-/// Matches a reply to its request. The shell never uses one twice.
+/// A number that matches a reply to its request. The shell never uses the same one twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
 /// A client's submissions.
 #[derive(Clone, Debug)]
 pub struct Request {
-    /// Comes back in the reply.
+    /// The ticket that the reply will carry.
     pub ticket: Ticket,
-    /// Unchecked submissions.
+    /// The submissions, whose signatures have not been checked yet.
     pub submissions: Vec<Submission>,
     /// The client says that it has sent these to this validator only.
     pub sole: bool,
@@ -112,7 +122,7 @@ pub struct Request {
 pub struct Reply {
     /// The request's ticket.
     pub ticket: Ticket,
-    /// One for each submission, in order.
+    /// A receipt or a refusal for each submission, in the order of the request.
     pub answers: Vec<Result<Receipt, Refusal>>,
 }
 
@@ -130,7 +140,7 @@ pub struct Step {
     pub unsynced: Unsynced,
 }
 
-/// Output that may not leave yet.
+/// A step's writes, together with the output that must not leave until they are synced.
 #[must_use]
 #[derive(Debug)]
 pub struct Unsynced {
@@ -144,7 +154,8 @@ impl Unsynced {
         Self { writes, output }
     }
 
-    /// The writes and the output, for [`Seats`](crate::Seats) to share out among one turn's steps.
+    /// Gives access to the writes and the output, so that [`Seats`](crate::Seats) can rearrange
+    /// them among the steps that its seats take together.
     pub(crate) fn parts(&mut self) -> (&mut Writes, &mut Output) {
         (&mut self.writes, &mut self.output)
     }
@@ -154,7 +165,8 @@ impl Unsynced {
         !self.writes.batches.is_empty() || !self.writes.records.is_empty()
     }
 
-    /// Gives up the replies that rest on nothing unsynced, so that they need not wait for a slow disk.
+    /// Takes out the replies that depend on no unsynced write, so that they need not wait for a
+    /// slow disk.
     pub fn take_settled_replies(&mut self) -> Vec<Reply> {
         self.output
             .replies
@@ -162,11 +174,13 @@ impl Unsynced {
             .collect()
     }
 
-    /// Takes in the next step, so that one sync serves both, or gives it back if they must stay apart.
+    /// Merges the next step into this one, so that one sync serves both. Returns that step if the
+    /// two must be synced separately.
     ///
-    /// Batches reach the disk before records, so a step with batches, or one that prunes, never
-    /// joins earlier steps. A crash then leaves only what it could have left had each step been
-    /// synced alone. Nor do writes join a step that has none, whose output they would hold up.
+    /// A sync writes batches before records, so a step that has batches, or that prunes, is never
+    /// merged into an earlier step. A crash then leaves only what it could have left if each step
+    /// had been synced alone. A step with writes is not merged into one without, because it would
+    /// delay that step's output.
     #[must_use]
     pub fn absorb(&mut self, later: Self) -> Option<Self> {
         let only_records = later.writes.batches.is_empty() && later.writes.prune_below.is_none();
@@ -189,7 +203,7 @@ impl Unsynced {
         None
     }
 
-    /// Syncs the writes, and only then gives up the output. After an error the validator must stop.
+    /// Syncs the writes, and only then returns the output. After an error the validator must stop.
     pub fn sync<D: Disk>(self, disk: &mut D) -> Result<Output, D::Error> {
         if self.has_writes() {
             disk.sync(&self.writes)?;
@@ -203,8 +217,9 @@ fn is_settled(answer: &Result<Receipt, Refusal>) -> bool {
     match answer {
         // A refusal promises nothing.
         Err(_) => true,
-        // Each peer synced its ack before sending it. So did we, if the parcel is a peer's. If it is
-        // ours, an honest peer has acked it, which it could do only after we had synced and sent it.
+        // Each peer synced its ack before sending it. If the parcel is a peer's, any ack of ours in
+        // the certificate was synced before we sent it too. If the parcel is ours, an honest peer
+        // has acked it, which it could do only after we had synced the parcel and sent it.
         Ok(Receipt::Acked { parcel, .. }) => parcel.acks.signers.len() > 1,
         // The batch may have become final in this very step.
         Ok(Receipt::Listed { .. }) => false,
@@ -223,29 +238,33 @@ pub trait Disk {
 /// One step's writes.
 #[derive(Clone, Debug, Default)]
 pub struct Writes {
-    /// The next final batches, in order, for the archive. If the validator has skipped some epochs,
-    /// they leave a gap there. Once synced they may be reported and anchored.
+    /// The next final batches for the archive, in order. If the validator has skipped some epochs,
+    /// the archive is left without those. Once the batches are synced, they may be reported and
+    /// anchored.
     pub batches: Vec<Arc<FinalBatch>>,
-    /// For the write-ahead log. A crash may keep any prefix of them.
+    /// Records to append to the write-ahead log. A crash may keep any prefix of them.
     pub records: Vec<Record>,
-    /// Once these writes are synced, the write-ahead log may drop any record of an *earlier* step whose
-    /// [`Record::epoch`] is below this one, or none, unless it [is permanent](Record::is_permanent).
+    /// Once these writes are synced, the write-ahead log may drop any record of an *earlier* step
+    /// whose [`Record::epoch`] is `None` or below this epoch, unless the record [is
+    /// permanent](Record::is_permanent).
     pub prune_below: Option<Epoch>,
 }
 
-/// What a synced step says to the world.
+/// The output of a step, which the shell delivers once the step is synced.
 #[derive(Clone, Debug, Default)]
 pub struct Output {
-    /// For peers, in order: from each step, at most one for each peer and channel.
-    /// Any may be dropped, at a cost in time.
+    /// Packets for peers, in order. Each step makes at most one for each peer and channel. Losing a
+    /// packet costs time, but never safety.
     pub packets: Vec<Envelope>,
-    /// For clients.
+    /// Replies for clients.
     pub replies: Vec<Reply>,
-    /// For peers that are behind, from the archive.
+    /// Peers' requests for batches, which the shell answers from the archive.
     pub serves: Vec<Serve>,
-    /// For the archive: runs of consecutive batches, each of which begins at an epoch that was wanted.
+    /// Old batches to store in the archive. Each run is consecutive, and begins at an epoch that
+    /// [`Input::WantOldBatches`] asked for.
     pub old_batches: Vec<Vec<OldBatch>>,
-    /// By era, the peers whose packets will be ignored for now, and so need not be decoded.
+    /// The muted peers of each era. Their packets will be ignored, so the shell need not decode
+    /// them.
     pub muted: BTreeMap<u64, ValidatorSet>,
 }
 
@@ -256,7 +275,7 @@ pub struct Envelope {
     pub era: u64,
     /// The peer.
     pub to: ValidatorId,
-    /// Which of the connections to it.
+    /// Which of the two channels to the peer carries the packet.
     pub channel: Channel,
     /// What to send.
     pub packet: Packet,
@@ -274,10 +293,10 @@ pub struct Serve {
 }
 
 impl Serve {
-    /// An answer grows until it has this many bytes.
+    /// Batches are added to an answer until it has at least this many bytes.
     const BYTES: usize = 2 << 20;
 
-    /// Whether these are no more batches than an answer holds.
+    /// Whether an honest peer could have sent all these batches in one answer.
     pub(crate) fn fits(batches: &[Vec<u8>]) -> bool {
         batches
             .split_last()
@@ -316,14 +335,14 @@ impl Serve {
     }
 }
 
-/// How a validator stands.
+/// A snapshot of a validator's state, for the API and the metrics.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MachineStatus {
     /// Which validator this is.
     pub validator: ValidatorId,
-    /// How far it is from taking part.
+    /// Whether it is serving yet and, if not, why.
     pub phase: Phase,
-    /// Whether it and a quorum of serving validators hear each other.
+    /// Whether it is in two-way contact with a quorum of serving validators, counting itself.
     pub quorum: bool,
     /// Whether f + 1 peers are more than one batch ahead of it.
     pub behind: bool,
@@ -331,7 +350,8 @@ pub struct MachineStatus {
     pub next_epoch: Epoch,
     /// The epoch in progress, by its corrected clock.
     pub clock_epoch: Epoch,
-    /// What it adds to its own clock to follow its peers'. Zero unless its clock is badly wrong.
+    /// What it adds to its wall clock to match its peers'. This is zero unless the wall clock is
+    /// badly wrong.
     pub clock_correction_ms: i64,
     /// The open epochs.
     pub open: Vec<Terms>,
@@ -343,12 +363,12 @@ pub struct MachineStatus {
     pub peers: Vec<MachinePeerStatus>,
 }
 
-/// How a peer looks from here.
+/// What this validator knows about one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MachinePeerStatus {
     /// The peer.
     pub validator: ValidatorId,
-    /// Whether it was heard from just now, and says that it hears us.
+    /// Whether we have a recent heartbeat from the peer, which says that the peer hears us too.
     pub reachable: bool,
     /// Whether it has lately sent something that no honest validator sends, and is being ignored.
     pub muted: bool,
@@ -356,13 +376,14 @@ pub struct MachinePeerStatus {
     pub round_trip_ms: Option<u64>,
     /// The phase that it last reported.
     pub phase: Option<Phase>,
-    /// The newest version of the protocol that it last said it speaks.
+    /// The newest protocol version that it last said it supports.
     pub version: Option<u32>,
     /// The first epoch that it last reported as not final.
     pub next_epoch: Epoch,
     /// How many submissions of our lane it is not known to hold yet.
     pub backlog: u32,
-    /// Who is sending us its lane: the peer itself, unless its stream has fallen behind.
+    /// The validator that is sending us this peer's lane. That is the peer itself, unless its
+    /// stream has fallen behind and we are pulling the lane from another.
     pub lane_source: ValidatorId,
 }
 

@@ -1,11 +1,11 @@
-//! A batch from the past, on its way from a peer to a gap in this validator's archive.
+//! An old batch that the backfill has fetched from a peer, for the shell to store in the archive.
 
 use std::sync::Arc;
 
 use tidemark_types::{Epoch, FinalBatch, SignedHeader};
 
-/// A batch that has been checked, in the form in which the archive keeps it. A [`FinalBatch`] takes
-/// twenty times the memory.
+/// A verified batch, in the encoded form in which the archive keeps it. A decoded [`FinalBatch`]
+/// takes twenty times the memory.
 #[derive(Clone, Debug)]
 pub struct OldBatch {
     /// Its header and signatures.
@@ -22,7 +22,7 @@ impl OldBatch {
         self.signed.header.epoch
     }
 
-    /// Whether it comes straight after another in the chain.
+    /// Whether this batch directly follows `other` in the chain of batches.
     pub fn follows(&self, other: &Self) -> bool {
         self.signed.header.previous == other.signed.header.hash()
     }

@@ -11,7 +11,7 @@ pub(crate) struct Overspending {
 }
 
 impl Overspending {
-    /// Reads all of a batch's entries, so this is a worker's job.
+    /// Finds the submitters that overspent. This reads every entry, so it runs on a worker.
     pub fn in_batch(batch: &FinalBatch, registry: &Registry, limits: &Limits) -> Self {
         let mut entries = vec![0u32; registry.submitter_count() as usize];
         for entry in batch.entries.iter() {

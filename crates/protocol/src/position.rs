@@ -1,5 +1,6 @@
-//! How far a validator has got, in the forms that it writes to its disk and shows to its peers.
-//! [Recovery](crate::recovery) compares the two to find out whether the disk is old.
+//! A validator's *position* is a counter of how far its write-ahead log has got. The validator
+//! writes the position to its own disk, and signs it for its peers to remember. At each start,
+//! [recovery](crate::recovery) compares the two, to find out whether the disk has been rolled back.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{Epoch, Signature};
@@ -9,13 +10,14 @@ use tidemark_types::{Epoch, Signature};
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub struct Position {
-    /// Counts its starts.
+    /// Counts the validator's starts.
     pub incarnation: u64,
-    /// Counts the steps that have bound it since the last.
+    /// Counts the steps since the last start whose writes committed the validator to something.
     pub step: u64,
 }
 
-/// A position that only its own validator needs to believe, and so the only one to check.
+/// A position, signed by the validator that it describes. Peers store it without checking the
+/// signature, since only that validator relies on it, and checks it when it comes back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedPosition {
     /// The position.
@@ -24,26 +26,28 @@ pub struct SignedPosition {
     pub signature: Signature,
 }
 
-/// What a validator must know of itself at its next start.
+/// What a validator writes down about itself, to read at its next start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RestartState {
     /// Its position.
     pub position: Position,
     /// What it had in its archive.
     pub archived: Archived,
-    /// It takes no part until its ledger has this many agreements.
+    /// The validator takes no part until the chain has this many agreements.
     pub sit_out: u64,
-    /// After a rescue, its lane stays empty in the epochs of this many first agreements.
+    /// After a rescue, the validator packs nothing in the epochs of the chain's first this many
+    /// agreements.
     pub silent: u64,
 }
 
 /// What a validator's write-ahead log says that its archive must hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Archived {
-    /// The archive reached this far. If it now ends sooner, the validator has forgotten something.
+    /// The archive held the batches before this epoch. If it now ends sooner, the validator has
+    /// lost data.
     Before(Epoch),
-    /// The validator had found that it had forgotten something, and had yet to learn from its peers
-    /// how long it must sit out. No archive can make up for that.
+    /// The validator had found that it had lost data, but had not yet learned from its peers how
+    /// long it must sit out. It counts as having forgotten, whatever the archive now holds.
     Forgotten,
 }
 

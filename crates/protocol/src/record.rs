@@ -1,4 +1,5 @@
-//! What a validator writes in its write-ahead log: all that it needs so as never to contradict itself.
+//! The records in a validator's write-ahead log. They hold everything that the validator needs,
+//! after a restart, to avoid contradicting what it has already said.
 
 use std::sync::Arc;
 
@@ -11,35 +12,41 @@ use crate::{RestartState, SignedDigest, SignedPosition};
 /// One entry in the write-ahead log.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
-    /// A valid parcel, of any lane.
+    /// A parcel of any lane, which keeps the lane's rules. Its submitters' signatures may not have
+    /// been checked.
     Parcel(Arc<Parcel>),
-    /// This validator's digest, or another's of which it holds every parcel.
+    /// A digest: either this validator's own, or a peer's whose parcels are all held here.
     Digest(Arc<SignedDigest>),
-    /// Its part in an epoch's common subset.
+    /// Something that this validator must remember about its part in an epoch's common subset.
     Note(Epoch, Note),
-    /// A fork.
+    /// Evidence of a fork.
     Evidence(Box<Evidence>),
-    /// A peer's position, remembered on its behalf.
+    /// A peer's latest position, which we store so that the peer can later tell whether its disk is
+    /// old.
     Witnessed(ValidatorId, SignedPosition),
-    /// Ends each step that binds this validator. A write-ahead log without one is an empty disk.
+    /// The validator's own state. One is written at the end of each step that commits the validator
+    /// to anything. A write-ahead log that has none counts as an empty disk.
     RestartState(RestartState),
-    /// The operator's order to go on although more than f validators have forgotten.
+    /// The operator's order to carry on, although more than f validators have lost their disks.
     ///
-    /// It is appended offline, once the archive has been brought up to the anchor log's head, and
-    /// by *every* operator, those with intact disks too, with the whole mesh stopped. The validator
-    /// then drops its digests and votes for the open epochs, takes its disk to be current, and
-    /// packs nothing in any epoch in which it might have packed before. Receipts for those epochs
-    /// are honoured only if their parcels survive, a batch that was final but not yet anchored may
-    /// be replaced, and a submission that is listed already may be listed once more, as late.
+    /// *Every* operator appends this record, even one whose disk is intact. They do so with the
+    /// whole mesh stopped, once the archive has been brought up to the anchor log's head. The
+    /// validator then drops its digests and votes for the open epochs, takes its disk to be
+    /// current, and packs nothing in any epoch in which it might have packed before.
+    ///
+    /// A rescue weakens the promises. Receipts for those epochs are honoured only if their parcels
+    /// survive. A batch that was final but not yet anchored may be replaced. A submission that is
+    /// already listed may be listed once more, as late.
     Rescued,
     /// An amendment that is valid, or that a final header names. It [is never pruned](Self::is_permanent).
     Amendment(Arc<SignedAmendment>),
-    /// A record of the seat in an era after era 0.
+    /// Wraps a record that was written by the seat in this era. Records of era 0 are not wrapped.
     InEra(u64, Box<Record>),
 }
 
 impl Record {
-    /// What `init` writes: the one record that tells a first start from a lost disk.
+    /// The record that `tidemark init` writes. It is all that distinguishes a first start from a
+    /// lost disk.
     pub fn first_start() -> Self {
         Self::RestartState(RestartState::default())
     }
@@ -58,7 +65,8 @@ impl Record {
         }
     }
 
-    /// The form in which the write-ahead log holds this record of the seat in an era. Amendments belong to all.
+    /// Tags this record with the era of the seat that wrote it, for the write-ahead log. Amendments
+    /// are shared by all seats, so they are not tagged.
     #[must_use]
     pub fn in_era(self, era: u64) -> Self {
         if era == 0 || self.is_permanent() {
@@ -68,7 +76,8 @@ impl Record {
         }
     }
 
-    /// The era whose seat wrote this record of the write-ahead log, and the record as it wrote it.
+    /// The inverse of [`Self::in_era`]: returns the era, and the record as that era's seat wrote
+    /// it.
     pub fn split_era(self) -> (u64, Self) {
         match self {
             Self::InEra(era, record) => (era, *record),
@@ -76,7 +85,8 @@ impl Record {
         }
     }
 
-    /// The epoch that needs this record. The others are written afresh before each pruning.
+    /// The epoch that this record belongs to, if any. Records with no epoch are either permanent,
+    /// or are written again before each pruning if they are still needed.
     pub fn epoch(&self) -> Option<Epoch> {
         match self {
             Self::Parcel(parcel) => Some(parcel.header().epoch),

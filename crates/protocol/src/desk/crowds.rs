@@ -1,14 +1,16 @@
-//! Clients that send to many validators at once would bring gossip amplification back.
+//! Avoids packing the same submission in many lanes, when a client sends it to many validators at
+//! once. Every such copy would be sent to every validator, which multiplies the traffic.
 //!
-//! So each validator notes the lanes in which a submitter's submissions turn up together: its
-//! *crowd*. One lane of the crowd, the same by everyone's reckoning, packs at once. The others wait a
-//! moment, by when they hold that lane's copy and need not pack their own.
+//! Each validator notes the lanes in which a submitter's submissions appear together. These lanes
+//! are the submitter's *crowd*. All validators rank the lanes in the same way, and the first lane
+//! of the crowd packs at once. The others wait a moment, by which time they hold that lane's copy
+//! and need not pack their own.
 //!
-//! Liars can make up a crowd for any submitter, by copying what they see. What they cannot do is
-//! deliver a copy of a submission that they were never sent. So a crowd is *proven* once waiting for
-//! it has paid off, and only a small share of submissions are made to wait for an unproven one. A
-//! lane that has kept a submitter waiting is not waited for again on its behalf, and nobody waits
-//! past the cutoff.
+//! Liars can fake a crowd for any submitter, by copying the submissions that they see. But they
+//! cannot deliver a copy of a submission that they were never sent. So a crowd is *proven* once
+//! waiting for it has produced a copy. Waiting for an unproven crowd is a *trial*, and a budget
+//! limits trials to a small share of submissions. A lane that has kept a submitter waiting is not
+//! waited for again on that submitter's behalf, and no submission waits past the cutoff.
 
 use std::mem;
 
@@ -17,11 +19,11 @@ use tidemark_types::{Epoch, SubmitterId, ValidatorId, ValidatorSet};
 
 use crate::context::Context;
 
-/// What it costs to wait for an unproven crowd. Each submission earns 1, so at most one in this many
-/// waits in vain.
+/// What one trial takes from the budget. Each submission adds 1 to the budget, so at most one
+/// submission in this many waits in vain.
 const TRIAL_COST: u64 = 256;
 
-/// At most one entry for each submitter in the registry.
+/// The crowd of each submitter that has one. The registry bounds the number of entries.
 #[derive(Default)]
 pub(super) struct Crowds {
     by_submitter: HashMap<SubmitterId, Crowd>,
@@ -31,14 +33,15 @@ pub(super) struct Crowds {
 
 #[derive(Default)]
 struct Crowd {
-    /// The lanes, as of the last epoch in which there was more than one.
+    /// The lanes that held copies, in the last epoch in which more than one lane did.
     lanes: ValidatorSet,
     /// The most lanes that held a single submission in that epoch.
     widest: usize,
     seen: Epoch,
     passed_over: ValidatorSet,
     proven: bool,
-    /// Whether it has ever been proven. Liars' own submitters can earn us a reward only once each.
+    /// Whether this crowd has ever been proven. Only the first proof adds to the budget, so liars
+    /// cannot keep refilling it with submitters of their own.
     rewarded: bool,
 }
 
@@ -46,7 +49,8 @@ impl Crowds {
     pub fn observe(&mut self, epoch: Epoch, overlaps: Vec<(SubmitterId, ValidatorSet)>) {
         for (submitter, lanes) in overlaps {
             let crowd = self.by_submitter.entry(submitter).or_default();
-            // A new overlap means that the old crowd no longer prevents them.
+            // An overlap in a later epoch means that the old crowd is out of date, so it is
+            // replaced.
             crowd.lanes = if epoch > crowd.seen {
                 lanes
             } else {
@@ -68,8 +72,8 @@ impl Crowds {
         epoch: Epoch,
         present: ValidatorSet,
     ) -> Option<ValidatorId> {
-        // One ranking serves all crowds, so a few lanes pack for everyone, and there are few parcels
-        // whose acks the others must borrow. It is scrambled anew each epoch, to share the work.
+        // All crowds use the same ranking, so a few lanes pack for everyone, and the others have
+        // few certificates to borrow. The ranking is shuffled in each epoch, to share the work.
         let rank = |lane: &ValidatorId| {
             let mixed = (epoch.0 << 8 | u64::from(lane.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             (mixed ^ mixed >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
@@ -80,14 +84,14 @@ impl Crowds {
             .min_by_key(rank)
     }
 
-    /// Notes that so many more submissions have come. The budget never saves up more than a trial for
-    /// each crowd.
+    /// Adds to the budget for trials. The budget never holds more than one trial for each crowd.
     pub fn earn(&mut self, amount: u64) {
         self.budget = (self.budget + amount).min(TRIAL_COST * self.by_submitter.len() as u64);
     }
 
-    /// Whether a submission may start to wait for its crowd. Liars and the one honest lane that they
-    /// copied are at most f + 1, so a larger crowd needs no trial.
+    /// Whether a submission may start to wait for its crowd. If this is a trial, it is paid for
+    /// here. A faked crowd has at most f + 1 lanes (the liars, and the one honest lane that they
+    /// copied), so a larger crowd needs no trial.
     pub fn may_wait(&mut self, cx: &Context, submitter: SubmitterId) -> bool {
         let is_real = |crowd: &Crowd| crowd.proven || crowd.widest > cx.committee().faults() + 1;
         self.by_submitter.get(&submitter).is_some_and(is_real)
@@ -98,8 +102,8 @@ impl Crowds {
                 .is_some()
     }
 
-    /// Notes that a submission waited, and another lane's copy came. A trial that succeeds pays for
-    /// two more, so real crowds are all proven within a few round trips.
+    /// Notes that a submission waited, and another lane's copy came. A crowd's first successful
+    /// trial pays for two more trials, so all real crowds are proven within a few round trips.
     pub fn prove(&mut self, submitter: SubmitterId) {
         let crowd = self.by_submitter.entry(submitter).or_default();
         if !mem::replace(&mut crowd.proven, true) {
@@ -112,8 +116,9 @@ impl Crowds {
         }
     }
 
-    /// Notes that a lane did not pack for a submitter in time. If more than f have not, some of them
-    /// were only slow, so the list starts again.
+    /// Notes that a lane did not pack a submitter's submission in time, so that we do not wait for
+    /// it again. If more than f lanes have been passed over, some were honest and only slow, so the
+    /// list starts again.
     pub fn pass_over(&mut self, cx: &Context, submitter: SubmitterId, lane: ValidatorId) {
         let Crowd {
             passed_over,

@@ -1,8 +1,9 @@
-//! Keeps one key from filling the batches by sending its whole allowance to every lane.
+//! Keeps one submitter from filling the batches by sending its whole allowance to every lane.
 //!
-//! A lane's rules hold each key to its allowance, but a receipt takes one round trip, so the lanes
-//! cannot share one count. Instead a key that a batch shows to have overspent is in *debt*, and every
-//! honest validator refuses it until the allowances of later epochs have paid that off.
+//! The rules of a lane hold each submitter to its allowance in that lane. But a receipt takes only
+//! one round trip, which leaves no time for the lanes to share one count. Instead, when a batch
+//! shows that a submitter has overspent, the submitter is in *debt*. Every honest validator then
+//! refuses it until the allowances of later epochs have paid the debt.
 
 use std::collections::BTreeMap;
 
@@ -23,8 +24,9 @@ impl Debts {
         }
     }
 
-    /// The first epoch in which a submitter is served again, if that is later than `now`. A small debt
-    /// is let pass, since after an outage an honest submitter sends a whole late window at once.
+    /// The first epoch in which a submitter is served again, if that is later than `now`. A small
+    /// debt is ignored, since after an outage an honest submitter sends a whole late window's
+    /// submissions at once.
     pub fn refused_until(
         &self,
         submitter: SubmitterId,
@@ -39,7 +41,8 @@ impl Debts {
 mod tests {
     use super::*;
 
-    /// How many allowances a key gets into 1,000 batches, if it takes `greed` whenever it is served.
+    /// How many allowances a submitter gets into 1,000 batches, if it takes `greed` allowances
+    /// whenever it is served.
     fn spent(greed: u32) -> u32 {
         let (mut debts, limits, key) =
             (Debts::default(), Limits::for_submitters(0), SubmitterId(0));

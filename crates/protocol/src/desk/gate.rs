@@ -1,50 +1,56 @@
-//! Admission: how many submissions may wait at the desk before the rest are refused as busy.
+//! Admission control. The *gate* decides how many submissions may wait at the desk before the rest
+//! are refused as busy.
 //!
-//! A submission costs every validator some work, and a refusal costs one validator very little. So
-//! the mesh stays quick under any load if each desk takes only what gets its receipt promptly.
+//! Accepting a submission costs every validator some work, while refusing one costs a single
+//! validator very little. So the mesh stays quick under any load if each desk accepts only as many
+//! submissions as can get their receipts promptly.
 //!
-//! How much that is depends on every machine and link, so each receipt measures it. If 2,000 were
-//! waiting when a submission came, and it waited for half a second, then 4,000 are being answered a
-//! second (Little's law). The gate lets as many wait as are answered in the time that it allows:
+//! That number depends on every machine and link, so it is measured from the receipts. If 2,000
+//! submissions were waiting when one arrived, and it waited for half a second, then 4,000 are being
+//! answered each second (Little's law). The gate chooses a longest wait, and admits as many as can
+//! be answered in that time:
 //!
-//! - While receipts meet the *goal*, which is the wait when nothing queues plus some slack, there is
-//!   no limit.
-//! - While they miss it, the gate allows a deep queue, since a burst is better queued than refused.
-//! - If that queue fills or fails to shrink, the mesh is *jammed*, and the gate allows only the goal.
-//!   Near a cutoff it allows even less, since what is still queued then misses the epoch, has to be
-//!   sent twice, and holds up the agreement.
+//! - The *goal* is the wait when nothing is queueing, plus some slack. While receipts meet the
+//!   goal, only a bound on memory applies.
+//! - While they miss it, the gate allows a long queue, since it is better to queue a burst than to
+//!   refuse it.
+//! - If that queue fills or fails to shrink, the mesh is *jammed*, and the gate allows only a wait
+//!   as long as the goal. Near a cutoff it allows even less, since a submission that is still
+//!   queued then misses the epoch, has to be sent twice, and holds up the agreement.
 
 use crate::context::Context;
 
-/// The gate always lets this many wait: one full request.
+/// The gate always lets at least this many submissions wait, which is one full request.
 const NARROWEST: u64 = 256;
 /// The longest that a burst may queue.
 const BURST_MS: u64 = 2400;
-/// Heartbeats that take less than this may only be queueing behind our own parcels, in a full uplink.
+/// A heartbeat round trip below this may be caused by our own parcels queueing in a full uplink, so
+/// it does not show that the link itself has become slower.
 const ROUTER_QUEUE_MS: u64 = 1000;
 
-/// However quick the mesh is, this bounds the desk's memory.
+/// The most submissions that may ever wait, however quick the mesh is. This bounds the desk's
+/// memory.
 fn widest(cx: &Context) -> u64 {
     2 * u64::from(cx.limits().lead_submissions).max(NARROWEST)
 }
 
-/// What the receipt of one submission in our own lane shows.
+/// One measurement of the wait for a receipt, from a submission that we packed in our own lane.
 #[derive(Clone, Copy)]
 pub(super) struct Sample {
-    /// How many were waiting when it came, itself included.
+    /// How many submissions were waiting when this one arrived, counting itself.
     pub waiting: u64,
     pub wait_ms: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Gate {
-    /// The wait when nothing queues.
+    /// How long a receipt takes when nothing is queueing.
     base_ms: u64,
     /// The mean of the latest waits.
     wait_ms: f64,
     /// How many submissions can be answered in a millisecond.
     capacity: f64,
-    /// None if the latest receipt met the goal.
+    /// The current run of slow receipts. It is `None` if the latest receipt met the goal.
     slow: Option<SlowSpell>,
     /// When a receipt last missed the goal, or nearly did.
     slow_at: Option<u64>,
@@ -61,7 +67,7 @@ pub(super) struct Gate {
 struct SlowSpell {
     since: u64,
     most_waiting: u64,
-    /// How many would make a queue of [`BURST_MS`].
+    /// How many waiting submissions would make a queue of [`BURST_MS`].
     limit: u64,
 }
 
@@ -87,21 +93,23 @@ impl Gate {
         self.wait_ms as u64
     }
 
-    /// Learns from a receipt. `waiting` is how many wait now, and `distance_ms` is the round trip of
-    /// heartbeats to a quorum.
+    /// Updates the estimates from one receipt. `waiting` is how many submissions are waiting now,
+    /// and `distance_ms` is the round trip of heartbeats to a quorum.
     pub fn on_receipt(&mut self, cx: &Context, sample: Sample, waiting: u64, distance_ms: u64) {
         self.update_base(cx, sample, waiting, distance_ms);
         let goal_ms = self.goal_ms(cx);
         let (is_slow, was_jammed) = (sample.wait_ms > goal_ms, self.is_jammed(cx));
 
-        // These means span one wait, since that is how long it takes to answer all who are waiting.
+        // With this weight, the moving averages cover about the last `waiting` receipts, which are
+        // those of one wait.
         let weight = 1.0 / sample.waiting as f64;
         let rate = sample.waiting as f64 / sample.wait_ms.max(1) as f64;
         self.wait_ms += weight * (sample.wait_ms as f64 - self.wait_ms);
         self.capacity = match (is_slow, was_jammed) {
             (true, true) => self.capacity + weight * (rate - self.capacity),
             (true, false) => rate,
-            // Only a queue shows the most that can be answered, so nothing else lowers the capacity.
+            // A prompt receipt may only mean that the load is light, so it never lowers the
+            // estimate of the capacity.
             (false, _) => self.capacity.max(rate),
         };
 
@@ -116,7 +124,8 @@ impl Gate {
             is_long && waiting > spell.most_waiting * 15 / 16
         });
 
-        // Refusals alone show no jam, since a few forgeries can bring them about at a quiet desk.
+        // Refusals count as a jam only if receipts have been slow too, since a few forgeries can
+        // cause refusals at a quiet desk.
         self.slow_at = (sample.wait_ms > goal_ms * 7 / 8)
             .then_some(cx.now)
             .or(self.slow_at);
@@ -132,20 +141,22 @@ impl Gate {
         }
     }
 
-    /// A slower link or disk looks like a queue, but refusing does not cure it. Heartbeats help to
-    /// tell them apart, since they cross the same links and wait for no signature checks.
+    /// Updates the estimate of the wait when nothing is queueing. A slower link or disk looks like
+    /// a queue, but refusing submissions does not cure it. Heartbeats help to tell the two apart,
+    /// since they cross the same links but wait for no signature checks.
     fn update_base(&mut self, cx: &Context, sample: Sample, waiting: u64, distance_ms: u64) {
         let is_first = self.capacity == 0.0;
         if distance_ms > ROUTER_QUEUE_MS.max(self.base_ms * 9 / 8) {
             (self.base_ms, self.jammed_at, self.refused) = (distance_ms, None, false);
         } else if is_first || sample.waiting.max(waiting) <= NARROWEST {
-            // Hardly anybody has waited here, though other lanes may have kept our peers busy.
+            // Hardly anything is queueing here, so this wait is a new baseline. It is capped,
+            // because other lanes may be keeping our peers busy.
             self.base_ms = 2 * distance_ms + cx.tuning.slack_ms;
         }
         self.base_ms = self.base_ms.min(sample.wait_ms);
     }
 
-    /// How many may wait, if there is any limit.
+    /// How many submissions may wait, if there is any limit.
     fn limit(&self, cx: &Context) -> Option<u64> {
         if !self.is_jammed(cx) {
             return self.slow.map(|spell| spell.limit);
@@ -155,13 +166,14 @@ impl Gate {
         Some((self.capacity * self.goal_ms(cx).min(draining_ms) as f64) as u64)
     }
 
-    /// A jam is over once two waits have passed with no refusal and no slow receipt.
+    /// Whether the mesh is jammed. A jam ends once there has been no sign of it, such as a slow
+    /// receipt, for twice as long as a receipt takes.
     fn is_jammed(&self, cx: &Context) -> bool {
         self.jammed_at
             .is_some_and(|at| cx.now < at + 2 * self.goal_ms(cx).max(self.wait_ms()))
     }
 
-    /// A wait that is no cause for refusing, however quick the mesh can be.
+    /// A wait this short is never a reason to refuse, however quick the mesh can be.
     fn prompt_ms(&self, cx: &Context) -> u64 {
         self.base_ms.max(cx.tuning.slack_ms)
     }
@@ -180,13 +192,15 @@ mod tests {
     use super::*;
     use crate::fixtures::Network;
 
-    /// One desk, before a mesh that checks so many submissions a second, in the order that they come.
+    /// A model of one desk, in front of a mesh that checks `per_second` submissions a second, in
+    /// order of arrival.
     struct Model {
         cx: Context,
         gate: Gate,
         distance_ms: u64,
         per_second: u64,
-        /// When each parcel was packed and will be acked, its size, and how many were ahead of it.
+        /// For each parcel: when it was packed, when it will be acked, its size, and how many
+        /// submissions were ahead of it.
         parcels: VecDeque<(u64, u64, u64, u64)>,
         /// When the mesh will have checked all that it has been given.
         free_at: u64,
@@ -214,7 +228,8 @@ mod tests {
             }
         }
 
-        /// Offers a load for a while. Gives how much was taken each second, and the longest wait.
+        /// Offers a load for a while. Returns how many submissions were admitted each second, and
+        /// the longest wait.
         fn offer(&mut self, per_second: u64, seconds: u64) -> (u64, u64) {
             let Self {
                 cx,

@@ -1,8 +1,10 @@
-//! Proof, for the clients that we refuse, that the other validators would refuse them too.
+//! Proves to a client that we refuse as `busy` that the other validators would refuse it too.
 //!
-//! Up to f validators may say `busy` falsely, so a client that hears it tries f more. In an overload
-//! those tries are most of the work. So once a second, each validator whose [gate](super::gate) has
-//! long been jammed signs that, and tells its peers. A quorum of those signatures is a [`JamProof`].
+//! Up to f validators may say `busy` falsely, so a client that is refused tries f more. In a real
+//! overload, those retries are most of the work. So once a second, each validator whose
+//! [gate](super::gate) has been jammed for a while signs a statement of that, and sends it to its
+//! peers. A quorum of those signatures is a [`JamProof`], which tells the client not to try the
+//! others.
 
 use std::collections::BTreeMap;
 
@@ -13,12 +15,13 @@ use crate::{Fault, Message};
 
 #[derive(Default)]
 pub(crate) struct Jams {
-    /// By second. Only this second and those on either side of it are kept.
+    /// The signatures for each second of Unix time. Only the current second and those on either
+    /// side of it are kept.
     signatures: BTreeMap<u64, BTreeMap<ValidatorId, Signature>>,
 }
 
 impl Jams {
-    /// Says that we are jammed, unless we have already in this second.
+    /// Tells the peers that we are jammed, at most once a second.
     pub fn announce(&mut self, cx: &mut Context) {
         let second = cx.unix_ms / 1000;
         if !self

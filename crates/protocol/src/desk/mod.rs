@@ -1,12 +1,14 @@
-//! The front desk: from a client's request to its receipts.
+//! The *desk* takes clients' submissions, packs them into our lane, and answers with receipts. It
+//! does the job of a mempool.
 //!
-//! A submission is screened, passes the [gate], waits for the next beat, and has its signature
-//! checked with all the others of that beat. It is then [routed](route): to a receipt that exists
-//! already, to a parcel that holds a copy, or into a new parcel. There it waits for the parcel's
-//! certificate. If that fails to come, it is routed again at a later beat.
+//! The desk works in *beats*, which are 40 ms apart by default. A submission is screened against
+//! the registry, passes the [gate], and waits for the next beat, when its signature is checked with
+//! all the others that have arrived. It is then [routed](route): to a final batch that already
+//! lists it, to a parcel that holds a copy, or into a new parcel. It waits there for the parcel's
+//! certificate. If that does not come, it is routed again at a later beat.
 //!
-//! Our lane is packed once a beat and at the cutoff, and at no other time. So nothing that a peer or a
-//! client does can use up the lane's parcels.
+//! Our lane is packed only at a beat and at the cutoff. So no peer or client can make us use up the
+//! lane's limited number of parcels.
 
 mod crowds;
 mod debts;
@@ -45,32 +47,36 @@ struct Waiter {
     submission: Submission,
     /// The key that its signature is checked against.
     key: PublicKey,
-    /// The steady time at which it came.
+    /// The steady time at which the submission arrived.
     since: u64,
-    /// How many were waiting then, itself included.
+    /// How many submissions were waiting then, counting this one.
     waiting: u64,
-    /// Its client sent it to this validator only.
+    /// Whether its client says that it has sent it to this validator only.
     sole: bool,
-    /// It has waited for nothing but its turn, so its wait shows how long the queues are.
+    /// Whether it has waited only in the usual queues. Only then is its wait a fair sample for the
+    /// gate.
     undelayed: bool,
-    /// It has been waiting for its crowd's first lane to pack it.
+    /// Whether it has been waiting for the first lane of its submitter's crowd to pack it.
     deferred: bool,
-    /// Another lane has failed it once, so it will rely on no lane but ours.
+    /// Whether another lane has already failed to give it a receipt, so that it now relies only on
+    /// ours.
     own_lane_only: bool,
-    /// It missed its quorum in the epochs before this.
+    /// The earliest epoch in which it may be packed. This is raised when its parcel may have missed
+    /// a quorum at the cutoff.
     not_before: Epoch,
 }
 
 /// The submissions that wait for one parcel's certificate.
 struct ParcelWaiters {
     since: u64,
-    /// Each with its place in the parcel.
+    /// The submissions, each with its index in the parcel.
     waiters: Vec<(Waiter, u32)>,
-    /// They have been routed again too, and will take whichever receipt comes first.
+    /// Whether the submissions have also been routed a second time. Each takes whichever receipt
+    /// comes first.
     hedged: bool,
 }
 
-/// What the desk works with.
+/// The parts of the validator that the desk borrows during a step.
 pub(crate) struct DeskInputs<'a> {
     pub epochs: &'a mut BTreeMap<Epoch, OpenEpoch>,
     pub ledger: &'a Ledger,
@@ -78,7 +84,7 @@ pub(crate) struct DeskInputs<'a> {
     pub tails: &'a Tails,
     /// The lanes that closed late in the last epoch.
     pub closed_late: ValidatorSet,
-    /// Our lane must stay empty in the open epochs before this one.
+    /// After a rescue, our lane must stay empty in the open epochs before this one.
     pub silent_before: Epoch,
 }
 
@@ -89,21 +95,22 @@ pub(crate) struct Desk {
     pub jams: Jams,
     requests: Requests,
     unchecked: Vec<Waiter>,
-    /// By the number of the job that is checking them.
+    /// The submissions whose signatures are being checked, by the number of the job.
     checking: BTreeMap<u64, Vec<Waiter>>,
     jobs: u64,
-    /// Checked, and in no parcel yet.
+    /// The submissions that have been checked, and are waiting to be routed.
     queue: Vec<Waiter>,
     parties: BTreeMap<(Epoch, ValidatorId, Height), ParcelWaiters>,
     crowds: Crowds,
     metronome: PeriodicTimer,
     /// Whether the queue has yet to be routed for the last beat.
     beat_pending: bool,
-    /// When somebody last waited here.
+    /// The last time at which any submission was waiting here.
     busy_at: Option<u64>,
     /// When a submission last came for the epoch that is the next to close.
     admitted_at: u64,
-    /// The last epoch that has ended with our lane open, and when we began to close it.
+    /// The last epoch that ended while our lane was still open, and when we began to close the
+    /// lane.
     closing: Option<(Epoch, u64)>,
 }
 
@@ -112,7 +119,8 @@ impl Desk {
         self.requests.unanswered()
     }
 
-    /// Takes a request, or answers all of it with `refusal`.
+    /// Takes in a request. If `refusal` is given, every submission in the request is answered with
+    /// it.
     pub fn admit(
         &mut self,
         cx: &mut Context,
@@ -120,7 +128,8 @@ impl Desk {
         request: Request,
         refusal: Option<Refusal>,
     ) {
-        // A validator that is not serving may have an old registry, and must not refuse anyone for good by it.
+        // A validator that is not serving may have an old registry. It skips the screening, so that
+        // it never gives a permanent refusal that is based on that registry.
         let unsure = refusal;
         let full = refusal.is_none() && !self.gate.admits(cx, self.requests.unanswered());
         let refusal =
@@ -159,8 +168,9 @@ impl Desk {
         }
     }
 
-    /// The key that should have signed a claim, or the refusal that it earns whoever has. This goes by
-    /// the epoch that will most likely carry it.
+    /// Makes the checks that need no signature. Returns the key that should have signed the claim,
+    /// or the reason to refuse it. This uses the registry of the epoch that is most likely to carry
+    /// the claim.
     fn screen(
         &self,
         cx: &mut Context,
@@ -204,7 +214,8 @@ impl Desk {
         }
     }
 
-    /// Refuses everything that is waiting. A refusal means "not promised", never "not included".
+    /// Refuses every waiting submission. One that is already in a parcel may still reach the batch,
+    /// since a refusal means "not promised", and never "not included".
     pub fn refuse_all(&mut self, cx: &mut Context, refusal: Refusal) {
         self.requests.refuse_all(cx, refusal);
         self.unchecked.clear();
@@ -212,11 +223,13 @@ impl Desk {
         self.parties.clear();
     }
 
-    /// Answers what can be answered, packs on the beat, and closes our lane at each cutoff.
+    /// Gives the receipts that are ready, packs a parcel at each beat, and closes our lane at each
+    /// cutoff.
     pub fn advance(&mut self, cx: &mut Context, space: &mut DeskInputs) {
         for open in space.epochs.values_mut() {
             let overlaps = open.lanes.take_overlaps();
-            // At the cutoff every lane packs all that it is given, so replays look like a crowd.
+            // Overlaps after the cutoff are ignored. Every lane then packs all that it was given,
+            // so mere replays would look like a crowd.
             if cx.unix_ms < cx.genesis.cutoff_ms(open.epoch) {
                 self.crowds.observe(open.epoch, overlaps);
             }
@@ -232,7 +245,8 @@ impl Desk {
                 self.closing = Some((ended, cx.now));
                 self.check(cx);
             }
-            // What came before the cutoff gets into the closing parcel, unless checking it takes too long.
+            // The closing parcel waits for the submissions that are being checked, unless that
+            // takes too long.
             let give_up_at = self.closing.map_or(0, |(_, since)| since + closing_ms(cx));
             if self.checking.is_empty() || cx.due(give_up_at) {
                 self.stop_borrowing(cx, space, ended);
@@ -242,7 +256,7 @@ impl Desk {
             }
         }
 
-        // An idle desk lets the first request through at once, and a busy one keeps to the beat.
+        // An idle desk lets the first request through at once. A busy one waits for the next beat.
         self.busy_at = (self.waiting() > 0).then_some(cx.now).or(self.busy_at);
         let beat_ms = beat_ms(cx, space.peers);
         if self.busy_at.is_some_and(|at| cx.now < at + 8 * beat_ms)
@@ -258,15 +272,18 @@ impl Desk {
         }
     }
 
-    /// Whether our lane should stay open a little past its cutoff, because a rush is still coming in.
+    /// Whether our lane should stay open a little past its cutoff, because a rush of submissions is
+    /// still coming in.
     ///
-    /// In a rush, much that reached this machine in time is still in its sockets at the cutoff. So the
-    /// lane closes at the first pause in arrivals. The pause is a small part of the round trip to a
-    /// quorum, and next to nothing at a desk where few are waiting.
+    /// In a rush, many submissions that reached this machine in time are still in its sockets at
+    /// the cutoff. So the lane closes at the first pause in arrivals. The pause that we wait for is
+    /// a small part of the round trip to a quorum, and next to nothing when few submissions are
+    /// waiting.
     fn is_rushed(&self, cx: &mut Context, space: &DeskInputs, ended: Epoch) -> bool {
         let cutoff_ms = cx.genesis.cutoff_ms(ended);
         let pause_ms = (space.peers.distance_ms() / 6).min(self.waiting() as u64);
-        // Anyone can keep a rush going, and liars that withhold their lanes leave less lag to spare.
+        // The wait has a limit, since anyone can keep a rush going. The limit is halved if lanes
+        // closed late in the last epoch, since they already delay the batch.
         let longest_ms = if space.closed_late.is_empty() {
             closing_ms(cx)
         } else {
@@ -313,7 +330,8 @@ impl Desk {
             }
             if lane != cx.me {
                 if space.peers.is_muted(cx, lane) || cx.due(party.since + patience_ms) {
-                    // After the cutoff, an honest owner may have no certificate to give.
+                    // After the cutoff, an honest owner may have no certificate to give, so it is
+                    // not made a suspect.
                     if !open.has_ended(cx) {
                         space.peers.suspect(cx, lane);
                     }
@@ -334,7 +352,8 @@ impl Desk {
         self.parties = parties;
     }
 
-    /// Tells the gate how long these have waited for a parcel of our own.
+    /// Tells the gate how long these submissions waited for the certificate of one of our own
+    /// parcels.
     fn measure(&mut self, cx: &Context, waiters: &[(Waiter, u32)], distance_ms: u64) {
         for (waiter, _) in waiters {
             if waiter.undelayed && self.requests.awaits(waiter.slot) {
@@ -362,7 +381,8 @@ impl Desk {
         }
     }
 
-    /// Has a party routed again, once, while it goes on waiting where it is.
+    /// Queues a parcel's waiting submissions to be routed a second time, unless that has been done.
+    /// They also go on waiting for this parcel's certificate.
     fn hedge(&mut self, party: &mut ParcelWaiters, change: impl Fn(Waiter) -> Waiter) {
         if !std::mem::replace(&mut party.hedged, true) {
             let waiters = party.waiters.iter().map(|(waiter, _)| change(*waiter));
@@ -373,8 +393,9 @@ impl Desk {
         }
     }
 
-    /// A liar may have shown its copy of a submission to us alone. So at the cutoff, a submission that
-    /// no other validator was sent relies on another lane only if that copy is known to be certified.
+    /// At the cutoff, queues for our own lane each `sole` submission that is waiting on another
+    /// lane's copy, unless that copy is known to have a certificate. A liar may have shown its copy
+    /// only to us, and the client is asking no other validator.
     fn stop_borrowing(&mut self, cx: &Context, space: &DeskInputs, ended: Epoch) {
         for (&(epoch, lane, height), party) in &mut self.parties {
             let Some(open) = space.epochs.get(&epoch).filter(|_| epoch <= ended) else {
@@ -390,7 +411,8 @@ impl Desk {
         }
     }
 
-    /// How long to wait for another lane. Under load its receipts are as slow as ours.
+    /// How long a submission waits for another lane. Under load, that lane's receipts are as slow
+    /// as ours, so this grows with our own wait.
     fn patience_ms(&self, cx: &Context, peers: &Peers) -> u64 {
         peers.patience_ms(cx).max(2 * self.gate.wait_ms())
     }
@@ -401,10 +423,13 @@ impl Desk {
     }
 }
 
-/// Whether one of our parcels may have missed its quorum, because peers sealed their digests without it.
+/// Whether one of our parcels may have missed its quorum, because peers sealed their digests
+/// without it.
 ///
-/// Liars may neither ack nor say so. So it is enough that one digest lacks the parcel and its acks
-/// are overdue. That counts only once we have sealed too, since a liar can send its digest at any time.
+/// That is so if more than f digests lack the parcel. But liars may withhold both their acks and
+/// their digests, so it is also enough that one digest lacks the parcel and the acks are overdue.
+/// The second rule applies only once we have sealed too, since a liar can send its digest at any
+/// time.
 fn is_doubtful(
     cx: &mut Context,
     peers: &Peers,
@@ -438,13 +463,15 @@ impl DeskInputs<'_> {
     }
 }
 
-/// How long our closing parcel waits for a rush to end, and then again for the last checks.
+/// The longest that our closing parcel waits for a rush to end. It may then wait as long again for
+/// the last signature checks.
 fn closing_ms(cx: &Context) -> u64 {
     2 * cx.tuning.grace_ms
 }
 
-/// The time between parcels. However long an epoch is, beats use only half of a lane's parcels. And
-/// however slow the links are, those of one round trip use only half of its lead.
+/// The time between beats, and so between parcels. It is `fill_ms`, or longer if that is needed to
+/// keep two limits: one epoch's beats use at most half of a lane's parcels, and one round trip's
+/// beats use at most half of its lead.
 fn beat_ms(cx: &Context, peers: &Peers) -> u64 {
     let limits = cx.limits();
     let usual = cx

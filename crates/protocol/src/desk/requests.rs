@@ -1,4 +1,6 @@
-//! Collects the answers to each request, and sees that it gets exactly one reply, in time.
+//! Tracks the clients' open requests. A request holds several submissions, which are answered one
+//! by one. This module collects those answers, and makes sure that each request gets exactly one
+//! reply, by its deadline.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +9,7 @@ use tidemark_types::{BusyReason, Receipt, Refusal};
 use crate::context::Context;
 use crate::{Reply, Ticket};
 
-/// Where one submission's answer goes.
+/// Identifies one submission of one request, so that its answer can be put in the right place.
 #[derive(Clone, Copy)]
 pub(super) struct Slot {
     request: u64,
@@ -16,7 +18,8 @@ pub(super) struct Slot {
 
 #[derive(Default)]
 pub(super) struct Requests {
-    /// In order of arrival, and so of deadline.
+    /// The requests that have no reply yet, in order of arrival. That is also the order of their
+    /// deadlines.
     open: BTreeMap<u64, PendingRequest>,
     arrivals: u64,
     unanswered: usize,
@@ -63,7 +66,7 @@ impl Requests {
         (0..size).map(move |index| Slot { request, index })
     }
 
-    /// Whether anyone still waits for this answer.
+    /// Whether this submission is still waiting for its answer.
     pub fn awaits(&self, slot: Slot) -> bool {
         self.open
             .get(&slot.request)

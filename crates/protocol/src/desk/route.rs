@@ -1,4 +1,9 @@
-//! Decides how each checked submission gets its receipt, and packs those that need a parcel.
+//! Decides how each checked submission will get its receipt, and packs those that need a new
+//! parcel.
+//!
+//! A submission that a final batch already lists is answered at once. One that a parcel already
+//! holds waits for that parcel's certificate. One that another lane is expected to pack waits a
+//! moment for that lane. The rest go into the next parcel of our own lane.
 
 use std::collections::BTreeMap;
 
@@ -14,33 +19,38 @@ use crate::epoch::{OpenEpoch, SubmissionPlace};
 use crate::event::Mark;
 use crate::lane::Lane;
 
-/// How many certificates of other lanes' old parcels are asked for in one beat. Each must be checked
-/// on the voting thread, and anyone can replay a submission from every parcel of the epoch.
+/// The most certificates of other lanes' old parcels that we ask for in one beat. Each must be
+/// verified on the state machine's thread, and anyone can replay a submission from every parcel of
+/// the epoch.
 const MOST_OLD_CERTIFICATES: usize = 32;
-/// A submitter's first few in an epoch are always packed at once. The rest wait while our lane's tail
-/// is long, or a few keys could put everyone else behind more than our peers accept.
+/// Each submitter's first this many submissions in an epoch are always packed at once. The rest
+/// wait while our lane's tail is long. Otherwise a few submitters could make the tail longer than
+/// our peers accept, and delay everyone else's receipts.
 const FIRST_FEW: u32 = 5;
 
 enum Route {
     Answer(Result<Receipt, Refusal>),
-    /// A copy is held. Packing another would let anyone fill our lane with replays.
+    /// A parcel already holds a copy, so the submission waits for that parcel's certificate.
+    /// Packing it again would let anyone fill our lane with replays.
     Join(Epoch, SubmissionPlace),
     Pack(Epoch),
-    /// The first lane of its submitter's crowd should be packing it.
+    /// The first lane of the submitter's crowd should be packing the submission, so we wait for
+    /// that lane's copy.
     Defer(Epoch, ValidatorId),
 }
 
-/// What is the same for every submission of one beat.
+/// The facts that are the same for every submission that is routed in one beat.
 struct RoutingFacts {
     /// The open epochs in which our lane can take more.
     packing: Vec<Epoch>,
-    /// The lanes that may be relied on.
+    /// The lanes whose copies we rely on: their owners are reachable, and are not suspects.
     trusted: ValidatorSet,
     /// Whether our lane is being closed.
     closing: bool,
 }
 
-/// The next parcel of our lane, and who will wait on it.
+/// The next parcel of our lane while it is being filled, with the submissions that will wait for
+/// its certificate.
 #[derive(Default)]
 struct NextParcel {
     submissions: Vec<Submission>,
@@ -87,7 +97,8 @@ impl Desk {
                 {
                     to_pack.entry(epoch).or_default().push(waiter);
                 }
-                // What reached us before the cutoff is counted, whatever the other lane has done.
+                // Nothing is deferred once the epoch is closing. A submission that reached us
+                // before the cutoff must be counted, whatever the other lane has done.
                 Route::Defer(epoch, _) if !closes(epoch) && cx.now < waiter.since + patience_ms => {
                     cx.mark(Mark::Deferred);
                     self.queue.push(Waiter {
@@ -116,7 +127,9 @@ impl Desk {
                 .allowance(cx, epoch, cx.me, space.peers.distance_ms());
             let spare = open.spare_room(cx, allowance / 2);
             let (mut going, mut greedy) = self.set_aside_the_greedy(cx, open, waiters, spare);
-            // At the close no room need be kept. The greedy go last, where they hold up nobody's acks.
+            // When the lane closes, there is no need to keep room for later submissions. The ones
+            // that were set aside go in the last parcel, where they delay no other submission's
+            // acks.
             if closes(epoch) && !greedy.is_empty() {
                 self.pack(cx, open, going, false);
                 let spare = open.spare_room(cx, allowance) as usize;
@@ -127,8 +140,9 @@ impl Desk {
         }
     }
 
-    /// Whether a receipt from this place would need one more certificate from another lane, for a
-    /// parcel that is sure to be in the batch. To refuse such a receipt makes nobody late.
+    /// Whether a receipt from this place would need us to fetch one more certificate from another
+    /// lane, for a parcel that is already sure to be in the batch. Refusing such a receipt cannot
+    /// make the submission late.
     fn needs_old_certificate(
         &self,
         cx: &Context,
@@ -142,8 +156,10 @@ impl Desk {
             && !self.parties.contains_key(&(open.epoch, lane, height))
     }
 
-    /// Parts those who may go now from those who are past their submitter's [first few](FIRST_FEW) and
-    /// find no `spare` room. What is past its quota too is refused, so that no more than that can wait.
+    /// Splits the waiters into those that may be packed now, and those that must wait. A submission
+    /// must wait if it is beyond its submitter's [first few](FIRST_FEW) and the `spare` room is
+    /// used up. If it is beyond the submitter's quota too, it is refused, which bounds how many can
+    /// wait.
     fn set_aside_the_greedy(
         &mut self,
         cx: &mut Context,
@@ -193,7 +209,8 @@ impl Desk {
             .copied()
             .find(|&epoch| epoch >= earliest);
 
-        // A client that comes to us alone, with what a slow lane holds, has given up on that lane.
+        // Choose the lanes whose copies this submission may rely on. If a client sends only to us a
+        // submission that a slow lane already holds, the client has given up on that lane.
         let lenders = match waiter {
             Waiter {
                 own_lane_only: true,
@@ -202,7 +219,8 @@ impl Desk {
             Waiter { sole: true, .. } => beat.trusted - space.closed_late,
             _ => beat.trusted,
         };
-        // A copy serves only if its deadline is no later than a new parcel's would be.
+        // A copy is used only if its epoch is no later than that of a new parcel, so that the
+        // receipt's deadline is no worse.
         let copies = space.epochs.range(earliest..);
         for (&epoch, open) in copies.take_while(|(epoch, _)| target.is_none_or(|it| **epoch <= it))
         {
@@ -279,7 +297,8 @@ impl Desk {
             .entry((open.epoch, lane, height))
             .or_insert(new);
         party.waiters.push((waiter, index));
-        // The others have given up on this parcel already.
+        // The other submissions that wait on this parcel have already been routed a second time, so
+        // this one is too.
         if party.hedged {
             let not_before = if lane == cx.me {
                 open.epoch.next()
@@ -294,7 +313,8 @@ impl Desk {
         }
     }
 
-    /// Packs as many parcels as the lane has room for. What finds none goes back in the queue.
+    /// Packs the submissions into as many parcels as the lane has room for. The rest go back in the
+    /// queue, unless they must be refused.
     fn pack(&mut self, cx: &mut Context, open: &mut OpenEpoch, waiters: Vec<Waiter>, close: bool) {
         let next_epoch_ms = cx.genesis.cutoff_ms(open.epoch).saturating_sub(cx.unix_ms);
         let mut draft = NextParcel::default();
@@ -346,8 +366,9 @@ impl Desk {
 }
 
 impl NextParcel {
-    /// Whether a submitter has as many places in our lane as are left for all the others. It gets no
-    /// more, so no submitter can fill the lane alone, however its quota compares with the lane's size.
+    /// Whether a submitter already has as many places in our lane as are left for all the others.
+    /// It then gets no more, so that no submitter can fill the lane alone, however large its quota
+    /// is.
     fn has_its_share(&self, lane: &Lane, submitter: SubmitterId) -> bool {
         let packed = lane.quota(submitter) - lane.quota_left(submitter);
         let taken = packed + self.usage.get(&submitter).copied().unwrap_or(0);

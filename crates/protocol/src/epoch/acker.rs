@@ -1,8 +1,11 @@
-//! The acks that we give, and the promise that they make.
+//! Gives our acks for the peers' parcels, and keeps the promise that those acks make.
 //!
-//! An ack says: this parcel and those before it are on my disk, and unless they hold a forgery, my
-//! digest will list them. So only one chain of each lane is acked. The digest is not sealed until
-//! every acked parcel is known to be valid or forged, and after that only what it lists is acked.
+//! An ack says: "This parcel and those before it are on my disk and, unless they hold a forgery, my
+//! digest will list them." A *valid* ack adds: "They hold no forgery."
+//!
+//! To keep that promise, we ack only one branch of each lane. We do not seal our digest until every
+//! parcel that we acked is known to be valid or forged. After sealing, we ack only what the digest
+//! lists.
 
 use std::sync::Arc;
 
@@ -17,18 +20,19 @@ use crate::message::Message;
 pub(super) struct Acker {
     epoch: Epoch,
     stage: AckStage,
-    /// By lane.
+    /// Indexed by lane.
     given: Vec<AckedHeights>,
 }
 
 enum AckStage {
     Open,
-    /// The digest is due, so nothing more is acked that it would have to wait for.
+    /// The digest is due. Only parcels that are known to be valid are acked, so that the digest has
+    /// no new checks to wait for.
     Sealing,
     Sealed(Arc<SignedDigest>),
 }
 
-/// How far one lane has been acked in any way, and how far as valid.
+/// How far one lane has been acked: with either kind of ack, and with valid acks.
 #[derive(Clone, Copy, Default)]
 struct AckedHeights {
     any: Height,
@@ -49,14 +53,16 @@ impl Acker {
         self.given[owner.index()].any = lane.next_height();
     }
 
-    /// Acks whatever of a lane has not been acked, or can now be acked as valid. While the lane is
-    /// being `audited`, the weaker kind of ack is not worth its signature.
+    /// Acks the parcels of a lane that have no ack from us yet, or that can now be acked as valid.
+    /// If `audited` is set, we are about to check the lane's signatures, so we save the work of a
+    /// plain ack and wait to give a valid one.
     pub fn ack_news(&mut self, cx: &mut Context, owner: ValidatorId, lane: &Lane, audited: bool) {
         let (given, mut limit) = (self.given[owner.index()], self.limit(owner, lane));
         if audited {
             limit.any = limit.valid;
         }
-        // A parcel under a certificate seldom needs our ack, and its owner will ask if it does.
+        // A parcel that a certificate already covers seldom needs our ack. Its owner will ask if it
+        // does.
         let valid = given.valid.max(lane.certified_height()).0..limit.valid.0;
         let stored = given.any.max(limit.valid).0..limit.any.0;
         valid
@@ -68,7 +74,7 @@ impl Acker {
         };
     }
 
-    /// Acks one parcel, as strongly as we can.
+    /// Acks one parcel if we may, and as valid if we know it to be.
     pub fn ack(&mut self, cx: &mut Context, owner: ValidatorId, lane: &Lane, height: Height) {
         let limit = self.limit(owner, lane);
         if let Some(parcel) = lane
@@ -82,14 +88,15 @@ impl Acker {
         }
     }
 
-    /// How far a lane has been acked, and would be again.
+    /// How far we have acked a lane, counting only acks that we would still give if asked again.
     pub fn acked(&self, owner: ValidatorId, lane: &Lane) -> Height {
         self.given[owner.index()]
             .any
             .min(self.limit(owner, lane).any)
     }
 
-    /// Stops acking unchecked parcels, and says whether all that were acked have been judged.
+    /// Stops acking unchecked parcels. Returns whether every parcel that we acked is now known to
+    /// be valid or forged, so that the digest can be sealed.
     pub fn prepare_to_seal(&mut self, cx: &Context, lanes: &Lanes) -> bool {
         self.stage = AckStage::Sealing;
         cx.peers().iter().all(|owner| {

@@ -1,8 +1,10 @@
-//! The answers to pulls that may still be on their way.
+//! Remembers our recent answers to pulls, so that we do not send the same parcels twice while the
+//! first copy is still queued.
 //!
-//! A peer asks again when its pull times out. If all peers pull a long tail from us at once, the
-//! cause is our own uplink, and answering again would only make every answer later still. So while
-//! that much can still be queued, a peer is not sent what it has been sent already.
+//! A peer asks again when its pull times out. If all peers are pulling many parcels from us at
+//! once, the cause of the timeout is our own uplink, and answering again would only delay every
+//! answer further. So we estimate when a slow uplink would have sent our answers, and ignore
+//! repeated pulls until then.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,20 +13,22 @@ use tidemark_types::{Hash, Height, Parcel, ValidatorId};
 
 use crate::context::Context;
 
-/// How many submissions a poor uplink, of about 50 Mbit/s, sends in a millisecond.
+/// How many submissions a slow uplink, of about 50 Mbit/s, sends in a millisecond.
 const SUBMISSIONS_PER_MS: u64 = 50;
 
 #[derive(Default)]
 pub(super) struct Answers {
-    /// By peer and last parcel: the first height that was sent, and when.
+    /// For each answer, keyed by the peer and the hash of the last parcel: the first height that
+    /// was sent, and when.
     sent: BTreeMap<(ValidatorId, Hash), (Height, u64)>,
-    /// When a poor uplink will have sent them all.
+    /// When a slow uplink will have sent all those answers.
     drained_at: u64,
 }
 
 impl Answers {
-    /// Whether a peer was sent all these parcels so lately that they may be only queued. Liars can
-    /// keep the uplink busy, so after half an epoch the parcels count as lost in any case.
+    /// Whether we sent a peer all these parcels so recently that they may still be in our uplink's
+    /// queue. Liars can keep the uplink busy for ever, so after half an epoch the parcels count as
+    /// lost in any case.
     pub fn is_queued(&mut self, cx: &Context, peer: ValidatorId, parcels: &[Arc<Parcel>]) -> bool {
         let is_draining = cx.now < self.drained_at;
         self.sent

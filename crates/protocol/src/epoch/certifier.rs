@@ -1,9 +1,14 @@
-//! The acks that we gather. A quorum of them for one parcel, f + 1 saying "valid", is its
-//! *certificate*, and makes a receipt for each submission in it.
+//! Gathers the peers' acks for our parcels, and turns them into receipts.
 //!
-//! The ackers and the owners of the agreed digests are both quorums, so they share an honest
-//! validator. One of the f + 1 is honest too, so the parcel holds no forgery, and that validator's
-//! digest lists it. The batch is the union of the agreed digests, so it has the submission.
+//! A parcel's *certificate* is a quorum of acks, of which f + 1 say that the parcel is valid. It
+//! gives a receipt for each submission in the parcel. The peers that we ask to check a parcel's
+//! signatures, so that they can call it valid, are its *checkers*. If another lane holds a copy of
+//! a client's submission, we *borrow* that parcel's certificate from its owner.
+//!
+//! A certificate guarantees a place in the batch, for this reason. The ackers and the owners of the
+//! agreed digests are both quorums, so they share an honest validator. One of the f + 1 is honest
+//! too, so the parcel holds no forgery, and the shared validator's digest therefore lists it. The
+//! batch is the union of the agreed digests, so it includes the parcel's submissions.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,29 +25,32 @@ use crate::lane::Lane;
 use crate::message::{Holding, Message};
 use crate::peers::Peers;
 
-/// How many more validators are asked to check a parcel than must.
+/// We ask f peers to check each parcel, and this many more. Our own signature counts as a valid
+/// ack, so f would be just enough.
 const SPARE_CHECKERS: usize = 2;
 
 pub(super) struct Certifier {
     epoch: Epoch,
     /// The peers that are asked to check our parcels.
     checkers: ValidatorSet,
-    /// Whether chosen checkers have let us down, so that everyone checks for the rest of the epoch.
+    /// Whether the chosen checkers have been too slow. If so, every peer is asked to check for the
+    /// rest of the epoch.
     checkers_failed: bool,
     /// Parcels of our own lane that lack a certificate.
     gathering: BTreeMap<Height, PartialCertificate>,
-    /// Other lanes' parcels, whose owners have been asked for their certificates.
+    /// The parcels of other lanes whose certificates we have asked their owners for.
     borrowing: BTreeSet<(ValidatorId, Height)>,
     certified: BTreeMap<(ValidatorId, Height), Certified>,
 }
 
 struct PartialCertificate {
-    /// They are checked only once there are enough, as one batch.
+    /// The acks so far. Their signatures are verified in one batch, once there are enough.
     acks: BTreeMap<ValidatorId, Ack>,
-    /// Peers that hold a copy for a client of their own.
+    /// The peers that have asked for this certificate, because they have a client waiting on the
+    /// parcel.
     askers: ValidatorSet,
     since: u64,
-    /// Whether everyone has been asked to check it.
+    /// Whether every peer has been asked to check this parcel.
     widened: bool,
 }
 
@@ -54,7 +62,7 @@ pub(crate) struct Certified {
 }
 
 impl Certified {
-    /// The receipt for the submission at one place in the parcel.
+    /// The receipt for the submission at this index in the parcel.
     pub fn receipt(&self, index: u32) -> Receipt {
         Receipt::Acked {
             submission: self.parcel.submissions[index as usize],
@@ -99,11 +107,12 @@ impl Certifier {
         self.checkers
     }
 
-    /// Chooses the checkers, unless those already chosen are still fit for it.
+    /// Chooses the checkers, unless those already chosen are still suitable.
     ///
     /// Only peers that have checked for us before are chosen. Until there are enough of those, as
-    /// after a start, everyone is asked. They are among the nearest quorum, so a receipt need not
-    /// wait for them. Within that, each lane starts somewhere else in each epoch, which spreads the work.
+    /// after a start, every peer is asked. Checkers come from the nearest quorum, so that waiting
+    /// for them does not delay a receipt. Within that quorum, the choice rotates with the lane and
+    /// the epoch, which spreads the work.
     pub fn choose_checkers(&mut self, cx: &Context, peers: &Peers) {
         let (committee, fit) = (cx.committee(), peers.fit_checkers(cx));
         let wanted = committee.faults() + SPARE_CHECKERS;
@@ -123,7 +132,8 @@ impl Certifier {
         };
     }
 
-    /// Starts on a certificate for a parcel of any lane's chain, unless that has been done.
+    /// Starts getting a certificate for a parcel, unless that is already under way. For our own
+    /// parcel we gather acks, and for a peer's we ask its owner.
     pub fn seek(&mut self, cx: &mut Context, parcel: &Authentic) {
         let (lane, height) = (parcel.header().lane, parcel.header().height);
         if parcel.header().count == 0 || self.certified.contains_key(&(lane, height)) {
@@ -179,7 +189,7 @@ impl Certifier {
         }
     }
 
-    /// Drops a muted peer's acks, so that they can spoil no further check.
+    /// Drops a muted peer's acks, so that they cannot make another batch verification fail.
     pub fn forget_acks(&mut self, peer: ValidatorId) {
         self.gathering
             .values_mut()
@@ -201,8 +211,9 @@ impl Certifier {
         }
     }
 
-    /// If a parcel is slow for want of checkers alone, asks everyone to check: that parcel, and all
-    /// the rest of this epoch's.
+    /// Looks for parcels that have a quorum of acks, but have waited too long for enough valid
+    /// ones. Every peer is then asked to check that parcel, and all our later parcels in this
+    /// epoch.
     pub fn replace_slow_checkers(&mut self, cx: &mut Context, peers: &mut Peers) {
         for (
             &height,
@@ -250,7 +261,7 @@ impl Certifier {
         }
     }
 
-    /// Takes the certificate that a lane's owner was asked for.
+    /// Verifies and keeps a certificate that we asked a lane's owner for.
     pub fn on_quorum(
         &mut self,
         cx: &mut Context,

@@ -1,35 +1,42 @@
-//! When to seal our digest: late enough to list every honest lane in full, and with no wait that a
-//! straggler or a liar can stretch.
+//! Decides when to seal our digest, after the cutoff.
+//!
+//! The digest should list every honest lane in full, so once a quorum of lanes have closed, we wait
+//! a short *grace* period for the rest. Every wait here has a limit that a slow or lying peer
+//! cannot extend.
 
 use tidemark_types::{Epoch, ValidatorSet};
 
 use crate::context::Context;
 use crate::event::{Event, Mark, Stage};
 
-/// For how many graces more a lane that came in time may keep the digest waiting for our own checks.
+/// When a lane closed in time but our own checks of it are unfinished, the digest waits for up to
+/// this many more grace periods.
 const GRACES_FOR_CHECKS: u64 = 3;
 
 #[derive(Default)]
 pub(super) struct Cutoff {
     /// When our own lane closed.
     closed_at: Option<u64>,
-    /// When a quorum of lanes had closed as well.
+    /// When we first found that a quorum of lanes had closed, with our own closed too.
     quorum_at: Option<u64>,
-    /// When the grace for the remaining lanes ends. It is set once a quorum of lanes have closed.
+    /// When the grace period for the remaining lanes ends. It is set once a quorum of lanes have
+    /// closed.
     deadline: Option<u64>,
-    /// The lanes still open when the grace ran out, whether or not we waited for them.
+    /// The lanes that were still open when the grace period ended, whether or not we waited for
+    /// them.
     closed_late: ValidatorSet,
 }
 
-/// How far the lanes have got.
+/// How far the lanes have got with closing.
 pub(super) struct Closings {
-    /// Those worth the grace: they are reachable, and were not tardy in the last epoch.
+    /// The lanes that are worth waiting for: their owners are reachable, and closed on time in the
+    /// last epoch.
     pub expected: ValidatorSet,
-    /// Those whose closing parcel has come.
+    /// The lanes whose closing parcel has arrived.
     pub arrived: ValidatorSet,
-    /// Those that are held up to it.
+    /// The lanes that we have stored up to and including their closing parcel.
     pub held: ValidatorSet,
-    /// Those of which, besides, no parcel still waits for a check.
+    /// The `held` lanes in which no parcel is still waiting for its signatures to be checked.
     pub judged: ValidatorSet,
 }
 
@@ -42,7 +49,8 @@ impl Cutoff {
         self.closed_late
     }
 
-    /// Whether a quorum of lanes have closed, and ours has.
+    /// Whether the grace period has begun, because our lane and a quorum of lanes have closed. This
+    /// stays true after the period ends.
     pub fn is_in_grace(&self) -> bool {
         self.deadline.is_some()
     }
@@ -61,18 +69,21 @@ impl Cutoff {
             return false;
         };
         if lanes.held.len() < cx.committee().quorum() {
-            // Sealing early is always safe, and after a rescue a quorum of lanes may never close.
+            // Seal after half an epoch in any case. Sealing early is always safe, and after a
+            // rescue a quorum of lanes may never close.
             let alone = cx.due(closed_at + cx.epoch_ms() / 2);
             if alone {
                 cx.mark(Mark::SealedAlone);
             }
             return alone;
         }
-        // Liars that close early make up a quorum with the nearest honest lanes. The farthest one
-        // still gets the time that its closing parcel needs to travel.
+        // Liars that close early can form a quorum with the nearest honest lanes. So the grace
+        // period does not start until the farthest honest lane's closing parcel has had time to
+        // arrive.
         let grace_ms = cx.tuning.grace_ms;
         let quorum_at = *self.quorum_at.get_or_insert(cx.now);
-        // The distance is read afresh each time. While honest peers are out of reach, liars choose it.
+        // The deadline is computed afresh on each call. While honest peers are unreachable, liars
+        // control `distance_ms`, and a long deadline must not outlast that.
         let deadline = quorum_at.max(closed_at + distance_ms * 3 / 4) + grace_ms;
         self.deadline = Some(deadline);
         self.note_arrivals(cx, lanes.arrived);
@@ -81,7 +92,8 @@ impl Cutoff {
                 || cx.due(deadline + GRACES_FOR_CHECKS * grace_ms))
     }
 
-    /// Notes which lanes have closed in time. One that we did not wait for can earn its place back.
+    /// Records which lanes closed within the grace period. This includes lanes that we did not wait
+    /// for, so that they are waited for again in the next epoch.
     pub fn note_arrivals(&mut self, cx: &Context, arrived: ValidatorSet) {
         if self.deadline.is_some_and(|deadline| cx.now <= deadline) {
             self.closed_late = cx.committee().everyone() - arrived;

@@ -1,7 +1,8 @@
-//! Digests on their way into the common subset.
+//! Collects an epoch's digests, fetches the missing ones, and offers them to the common subset.
 //!
-//! A digest is offered to the subset only when it and every parcel that it lists are on this disk,
-//! forks included, and known to be valid. So whatever is agreed can be had from an honest validator.
+//! A digest is offered only when it and every parcel that it lists, on any branch, are on our disk
+//! and known to be valid. So whatever the validators agree on can be fetched from an honest
+//! validator.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +19,8 @@ use crate::peers::Peers;
 use crate::record::Record;
 use crate::subset::{Pick, Subset};
 
-/// For each lane, the listed tips that we lack, and who should hold each.
+/// For each lane, the tips that digests list and that we lack, each with the peers that should hold
+/// it.
 pub(super) type Missing = BTreeMap<ValidatorId, BTreeMap<Tip, ValidatorSet>>;
 
 #[derive(Default)]
@@ -27,14 +29,15 @@ pub(crate) struct Digests {
     /// The first digest that each peer sent as its own.
     heard: BTreeMap<ValidatorId, Arc<SignedDigest>>,
     fetcher: Fetcher<Hash>,
-    /// How many digests we have taken from the favourite without asking for them.
+    /// How many digests we have accepted from the favourite without having asked for them.
     passed_on: usize,
 }
 
-/// A genuine digest.
+/// A digest whose signature has been verified.
 struct KnownDigest {
     signed: Arc<SignedDigest>,
-    /// Those who sent it, and so should hold its parcels. The first may be a liar.
+    /// The peers that sent this digest, and so should hold its parcels. All are kept, since the
+    /// first may be a liar.
     sources: ValidatorSet,
     state: DigestState,
 }
@@ -65,8 +68,9 @@ impl Digests {
             .count()
     }
 
-    /// An owner may sign any number of digests. We keep its first, those that we asked for, and as
-    /// many as a pick can list of those that the favourite [passes on](Self::pass_on).
+    /// Takes in a digest from a peer. A liar may sign any number of digests, so we keep only each
+    /// owner's first, those that we asked for, and up to n that the favourite [passes
+    /// on](Self::pass_on), which is as many as a pick can list.
     pub fn on_digest(
         &mut self,
         cx: &mut Context,
@@ -92,11 +96,12 @@ impl Digests {
         self.add(from, signed);
     }
 
-    /// As the favourite, sends ahead of our pick those of its digests that list more than our `own`.
+    /// When we are the favourite, broadcasts those digests of our pick that list more than our
+    /// `own` digest does. They are sent ahead of the pick.
     ///
-    /// A liar may have shown such a digest, and the parcels in it, to us alone. Our peers would then
-    /// need one round trip to fetch the digest and another for the parcels. This saves the first,
-    /// and sends nothing when all is well.
+    /// A liar may have shown such a digest, and its parcels, only to us. Our peers would then need
+    /// one round trip to fetch the digest, and another for the parcels. This saves the first round
+    /// trip, and sends nothing when all the digests agree.
     pub fn pass_on(&self, cx: &mut Context, pick: &Pick, own: Option<&Digest>) {
         let is_new = |(lane, tip): (_, Tip)| own.is_none_or(|own| own.height(lane) <= tip.height);
         for signed in pick.0.values().filter_map(|hash| self.get(hash)) {
@@ -128,7 +133,8 @@ impl Digests {
         );
     }
 
-    /// Writes down and offers each digest of which all that it lists is now held.
+    /// Finds the digests whose parcels are now all held, writes them to the write-ahead log, and
+    /// offers them to the common subset.
     pub fn offer(&mut self, cx: &mut Context, lanes: &Lanes, subset: &mut Subset) {
         for (hash, known) in self
             .known
@@ -163,11 +169,12 @@ impl Digests {
         }
     }
 
-    /// What keeps digests from being offered. Those who vouch for a `wanted` one hold its parcels too.
+    /// The tips that we must fetch before more digests can be offered. A tip's holders are the
+    /// peers that sent its digest or, if the digest is `wanted`, that vouched for it.
     ///
-    /// Liars' picks can name hundreds of digests, each with a made-up tip in every lane. So beyond its
-    /// own digest, a holder's word is taken for only about one more tip a lane at a time. An honest
-    /// holder delivers those, and so makes room for the rest.
+    /// Liars' picks can name hundreds of digests, each with a made-up tip in every lane. So, apart
+    /// from the digest that each owner sent us itself, a peer counts as the holder of only about n
+    /// missing tips at a time. An honest holder delivers those, which makes room for the rest.
     pub(super) fn missing(&self, lanes: &Lanes, wanted: &BTreeMap<Hash, ValidatorSet>) -> Missing {
         let mut missing = Missing::new();
         let mut owed = BTreeMap::<ValidatorId, usize>::new();

@@ -1,9 +1,9 @@
-//! Peers' parcels, from their arrival until it is known whether they are valid.
+//! Receives the parcels that peers push, and decides when to check their submitters' signatures.
 //!
-//! A pushed parcel is taken only in its turn. Its submitters' signatures are checked on arrival if
-//! the owner asks us to. Otherwise the parcel is held unchecked, and usually a certificate soon shows
-//! it to be valid. If none comes, or the lane closes first, it is *audited*: its signatures are
-//! checked after all.
+//! Pushed parcels are taken only in order of height. If the owner asks us to check a parcel, its
+//! submitters' signatures are checked on arrival. Otherwise the parcel is stored unchecked, and
+//! usually a certificate soon shows that it is valid. If no certificate comes, or the lane closes
+//! first, the parcel is *audited*: its signatures are checked after all.
 
 use std::sync::Arc;
 
@@ -20,21 +20,22 @@ use crate::message::{Cursor, Message, Push};
 
 pub(super) struct Intake {
     epoch: Epoch,
-    /// By lane.
+    /// Indexed by lane.
     inflows: Vec<Inflow>,
-    /// The lanes whose closing parcel has come, though it may still wait for its checks.
+    /// The lanes whose closing parcel has arrived, though it may still be waiting to be checked.
     closing: ValidatorSet,
-    /// When each lane's height was last noted, to find the parcels that have waited long.
+    /// When we last noted each lane's height, which we do to find the parcels that have waited too
+    /// long for a certificate.
     noted_at: u64,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Inflow {
-    /// Pushed parcels up to here are in the queue, or held.
+    /// Pushed parcels below this height are in the check queue, or already held.
     queued: Height,
-    /// Held parcels up to here have had their audit queued, or need none.
+    /// Held parcels below this height have had their audit queued, or need none.
     audited: Height,
-    /// Held parcels up to here are to be audited.
+    /// Held parcels below this height are to be audited.
     to_audit: Height,
     noted: Height,
 }
@@ -62,7 +63,8 @@ impl Intake {
         self.closing | lanes.closed()
     }
 
-    /// Queues a parcel that its owner pushed, if it is the next. `tail` is the lane's allowance.
+    /// Queues a parcel that its owner pushed to be checked, if it is the next of its lane. `tail`
+    /// is how many submissions we accept of that lane beyond its last certificate.
     pub fn on_push(
         &mut self,
         cx: &mut Context,
@@ -82,15 +84,17 @@ impl Intake {
             };
             return self.on_pushed(cx, lanes, from, cursor);
         }
-        // Another parcel for a place that is taken is evidence, once its signature is checked.
+        // A different parcel at a height that we already hold is evidence of a fork, once its
+        // signature is checked.
         let is_rival = lanes[from]
             .at(header.height)
             .is_some_and(|held| *held.header() != header);
         if header.height < expected && !is_rival || !queue.has_room(cx, from) {
             return;
         }
-        // A checker vouches for a parcel and for all before it. But the work is done only for what is
-        // accepted, so a parcel that may not be is first held, and then audited.
+        // A valid ack covers a parcel and all those before it. But we check signatures only in
+        // parcels that we accept, so a parcel that may be held back is first stored, and audited
+        // once it is accepted.
         let in_full = check
             && expected == lanes[from].next_height()
             && lanes[from].tail() + u64::from(header.count) <= tail;
@@ -122,7 +126,7 @@ impl Intake {
         );
     }
 
-    /// Has the owner's stream rewound if it has got further than what has come.
+    /// Asks the owner to rewind its stream, if it has pushed parcels that never arrived.
     pub fn on_pushed(&self, cx: &mut Context, lanes: &Lanes, from: ValidatorId, cursor: Cursor) {
         let height = self.received(lanes, from);
         if cursor.height > height {
@@ -145,32 +149,33 @@ impl Intake {
             Fit::Extends => lanes
                 .hold(cx, parcel, in_full)
                 .map_err(|_| Fault::InvalidParcel),
-            // Those before it were dropped from the queue, and will be pushed again.
+            // The parcels before this one were dropped from the queue, and will be pushed again.
             Fit::Orphan if height > lanes[lane].next_height() => Ok(()),
             // Its owner has signed two different chains.
             Fit::Forks | Fit::Orphan => Err(Fault::InvalidParcel),
         }
     }
 
-    /// Notes that whatever a lane had in the queue is gone.
+    /// Notes that a lane's waiting tasks have been dropped from the check queue.
     pub fn forget_queued(&mut self, lane: ValidatorId) {
         let inflow = &mut self.inflows[lane.index()];
         (inflow.queued, inflow.audited) = (Height(0), Height(0));
         self.closing.remove(lane);
     }
 
-    /// Has a lane audited below a height.
+    /// Marks a lane's parcels below this height to be audited.
     pub fn audit_below(&mut self, lane: ValidatorId, height: Height) {
         let inflow = &mut self.inflows[lane.index()];
         inflow.to_audit = inflow.to_audit.max(height);
     }
 
-    /// Whether a lane's first undecided parcel is to be audited, so that an ack of it can wait.
+    /// Whether a lane's first undecided parcel is about to be audited, so that our ack can wait for
+    /// the result.
     pub fn is_auditing(&self, lanes: &Lanes, lane: ValidatorId) -> bool {
         lanes[lane].undecided().start < self.inflows[lane.index()].to_audit.0
     }
 
-    /// Has the parcels audited that have waited `wait_ms` or more for a certificate.
+    /// Marks for audit the parcels that have waited `wait_ms` or more for a certificate.
     pub fn audit_overdue(&mut self, cx: &Context, lanes: &Lanes, wait_ms: u64) {
         if cx.now >= self.noted_at + wait_ms {
             self.noted_at = cx.now;
@@ -182,7 +187,8 @@ impl Intake {
         }
     }
 
-    /// Queues the audits that have been called for, and those of all that is held of the `urgent` lanes.
+    /// Queues an audit of each parcel that is marked for one, and of every accepted but unchecked
+    /// parcel of the `urgent` lanes.
     pub fn queue_audits(
         &mut self,
         cx: &Context,
@@ -199,7 +205,8 @@ impl Intake {
             };
             for height in undecided.start.max(inflow.audited.0)..undecided.end.min(end) {
                 inflow.audited = Height(height + 1);
-                // Each has a task of its own, so that a failure names the first forged parcel.
+                // Each parcel gets a task of its own, so that a failure shows which parcel is the
+                // first with a forgery.
                 if let Some(parcel) = lanes[from].unchecked_at(Height(height)) {
                     let parcels = vec![lanes.to_check(parcel.shared())];
                     queue.push(

@@ -1,4 +1,6 @@
-//! Every lane of one epoch, and an index of the submissions in them.
+//! All the lanes of one epoch, with an index from each claim to the parcels that hold it. The index
+//! lets the desk find a copy of a submission instead of packing it again, and saves checking the
+//! same signature twice.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -16,7 +18,7 @@ use crate::evidence::EvidencePool;
 use crate::lane::{Breach, Fit, Lane};
 use crate::record::Record;
 
-/// Where a submission is, in an epoch's chains.
+/// Where a submission is: the lane, the parcel's height, and the index within that parcel.
 #[derive(Clone, Copy)]
 pub(crate) struct SubmissionPlace {
     pub lane: ValidatorId,
@@ -31,11 +33,13 @@ pub(crate) struct Lanes {
     lanes: Vec<Lane>,
     /// The lanes whose chain is held up to its closing parcel.
     closed: ValidatorSet,
-    /// By a fingerprint of the claim. A collision costs no more than a second packing.
+    /// The first place of each claim, keyed by a 64-bit hash of the claim. At worst, a collision
+    /// makes us pack a submission a second time.
     places: HashMap<u64, SubmissionPlace>,
-    /// The same for a claim's copy in each further lane. Most claims have none.
+    /// The places of a claim's copies in other lanes, one for each lane. Most claims have none.
     more_places: HashMap<u64, Vec<SubmissionPlace>>,
-    /// Submitters of whom one submission has just turned up in another lane, with all that hold it.
+    /// Submitters that have just had one submission appear in more than one lane, each with the
+    /// lanes that hold it.
     overlaps: Vec<(SubmitterId, ValidatorSet)>,
 }
 
@@ -66,7 +70,8 @@ impl Lanes {
         self.closed
     }
 
-    /// How a parcel stands to its lane. If it proves a fork, the evidence is filed.
+    /// Finds where a parcel fits in its lane. If the parcel proves a fork, this also records the
+    /// evidence.
     pub fn examine(
         &self,
         cx: &mut Context,
@@ -93,15 +98,17 @@ impl Lanes {
         Ok(())
     }
 
-    /// Adds a parcel from the write-ahead log, which does not say whether a peer's parcel was checked.
+    /// Adds a parcel from the write-ahead log. The write-ahead log does not say whether a peer's
+    /// parcel was checked, so it counts as unchecked.
     pub fn restore(&mut self, cx: &Context, parcel: Authentic) {
         let lane = parcel.header().lane;
-        // Ancestors are missing only if the write-ahead log was pruned and the archive then damaged. The
-        // validator sits such an epoch out, so whatever does not fit can be dropped.
+        // A parcel's ancestors are missing only if the write-ahead log was pruned and the archive
+        // was then damaged. The validator sits out such an epoch, so a parcel that does not fit can
+        // be dropped.
         if matches!(self[lane].fit(&parcel), Fit::Extends | Fit::Forks) {
             self.add(parcel, lane == cx.me)
                 .expect("the write-ahead log's parcels kept the rules");
-            // Any of it may have been acked.
+            // We may have acked any of these parcels before the restart, so all are accepted.
             self.accept(lane, Height(0), u64::MAX);
         }
     }
@@ -119,8 +126,9 @@ impl Lanes {
         self.copies_of(claim).next().is_some()
     }
 
-    /// Where a copy of a genuine submission is. A copy with another signature may be a forgery, so it
-    /// counts only once it is known to be valid. Our own is best, since its acks depend on no other owner.
+    /// Finds a copy of a genuine submission. A copy with a different signature may be a forgery, so
+    /// it counts only once it is known to be valid. A copy in our own lane is preferred, since its
+    /// certificate does not depend on another owner.
     pub fn find(&self, submission: &Submission) -> Option<SubmissionPlace> {
         let serves = |(place, copy): &(SubmissionPlace, &Submission)| {
             *copy == submission || self.is_valid(*place)
@@ -135,7 +143,8 @@ impl Lanes {
         places.min_by_key(|place| (place.lane != self.me, !is_certified(place)))
     }
 
-    /// A parcel with the signatures in it that need a check. Replays and other copies need none.
+    /// Works out which of a parcel's signatures need checking. An exact copy of a submission that
+    /// is already known to be valid needs no check.
     pub fn to_check(&self, parcel: Arc<Parcel>) -> Unchecked {
         let is_known = |submission: &Submission| {
             let mut copies = self.copies_of(&submission.claim);
@@ -156,7 +165,7 @@ impl Lanes {
         std::mem::take(&mut self.overlaps)
     }
 
-    /// Every parcel that these tips list, once.
+    /// Every parcel that these tips list, without duplicates.
     pub fn parcels_under(&self, tips: impl Iterator<Item = (ValidatorId, Hash)>) -> Vec<Authentic> {
         let mut union = BTreeMap::new();
         for (lane, tip) in tips {
@@ -218,7 +227,8 @@ impl Lanes {
                 if more.iter().all(|other| other.lane != lane) {
                     more.push(place);
                 }
-                // A client's own copies are made at once. Anyone can replay an old submission.
+                // A client that sends to several validators does so at once, whereas anyone can
+                // replay an old submission. So only a recent copy counts as an overlap.
                 let is_certified = first.height < self.lanes[first.lane.index()].certified_height();
                 if claim.epoch == epoch && !is_certified {
                     let holders = more.iter().map(|other| other.lane).chain([first.lane]);

@@ -1,4 +1,5 @@
-//! Hands an open epoch's messages, and the results of its checks, to the parts that they are for.
+//! Passes an open epoch's messages, and the results of its parcel checks, to the parts of the epoch
+//! that deal with them.
 
 use tidemark_types::{Height, ValidatorId};
 
@@ -98,7 +99,8 @@ impl OpenEpoch {
         from: ValidatorId,
         pull: Box<Pull>,
     ) {
-        // The answer's size is known only once it has been put together, which is work as well.
+        // Putting the answer together is work too, and its size is not known until then. So the
+        // peer is charged a fixed amount first, and for the size afterwards.
         if cx.committee().contains(pull.lane) && peers.charge(cx, from, Cost::Submissions(64)) {
             let parcels = self.lanes[pull.lane].answer(&pull);
             let size = parcels
@@ -138,7 +140,7 @@ impl OpenEpoch {
         }
     }
 
-    /// Takes in parcels that have been checked, and acks what that allows.
+    /// Takes in the result of a parcel check, and gives the acks that it makes possible.
     pub fn on_checked(
         &mut self,
         cx: &mut Context,
@@ -173,7 +175,8 @@ impl OpenEpoch {
                 (from, passed.into_iter().try_for_each(add))
             }
             (Purpose::Pull(pull), Some(passed)) => {
-                // Heartbeats are too old to say who lacks a lane's last parcels, and digests do.
+                // Count the peers that also lacked these parcels. After the cutoff, heartbeats are
+                // too old to show who lacks a lane's last parcels, so we use the digests instead.
                 let first = passed
                     .first()
                     .map_or(pull.from, |parcel| parcel.header().height);
@@ -222,7 +225,8 @@ impl OpenEpoch {
         }
     }
 
-    /// Notes that a peer's waiting tasks have been dropped.
+    /// Notes that a peer's waiting tasks have been dropped from the check queue, and drops its
+    /// unverified acks too.
     pub fn forget_queued(&mut self, peer: ValidatorId) {
         self.intake.forget_queued(peer);
         self.certifier.forget_acks(peer);

@@ -1,6 +1,7 @@
-//! One open epoch. All of it is dropped once its batch is final.
+//! The state of one open epoch, from its first parcel until its batch is final. All of it is then
+//! dropped.
 //!
-//! [`OpenEpoch`] only passes things between these parts, each of which owns its state:
+//! [`OpenEpoch`] connects these parts, each of which owns its state:
 //!
 //! | part | what it does |
 //! |---|---|
@@ -66,10 +67,11 @@ use crate::record::Record;
 use crate::reduce::Presorter;
 use crate::subset::{CoinKey, Hint, Subset, patience_ms};
 
-/// A certificate costs every peer a quorum of signature checks. It is shown once it spares them
-/// those of this many submissions,
+/// A parcel carries our newest certificate once that covers this many new submissions. Verifying a
+/// certificate costs each peer a quorum of signature checks, so it has to save them more than that.
 const WORTH_SHOWING: u32 = 256;
-/// or of this many in a closing parcel, since what is left then is checked while everyone waits.
+/// The same threshold for a closing parcel. It is lower because the submissions that are left
+/// without a certificate are then checked while the agreement waits.
 const WORTH_SHOWING_AT_CLOSE: u32 = 32;
 
 /// The parts of a validator that all its open epochs use.
@@ -86,7 +88,7 @@ pub(crate) struct SharedByEpochs {
 pub(crate) struct Lessons {
     /// The lanes that closed too late to be worth waiting for.
     pub closed_late: ValidatorSet,
-    /// How long the epoch took, by which its favourite is judged.
+    /// Our report on how long the epoch took, which is used to judge its favourite.
     pub hint: Hint,
 }
 
@@ -104,7 +106,7 @@ pub(crate) struct OpenEpoch {
     pub digests: Digests,
     pub subset: Subset,
     pub presorter: Presorter,
-    /// When we sealed our digest, or last said everything again.
+    /// When we sealed our digest, or last sent our digest and votes again.
     spoke_at: u64,
 }
 
@@ -154,7 +156,8 @@ impl OpenEpoch {
         }
     }
 
-    /// Whether the epoch is over: by our clock, or by an honest validator's.
+    /// Whether the epoch is over: either our clock has passed the cutoff, or f + 1 lanes have
+    /// closed, so an honest validator has seen it end.
     pub fn has_ended(&self, cx: &mut Context) -> bool {
         cx.due_by_clock(cx.genesis.cutoff_ms(self.epoch))
             || self.lanes.closed().len() > cx.committee().faults()
@@ -169,8 +172,9 @@ impl OpenEpoch {
         !self.lanes.closed().contains(cx.me) && !self.is_sealed()
     }
 
-    /// How far we stand by our own lane. After a rescue it may go on, with parcels that we packed on a
-    /// disk since lost, and have pulled for a peer's digest.
+    /// The height below which we push our own lane. After a rescue we may hold more of the lane
+    /// than our digest lists: parcels that we packed on a disk that was since lost, and that we
+    /// have pulled because a peer's digest lists them.
     fn packed(&self, cx: &Context) -> Height {
         let listed = self
             .acker
@@ -179,7 +183,7 @@ impl OpenEpoch {
         listed.unwrap_or(self.lanes[cx.me].next_height())
     }
 
-    /// How many submissions the next parcel packed here may carry.
+    /// How many submissions our next parcel may carry.
     pub fn room(&self, cx: &Context) -> u32 {
         self.lanes[cx.me].room(self.to_show(cx, WORTH_SHOWING).map(|shown| shown.parcel))
     }
@@ -191,7 +195,8 @@ impl OpenEpoch {
             .to_show(cx, WORTH_SHOWING)
             .and(self.certifier.latest(cx.me));
         let start = shown.map_or(lane.certified_height(), |(height, _)| Height(height.0 + 1));
-        // A shorter limit would stop the lane before any certificate was worth showing.
+        // With a lower limit, the lane would stop before any certificate covered enough to be worth
+        // showing.
         let limit = limit.max(WORTH_SHOWING.into());
         limit.saturating_sub(lane.submissions_between(start, lane.next_height()).into())
     }
@@ -230,7 +235,8 @@ impl OpenEpoch {
         header.height
     }
 
-    /// Our newest certificate, if the lane needs it to go on or it covers `enough` new submissions.
+    /// The certificate that our next parcel should carry, if any. That is our newest one, if it
+    /// covers `enough` new submissions or the lane is running out of lead.
     fn to_show(&self, cx: &Context, enough: u32) -> Option<Certificate> {
         let (lane, (height, certificate)) = (&self.lanes[cx.me], self.certifier.latest(cx.me)?);
         let covered = lane.submissions_between(lane.certified_height(), Height(height.0 + 1));
@@ -242,14 +248,14 @@ impl OpenEpoch {
         self.certifier.certified(lane, height)
     }
 
-    /// Starts on a certificate for a parcel of any lane's chain.
+    /// Starts getting a certificate for a parcel, which may be in any lane.
     pub fn seek_certificate(&mut self, cx: &mut Context, lane: ValidatorId, height: Height) {
         if let Some(parcel) = self.lanes[lane].at(height) {
             self.certifier.seek(cx, parcel);
         }
     }
 
-    /// Moves our own lane on, and the checks of the others.
+    /// Pushes our new parcels to the peers, and queues the signature checks that their lanes need.
     pub fn carry(&mut self, cx: &mut Context, shared: &mut SharedByEpochs) {
         let packed = self.packed(cx);
         if packed > Height(0) {
@@ -260,8 +266,10 @@ impl OpenEpoch {
             self.outflow
                 .push(cx, &self.lanes[cx.me], packed, self.certifier.checkers());
         }
-        // Our digest is sealed, so accepting more promises nothing, and only lets us offer others'.
-        // A tail far beyond our allowance is a liar's, and a pick is quicker without its digest.
+        // Once our digest is sealed, accepting more of a lane promises nothing. It only lets us
+        // offer other validators' digests. A tail that is far beyond our limit is a liar's, and a
+        // pick is agreed sooner without a digest that lists it, so we accept such a tail only after
+        // a wait.
         if let Some(closed_at) = self.cutoff.closed_at().filter(|_| self.is_sealed()) {
             let SharedByEpochs { peers, tails, .. } = shared;
             let is_overdue = cx.due(closed_at + 2 * peers.patience_ms(cx));
@@ -271,7 +279,9 @@ impl OpenEpoch {
                     .accept(lane, Height(0), if is_overdue { u64::MAX } else { tail });
             }
         }
-        // A closing parcel brings its lane's last certificate. The others are waited for only so long.
+        // A closing parcel carries its lane's last certificate, so a closed lane is audited at
+        // once. Once the grace period has begun, we stop waiting for the other lanes' certificates
+        // too.
         let is_late = self.cutoff.is_in_grace() || self.acker.is_sealing();
         let urgent = if is_late {
             cx.peers()
@@ -282,7 +292,8 @@ impl OpenEpoch {
             .queue_audits(cx, &self.lanes, &mut shared.queue, urgent);
     }
 
-    /// Seals our digest when its time has come. A `silent` lane counts as closed once the epoch ends.
+    /// Seals our digest if it is time to. `silent` means that our lane must stay empty after a
+    /// rescue. It then has no closing parcel, and counts as closed once the epoch ends.
     pub fn seal_if_due(
         &mut self,
         cx: &mut Context,
@@ -333,7 +344,8 @@ impl OpenEpoch {
             handover: proposal.and_then(|proposal| shared.amendments.handover(proposal)),
         };
         let signed = Arc::new(digest.sign(&cx.genesis, &cx.key));
-        // All that it lists is held, so this same step offers it to the subset and writes it down.
+        // We hold every parcel that our digest lists, so this same step writes the digest to the
+        // write-ahead log and offers it to the subset.
         self.digests.add(cx.me, signed.clone());
         cx.broadcast(Message::Digest(signed.clone()));
         cx.report(Event::Stage(self.epoch, Stage::Sealed));
@@ -341,7 +353,8 @@ impl OpenEpoch {
         self.spoke_at = cx.now;
     }
 
-    /// Takes the agreement as far as it can go.
+    /// Runs the common subset as far as it can go, and fetches the digests and parcels that it is
+    /// waiting for.
     pub fn agree(&mut self, cx: &mut Context, peers: &mut Peers) {
         // For a while after the cutoff, the pick of any peer that is alive is worth waiting for.
         self.subset.wait_for(match self.cutoff.closed_at() {
@@ -368,8 +381,9 @@ impl OpenEpoch {
             cx.broadcast(Message::Ballot(self.epoch, Box::new(ballot)));
         }
 
-        // Until we have sealed, what we lack is most likely on its way, and liars must not use that
-        // time to load us with forks. They cannot put it off, since the honest lanes are a quorum.
+        // We fetch nothing until our digest is sealed. Before then, what we lack is most likely on
+        // its way, and liars could use the time to load us with forks. They cannot delay the
+        // sealing, since the honest lanes alone are a quorum.
         if !self.is_sealed() {
             return;
         }
@@ -385,7 +399,8 @@ impl OpenEpoch {
         }
     }
 
-    /// Says our digest and votes again. This is how the agreement survives lost messages and restarts.
+    /// Sends our digest and votes again. This is how the agreement survives lost messages and
+    /// restarts.
     pub fn repeat(&self, cx: &mut Context, to: ValidatorSet) {
         if let Some(digest) = self.acker.sealed() {
             cx.multicast(to, Message::Digest(digest.clone()));
@@ -395,7 +410,8 @@ impl OpenEpoch {
         }
     }
 
-    /// Once a heartbeat: looks for whatever has been lost or is overdue.
+    /// Looks for parcels and acks that have been lost or are overdue. It is called once for each
+    /// heartbeat that we send.
     pub fn tick(
         &mut self,
         cx: &mut Context,
@@ -417,7 +433,8 @@ impl OpenEpoch {
             .pull_overdue(cx, peers, (&self.lanes, &self.intake), wanted);
     }
 
-    /// Sorts the claims that have been certified, unless the reduction is too near for that to pay.
+    /// Starts a job to sort the claims that have certificates, which makes the reduction quicker.
+    /// Once our lane has closed, the reduction is too near for that to pay.
     pub fn presort(&mut self, cx: &mut Context) {
         let lanes = cx
             .committee()
@@ -430,7 +447,8 @@ impl OpenEpoch {
         }
     }
 
-    /// What to tell each peer of this epoch in a heartbeat, if anything is held.
+    /// This epoch's part of our heartbeat to each validator, indexed by validator. Returns `None`
+    /// if we hold no parcels.
     pub fn holdings(&self, cx: &Context) -> Option<Vec<Holding>> {
         let members = cx.committee().members();
         let valid: Vec<_> = members
@@ -454,7 +472,7 @@ impl OpenEpoch {
             .then(|| members.map(holding).collect())
     }
 
-    /// Adds what this epoch knows of a peer's streams.
+    /// Adds to a peer's status what this epoch knows about the streams to it and from it.
     pub fn describe(&self, cx: &Context, peer: &mut MachinePeerStatus) {
         peer.backlog += self.outflow.backlog(&self.lanes[cx.me], peer.validator);
         peer.lane_source = self
@@ -463,7 +481,8 @@ impl OpenEpoch {
             .unwrap_or(peer.lane_source);
     }
 
-    /// What there is to learn from the epoch, now that it has become final.
+    /// Updates what we know about the peers now that this epoch is final, and returns what the next
+    /// epoch needs to know.
     pub fn conclude(
         &self,
         cx: &Context,

@@ -1,10 +1,12 @@
-//! Our own lane, on its way to each peer.
+//! Streams our own lane to each peer, with flow control.
 //!
-//! For each peer there is a cursor: the next parcel to push. It may run one lead past what the peer
-//! says that it holds, and no further, so neither side's queue can overflow. Nothing is ever sent
-//! again because it is slow. A link delivers in order, so the peer sees for itself when something was
-//! lost: a later parcel comes without it, or the marker that we send when there is no later parcel.
-//! It then has the cursor rewound.
+//! For each peer there is a cursor, which is the height of the next parcel to push. The cursor may
+//! run about one lead past what the peer says that it holds, and no further, so neither side's
+//! queue can overflow.
+//!
+//! A parcel is never sent again merely because it is slow. A link delivers in order, so the peer
+//! sees for itself when a parcel was lost: a later parcel arrives without it or, if there is no
+//! later parcel, a small marker does. The peer then asks us to rewind the cursor.
 
 use tidemark_types::{Epoch, Height, ValidatorId, ValidatorSet};
 
@@ -16,7 +18,7 @@ use crate::peers::Peers;
 
 pub(super) struct Outflow {
     epoch: Epoch,
-    /// By peer.
+    /// Indexed by peer.
     streams: Vec<Stream>,
 }
 
@@ -26,7 +28,7 @@ struct Stream {
     rewinds: u32,
     /// How far the peer is known to hold the lane.
     held: Height,
-    /// The peer is taking the lane from others.
+    /// Whether the peer has asked us to pause, because it is pulling our lane from others.
     paused: bool,
     /// Whether a parcel was pushed since the last heartbeat.
     flowing: bool,
@@ -40,12 +42,14 @@ impl Outflow {
         }
     }
 
-    /// After a restart, takes all below `end` as pushed. Each peer will say what it lacks.
+    /// After a restart, treats every parcel below `end` as already pushed. Each peer will ask for
+    /// what it lacks.
     pub fn restore(&mut self, end: Height) {
         self.streams.iter_mut().for_each(|stream| stream.next = end);
     }
 
-    /// Pushes all below `end` that each peer has credit for, and asks the `checkers` to check it.
+    /// Pushes to each peer the parcels below `end` that its flow control allows, and asks the
+    /// `checkers` to check them.
     pub fn push(&mut self, cx: &mut Context, lane: &Lane, end: Height, checkers: ValidatorSet) {
         let limits = cx.limits();
         for peer in cx.peers().iter() {
@@ -67,7 +71,8 @@ impl Outflow {
         }
     }
 
-    /// Once a heartbeat: sends a marker behind the parcels of each stream that stands still.
+    /// Sends a marker on each stream that has been idle since the last heartbeat and has
+    /// unconfirmed parcels. The marker lets the peer notice if the last parcels were lost.
     pub fn mark_ends(&mut self, cx: &mut Context, reachable: ValidatorSet) {
         for peer in reachable.iter() {
             let stream = &mut self.streams[peer.index()];
@@ -101,7 +106,7 @@ impl Outflow {
         stream.paused = holding.paused;
     }
 
-    /// An ack is credit too, and comes sooner than a heartbeat.
+    /// An ack also shows that the peer holds a parcel, and it arrives sooner than a heartbeat.
     pub fn on_ack(&mut self, from: ValidatorId, height: Height) {
         let stream = &mut self.streams[from.index()];
         if (stream.held..stream.next).contains(&height) {
@@ -109,7 +114,8 @@ impl Outflow {
         }
     }
 
-    /// The peer pays for all that is sent again, or a liar could drain our uplink this way.
+    /// Moves a peer's cursor back at its request. The peer is charged for all that is sent again,
+    /// or a liar could use rewinds to fill our uplink.
     pub fn on_rewind(
         &mut self,
         cx: &mut Context,

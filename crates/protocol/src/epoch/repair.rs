@@ -1,8 +1,12 @@
-//! Getting parcels from someone other than their owner, who may be down, cut off from us, or lying.
+//! *Pulls* (fetches) parcels from a peer other than their owner, since the owner may be down, cut
+//! off from us, or lying.
 //!
-//! A parcel is pulled for one of two reasons. An agreement needs it, because a digest lists it. Or
-//! peers have held it for a while, and pulling it now keeps it off the agreement's path. In that
-//! case the owner's stream is paused meanwhile, so that the lane has one source at a time.
+//! A parcel is pulled for one of two reasons:
+//!
+//! - A digest lists it, so the agreement needs it.
+//! - Peers have held it for a while and we still lack it. Pulling it now saves the agreement from
+//!   waiting for it later. If f + 1 peers are ahead of us, the owner's stream is paused meanwhile,
+//!   so that we do not receive the lane twice.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,31 +25,35 @@ use crate::lane::{Fit, Lane};
 use crate::message::{Message, Pull};
 use crate::peers::Peers;
 
-/// A gap of up to this many parcels is cheap enough to pull once for each tip that is listed in it.
+/// If a listed tip is at most this many parcels beyond what we hold, it is pulled at once, even if
+/// another pull will bring the same parcels.
 const SMALL_GAP: u32 = 8;
 
-/// A lane, and a tip in it; or no tip, for whatever follows our chain. A hash at a false height is
-/// another target, or a liar could take every turn to be asked for it.
+/// What a pull is for: a lane and a tip in it or, with no tip, whatever follows the parcels that we
+/// hold. The tip's height is part of the key. Otherwise a liar could list a real hash at a false
+/// height, and keep us from asking its honest holders.
 type RepairTarget = (ValidatorId, Option<Tip>);
 
-/// For each peer, how far it said that it holds each lane.
+/// For each peer, how far it last said that it knows each lane to be valid.
 type ReportedHeights = BTreeMap<ValidatorId, Vec<Height>>;
 
 pub(super) struct Repair {
     epoch: Epoch,
     fetcher: Fetcher<RepairTarget>,
-    /// By target and holder.
+    /// The pulls in progress, by target and holder.
     transfers: BTreeMap<(RepairTarget, ValidatorId), Transfer>,
-    /// When each listed tip was first missed.
+    /// When we first found that we lacked each listed tip.
     missed_at: BTreeMap<RepairTarget, u64>,
     latest: ReportedHeights,
-    /// The reports as they were at `copied_at`, and one patience or more before that.
+    /// A copy of `latest` that was taken at `copied_at`. `aged` is the copy before it, so it is at
+    /// least `patience_ms` old, and a parcel that it shows and we lack is overdue.
     copied: ReportedHeights,
     aged: ReportedHeights,
     copied_at: u64,
-    /// Whether more than f streams are slow, which means that our own link is the trouble.
+    /// Whether more than f owners' streams to us are slow, which means that our own link is the
+    /// cause.
     is_link_full: bool,
-    /// By lane.
+    /// The paused streams, by lane.
     pauses: BTreeMap<ValidatorId, Pause>,
 }
 
@@ -53,19 +61,23 @@ pub(super) struct Repair {
 #[derive(Default)]
 struct Transfer {
     from: Height,
-    /// Its chain leaves ours, so it was asked to start further down.
+    /// Whether the holder's branch turned out to differ from ours, so that we asked it to start at
+    /// a lower height.
     went_back: bool,
-    /// The end of the fork that it has supplied. It may add to that one, and start no other.
+    /// The last parcel of the branch that this holder has supplied, if that is not our branch. The
+    /// holder may extend that branch, but may not start another.
     fork: Option<Hash>,
 }
 
 #[derive(Default)]
 struct Pause {
-    /// A pause ends within an epoch, however slow liars have made the peers seem.
+    /// When the pause ends. It lasts at most an epoch, however slow liars have made the round trips
+    /// seem.
     until: u64,
-    /// How often the stream has been paused in this epoch. Each pause is twice as long as the last.
+    /// How often the stream has been paused in this epoch, up to four. Each of those pauses is
+    /// twice as long as the one before.
     count: u32,
-    /// Who was last asked in the owner's place.
+    /// The peer that we last asked for the lane in its owner's place.
     source: Option<ValidatorId>,
 }
 
@@ -91,7 +103,8 @@ impl Repair {
         self.latest.insert(from, valid);
     }
 
-    /// As the epoch ends, holds it against peers that they never answered.
+    /// Makes suspects of the peers that never answered our pulls. It is called when the epoch
+    /// becomes final.
     pub fn conclude(&self, cx: &Context, peers: &mut Peers) {
         self.fetcher.suspect_the_silent(cx, peers);
     }
@@ -104,7 +117,8 @@ impl Repair {
             .source
     }
 
-    /// Once a heartbeat: pulls those of the `wanted` lanes in which peers have stayed ahead of us.
+    /// Pulls those of the `wanted` lanes in which peers have stayed ahead of us. It is called once
+    /// for each heartbeat that we send.
     pub fn pull_overdue(
         &mut self,
         cx: &mut Context,
@@ -125,12 +139,14 @@ impl Repair {
                 .filter(|(peer, held)| **peer != lane && is_ahead(held));
             ahead.map(|(peer, _)| *peer).collect()
         };
-        // It takes an honest peer's word to find an owner's stream slow.
+        // An owner's stream counts as slow only if f + 1 peers are ahead of us, so that at least
+        // one of them is honest.
         let reachable = peers.reachable(cx);
         let is_slow = |lane: &ValidatorId| ahead(&self.aged, *lane).len() > faults;
         let slow: ValidatorSet = (wanted & reachable).iter().filter(is_slow).collect();
         self.is_link_full = slow.len() > faults;
-        // Copies would only fill it further.
+        // If our own link is full, pulling would only make that worse. So we then pull only the
+        // lanes whose owners are unreachable.
         let wanted = if self.is_link_full {
             wanted - reachable
         } else {
@@ -173,7 +189,8 @@ impl Repair {
         lane: ValidatorId,
         tips: BTreeMap<Tip, ValidatorSet>,
     ) {
-        // An honest owner is pushing them already, and a lying one need not be asked.
+        // The lane's owner is never asked. An honest owner is already pushing these parcels, and a
+        // lying one is not worth asking.
         let others = |holders: ValidatorSet| holders - ValidatorSet::of(lane);
         let (held, suspects) = (&lanes[lane], peers.suspects());
         let best = tips
@@ -186,12 +203,15 @@ impl Repair {
         for (tip, holders) in tips.into_iter().filter(|(tip, _)| !held.has(&tip.hash)) {
             let target = (lane, Some(tip));
             let missed_at = *self.missed_at.entry(target).or_insert(cx.now);
-            // It may be waiting for a worker. And one answer may fill a large gap for every tip in it.
+            // There are two reasons to wait before pulling. The parcel may have arrived, and be
+            // waiting for a worker. And if we lack much of the lane, pulling the best tip may bring
+            // all the others too.
             let is_queued = (held.next_height()..intake.received(lanes, lane))
                 .contains(&tip.height)
                 && !suspects.contains(lane);
             let is_far = tip.height.0 > held.next_height().0 + SMALL_GAP && Some(tip) != best;
-            // On a full link the first answer is sure to be slow, and more would only queue behind it.
+            // On a full link the answer for the best tip is sure to be slow, and further answers
+            // would only queue behind it.
             if is_far && self.is_link_full {
                 continue;
             }
@@ -227,7 +247,8 @@ impl Repair {
         }
     }
 
-    /// What of an answer is to be checked, if it was asked for.
+    /// Turns the answer to a pull into a task that checks the parcels that we lack. Returns `None`
+    /// if we did not ask for this answer.
     pub fn on_pulled(
         &mut self,
         lanes: &Lanes,
@@ -282,7 +303,9 @@ impl Repair {
                     cx.mark(Mark::ForkFetched);
                     transfer.fork = Some(parcel.hash());
                 }
-                // Only one side of a fork has certificates, so the other is no longer than the lead.
+                // The holder's branch leaves ours somewhere below this height. Only one branch of a
+                // fork gets certificates, so the other is no longer than the lead, and going back
+                // that far is enough.
                 Fit::Orphan if !std::mem::replace(&mut transfer.went_back, true) => {
                     let lead = cx.limits().lead_parcels + 1;
                     next = Some(Height(header.height.0.saturating_sub(lead)));

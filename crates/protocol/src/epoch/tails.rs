@@ -1,20 +1,23 @@
-//! How much of a lane we accept beyond its last certificate. That part is the lane's *tail*.
+//! Limits how much of a lane we accept (are willing to ack) beyond its last certificate. That part
+//! of a lane is its *tail*.
 //!
-//! Whatever we ack, our digest lists, and every validator may have to fetch it from us. So a liar that
-//! hands a whole lead to us and to nobody else would fill our uplink while the epoch's batch waits.
-//! Yet an honest lane needs a long tail when its clients rush at the cutoff. What tells them apart is
-//! that the honest lane carries much all the time, and sends it to everyone. So we accept:
+//! Our digest lists whatever we ack, and every validator may then have to fetch it from us. So a
+//! liar that sent a long tail only to us could fill our uplink while the epoch's batch waits. Yet
+//! an honest lane needs a long tail when its clients rush at the cutoff. The difference is that the
+//! honest lane carries many submissions all the time, and sends them to everyone. So we accept:
 //!
-//! - a short tail in any case;
-//! - more, in proportion to the lane's share of what has lately been certified;
+//! - a short tail in any lane;
+//! - a longer one, in proportion to the lane's *share* of the recently certified submissions;
 //! - and, unless the cutoff is near, whatever a quorum say that they have stored.
 //!
-//! It is an *offence* if more than f validators had to pull much of a lane, and the lane then loses its
-//! share for some epochs. But bad links do that to honest lanes too. So nothing counts in an epoch in
-//! which we lost our quorum, and a first offence before the cutoff, which delays no batch, earns a warning.
+//! A lane commits an *offence* if more than f validators had to pull much of it, and it then loses
+//! its share for some epochs. Bad links can do that to an honest lane too. So no offence counts in
+//! an epoch in which we lost contact with a quorum. And a first offence before the cutoff, which
+//! delays no batch, earns only a warning.
 //!
-//! This is each validator's own policy. What it holds back is not refused: it is accepted as soon as a
-//! later parcel shows a certificate, or a digest has listed it for a while.
+//! This is a local policy, on which validators need not agree. A parcel that it holds back is not
+//! refused. The parcel is accepted as soon as a later one shows a certificate, or a short time
+//! after our own digest is sealed.
 
 use std::collections::BTreeMap;
 
@@ -23,26 +26,30 @@ use tidemark_types::{Epoch, Height, ValidatorId, ValidatorSet};
 use super::lanes::Lanes;
 use crate::context::Context;
 
-/// The lanes' shares add up to this much of a lead, which fits a rush of a quarter of an epoch's load.
+/// The lanes' shares add up to this percentage of a lead. That is enough for a quarter of an
+/// epoch's load to arrive in one rush.
 const SHARED_PERCENT: u64 = 260;
 /// For how many epochs a lane loses its share, and for how many a warning stands.
 const PENALTY_EPOCHS: u32 = 12;
-/// The cutoff is near in the last of this many parts of an epoch.
+/// The cutoff counts as near in the last `1 / EPOCH_PARTS` of an epoch.
 const EPOCH_PARTS: u64 = 6;
 
-/// What each lane has earned. It outlasts the epochs.
+/// The record of each lane's recent volume and offences, which sets its limit. It is kept from one
+/// epoch to the next.
 pub(crate) struct Tails {
-    /// By lane.
+    /// Indexed by lane.
     records: Vec<LaneRecord>,
-    /// The sum of every lane's volume.
+    /// The certified submissions of all the lanes together.
     total: u64,
-    /// The epoch after the last one in which we heard no quorum.
+    /// Offences do not count before this epoch, which follows the last one in which we heard no
+    /// quorum.
     excused_until: Epoch,
 }
 
 #[derive(Clone, Copy, Default)]
 struct LaneRecord {
-    /// Certified submissions: in the last epoch to become final, and in the open ones.
+    /// The lane's certified submissions in the last epoch that became final. `open` counts those in
+    /// the open epochs.
     before: u64,
     open: u64,
     warned_in: Option<Epoch>,
@@ -82,14 +89,16 @@ impl Tails {
         } else {
             record.before + record.open
         };
-        // In a quiet mesh a share is reckoned against the rated load, or it would be had for little.
+        // In a quiet mesh, shares are measured against a full lane's volume. Otherwise a liar could
+        // earn a large share with a few submissions.
         let total = self.total.max(limits.lane_submissions.into());
         let share = u64::from(limits.lead_submissions) * SHARED_PERCENT / 100 * volume / total;
         // Certificates come later on slow links, so every tail is longer.
         (least(cx) + share) * (1 + distance_ms / 500)
     }
 
-    /// Once a heartbeat: takes stock of what the open epochs have had certified.
+    /// Updates each lane's count of certified submissions in the open epochs. It is called once for
+    /// each heartbeat that we send.
     pub fn measure<'a>(&mut self, cx: &Context, open: impl Iterator<Item = &'a Lanes> + Clone) {
         for (lane, record) in cx.committee().members().zip(&mut self.records) {
             record.open = open.clone().map(|lanes| certified(lanes, lane)).sum();
@@ -101,14 +110,15 @@ impl Tails {
             .sum();
     }
 
-    /// Takes stock of an epoch that has become final.
+    /// Records each lane's count of certified submissions in an epoch that has become final.
     pub(super) fn conclude(&mut self, cx: &Context, lanes: &Lanes) {
         for (lane, record) in cx.committee().members().zip(&mut self.records) {
             record.before = certified(lanes, lane);
         }
     }
 
-    /// Notes that we hear no quorum. What is packed meanwhile reaches few, through no fault of its lane.
+    /// Notes that we hear no quorum. Parcels that are packed during an outage reach few validators,
+    /// which is not their owners' fault.
     pub fn excuse_outage(&mut self, cx: &Context) {
         self.excused_until = cx.genesis.epoch_at(cx.unix_ms).next();
     }
@@ -134,7 +144,8 @@ impl LaneDelivery {
         self.stored.insert(from, stored);
     }
 
-    /// How far a lane is to be accepted because we and a quorum have stored it.
+    /// How far a quorum, counting us, have stored a lane. We accept that much whatever the length
+    /// of its tail, except near the cutoff, when this returns zero.
     pub fn confirmed(&self, cx: &Context, epoch: Epoch, lane: ValidatorId) -> Height {
         let near_cutoff = cx.unix_ms + cx.epoch_ms() / EPOCH_PARTS > cx.genesis.cutoff_ms(epoch);
         if near_cutoff {
@@ -159,8 +170,9 @@ impl LaneDelivery {
             .count()
     }
 
-    /// Notes that we had to pull so many submissions of a lane, which so many peers lacked too. One
-    /// poor link is no reason to hold anything against the lane.
+    /// Notes that we had to pull `count` submissions of a lane, which `lacking` peers lacked too.
+    /// They count against the lane only if more than f peers lacked them, since one poor link is
+    /// not the owner's fault.
     pub fn on_pulled(
         &mut self,
         cx: &Context,
@@ -179,8 +191,8 @@ impl LaneDelivery {
         }
     }
 
-    /// Notes that a peer pulled so many submissions of a lane from us. Liars may pull anything, so it
-    /// takes f + 1 such peers to count against the lane.
+    /// Notes that a peer pulled `count` submissions of a lane from us. Liars may pull anything, so
+    /// this counts against the lane only once f + 1 peers have pulled many.
     pub fn on_served(
         &mut self,
         cx: &Context,
@@ -196,7 +208,8 @@ impl LaneDelivery {
     }
 }
 
-/// The tail that any lane may have. A lane shows a certificate only once it covers some hundreds.
+/// The tail that any lane may have. It is a few hundred submissions at least, because an honest
+/// lane shows a certificate only once it covers that many.
 fn least(cx: &Context) -> u64 {
     u64::from(cx.limits().lead_submissions / 32).max(384)
 }
@@ -212,8 +225,8 @@ mod tests {
     use super::*;
     use crate::fixtures::Network;
 
-    /// Whether a lane has its share in epoch 5, after offences in these epochs. Each is noticed so many
-    /// milliseconds after its epoch began.
+    /// Whether a lane still has its share in epoch 5. Each offence is an epoch, and how many
+    /// milliseconds into that epoch it is noticed.
     fn keeps_its_share(outage: Option<u64>, offences: &[(u64, u64)]) -> bool {
         let (cx, lane) = (&mut Network::new().context(), ValidatorId(0));
         let mut tails = Tails::new(cx);

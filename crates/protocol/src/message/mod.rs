@@ -1,4 +1,5 @@
-//! What validators say to each other. Any message may be lost, repeated or overtaken.
+//! The messages that validators send to each other. The protocol stays safe if any message is lost,
+//! duplicated or reordered.
 
 mod size;
 
@@ -13,7 +14,7 @@ use tidemark_types::{
 use crate::subset::Ballot;
 use crate::{Phase, Proposal, SignedDigest, SignedPosition, Tip};
 
-/// The two connections to each peer, which keep votes from queueing behind parcels.
+/// The two channels to each peer. They are separate so that votes never queue behind parcels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Channel {
     /// Everything small and urgent.
@@ -25,14 +26,15 @@ pub enum Channel {
 /// What one step sends to one peer on one channel.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Packet {
-    /// How far the sender's write-ahead log was synced when these messages were released.
+    /// How far the sender's write-ahead log was synced when these messages were released. The
+    /// receiver stores this for the sender.
     pub position: Option<SignedPosition>,
     /// The messages.
     pub messages: Vec<Message>,
 }
 
 impl Packet {
-    /// How many copies of submissions it carries.
+    /// How many submissions the packet's parcels carry.
     pub fn deliveries(&self) -> usize {
         self.messages
             .iter()
@@ -42,18 +44,19 @@ impl Packet {
     }
 }
 
-/// One thing said to a peer.
+/// A message from one validator to another.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// How the sender stands, a few times a second.
+    /// The sender's status, which it sends a few times a second.
     Heartbeat(Box<Heartbeat>),
 
     /// The next parcel of the sender's own lane.
     Parcel(Arc<Parcel>, Push),
-    /// Says that the sender has pushed all its parcels before this one. It travels behind them, so a
-    /// receiver that lacks one knows that it was lost, and is not merely slow.
+    /// Says that the sender has pushed all its parcels below this height. This message travels
+    /// behind those parcels, so a receiver that lacks one knows that it was lost, and is not merely
+    /// slow.
     Pushed(Cursor),
-    /// Asks the receiver to push its lane again from here.
+    /// Asks the receiver to push its lane again, starting at this height.
     Rewind(Cursor),
     /// Asks for parcels that their owner has not delivered.
     Pull(Box<Pull>),
@@ -64,9 +67,9 @@ pub enum Message {
     Ack(Epoch, Height, Ack),
     /// Asks the receiver to check a parcel of the sender's lane, and to ack it as valid.
     AskAck(Epoch, Height),
-    /// Asks for a quorum of acks for a parcel of the receiver's lane.
+    /// Asks for the certificate (a quorum of acks) of a parcel of the receiver's lane.
     AskQuorum(Epoch, Height),
-    /// A quorum of acks for a parcel of the sender's lane.
+    /// The certificate (a quorum of acks) of a parcel of the sender's lane.
     Quorum(Epoch, Height, Acks),
 
     /// The sender's digest, or one that the receiver asked for.
@@ -83,31 +86,33 @@ pub enum Message {
     /// Consecutive final batches, each in its compact form.
     Batches(Vec<Vec<u8>>),
 
-    /// Asks what the receiver remembers of the sender. The number is new at every start.
+    /// Sent at a start, to ask which positions the receiver has stored for the sender. The number
+    /// is a nonce, which is new at every start.
     Recall(u64),
     /// Answers a recall.
     Recalled(Box<Recalled>),
 
-    /// The amendments that are pending with the sender, one of each kind at most.
+    /// Announces the amendments that the sender holds and that are not yet applied. There is at
+    /// most one of each kind.
     Proposals(Vec<Proposal>),
     /// Asks for an amendment by its hash, and for some of those before it.
     AskAmendments(MissingAmendments),
     /// The amendment with this hash, and then those before it.
     Amendments(Hash, Vec<Arc<SignedAmendment>>),
 
-    /// The sender is overloaded in this second of Unix time, and signs that it is.
+    /// The sender's signed statement that it is overloaded in this second of Unix time.
     Jammed(u64, Signature),
 
     /// Answers a request for batches: the sender's archive lacks this epoch, or cannot read it.
     NoBatches(Epoch),
 }
 
-/// Something that a peer makes us spend.
+/// A resource that a peer's message makes us spend. It is charged to that peer's allowance.
 #[derive(Clone, Copy)]
 pub(crate) enum Cost {
-    /// Time on the voting thread.
+    /// Time on the thread that runs the state machine, in microseconds.
     Micros(u64),
-    /// The uplink, for so many submissions that it asks to be sent.
+    /// Our uplink, counted in the submissions that the peer asks us to send.
     Submissions(u64),
     /// The disk and the uplink, for one answer from the archive.
     Batches,
@@ -117,7 +122,7 @@ impl Message {
     /// The most batch signatures in one message.
     pub(crate) const MOST_SIGNATURES: usize = 2048;
 
-    /// The connection that it travels on.
+    /// The channel that carries this message.
     pub fn channel(&self) -> Channel {
         match self {
             Self::Parcel(..)
@@ -166,10 +171,11 @@ impl Message {
         }
     }
 
-    /// The most that reading it can cost the voting thread.
+    /// The most time that handling this message can take on the state machine's thread.
     ///
-    /// What honest peers send seldom is priced well above its work, so that a liar gets less of it.
-    /// The workers' time is not priced, since the [queue](crate::check_queue) shares it out evenly.
+    /// Messages that honest peers seldom send are priced well above their real cost, so that a liar
+    /// can send fewer of them. The workers' time is not counted, since the
+    /// [queue](crate::check_queue) already shares that evenly among peers.
     pub(crate) fn cost(&self) -> Cost {
         Cost::Micros(match self {
             Self::Recall(_) | Self::Recalled(_) => 2000,
@@ -189,18 +195,18 @@ impl Message {
     }
 }
 
-/// How a validator stands.
+/// The status that a validator sends to each peer a few times a second.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
-    /// How far it is from taking part.
+    /// Whether the sender is serving yet and, if not, why.
     pub phase: Phase,
-    /// The newest version of the protocol that its program speaks.
+    /// The newest protocol version that the sender's program supports.
     pub version: u32,
-    /// The first epoch that is not final there.
+    /// The first epoch that is not final at the sender.
     pub next_epoch: Epoch,
-    /// Its clocks.
+    /// The sender's timestamps.
     pub ping: Ping,
-    /// What it holds of each open epoch in which it holds anything.
+    /// What the sender holds of each open epoch. Epochs of which it holds nothing are left out.
     pub holdings: Vec<Holding>,
 }
 
@@ -220,7 +226,7 @@ pub struct Ping {
 pub struct Echo {
     /// That ping's stamp.
     pub stamp: u64,
-    /// How long ago it came.
+    /// How long ago that ping arrived. The receiver subtracts this from the round trip.
     pub held_ms: u64,
 }
 
@@ -229,23 +235,26 @@ pub struct Echo {
 pub struct Holding {
     /// The epoch.
     pub epoch: Epoch,
-    /// How far it knows each lane to be valid, and so can answer pulls.
+    /// For each lane, how far the sender knows it to be valid. It can answer pulls up to there.
     pub valid: Vec<Height>,
-    /// How far it has stored each lane. For the receiver's own, this is credit to push more.
+    /// For each lane, how far the sender has stored it. The entry for the receiver's own lane gives
+    /// the receiver credit to push more.
     pub stored: Vec<Height>,
-    /// How far it has acked the receiver's lane. Acks travel ahead of the heartbeat, so any that the
-    /// receiver lacks were lost.
+    /// How far the sender has acked the receiver's lane. Acks travel ahead of the heartbeat, so any
+    /// that the receiver lacks were lost.
     pub acked: Height,
-    /// It is pulling the receiver's lane from others, and wants no pushes until the lane closes.
+    /// Whether the sender is pulling the receiver's lane from other peers. While it is, it wants no
+    /// pushes, unless the lane has closed.
     pub paused: bool,
 }
 
-/// What goes with a pushed parcel.
+/// The details that accompany a pushed parcel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Push {
     /// How many times the stream to this receiver has been rewound.
     pub rewinds: u32,
-    /// The owner asks this receiver to check the submissions, and to ack the parcel as valid.
+    /// Whether the owner asks this receiver to check the submitters' signatures, and to ack the
+    /// parcel as valid.
     pub check: bool,
 }
 
@@ -254,10 +263,10 @@ pub struct Push {
 pub struct Cursor {
     /// The epoch.
     pub epoch: Epoch,
-    /// How many times the stream had been rewound. Everything that follows a loss shows the same
-    /// gap, and this count lets the owner rewind only once for it.
+    /// How many times the stream had been rewound. Every parcel that follows a lost one makes the
+    /// receiver ask for a rewind, and this count lets the owner act on only the first such request.
     pub rewinds: u32,
-    /// The next parcel.
+    /// The height of the next parcel.
     pub height: Height,
 }
 
@@ -268,25 +277,27 @@ pub struct Pull {
     pub epoch: Epoch,
     /// The lane.
     pub lane: ValidatorId,
-    /// The chain that ends in this parcel; if none, whichever chain the holder follows.
+    /// The last parcel of the branch that is wanted. If there is none, the holder sends the branch
+    /// that it follows.
     pub tip: Option<Tip>,
     /// The first height to send.
     pub from: Height,
 }
 
 impl Pull {
-    /// An answer grows until it has this many submissions,
+    /// Parcels are added to an answer until it has at least this many submissions.
     pub const MOST_SUBMISSIONS: usize = 16_384;
-    /// or this many parcels.
+    /// The most parcels in one answer.
     pub const MOST_PARCELS: usize = 256;
 
-    /// Whether an answer is as large as answers get, so that there may be more.
+    /// Whether an answer has reached the size limit, so that the holder may have more to send.
     pub(crate) fn is_full(answer: &[Arc<Parcel>]) -> bool {
         let submissions: usize = answer.iter().map(|parcel| parcel.submissions.len()).sum();
         answer.len() >= Self::MOST_PARCELS || submissions >= Self::MOST_SUBMISSIONS
     }
 
-    /// Whether parcels are the unbroken stretch that was asked for, and no larger than an answer.
+    /// Whether `parcels` are a proper answer to this pull: they start where it asked, each follows
+    /// the one before, and they keep the size limit.
     pub(crate) fn is_answered_by(&self, parcels: &[Arc<Parcel>]) -> bool {
         let headers = parcels.iter().map(|parcel| parcel.header());
         let places = headers.map(|header| (header.epoch, header.lane, u64::from(header.height.0)));
@@ -304,12 +315,13 @@ impl Pull {
 /// What a validator remembers for a peer that is starting.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Recalled {
-    /// The number in the question, so that an old answer cannot pass for a new one.
+    /// The nonce from the request, so that an old answer cannot pass for a new one.
     pub nonce: u64,
     /// The asker's last position in each of its last two incarnations.
     pub positions: [Option<SignedPosition>; 2],
-    /// The highest final batch here.
+    /// The header of the answerer's latest final batch.
     pub latest: Option<Arc<SignedHeader>>,
-    /// The answerer has itself forgotten, so its silence about a position proves nothing.
+    /// Whether the answerer has lost data itself. If so, its lack of a later position proves
+    /// nothing.
     pub forgotten: bool,
 }

@@ -1,5 +1,5 @@
-//! The greatest size of each kind of message. A longer one is refused before it is decoded, since
-//! decoding can take many times the memory and time that reading did.
+//! The size limit for each kind of message. A longer message is refused before it is decoded, since
+//! decoding can take many times the memory and time that receiving it did.
 
 use borsh::BorshSerialize;
 use tidemark_types::{Committee, Council, Genesis, SignedAmendment, decode};
@@ -8,11 +8,13 @@ use super::{Cost, Message, Pull};
 use crate::event::Fault;
 use crate::subset::Ballot;
 
-/// More than a signature with a hash, or than any message's fields of fixed size, takes.
+/// A round number of bytes that is enough for a signature and a hash, or for the fixed-size fields
+/// of any message.
 const SMALL: usize = 128;
-/// What a submission takes.
+/// The bytes in an encoded submission.
 const SUBMISSION: usize = 112;
-/// No batch is shorter: its header holds three hashes, and is signed by three validators or more.
+/// A lower bound on the bytes in a batch. Its header holds three hashes, and is signed by three
+/// validators or more.
 const LEAST_BATCH: usize = 288;
 
 impl Cost {
@@ -32,7 +34,8 @@ impl Message {
         decode(bytes).map_err(|_| Fault::Malformed)
     }
 
-    /// The most bytes in an honest message that begins like this one. The first byte is its kind.
+    /// The most bytes that an honest message can have, given the bytes that it starts with. The
+    /// first byte says which kind of message it is.
     pub fn most_bytes(genesis: &Genesis, start: &[u8]) -> usize {
         let (limits, size) = (genesis.limits(), genesis.committee().size());
         let (window, signatures) = (limits.window as usize, SMALL + 64 * size);
@@ -86,10 +89,11 @@ mod tests {
     use crate::fixtures::{Network, claim};
     use crate::*;
 
-    /// The least packet limit that a transport may have.
+    /// The smallest limit on a packet's size that a transport may have.
     const PACKET: usize = 8 << 20;
 
-    /// The largest honest message of each kind but ballots, which have a test of their own, and batches.
+    /// The largest honest message of each kind, except for batches, and for ballots, which have a
+    /// test of their own.
     fn largest(network: &Network) -> Vec<Message> {
         let (genesis, limits) = (&network.genesis, network.genesis.limits());
         let (everyone, size) = (genesis.committee().everyone(), genesis.committee().size());

@@ -1,10 +1,10 @@
-//! What one peer may make us spend. An honest peer stays far below it.
+//! Rate limits on the work that one peer can make us do. An honest peer stays far below them.
 
 use crate::context::Context;
 use crate::message::Cost;
 
-/// A peer has an allowance of each. Liars can make an honest peer fetch a great deal, and that must
-/// not cost it its votes.
+/// One peer's rate limits. Each resource has a separate bucket, because liars can make an honest
+/// peer fetch a great deal, and that must not stop us from reading its votes.
 #[derive(Default)]
 pub(super) struct Allowance {
     work: Bucket,
@@ -13,17 +13,21 @@ pub(super) struct Allowance {
 }
 
 impl Allowance {
-    /// Charges for something before it is done, and says whether it may be done.
+    /// Charges for work before it is done. Returns false if the peer is over its limit, and the
+    /// work must then be skipped.
     pub fn charge(&mut self, cx: &Context, cost: Cost) -> bool {
         match cost {
-            // A twentieth of the voting thread, so f liars together cannot take half of it.
+            // A peer gets a twentieth of the state machine's thread, so the 8 liars that 25
+            // validators may include cannot take half of it.
             Cost::Micros(micros) => self.work.take(cx.now, micros, 100_000, 2000),
-            // One full lane an epoch. Nobody honest needs as much from a single holder.
+            // A peer may ask for one full lane in each epoch. No honest peer needs that much from a
+            // single holder.
             Cost::Submissions(count) => {
                 let lane = u64::from(cx.limits().lane_submissions).max(100_000);
                 self.parcels.take(cx.now, count, lane, cx.epoch_ms())
             }
-            // Two answers a second. Whoever catches up asks all its peers in turn.
+            // A peer gets two answers a second. That is enough, since a validator that is catching
+            // up asks all its peers in turn.
             Cost::Batches => self.batches.take(cx.now, 1, 8, 4000),
         }
     }
@@ -36,8 +40,9 @@ struct Bucket {
 }
 
 impl Bucket {
-    /// The bucket holds `size`, and refills in `refill_ms`. It may be overdrawn once, so that nothing
-    /// is too large ever to be afforded.
+    /// Takes `amount` from a bucket that holds `size` and refills in `refill_ms`. Returns false if
+    /// the bucket is empty. A bucket that is not empty may be overdrawn, so that a request larger
+    /// than `size` can still be served.
     fn take(&mut self, now_ms: u64, amount: u64, size: u64, refill_ms: u64) -> bool {
         let (now, refill) = (1000 * now_ms, 1000 * refill_ms);
         let allowed = self.full_at < now + refill;

@@ -1,13 +1,16 @@
-//! All that a validator knows and holds against each peer, in one place.
+//! Everything that a validator knows about each of its peers. The other parts use it to set
+//! timeouts, and to choose which peers to ask and to rely on.
 //!
-//! - **How far it is.** Heartbeats echo each other, which measures each [`round_trip`]. Every timeout
-//!   follows from those.
-//! - **What it has cost.** Each message is charged to its sender's [`allowance`] before it is read.
-//! - **The verdict on it.** A peer that sends what no honest validator can have sent is *muted*:
-//!   nothing of its is read for a while, and it counts as unreachable.
-//! - **Whether it is a suspect.** Being slow proves nothing, so a peer that keeps us waiting is only
-//!   asked last. The suspects are the last f to have done so, since no more than that can be lying.
-//! - **Whether it checks our parcels.** We rely on a peer for that only once it has done so.
+//! - **Round trip.** Heartbeats echo each other, which measures the [`round_trip`] to each peer.
+//!   Every timeout is derived from those measurements.
+//! - **Rate limits.** Each message is charged to its sender's [`allowance`] before it is handled.
+//! - **Muting.** A peer that sends something that no honest validator could have sent is *muted*.
+//!   Its messages are ignored for a while, and it counts as unreachable.
+//! - **Suspects.** Being slow proves nothing, so a peer that keeps us waiting only becomes a
+//!   *suspect*, and is asked last. Only the last f such peers are suspects, since at most f can be
+//!   lying.
+//! - **Checkers.** We rely on a peer to check the signatures in our parcels only after it has done
+//!   so at least once.
 
 mod allowance;
 mod round_trip;
@@ -28,13 +31,14 @@ use crate::message::{Cost, Echo, Heartbeat, Ping};
 const MUTED_EPOCHS: u64 = 5;
 
 pub(crate) struct Peers {
-    /// By validator. Our own entry is never heard from.
+    /// Indexed by validator. Our own entry is unused.
     peers: Vec<PeerState>,
     /// Added to the steady time in our pings, so that an echo from before a restart matches nothing.
     stamp_base: u64,
-    /// Oldest first.
+    /// The peers that have most recently kept us waiting, oldest first.
     suspects: VecDeque<ValidatorId>,
-    /// Those that have acked one of our parcels as valid, and have not failed to since.
+    /// The peers that have acked one of our parcels as valid, and have not failed to check one
+    /// since.
     vouchers: ValidatorSet,
     /// The usual and the longest round trip to the nearest quorum, as of the last heartbeat.
     quorum_usual_ms: u64,
@@ -58,7 +62,8 @@ struct LastHeartbeat {
     phase: Phase,
     version: u32,
     next_epoch: Epoch,
-    /// None if the peer does not hear us.
+    /// Bounds on the peer's wall clock. This is `None` if the heartbeat did not echo ours, which
+    /// means that the peer does not hear us.
     clock: Option<Reading>,
 }
 
@@ -92,7 +97,7 @@ impl Peers {
         }
     }
 
-    /// Notes a heartbeat, and says whether its sender has just begun to serve.
+    /// Records a heartbeat. Returns whether its sender has just begun to serve.
     pub fn on_heartbeat(&mut self, cx: &Context, from: ValidatorId, heartbeat: &Heartbeat) -> bool {
         let Heartbeat {
             phase,
@@ -107,7 +112,7 @@ impl Peers {
                 .checked_sub(echo.stamp.wrapping_sub(self.stamp_base))?;
             Some(elapsed.saturating_sub(echo.held_ms))
         });
-        // The peer read its clock before now, and no more than one round trip before.
+        // The peer read its clock at some time in the last round trip.
         let least = difference(ping.unix_ms, cx.now);
         let clock = round_trip_ms.map(|ms| Reading {
             least,
@@ -132,10 +137,12 @@ impl Peers {
         phase == Phase::Serving && before.is_none_or(|before| before.phase != Phase::Serving)
     }
 
-    /// Once a heartbeat: takes stock of the distance to a quorum, and of our own backlog.
+    /// Updates the round trip to a quorum, and how long our own checks are queueing. It is called
+    /// once for each heartbeat that we send.
     pub fn tick(&mut self, cx: &Context, backlog_ms: u64) {
         let reachable = self.reachable(cx);
-        // While the honest are reachable, liars can move this only between two of their round trips.
+        // While the honest peers are reachable, liars can only move this value between two honest
+        // peers' round trips.
         let to_quorum = |measure: fn(RoundTrip) -> u64| {
             let estimates = reachable
                 .iter()
@@ -165,7 +172,8 @@ impl Peers {
         self.quorum_longest_ms + self.backlog_ms + cx.tuning.slack_ms
     }
 
-    /// How long to wait for one peer. A liar chooses its own round trip, so a quorum's caps this.
+    /// How long to wait for one peer. A liar can make its own round trip as long as it likes, so
+    /// the timeout is capped by the round trip to a quorum.
     pub fn timeout_ms(&self, cx: &Context, peer: ValidatorId) -> u64 {
         let own = self.peers[peer.index()]
             .round_trip
@@ -173,13 +181,14 @@ impl Peers {
         own.min(self.quorum_longest_ms * 3 / 2) + self.backlog_ms + cx.tuning.slack_ms
     }
 
-    /// How long a silence means trouble. On a slow link, one lost packet holds up all that follow it
-    /// for more than a round trip.
+    /// How long a peer may be silent before it counts as unreachable. This is at least two round
+    /// trips, because on a slow link one lost packet holds up those behind it for more than one.
     pub fn silence_ms(&self, cx: &Context) -> u64 {
         cx.tuning.silence_ms.max(2 * self.quorum_usual_ms)
     }
 
-    /// Charges a peer for something before it is done, and says whether it may be done.
+    /// Charges a peer for work before it is done. Returns false if the peer is muted or over its
+    /// limit, and the work must then be skipped.
     pub fn charge(&mut self, cx: &Context, peer: ValidatorId, cost: Cost) -> bool {
         !self.is_muted(cx, peer) && self.peers[peer.index()].allowance.charge(cx, cost)
     }
@@ -222,12 +231,12 @@ impl Peers {
         (self.reachable(cx) & self.vouchers) - self.suspects()
     }
 
-    /// The peers that we hear.
+    /// The peers from which we have a recent heartbeat.
     pub fn heard(&self, cx: &Context) -> ValidatorSet {
         self.select(cx, |_| true)
     }
 
-    /// The peers that we hear, that hear us, and that serve.
+    /// The peers that are serving, and with which heartbeats are passing in both directions.
     pub fn reachable(&self, cx: &Context) -> ValidatorSet {
         self.select(cx, |last| {
             last.phase == Phase::Serving && last.clock.is_some()
@@ -245,12 +254,13 @@ impl Peers {
         reachable.iter().filter(is_punctual).collect()
     }
 
-    /// The peers at which this epoch is final.
+    /// The peers that have reported this epoch as final.
     pub fn past(&self, cx: &Context, epoch: Epoch) -> ValidatorSet {
         self.select(cx, |last| last.next_epoch > epoch)
     }
 
-    /// The highest epoch that f + 1 peers have reached, and so at least one honest peer.
+    /// The highest `next_epoch` that f + 1 peers have reached. At least one honest peer has
+    /// therefore reached it.
     pub fn next_epoch_of_some_honest(&self, cx: &Context) -> Epoch {
         let heard = cx.peers().iter().filter_map(|peer| self.fresh(cx, peer));
         let mut epochs: Vec<_> = heard.map(|last| last.next_epoch).collect();
@@ -261,7 +271,7 @@ impl Peers {
             .unwrap_or_default()
     }
 
-    /// A fresh reading of each wall clock for which there is one.
+    /// The recent readings of the peers' wall clocks.
     pub fn clocks(&self, cx: &Context) -> Vec<Reading> {
         cx.peers()
             .iter()
@@ -269,7 +279,7 @@ impl Peers {
             .collect()
     }
 
-    /// How a peer looks, apart from its lanes.
+    /// A peer's status. The fields about lanes are left for the open epochs to fill in.
     pub fn status(&self, cx: &Context, validator: ValidatorId) -> MachinePeerStatus {
         let last = self.peers[validator.index()].last;
         MachinePeerStatus {

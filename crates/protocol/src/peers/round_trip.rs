@@ -1,8 +1,9 @@
-//! One estimate of a peer's round trip, kept as TCP and QUIC keep theirs (RFC 6298).
+//! A smoothed estimate of the round trip to one peer, computed much as in TCP and QUIC (RFC 6298).
 
 #[derive(Clone, Copy)]
 pub(super) struct RoundTrip {
-    /// Both are in eighths of a millisecond, so that small changes are not rounded away.
+    /// This and `variation` are in eighths of a millisecond, so that small changes are not rounded
+    /// away.
     smoothed: u64,
     variation: u64,
 }
@@ -16,7 +17,8 @@ impl RoundTrip {
     }
 
     pub fn update(&mut self, sample_ms: u64) {
-        // When a slow spell ends, no timeout should go on waiting as if it had not.
+        // A sample under half of the estimate means that a slow spell has ended. The estimate is
+        // halved at once, so that timeouts do not stay long.
         if 16 * sample_ms < self.smoothed {
             (self.smoothed, self.variation) = (self.smoothed / 2, self.variation / 2);
             return;
