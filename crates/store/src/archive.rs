@@ -1,13 +1,15 @@
-//! Records numbered from 0 and kept for good.
+//! An append-only store of records that are numbered from 0 and kept for good.
 //!
-//! `NAME.records` is a run of frames, each placed by its number. `NAME.marks` holds the offset of
-//! every sixteenth, so that a read hops over a few headers, opening reads only the last few
-//! records, and memory grows by half a byte a record. Marks are written after the records that
-//! they point to are synced, and are not synced themselves: lost ones are found again by reading.
+//! `NAME.records` is a run of frames, and each frame's place is its record's number. `NAME.marks`
+//! is a sparse index, in which each *mark* is the offset of every sixteenth record. So a read steps
+//! over at most fifteen frame headers, opening reads only the last few records, and the index takes
+//! half a byte of memory for each record. A mark is written after the records before it are synced.
+//! Marks are not synced themselves, because lost ones can be rebuilt by reading the records.
 //!
-//! A mark therefore proves that everything before it was once synced. So does a sound record that
-//! lies further on than one sync ever reaches. Only what has neither proof can be a torn append, and
-//! only that is ever cut off when the archive is opened.
+//! When the archive is opened, it must tell a torn append, which is safe to cut off, from damage to
+//! records that were once synced. A mark proves that everything before it was synced. So does a
+//! sound record that is further on than one sync ever reaches. Only records that have neither proof
+//! are ever cut off.
 
 use std::path::Path;
 
@@ -27,7 +29,7 @@ const MOST_UNSYNCED: usize = 128;
 pub struct Archive {
     records: File,
     marks: File,
-    /// What is synced, and so may be read.
+    /// Covers only the records that are synced, which are the only ones that may be read.
     index: RwLock<Index>,
     writing: Mutex<()>,
 }
@@ -109,8 +111,8 @@ impl Archive {
         self.write_marks(&index.marks[written..], written)
     }
 
-    /// The record with this number, or `None` if there is none yet. Gives [`Error::Damaged`] rather
-    /// than other bytes than were appended.
+    /// The record with this number, or `None` if there is none yet. If the record is damaged, this
+    /// returns [`Error::Damaged`], and never the wrong bytes.
     pub fn read(&self, number: u64) -> Result<Option<Vec<u8>>> {
         let index = self.index.read();
         if number >= index.count {
@@ -124,7 +126,8 @@ impl Archive {
         if let Some(record) = self.record(number, offset, index.end)? {
             return Ok(Some(record));
         }
-        // The fault may lie in a header that was hopped over.
+        // The damage may be in an earlier frame's header that we stepped over, so find the first
+        // bad record.
         let (mut bad, mut offset) = (first, mark);
         while bad < number
             && let Some(record) = self.record(bad, offset, index.end)?
@@ -151,8 +154,9 @@ impl Archive {
         Ok(())
     }
 
-    /// Notes after the marks that all the records so far were synced. Until the next append, opening
-    /// the archive then reads none of them, and does not take rot in the last few for a torn end.
+    /// Writes a *seal* after the marks, to say that all the records so far were synced. Until the
+    /// next append, opening the archive then reads no records, and does not mistake damage to the
+    /// last few for a torn append.
     pub(crate) fn seal(&self) -> Result<()> {
         let _writing = self.writing.lock();
         let (index, mut bytes) = (self.index.read(), Vec::new());
@@ -161,8 +165,9 @@ impl Archive {
             .write((index.marks.len() * MARK_BYTES) as u64, &bytes)
     }
 
-    /// How many records there are, if a seal follows the marks. A seal is placed by the size of the
-    /// records, so it passes neither for a mark nor for the seal of a longer or shorter archive.
+    /// How many records there are, if a valid seal follows the marks. A seal's place is the size of
+    /// the records file, so it cannot be mistaken for a mark, or for the seal of a longer or
+    /// shorter archive.
     fn sealed_count(&self, marks: usize, size: u64) -> Result<Option<u64>> {
         let offset = (marks * MARK_BYTES) as u64;
         if self.marks.size()? < offset + MARK_BYTES as u64 {
@@ -172,14 +177,14 @@ impl Archive {
         Ok(count.filter(|count| count.div_ceil(STRIDE) == marks as u64))
     }
 
-    /// Deletes the files. Those who still hold the archive can go on reading it.
+    /// Deletes the files. Threads that still hold this archive can go on reading it.
     pub(crate) fn remove(&self) -> Result<()> {
         file::remove(&self.marks.path)?;
         file::remove(&self.records.path)
     }
 
-    /// The marks up to the last sound one. A damaged mark before that is worked out from the mark
-    /// before it, so it says nothing about where the archive ends.
+    /// Reads the marks, up to the last sound one. A damaged mark before that is rebuilt from the
+    /// one before it, so that it does not make the archive seem shorter.
     fn load_marks(&self, size: u64) -> Result<Vec<u64>> {
         let parse = |(bytes, place)| parse_number(bytes, place).filter(|&offset| offset < size);
         let bytes = self.marks.read(0, self.marks.size()? as usize)?;
@@ -195,7 +200,8 @@ impl Archive {
             let offset = marks
                 .last()
                 .map_or(Ok(0), |&before| self.hop(before, STRIDE, size))?;
-            // A rotten header leads astray. Reads then fail their checksums, and nothing is stored.
+            // A damaged frame header gives a wrong offset, which is not written to disk. Reads that
+            // use it will fail their checksums.
             if self.record(place as u64 * STRIDE, offset, size)?.is_some() {
                 self.write_marks(&[offset], place)?;
             }
@@ -204,7 +210,8 @@ impl Archive {
         Ok(marks)
     }
 
-    /// Where the record `count` places after the one at `offset` starts, if the headers are right.
+    /// The offset of the record that is `count` records after the one at `offset`. It trusts the
+    /// frame headers on the way.
     fn hop(&self, mut offset: u64, count: u64, end: u64) -> Result<u64> {
         for _ in 0..count {
             offset += self.claimed_size(offset, end)?.unwrap_or(0) as u64;
@@ -226,16 +233,18 @@ impl Archive {
         {
             index.push(frame_size);
         }
-        // A mark vouches for the sync of all before it. What follows the last may never have had one.
+        // Everything before the last mark was synced, but the records after it may never have been.
         self.records.write_again(end..index.end)?;
-        // In this order, no mark ever points at a record that may still be replaced.
+        // The marks are cut before the records, so that no mark ever points at a record that may
+        // still be replaced.
         self.marks.cut((written * MARK_BYTES) as u64)?;
         self.records.cut(index.end)?;
         self.write_marks(&index.marks[written..], written)?;
         Ok(index)
     }
 
-    /// The size of a record's frame, if it is sound, or if it was synced and has rotted since.
+    /// The size of a record's frame, or `None` if the record may be a torn append. A damaged record
+    /// is not torn if a sound one lies further on than one sync reaches.
     fn size_unless_torn(&self, number: u64, offset: u64, end: u64) -> Result<Option<usize>> {
         let is_sound = |ahead| -> Result<bool> {
             Ok(self

@@ -1,3 +1,5 @@
+//! The errors of the stores. Each message is written for the operator who has to act on it.
+
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -38,7 +40,8 @@ pub enum Error {
     Damaged {
         /// The archive's file.
         path: PathBuf,
-        /// The first bad record on the way to the one that was asked for.
+        /// The first damaged record that was met while reading. It may come before the one that was
+        /// asked for.
         index: u64,
     },
     /// Any other failure to read, write or sync.

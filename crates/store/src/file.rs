@@ -1,4 +1,5 @@
-//! Files and directories whose errors name them.
+//! Thin wrappers around file and directory operations. They do the syncs that make each change
+//! durable, and their errors name the file.
 
 use std::fs;
 use std::ops::Range;
@@ -7,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use crate::error::{Result, failed};
 
-/// How much is held in memory while a stretch is written again.
+/// The most bytes that are held in memory while a stretch of a file is written again.
 const PIECE: u64 = 1 << 20;
 
 /// An open file, read and written at explicit offsets so that threads can share it.
@@ -48,18 +49,20 @@ impl File {
             .map_err(failed("write", &self.path))
     }
 
-    /// Writes at the end of what the file usefully holds, and syncs.
+    /// Writes at `end`, which is where the file's useful contents end, and syncs.
     pub fn append(&self, end: u64, bytes: &[u8]) -> Result<()> {
         self.write(end, bytes)
             .and_then(|()| self.sync())
             .inspect_err(|_| {
-                // A torn write only takes up room. The first error is the one worth reporting.
+                // Try to remove the partial write, which only takes up room. If that fails too, the
+                // first error is still the one to report.
                 let _ = self.cut(end);
             })
     }
 
-    /// Writes a stretch again, so that the next sync covers it. After a failed sync the kernel goes
-    /// on showing pages that it will never write, even to a later process, whose syncs then succeed.
+    /// Writes a stretch again, so that the next sync covers it. After a failed sync, the kernel can
+    /// keep pages in its cache that it will never write to disk. A later process still reads those
+    /// pages, and its syncs succeed without writing them.
     pub fn write_again(&self, stretch: Range<u64>) -> Result<()> {
         stretch
             .clone()
@@ -89,9 +92,9 @@ pub(crate) fn create_dir(path: &Path) -> Result<()> {
         return Ok(());
     }
     create_dir(parent(path))?;
-    // Unlike `create_dir`, this lets a neighbour that shares the parent get there first.
+    // Unlike `fs::create_dir`, this succeeds if another process has just created the directory.
     fs::create_dir_all(path).map_err(failed("create", path))?;
-    // If it stayed, the next run would take it for durable.
+    // If the sync fails, the directory is removed, or the next run would assume that it is durable.
     sync_parent(path).inspect_err(|_| _ = fs::remove_dir(path))
 }
 

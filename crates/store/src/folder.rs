@@ -1,4 +1,5 @@
-//! A data folder: used by one process at a time, and labelled with whose it is.
+//! A data folder. It is locked, so that only one process uses it at a time. It also has a label, so
+//! that it cannot be used with another network, key or format by mistake.
 
 use std::fs::{self, TryLockError};
 use std::io::ErrorKind;
@@ -10,7 +11,7 @@ use crate::file::{self, File};
 const LABEL: &str = "LABEL";
 const NEW_LABEL: &str = "LABEL.new";
 
-/// Whose a folder is.
+/// What a folder holds, and whose it is.
 #[derive(Clone, Copy, Debug)]
 pub struct Label {
     /// What is kept there and in which version of its format, such as `"validator 1"`.
@@ -29,8 +30,8 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// Locks the folder and checks its label. A missing or empty folder is given the label; any
-    /// other that doesn't bear it is refused, and left as it was.
+    /// Locks the folder and checks its label. A missing or empty folder is given the label. A
+    /// folder that has other files and not this label is refused, and left as it was.
     pub fn open(path: &Path, label: Label) -> Result<Self> {
         file::create_dir(path)?;
         // The directory itself is locked, so that a refusal leaves no lock file behind.

@@ -1,7 +1,9 @@
-//! The one unit on disk: `length (u32) ‖ checksum (u64) ‖ payload`, little-endian.
+//! The frame, in which every store writes its data: `length (u32) ‖ checksum (u64) ‖ payload`,
+//! little-endian.
 //!
-//! The checksum is XXH3 of the payload, seeded with the frame's *place* in its store. A frame is
-//! thus valid only where it was meant to be, so stale and misdirected blocks read as damage.
+//! The checksum is XXH3 of the payload, seeded with the frame's *place*, which is its offset or
+//! number in its store. So a frame is valid only where it was meant to be, and a stale or
+//! misdirected block reads as damage.
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -19,7 +21,8 @@ pub fn write(out: &mut Vec<u8>, place: u64, parts: &[&[u8]]) {
     header[4..].copy_from_slice(&xxh3_64_with_seed(payload, place).to_le_bytes());
 }
 
-/// The size of the whole frame that `bytes` claims to start. Nothing is checked.
+/// The size, header included, that the frame at the start of `bytes` claims to have. Nothing is
+/// checked.
 pub fn claimed_size(bytes: &[u8]) -> Option<usize> {
     (u32::from_le_bytes(*bytes.first_chunk()?) as usize).checked_add(HEADER)
 }

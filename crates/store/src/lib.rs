@@ -1,13 +1,19 @@
-//! The files of a validator and of the anchor log. They hold bytes and know nothing of the protocol.
+//! Crash-safe storage for a validator and for the anchor log. It stores plain bytes, and knows
+//! nothing of the protocol.
 //!
-//! A [`Folder`] is locked and says whose it is. In it, a [`Wal`] holds what is needed for a
-//! while, and an [`Archive`] what is kept for good. Both are made of checksummed [`frame`]s. [`Volumes`]
-//! joins several archives into one that can be filled out of order, and can let its oldest records go.
+//! - A [`Folder`] is a locked directory, labelled with its owner. The other stores live in one.
+//! - A [`Wal`] (write-ahead log) holds records that are needed only for a while.
+//! - An [`Archive`] holds numbered records that are kept for good.
+//! - [`Volumes`] joins several archives into one that can be filled out of order, and can delete
+//!   its oldest records.
 //!
-//! What may be lost: an append that failed or had not returned, in whole or in part. Whatever of it
-//! the next run finds is written and synced again before it is used. If the disk itself
-//! loses or changes bytes, what remains is a prefix of what was written, never something else.
-//! Neither store can tell that its end is missing: that is for peers to say.
+//! Everything on disk is made of checksummed [`frame`]s.
+//!
+//! A crash may lose all or part of an append that failed or had not returned. Any part of it that
+//! the next run finds is written and synced again before it is used. If the disk itself loses or
+//! changes bytes, a store never returns wrong data: it keeps a prefix of what was written, or
+//! reports the damaged record. A store cannot tell that its last records are missing. A validator
+//! learns that from its peers.
 
 mod archive;
 mod error;

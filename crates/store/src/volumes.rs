@@ -1,8 +1,10 @@
-//! Numbered records with gaps between them, kept as several [`Archive`]s.
+//! A store of numbered records that may have gaps, kept as several [`Archive`]s. A validator keeps
+//! its batches here, so that it can skip some and fetch them later, and can delete old ones.
 //!
-//! Each archive is a *volume*: a run of consecutive records, named for its first. `NAME` begins with
-//! record 0, and `NAME-000000001000` with record 1,000. A gap is filled by appending to the volume
-//! before it, or by beginning new volumes inside it. Old records go a whole volume at a time.
+//! Each archive is a *volume*: a run of consecutive records, named for the first of them. `NAME`
+//! begins with record 0, and `NAME-000000001000` with record 1,000. A gap is filled by appending to
+//! the volume before it, or by starting new volumes inside it. Old records are deleted a whole
+//! volume at a time.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -15,14 +17,16 @@ use parking_lot::RwLock;
 use crate::error::Result;
 use crate::{Archive, Folder, file};
 
-/// The volumes of one name in a [`Folder`]. One thread may write at the end while another fills gaps
-/// and drops old volumes, and neither waits for the other. After a failed write it must be opened again.
+/// The volumes of one name in a [`Folder`]. One thread may write at the end while another fills
+/// gaps and drops old volumes, and neither waits for the other. After a failed write, this must be
+/// dropped and opened again.
 pub struct Volumes {
     dir: PathBuf,
     name: String,
-    /// No volume that is written now goes past a multiple of this.
+    /// A new volume is started at each multiple of this record number. Existing volumes may have
+    /// been written with another span.
     span: NonZeroU64,
-    /// By first record. None is empty.
+    /// The volumes, keyed by the number of their first record. None of them is empty.
     volumes: RwLock<BTreeMap<u64, Arc<Archive>>>,
 }
 
@@ -56,7 +60,7 @@ impl Volumes {
         Ok(this)
     }
 
-    /// The number after the last record's.
+    /// One more than the number of the last record, or 0 if there is none.
     pub fn end(&self) -> u64 {
         self.volumes
             .read()
@@ -87,7 +91,7 @@ impl Volumes {
             .sum()
     }
 
-    /// Whether this record is here, sound or not.
+    /// Whether this record is stored, even if it is damaged.
     pub fn holds(&self, number: u64) -> bool {
         self.volume_from(number)
             .is_some_and(|(first, volume)| number < first + volume.count())
@@ -144,7 +148,7 @@ impl Volumes {
         Ok(())
     }
 
-    /// Drops the volumes that hold only records before this one, unless the last is among them.
+    /// Deletes the volumes that hold only records before `number`. The last volume is always kept.
     pub fn drop_before(&self, number: u64) -> Result<()> {
         let take_oldest = || {
             let mut volumes = self.volumes.write();
@@ -176,7 +180,8 @@ impl Volumes {
         }
     }
 
-    /// The first record of the volume whose records are in this file, if it is such a file.
+    /// If this path is the records file of one of our volumes, the number of that volume's first
+    /// record.
     fn first_in(&self, path: &Path) -> Option<u64> {
         let name = path.file_name()?.to_str()?.strip_suffix(".records")?;
         let first = name.rsplit('-').next()?.parse().unwrap_or(0);

@@ -1,12 +1,15 @@
-//! A log of groups, each synced as it is appended, and dropped from the front once it has expired.
+//! The write-ahead log. The caller appends *groups* of bytes, and each group is synced as it is
+//! appended. Groups are dropped from the front once they have expired. A validator writes one group
+//! for each sync of its records.
 //!
-//! The write-ahead log is one long run of frames, kept in segment files that are named for the offset at
-//! which they start. A frame's place is its offset in that run, and its payload is
-//! `floor (u64) ‖ expiry (u64) ‖ group`. The floor is where the write-ahead log then began, which tells a
-//! lost first segment from a pruned one.
+//! The log is one long run of frames, split into segment files that are named for the offset at
+//! which they start. A frame's place is its offset in the whole run, and its payload is `floor
+//! (u64) ‖ expiry (u64) ‖ group`. The floor is the offset at which the log began when the frame was
+//! written. It lets a reader tell a first segment that was lost from one that was pruned.
 //!
-//! A pruned segment is kept as a spare and written over later: syncing an overwrite touches no
-//! metadata, and costs about a third of syncing an append. Its stale frames are out of place.
+//! A pruned segment is kept as a spare, and overwritten later. Syncing an overwrite changes no file
+//! metadata, so it costs about a third as much as syncing an append. The old frames in a spare fail
+//! their checksums, because they were written for other offsets.
 
 use std::collections::VecDeque;
 use std::fs;
@@ -16,14 +19,15 @@ use crate::error::{Result, failed};
 use crate::file::{self, File};
 use crate::{Folder, frame};
 
-/// Enough to take in what an epoch frees at 100,000 submissions a second.
+/// The most spare segments that are kept. This is enough for all that one epoch frees at 100,000
+/// submissions a second.
 const MAX_SPARES: usize = 16;
 
 /// The write-ahead log of a [`Folder`]. After an error it must be dropped and opened again.
 pub struct Wal {
     dir: PathBuf,
     segment_bytes: u64,
-    /// Oldest first, and never empty. The last is `file`.
+    /// The segments, oldest first. There is always at least one, and `file` is the last.
     segments: VecDeque<Segment>,
     file: File,
     end: u64,
@@ -32,14 +36,14 @@ pub struct Wal {
 
 struct Segment {
     start: u64,
-    /// The latest expiry among its groups.
+    /// The latest expiry among this segment's groups.
     expiry: u64,
 }
 
 impl Wal {
-    /// Opens the write-ahead log and returns its groups, oldest first. Everything from the first bad or
-    /// missing one on is cut off, and the rest is synced. A new segment is begun whenever the last
-    /// has reached `segment_bytes`.
+    /// Opens the write-ahead log, and returns its groups, oldest first. The first damaged or
+    /// missing group and everything after it are cut off, and the rest is synced. The log starts a
+    /// new segment whenever the last one has reached `segment_bytes`.
     pub fn open(folder: &Folder, segment_bytes: u64) -> Result<(Self, Vec<Vec<u8>>)> {
         let dir = folder.path().join("journal");
         file::create_dir(&dir)?;
@@ -52,7 +56,8 @@ impl Wal {
             ..
         } = SoundPrefix::of(&paths)?;
 
-        // A crash in here leaves the same bad frame or gap for the next run to find.
+        // Remove the files that are not part of the sound prefix, last first. A crash during this
+        // leaves the same bad frame or missing segment for the next run to find.
         for path in paths.iter().rev() {
             if !segments
                 .iter()
@@ -66,7 +71,8 @@ impl Wal {
             segments.push_back(Segment { start, expiry: 0 });
         }
         let file = File::open(path_of(&dir, start))?;
-        // Each group was synced before the next was written, so only the last is in doubt.
+        // Each group was synced before the next was written, so only the last may not have reached
+        // the disk.
         file.write_again(last_group - start..end - start)?;
         file.cut(end - start)?;
         Ok((
@@ -84,8 +90,9 @@ impl Wal {
 
     /// Appends a group and syncs it. After a crash it is there in full or not at all.
     ///
-    /// It is kept at least until a later call's `now` is past its `expiry`; both count in any unit
-    /// that the caller likes. Nothing is pruned before the group that brings that `now` is durable.
+    /// The group is kept at least until a later call's `now` is past its `expiry`. The caller
+    /// chooses the unit of both, and a validator uses epochs. A call prunes nothing until its own
+    /// group is durable.
     pub fn append(&mut self, group: &[u8], expiry: u64, now: u64) -> Result<()> {
         if self.end - self.last().start >= self.segment_bytes {
             self.begin_segment()?;
@@ -107,7 +114,7 @@ impl Wal {
         (0..expired).try_for_each(|_| self.retire_first())
     }
 
-    /// How many bytes the write-ahead log holds, spares aside.
+    /// How many bytes the write-ahead log holds, not counting spare segments.
     pub fn bytes(&self) -> u64 {
         self.end - self.segments[0].start
     }
@@ -119,7 +126,8 @@ impl Wal {
     fn begin_segment(&mut self) -> Result<()> {
         let path = path_of(&self.dir, self.end);
         if let Some(spare) = self.spares.pop() {
-            // Opening it makes the new name durable. On a slow disk, a second sync would be felt.
+            // The directory is not synced here, because `File::open` below does that. A second sync
+            // would be noticeable on a slow disk.
             fs::rename(&spare, &path).map_err(failed("rename", &spare))?;
         }
         self.file = File::open(path)?;
@@ -130,7 +138,8 @@ impl Wal {
         Ok(())
     }
 
-    /// Each retirement is durable before the next, or a crash could leave what looks like a gap.
+    /// Turns the first segment into a spare, or deletes it. Each such change is made durable before
+    /// the next, or a crash could leave what looks like a missing segment.
     fn retire_first(&mut self) -> Result<()> {
         let first = self
             .segments
@@ -147,7 +156,7 @@ impl Wal {
     }
 }
 
-/// The sound prefix of the segments on disk.
+/// The segments on disk, up to the first damaged or missing frame.
 #[derive(Default)]
 struct SoundPrefix {
     segments: VecDeque<Segment>,
@@ -170,7 +179,8 @@ impl SoundPrefix {
             }
             replay.read(start, &fs::read(path).map_err(failed("read", path))?);
         }
-        // Without their beginning the groups describe no state that their writer was ever in.
+        // If the first segment is lost, the remaining groups describe no state that their writer
+        // was ever in. The whole log is then treated as empty.
         let headless = replay
             .segments
             .front()

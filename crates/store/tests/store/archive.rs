@@ -52,7 +52,8 @@ fn a_bulk_append_that_landed_out_of_order_is_cut_at_its_hole() {
         fs::read(dir.path().join("a.marks")).unwrap(),
     );
     archive.append(&records(20..100)).unwrap();
-    // Marks are written only after the sync that the crash forestalled.
+    // Put the old marks back, since marks are written only after a sync, and the crash came before
+    // that.
     fs::write(dir.path().join("a.marks"), marks).unwrap();
     edit(&dir.path().join("a.records"), |bytes| {
         bytes[end..end + 64].fill(0)
@@ -123,7 +124,8 @@ fn damaged_marks_and_a_rotten_record_cost_only_the_records_near_the_rot() {
             .map(|record| 12 + record.len())
             .sum::<usize>()
     };
-    // The rot is in a checksum or a length, and before, at or after the record of a damaged mark.
+    // The damage is in a checksum or a length. It comes before, at or after a record whose mark is
+    // damaged too.
     for (rotten, byte) in [(100, 5), (100, 0), (20, 5), (20, 0), (32, 5), (32, 3)] {
         let (dir, folder) = scratch();
         open(&folder).append(&whole).unwrap();

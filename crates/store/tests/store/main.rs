@@ -1,4 +1,4 @@
-//! What the stores make of torn, reordered, damaged and missing writes.
+//! Tests of how the stores cope with torn, reordered, damaged and missing writes.
 
 mod archive;
 mod folder;

@@ -14,7 +14,8 @@ fn write(volumes: &Volumes, numbers: Range<u64>) {
     volumes.write(numbers.start, &records(numbers)).unwrap();
 }
 
-/// Checks that the volumes, and the same ones opened again, hold all before `end` but these gaps.
+/// Checks that the volumes hold every record before `end`, except those in `gaps`. It checks the
+/// same again after reopening them.
 #[track_caller]
 fn assert_holds(folder: &Folder, volumes: &Volumes, end: u64, gaps: &[(u64, u64)]) {
     let gaps: Vec<_> = gaps.iter().map(|&(start, end)| start..end).collect();

@@ -5,10 +5,11 @@ use tidemark_store::{Folder, Wal};
 
 use crate::{edit, records, scratch};
 
-/// Room for a few groups.
+/// A segment size with room for a few groups.
 const SEGMENT: u64 = 150;
 
-/// Appends groups that each expire at their own number, with the clock `behind` that.
+/// Appends one group for each number. Each expires at its own number, and is appended with `now`
+/// set to `behind` less than that.
 fn write(folder: &Folder, numbers: std::ops::Range<u64>, behind: u64) {
     let (mut wal, _) = Wal::open(folder, SEGMENT).unwrap();
     for (group, number) in records(numbers.clone()).iter().zip(numbers) {
