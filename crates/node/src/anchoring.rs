@@ -1,6 +1,7 @@
-//! Offers every final batch to the anchor log, in order, from wherever the log stands.
+//! Sends final batches to the anchor log, in order, starting from the first one that the log lacks.
 //!
-//! Every validator does so, so none can hold a batch back. Nothing else waits for this.
+//! Every validator does this, so no single validator can hold a batch back. The protocol never
+//! waits for the anchor log.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,15 +17,18 @@ use tracing::{debug, info, warn};
 use crate::history::History;
 use crate::report::Report;
 
-/// How often an idle validator asks where the log stands, in case it has lost its disk.
+/// How often an idle validator asks the log which epoch it needs next, in case the log has lost its
+/// disk.
 const POLL: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(250);
-/// How long the log may fail before that is worth a warning. Processes start in any order.
+/// How long the log may be failing before we log a warning. Short failures are normal, since
+/// processes start in any order.
 const TOLERANCE: Duration = Duration::from_secs(5);
-/// An offer grows until it has this many bytes: some hundreds of gaps, or a dozen full batches.
+/// Batches are added to an offer until it has this many bytes. That is some hundreds of empty
+/// batches, or a dozen full ones.
 const OFFER_BYTES: usize = MAX_OFFER_BYTES / 32;
 
-/// Keeps the log as full as `history`, for ever.
+/// Keeps offering the anchor log the batches of `history` that it lacks. It never returns.
 pub async fn fill(log: Server, history: Arc<History>, report: Arc<Report>) {
     let (mut needs, mut sound_at, mut warned) = (None, Instant::now(), false);
     loop {
@@ -50,7 +54,8 @@ pub async fn fill(log: Server, history: Arc<History>, report: Arc<Report>) {
     }
 }
 
-/// One round with a log that last needed `needs`. If that is not known, it only asks.
+/// Waits for the batch of epoch `needs`, offers it with any that follow, and returns the epoch that
+/// the log needs next. If `needs` is unknown, or the wait is long, this only asks the log.
 async fn advance(log: &Server, needs: Option<Epoch>, history: &Arc<History>) -> Result<Epoch> {
     let Some(needs) = needs else {
         return Ok(log.offer(&[]).await?);
@@ -97,8 +102,9 @@ pub fn backlog(history: &History, from: Epoch) -> Vec<Offer> {
         .collect()
 }
 
-/// Gives the log, for ever, whichever amendments its batches name and it lacks. It needs them to
-/// look up names, and a rescue needs them if every validator has lost its own.
+/// Keeps sending the anchor log the amendments that its batches name and that it lacks. It never
+/// returns. The log needs amendments to look up names, and a rescue needs them if every validator
+/// has lost its own.
 ///
 /// Validators ask at different moments, so usually only one of them uploads each amendment.
 pub async fn fill_amendments(log: Server, history: Arc<History>) {

@@ -1,9 +1,9 @@
-//! Group commit: syncing the steps' writes, and releasing their output in the order of the steps.
+//! Group commit: syncs the steps' writes, and releases their output in the order of the steps.
 //!
-//! While the disk is quick, the driver syncs each step itself, which wakes no other thread. Once a
-//! sync has been slow, steps are handed to a second thread, and the driver goes on stepping. All
-//! the steps that it takes during one sync then share the next. So however many steps a receipt
-//! needs in a row, each thing that is sent waits only for the sync under way and for its own.
+//! While the disk is quick, the driver syncs each step itself, which avoids waking another thread.
+//! Once a sync has been slow, steps are handed to a second thread, and the driver goes on stepping.
+//! All the steps that it takes during one sync then share the next sync. So a step's output
+//! normally waits for at most two syncs: the one that is under way, and its own.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -14,21 +14,23 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tidemark_protocol::{Disk, Output, Unsynced};
 
-/// A sync that takes longer than this is worth another thread's wake-up.
+/// After a sync that takes longer than this, syncs move to the second thread.
 const SLOW_SYNC: Duration = Duration::from_millis(5);
-/// How many steps may wait for the disk. If it hangs, the driver soon stops too.
+/// How many steps may wait for the disk. Beyond this the driver blocks, so a hung disk stops it
+/// too.
 const MAX_WAITING: usize = 1024;
 
-/// Where steps end up: a disk, and the world that may hear of them once they are on it.
+/// Where steps end up: a disk to sync them to, and a way to deliver their output afterwards.
 pub trait Sink: Disk<Error: std::error::Error + Send + Sync + 'static> + Send {
-    /// What goes with a step, and like its output must wait for its sync.
+    /// Extra data that goes with a step. Like the step's output, it is released only after the
+    /// sync.
     type Attachment: Send;
 
-    /// Lets out what some consecutive steps had to say.
+    /// Delivers the output and attachments of some consecutive steps, which are now on disk.
     fn release(&mut self, output: Output, attachments: Vec<Self::Attachment>);
 }
 
-/// Takes the driver's steps.
+/// The handle through which the driver commits its steps.
 pub struct Committer<'a, S: Sink> {
     shared: &'a CommitState<S>,
     queue: SyncSender<SyncGroup<S>>,
@@ -36,7 +38,7 @@ pub struct Committer<'a, S: Sink> {
 
 struct CommitState<S> {
     sink: Mutex<S>,
-    /// The steps that were handed to the second thread, and that it has not yet released.
+    /// How many steps have been handed to the second thread, and not yet released.
     handed_over: AtomicUsize,
     last_sync_was_slow: AtomicBool,
 }
@@ -47,7 +49,8 @@ struct SyncGroup<S: Sink> {
     attachments: Vec<S::Attachment>,
 }
 
-/// Runs `drive` with a committer, and waits for the steps that it left. Any error of the disk's is returned.
+/// Runs `drive` with a committer, and then waits for the remaining steps to be synced. Returns any
+/// error from the disk.
 pub fn with_committer<S: Sink>(
     sink: S,
     drive: impl FnOnce(Committer<'_, S>) -> Result<()>,
@@ -124,7 +127,7 @@ impl<S: Sink> CommitState<S> {
 }
 
 impl<S: Sink> SyncGroup<S> {
-    /// Takes in the next step, or gives it back if it cannot share this sync.
+    /// Merges the next step into this group, or returns it if it cannot share this sync.
     fn absorb(&mut self, later: Self) -> Option<Self> {
         if let Some(unsynced) = self.unsynced.absorb(later.unsynced) {
             return Some(Self {
@@ -155,7 +158,7 @@ mod tests {
         Released(Vec<u64>),
     }
 
-    /// A slow disk, each of whose syncs ends only when the test says how.
+    /// A slow disk. Each sync blocks until the test sends its result.
     struct Scripted {
         seen: Sender<Seen>,
         endings: Receiver<io::Result<()>>,
@@ -195,8 +198,9 @@ mod tests {
         }
     }
 
-    /// Commits one step to show that the disk is slow, and then `later` ones while a second step's
-    /// sync is under way. Returns what was seen from then on, and how it all ended.
+    /// Commits one step to show that the disk is slow, and then the `later` ones while a second
+    /// step's sync is under way. That sync ends with `ending`. Returns what was seen from then on,
+    /// and the committer's result.
     fn during_a_sync(later: Vec<Writes>, ending: io::Result<()>) -> (Vec<Seen>, Result<()>) {
         let ((seen, sights), (end, endings)) = (channel(), channel());
         let outcome = with_committer(Scripted { seen, endings }, |mut committer| {

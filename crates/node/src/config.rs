@@ -16,7 +16,8 @@ pub struct Config {
     pub key: PathBuf,
     /// The file with this validator's share of the coin's key. Its shares of later coins lie beside it.
     pub coin_share: PathBuf,
-    /// Whether its key, or names under `peers`, may be those of validators that join by an amendment.
+    /// Set this if the validator's key, or a name under `peers`, is not in the genesis because that
+    /// validator joins by an amendment.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub newcomer: bool,
     /// The folder for the write-ahead log and the archive.
@@ -30,7 +31,8 @@ pub struct Config {
     pub api_listen: SocketAddr,
     /// The anchor log's URL.
     pub anchor: String,
-    /// A `mesh.json` whose URLs to publish, so that a client need know only this validator's.
+    /// A `mesh.json` whose URLs this validator publishes, so that a client needs only this
+    /// validator's URL to find the rest.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub directory: Option<PathBuf>,
     /// The most threads that check signatures. By default, one for each core, up to four.

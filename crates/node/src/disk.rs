@@ -1,4 +1,5 @@
-//! A validator's data folder: the protocol's records in a write-ahead log, and its batches in an archive.
+//! Maps the protocol's writes onto a validator's data folder. Records go in the write-ahead log,
+//! batches in the archive, and amendments in a store of their own.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -15,7 +16,8 @@ use crate::{Config, ObserverConfig};
 const FORMAT: &str = "validator 2";
 /// About an epoch of parcels at 10,000 submissions a second.
 const SEGMENT_BYTES: u64 = 16 << 20;
-/// The fewest epochs that may be kept. Peers that are a little behind need the last few.
+/// The lowest allowed value of `keep_epochs`. Peers that are a little behind need the last few
+/// batches.
 const FEWEST_KEPT: u64 = 20;
 
 /// Locks a validator's data folder, and opens its archive.
@@ -28,7 +30,8 @@ pub fn open(config: &Config, genesis: &Genesis, key: PublicKey) -> Result<(Folde
     open_labelled(&config.data_dir, label, genesis, config.keep_epochs)
 }
 
-/// The same for an observer, whose folder has the same archive, and belongs to no key.
+/// Locks an observer's data folder, and opens its archive. The format is the same as a validator's,
+/// but the folder belongs to no key.
 pub fn open_for_observer(
     config: &ObserverConfig,
     genesis: &Genesis,
@@ -74,7 +77,8 @@ impl Writer {
             .map(Record::Amendment)
             .collect();
         for group in groups {
-            // It passed its checksum, so this is what some program meant to write.
+            // The group passed its checksum, so one that cannot be decoded is in another format,
+            // and is not damaged.
             let unknown = || Error::UnknownFormat(folder.path().to_owned());
             records.extend(decode::<Vec<Record>>(&group).ok().with_context(unknown)?);
         }
@@ -108,7 +112,8 @@ impl Disk for Writer {
         if !batches.is_empty() {
             self.history.append(batches)?;
         }
-        // The write-ahead log is pruned, and amendments are needed for ever.
+        // Amendments are needed for ever, so they are kept out of the write-ahead log, which is
+        // pruned.
         let (amendments, records): (Vec<_>, Vec<_>) =
             records.iter().partition(|it| it.is_permanent());
         if !amendments.is_empty() {

@@ -1,7 +1,9 @@
-//! The one thread that owns the protocol: take what has come, step, and commit the step.
+//! The *driver* is the one thread that owns the protocol's state machine. In each turn it takes the
+//! work in the inbox, feeds it in, takes a step, and commits that step to disk.
 //!
-//! Nothing that a step says, to peers, to clients, in the status or in the logs, leaves before
-//! that step and all before it are on disk. The exception is a reply that rests on none of them.
+//! Nothing from a step reaches peers, clients, the status or the logs until that step and all
+//! before it are on disk. The one exception is a reply to a client that depends on no unsynced
+//! write.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -25,9 +27,10 @@ use crate::fair::PeerQueues;
 use crate::inbox::{Arrivals, QuestionCallback};
 use crate::outbox::Outbox;
 
-/// How stale the published status may be, if no event or batch refreshes it.
+/// The published status is refreshed at least this often, and also after any step that has events.
 const STATUS_MS: u64 = 100;
-/// Two, so that the reduction of the agreed outcome need not wait for that of a wrong guess.
+/// There are two threads for reductions, so that the one for the agreed outcome need not wait
+/// behind one for a wrong guess.
 const URGENT_WORKERS: usize = 2;
 
 /// Builds a machine from what the disk holds, and drives it until the inbox closes or the disk fails.
@@ -89,11 +92,12 @@ struct Driver<'a, 'b> {
     committer: Committer<'b, Outlet<'a>>,
     clients: &'a WaitingClients,
     handle: &'a Handle,
-    /// Used only for its pool of threads, which are started as they are needed.
+    /// The threads for ordinary jobs. This runtime is used only for its pool of blocking threads,
+    /// which are started as they are needed.
     workers: Runtime,
-    /// The same, for the jobs that must not wait behind signature checks.
+    /// The threads for urgent jobs, which must not wait behind signature checks.
     urgent_workers: Runtime,
-    /// The same, for the jobs that signature checks must not wait behind.
+    /// The thread for background jobs, which signature checks must not wait behind.
     idle_worker: Runtime,
     packets: PeerQueues<(Packet, OwnedSemaphorePermit)>,
     origin: Instant,
@@ -121,9 +125,10 @@ impl WaitingClients {
     }
 }
 
-/// What the driver itself has to pass on once a step is on disk.
+/// What the driver publishes about a step, besides its output, once the step is on disk.
 struct StepNotes {
-    /// How the process stands, and the eras in which it has seats.
+    /// The status of the process, and the eras in which it has seats, if it is time to refresh
+    /// them.
     status: Option<(ProcessStatus, Vec<u64>)>,
     /// The era of the seat that took the step.
     era: u64,
@@ -133,7 +138,8 @@ struct StepNotes {
 }
 
 impl Driver<'_, '_> {
-    /// Takes one step, and says by when to take the next.
+    /// Feeds in what has arrived, takes one step in each seat, and returns the time by which to
+    /// take the next.
     fn turn(&mut self, mut turn: Arrivals) -> Result<Instant> {
         let questions = std::mem::take(&mut turn.questions);
         self.feed(turn);
@@ -195,7 +201,8 @@ impl Driver<'_, '_> {
         Ok(self.origin + Duration::from_millis(wake_at.min(now.steady_ms + wait_ms)))
     }
 
-    /// Peers go before clients: finishing what is promised matters more than promising more.
+    /// Feeds in what has arrived. Peers go before clients, since finishing the work that we have
+    /// accepted matters more than accepting more.
     fn feed(&mut self, turn: Arrivals) {
         let now = self.now();
         for (era, peer) in turn.connected {
@@ -243,7 +250,8 @@ impl Driver<'_, '_> {
     }
 }
 
-/// The disk, with a report of each sync, and everyone who may hear of what is on it.
+/// Where the driver's steps end up. It writes each step to disk, records the sync in the metrics,
+/// and then delivers the step's output to peers and clients.
 struct Outlet<'a> {
     writer: Writer,
     handle: &'a Handle,

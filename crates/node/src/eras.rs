@@ -1,5 +1,6 @@
-//! The handovers that this validator knows. They are kept apart from the batches, and for ever,
-//! since they say who may sign each batch. One may be here long before its batch is.
+//! Stores the *handovers* that this validator knows of: the signed batch headers that announce each
+//! new committee. They say who may sign each batch, so they are kept for ever, apart from the
+//! batches. A handover may be stored here long before its batch is in the archive.
 
 use std::sync::Arc;
 
@@ -14,7 +15,8 @@ pub struct Eras {
 }
 
 impl Eras {
-    /// Damage is an error. A validator that took an era for unknown would drop its records of it.
+    /// Loads the stored handovers. A damaged one is an error, because a validator that did not know
+    /// of an era would drop its own records of that era.
     pub fn open(folder: &Folder, genesis: &Genesis) -> Result<Self, Error> {
         let (handovers, mut genesis) = (Archive::open(folder, "handovers")?, genesis.clone());
         for record in (0..).map_while(|number| handovers.read(number).transpose()) {

@@ -1,4 +1,6 @@
-//! Peers take turns on the driver, so that one that sends much, or what is slow to handle, delays only itself.
+//! Shares the driver's time fairly among peers. Each peer's packets get a short time slice between
+//! two steps, so a peer that sends many packets, or ones that are slow to handle, delays only
+//! itself.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -9,7 +11,7 @@ use crate::inbox::Peer;
 const SLICE: Duration = Duration::from_millis(1);
 
 /// Each peer's packets, in the order in which they came. A waiting packet holds its sender's
-/// credit, and that bounds the queues.
+/// flow-control credit, which bounds these queues.
 pub struct PeerQueues<T> {
     queues: BTreeMap<Peer, VecDeque<T>>,
 }

@@ -1,4 +1,6 @@
-//! All that the API may do with a running validator.
+//! The handle through which the API and the background tasks use a running validator. It passes
+//! submissions and questions to the driver, and reads batches and the status without involving the
+//! driver.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -22,7 +24,7 @@ fn queue_full() -> Refusal {
     BusyReason::QueueFull.retry_after(250)
 }
 
-/// A running validator or observer. Whatever it shows is on disk.
+/// A handle to a running validator or observer. It shows only what is already synced to disk.
 #[derive(Clone)]
 pub struct Handle {
     pub(crate) inbox: Arc<Inbox>,
@@ -100,7 +102,7 @@ impl Handle {
         }
     }
 
-    /// Whether the validator can give receipts.
+    /// The validator's state, which says whether it can give receipts.
     pub fn state(&self) -> State {
         self.report.state()
     }
@@ -125,7 +127,7 @@ impl Handle {
         self.report.render(&self.status())
     }
 
-    /// Follows the first epoch that has no batch here.
+    /// Watches the epoch after the last batch in the archive.
     pub fn next(&self) -> watch::Receiver<Epoch> {
         self.history.watch()
     }
@@ -135,7 +137,8 @@ impl Handle {
         self.history.recent(epoch)
     }
 
-    /// A batch, unless it is not yet final or cannot be read. It blocks, for long if the batch is old.
+    /// An epoch's batch, unless it is not here or cannot be read. This blocks, and decoding an old
+    /// batch takes a long time.
     pub fn batch(&self, epoch: Epoch) -> Option<Arc<FinalBatch>> {
         self.history.batch(epoch)
     }

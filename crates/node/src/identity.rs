@@ -1,4 +1,5 @@
-//! Reading a validator's genesis and secrets, and checking that they belong together.
+//! Reads a validator's genesis, key and coin shares, and checks that they belong together. It also
+//! works out each peer's address from the configuration and the council.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -12,7 +13,7 @@ use tidemark_types::{Council, Genesis, Hash, Membership, PublicKey, SecretKey, V
 
 use crate::Config;
 
-/// Who a validator is, in which network.
+/// A validator's secret key, and the genesis of its network.
 pub struct Identity {
     pub genesis: Arc<Genesis>,
     pub key: SecretKey,
@@ -49,7 +50,8 @@ impl Identity {
         if !council.validators.iter().any(|member| member.key == key) {
             return Ok(());
         }
-        // Once the committee changes, a name may be that of a leaver or of a newcomer.
+        // An unknown name is an error only while the committee is still that of the genesis. After
+        // a change, it may be the name of a validator that has left or is about to join.
         let is_fixed = genesis.eras().len() == 1 && !config.newcomer;
         let is_misspelt = |name: &&String| is_fixed && council.member(name).is_none();
         if let Some(name) = config.peers.keys().find(is_misspelt) {
@@ -60,7 +62,8 @@ impl Identity {
 }
 
 impl Config {
-    /// Where to call each validator of a council but the holder of `key`. Our own word goes first.
+    /// The address of each validator of a council, except the holder of `key`. An address in our
+    /// configuration overrides the one in the council.
     pub(crate) fn addresses(
         &self,
         council: &Council,
@@ -95,7 +98,8 @@ impl Config {
         Ok(())
     }
 
-    /// Checks that the holder of `key` has a good share of an era's coin, where its validator will look.
+    /// Checks that the holder of `key` has a valid share of an era's coin, in a file where the
+    /// validator will look for it.
     pub fn check_share(&self, era: &Membership, key: &PublicKey) -> Result<()> {
         let me = era
             .validator_with(key)
@@ -111,7 +115,8 @@ impl Config {
         Ok(())
     }
 
-    /// The file for this validator's share of a later coin: beside `coin_share`, and named for the coin.
+    /// The path of this validator's share of a later era's coin. It is in the same folder as
+    /// `coin_share`, and is named for the coin.
     pub fn share_of(&self, coin: &[u8]) -> PathBuf {
         let name = Hash::tagged("tidemark/v1/coin-name", &coin).to_string();
         self.coin_share

@@ -1,4 +1,6 @@
-//! The shell around the protocol: peers, disk, workers, API and metrics. It decides nothing.
+//! The *shell* of a validator: the code that does the real input and output for the state machine
+//! in the `protocol` crate. It provides the peer connections, the disk, the worker threads, the
+//! HTTP API and the metrics, and leaves every decision to the protocol.
 //!
 //! ```text
 //!  peers ──► network thread ──┐             ┌──► workers: signature checks, the reduction
@@ -6,8 +8,12 @@
 //!  clients ──► API threads ───┘             └──► packets to the outbox, answers to clients
 //! ```
 //!
-//! Only the driver touches the protocol. It also syncs the disk, unless that is slow: see `commit`. The API, peers that are behind and the
-//! anchor log are all served from the archive, so they see a batch only once it is durable.
+//! Only the driver thread touches the protocol. It also syncs the disk, unless syncs are slow: see
+//! `commit`. The API, the anchor log and peers that are behind are all served from the archive, so
+//! they see a batch only once it is durable.
+//!
+//! To read the code, start with `run`, which starts the threads, and then `driver`. This crate also
+//! has the observer and the rescue, which use the same archive.
 
 mod anchoring;
 mod api;

@@ -1,9 +1,10 @@
-//! Puts back the old batches that the archive lacks: those that the validator skipped so as to vote
-//! sooner, and those that have rotted.
+//! The *mender* restores the old batches that the archive lacks: those that the validator skipped
+//! so that it could vote sooner, and those that are damaged on disk. It tells the protocol which
+//! epochs to fetch from peers, and stores what comes back.
 //!
-//! The protocol only fetches them, and goes on voting. It needs just the last few batches, and a
-//! validator that sat out for rot in older ones could stop the mesh: rot builds up unseen on many
-//! disks, and one client reading history finds it on all of them at once.
+//! The validator goes on voting meanwhile, since voting needs only the last few batches. If
+//! validators sat out because of damage to older ones, the mesh could stop: such damage builds up
+//! unnoticed on many disks, and one client that reads the history finds it on all of them at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -24,16 +25,17 @@ use tracing::warn;
 use crate::history::History;
 use crate::{Handle, sources};
 
-/// How many stretches are fetched at a time, each from a different peer.
+/// How many ranges of epochs are fetched at a time, each from a different peer.
 pub const AT_ONCE: usize = 4;
-/// How long a stretch may go without an answer, in epochs, before the next has its turn.
+/// How many epochs a range may go without an answer before another range takes its turn.
 const PATIENCE_EPOCHS: u64 = 5;
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_secs(1);
 /// How many batches are taken from the anchor log before peers get another chance.
 const FROM_THE_ANCHOR_LOG: usize = 16_384;
 
-/// Has all that the archive wants fetched, and stores it, until the disk fails.
+/// Has the protocol fetch the batches that the archive lacks, and stores them. It returns only if
+/// the disk fails.
 pub async fn mend(
     handle: Handle,
     log: Server,
@@ -50,7 +52,8 @@ pub async fn mend(
     loop {
         let wanted = history.wanted();
         let was_idle = turns.asked.is_empty();
-        // Silence says nothing about what peers have, unless a quorum of them can be heard.
+        // The lack of an answer says nothing about what peers have unless we are in touch with a
+        // quorum. So until we are, no turn times out.
         if report.state() != State::Ready {
             turns
                 .asked
@@ -78,8 +81,8 @@ pub async fn mend(
     }
 }
 
-/// Stores a run of old batches, away from the network's thread, and says how many were kept. A run
-/// that does not reach a batch of the archive's is kept only if the anchor log has its last batch.
+/// Stores a run of old batches, off the network thread, and returns how many were kept. A run is
+/// kept only if a batch in the archive follows it, or if the anchor log has its last batch.
 pub async fn restore(
     history: &Arc<History>,
     log: &Server,
@@ -105,7 +108,8 @@ pub async fn restore(
     Ok(0)
 }
 
-/// After a rescue that gave up lost entries, keeps the anchor log's part of batches that no peer has.
+/// Restores batches that no peer has from the anchor log, without their entries. This applies only
+/// to epochs before a rescue in which the operator agreed to give up lost entries.
 async fn take_from_anchor_log(
     handle: &Handle,
     log: &Server,
@@ -128,17 +132,20 @@ async fn take_from_anchor_log(
     Ok(())
 }
 
-/// Which of the wanted stretches are being asked for. One that nobody has must not keep its turn.
+/// Chooses which of the missing ranges to ask for. The ranges take turns, so that one that no peer
+/// has cannot block the others.
 #[derive(Default)]
 struct GapRotation {
-    /// By first epoch, with the time at which the turn began.
+    /// The ranges that are being asked for, by first epoch, each with the time at which its turn
+    /// began.
     asked: BTreeMap<Epoch, Instant>,
-    /// Those that have had their turn. They get another once all the rest have had one.
+    /// The ranges that have had their turn. They get another once all the rest have had one.
     passed: BTreeSet<Epoch>,
 }
 
 impl GapRotation {
-    /// Ends the turns that are over, begins others, and gives the stretches that went unanswered.
+    /// Ends the turns that have timed out, and starts new ones. Returns the ranges that got no
+    /// answer.
     fn take(&mut self, wanted: &[Range<u64>], now: Instant, patience: Duration) -> Vec<Range<u64>> {
         let stretches: BTreeMap<_, _> = wanted.iter().map(|it| (Epoch(it.start), it)).collect();
         self.asked.retain(|epoch, _| stretches.contains_key(epoch));

@@ -1,8 +1,9 @@
-//! An observer: a process that follows the mesh, verifies and keeps every batch, and serves the read
-//! API, so that readers and archives need not load the validators.
+//! An *observer* is a process that follows the mesh, verifies and keeps every batch, and serves the
+//! read API. Readers can use it instead of loading the validators.
 //!
 //! It holds no key and is an ordinary client of the public API, so anyone may run one. Like a
-//! validator with a new disk, it gets to the present first, and fills in the past afterwards.
+//! validator with a new disk, it fetches the latest batches first, and fills in the older ones
+//! afterwards.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -27,7 +28,8 @@ use crate::run::{listen, terminated};
 use crate::sources::{self, Sources};
 use crate::{Handle, anchoring, api, disk, upkeep};
 
-/// How long to wait before asking for a batch again. It doubles up to an epoch.
+/// How long to wait before asking for a batch again. The wait doubles with each failure, up to one
+/// epoch.
 const RETRY: Duration = Duration::from_millis(100);
 /// How long a validator may take to say how far it has got.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -67,7 +69,8 @@ pub async fn observe(client: Client, config: &ObserverConfig) -> Result<()> {
     let (_folder, history) = disk::open_for_observer(config, &genesis)?;
     info!(genesis = %genesis.hash(), next = %history.next(), "observing");
 
-    // There is no protocol to answer questions, so none may wait for one.
+    // An observer runs no protocol, so its inbox is closed. Any question for the protocol then
+    // fails at once.
     let inbox = Arc::new(Inbox::default());
     inbox.close();
     let handle = Handle {
@@ -120,7 +123,8 @@ struct Observer {
 struct MeshView {
     /// The epoch after the highest for which it has seen a quorum's signatures.
     next: Epoch,
-    /// The committee of the last survey and those of it that answered, once there has been one.
+    /// The era of the last survey, and those of its validators that answered. This is `None` before
+    /// the first survey.
     answered: Option<(Arc<Era>, ValidatorSet)>,
 }
 
@@ -131,7 +135,8 @@ impl Observer {
             &self.handle.history,
             self.client.genesis().limits().late_window,
         );
-        // Without the survey, a new observer would take the first batch for the newest.
+        // Wait for the first survey. Without it, a new observer would not know how far ahead the
+        // mesh is.
         self.mesh
             .subscribe()
             .wait_for(|mesh| mesh.answered.is_some())
@@ -143,7 +148,8 @@ impl Observer {
                 self.await_announcement(&mut announcer, next).await;
                 continue;
             }
-            // If the next batch cannot be had, it may be that nobody keeps it any more.
+            // After a failure we skip ahead too, since it may be that no server keeps the next
+            // batch any more.
             let skips = failures > 0 || end > next.plus(MOST_MISSED);
             let first = if skips {
                 next.max(end.minus(late_window))
@@ -162,8 +168,9 @@ impl Observer {
         }
     }
 
-    /// Whether the anchor log has another batch in place of a run's last. A liar may have kept one that a
-    /// rescue replaced, so other validators are then asked first.
+    /// Whether the anchor log has a different batch for the last epoch of this run. A liar may have
+    /// kept a batch that a rescue replaced. If so, this also shuffles the validators, so that
+    /// others are asked first next time.
     async fn was_replaced(&self, run: &[Arc<FinalBatch>]) -> bool {
         let last = run[run.len() - 1].header();
         let was_replaced = sources::is_anchored(self.client.anchor(), last).await == Some(false);
@@ -235,7 +242,8 @@ impl Observer {
         }
     }
 
-    /// Keeps the changes of committee that the client has verified. Their batches may be skipped.
+    /// Stores the changes of committee that the client has verified, since we may skip the batches
+    /// that announced them.
     async fn learn_eras(&self) -> Result<()> {
         let (history, eras) = (self.handle.history.clone(), self.client.eras());
         let known = history.genesis().newest().number();
@@ -249,12 +257,13 @@ impl Observer {
         Ok(())
     }
 
-    /// Once an epoch, asks every validator how far it has got, and one of them for all that is not in
-    /// the batches. It returns only with an error.
+    /// Once an epoch, asks every validator how far it has got. It also asks one of them for
+    /// evidence and amendments, which are not in the batches. It returns only with an error.
     async fn survey(&self) -> Result<()> {
         let mut surveyed = None;
         loop {
-            // Any reply names its server's era, so the log leads us on even if no validator is left.
+            // Every reply names its server's era. So asking the anchor log lets the client find a
+            // new committee, even if no validator of the old one is left.
             if let Ok(Ok(status)) =
                 timeout(SURVEY_TIMEOUT, self.client.anchor().anchor_status()).await
             {
@@ -342,8 +351,9 @@ impl Observer {
         }
     }
 
-    /// An observer may call a submission pending, or a batch the latest, only while it is up to date.
-    /// It knows that only from f + 1 validators, of which one is honest.
+    /// Publishes whether this observer is up to date. Only then may it call a submission pending,
+    /// or a batch the latest. It needs answers from f + 1 validators to know that, since one of
+    /// those is honest.
     fn publish_state(&self) {
         let MeshView { next, answered } = self.mesh.borrow().clone();
         let Some((era, answered)) = answered else {

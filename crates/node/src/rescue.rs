@@ -1,7 +1,9 @@
-//! Going on after more than f validators have lost their disks, which otherwise stops the mesh for good.
+//! The *rescue*: the operators' manual restart after more than f validators have lost their disks,
+//! which would otherwise stop the mesh for good.
 //!
-//! The anchor log is the authority: the archive is made to end exactly where the log does, so the
-//! rescued mesh can only extend it. [`Record::Rescued`] says what is given up.
+//! The anchor log is the authority. Each validator's archive is made to end exactly where the log
+//! does, so the rescued mesh can only extend the log. [`Record::Rescued`] says which promises a
+//! rescue gives up.
 
 use std::sync::Arc;
 
@@ -19,8 +21,9 @@ use crate::history::History;
 use crate::identity::Identity;
 use crate::sources::{self, Sources};
 
-/// The most batches that a rescue fetches, while the mesh stands still. Voting needs only the last
-/// few. The rest are for submitters who check their recent receipts as soon as it is back.
+/// The most batches that a rescue fetches, since the mesh stands still meanwhile. Voting needs only
+/// the last few. The rest are for submitters who check their recent receipts as soon as the mesh is
+/// back.
 const MOST_FETCHED: u32 = 256;
 
 /// What a rescue did.
@@ -36,8 +39,9 @@ pub struct Rescue {
     pub left: u64,
 }
 
-/// Rescues a stopped validator. Recent batches that it lacks come from the validators' APIs at `sources`;
-/// one that none of them has is kept without its entries, if `allow_hollow`. It is safe to repeat.
+/// Rescues a stopped validator. Recent batches that it lacks are fetched from the validators' APIs
+/// at `sources`. If none of them has a batch, it is kept without its entries if `allow_hollow` is
+/// set, and is an error otherwise. A rescue is safe to repeat.
 pub fn rescue(config: &Config, sources: &[String], allow_hollow: bool) -> Result<Rescue> {
     let Identity { genesis, key, .. } = Identity::read(config)?;
     let log = Server::at(&config.anchor)?;
@@ -71,7 +75,7 @@ pub fn rescue(config: &Config, sources: &[String], allow_hollow: bool) -> Result
     if allow_hollow {
         history.give_up_entries_before(rescue.next)?;
     }
-    // A rescue in the midst of a handover concerns both committees.
+    // If a handover is under way, the rescue applies to this validator's seat in both committees.
     let (genesis, (mut writer, _)) = (history.genesis(), Writer::open(&folder, history)?);
     for era in genesis.at(rescue.next).number()..=genesis.newest().number() {
         writer.write(Record::Rescued.in_era(era))?;
@@ -79,7 +83,8 @@ pub fn rescue(config: &Config, sources: &[String], allow_hollow: bool) -> Result
     Ok(rescue)
 }
 
-/// Anchors whatever is final here and not there, so that it cannot be replaced, and finds the log's end.
+/// Anchors every batch that is final here and missing from the anchor log, so that the rescue
+/// cannot replace it. Returns the first epoch that the log then lacks.
 async fn anchor_surplus(log: &Server, history: &History) -> Result<Epoch> {
     let mut next = log.offer(&[]).await?;
     while next < history.next() {
@@ -93,7 +98,8 @@ async fn anchor_surplus(log: &Server, history: &History) -> Result<Epoch> {
     Ok(next)
 }
 
-/// Learns every change of committee from the log, since the batches that announced them may be skipped.
+/// Fetches every change of committee from the anchor log, since the rescue may skip the batches
+/// that announced them.
 async fn fetch_handovers(log: &Server, history: &History) -> Result<()> {
     loop {
         let mut genesis = Genesis::clone(&history.genesis());
@@ -135,7 +141,8 @@ struct RescueFetcher<'a> {
 }
 
 impl RescueFetcher<'_> {
-    /// Makes the archive end just before `next`.
+    /// Fetches batches from the anchor log and the validators, until the archive ends just before
+    /// `next`.
     async fn fill(&self, history: &History, next: Epoch) -> Result<Rescue> {
         let mut last = history.latest().pop();
         if let Some(last) = &last {
@@ -178,7 +185,7 @@ impl RescueFetcher<'_> {
         })
     }
 
-    /// The anchor log's batch for an epoch, with its entries from whoever has them.
+    /// The anchor log's batch for an epoch, with its entries from any validator that has them.
     async fn batch(&self, epoch: Epoch) -> Result<FinalBatch> {
         let anchored = sources::anchored(self.log, &self.history.genesis(), epoch).await?;
         if !anchored.is_hollow() {

@@ -1,4 +1,5 @@
-//! Starting a validator's threads, and stopping them.
+//! Starts a validator process and stops it. This module reads the keys, opens the ports and the
+//! data folder, and starts the threads for the network, the API and the driver.
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -27,11 +28,11 @@ use crate::peers::Switchboard;
 use crate::report::Report;
 use crate::{Config, Handle, anchoring, api, mender, upkeep};
 
-/// More threads than this would only be woken more often.
+/// The most worker threads that are used by default. More would only add wake-ups.
 const MAX_THREADS: usize = 4;
 
-/// Marks a data folder as a validator's first. Without this mark an empty folder is taken for a lost
-/// disk, and the validator recovers before it takes part.
+/// Marks a data folder as belonging to a validator that has never run. Without this mark, an empty
+/// folder is taken for a lost disk, and the validator recovers before it takes part.
 pub fn init(config: &Config) -> Result<()> {
     let identity = Identity::read(config)?;
     let (folder, history) = disk::open(config, &identity.genesis, identity.key.public())?;
@@ -62,9 +63,10 @@ pub async fn terminated() {
     }
 }
 
-/// Runs the shell until `stop` resolves, around whatever `make` builds for each seat from the last
-/// batches and the seat's records. Those machines speak the protocol up to `version`. It blocks, and
-/// the calling thread serves the peers.
+/// Runs a validator process until `stop` resolves. For each seat, `make` builds the state machine
+/// from the last batches and that seat's records. `version` is the newest protocol version that
+/// those machines support. This function blocks, and the calling thread handles the peer
+/// connections.
 pub fn run_machine<M: Machine + 'static>(
     config: &Config,
     version: u32,
@@ -89,7 +91,8 @@ pub fn run_machine<M: Machine + 'static>(
         .enable_all()
         .build()?;
 
-    // All that can be refused comes before the first write.
+    // Every check that can fail comes before the first write, so a bad configuration leaves the
+    // disk untouched.
     let directory = config
         .directory
         .as_deref()
@@ -106,7 +109,8 @@ pub fn run_machine<M: Machine + 'static>(
         identity.check_addresses(config, genesis)?;
     }
     let anchor_log = Server::at(&config.anchor)?;
-    // A connection of its own keeps a large amendment from holding up a batch.
+    // Amendments get their own connection to the anchor log, so that a large one cannot hold up a
+    // batch.
     let amendments_log = Server::at(&config.anchor)?;
     let peer_port = listen(UdpSocket::bind, config.peer_listen, "peer_listen")?;
     let api_port = clients
@@ -191,7 +195,8 @@ pub fn run_machine<M: Machine + 'static>(
         Ok(mended?)
     });
 
-    // Those who were waiting have been refused by now; this lets them hear it.
+    // The clients that were waiting have been refused by now. Let the API send them those replies
+    // before it stops.
     drop(serving);
     clients.block_on(api)?;
     clients.shutdown_timeout(Duration::from_secs(1));

@@ -1,5 +1,6 @@
-//! Fetching batches through the public API, for a process that is not connected to peers. No server
-//! is trusted: whatever comes is checked against a quorum's signatures.
+//! Fetches batches through the public HTTP API. This is for a process that has no peer connections
+//! to use: an observer, a rescue, or a validator with no seat. No server is trusted, and every
+//! batch is checked against a quorum's signatures.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,18 +25,19 @@ use crate::mender;
 pub const AT_ONCE: usize = 8;
 /// How many batches are written with one sync.
 const LONGEST_RUN: usize = 16;
-/// How many batches of one gap are fetched before the next gap has its turn.
+/// How many batches of one gap are fetched before moving on to the next gap.
 const FILLED_IN_A_TURN: usize = 1024;
 /// How long a server may take before the next is asked as well.
 const HEDGE: Duration = Duration::from_secs(2);
 
 /// The servers that may have whole batches.
 pub struct Sources {
-    /// It knows who may sign each epoch's batch.
+    /// Our archive, which knows the committee that must have signed each epoch's batch.
     history: Arc<History>,
     /// The servers that the operator has named, which are asked first.
     named: Vec<Server>,
-    /// The validators. Those that have kept us waiting are at the back.
+    /// The validators, in the order in which they are asked. One that keeps us waiting is moved to
+    /// the back.
     validators: Mutex<Vec<Server>>,
 }
 
@@ -48,13 +50,14 @@ impl Sources {
         }
     }
 
-    /// Names the validators of the committee in office.
+    /// Sets the validators to ask, which should be those of the current committee.
     pub fn set_validators(&self, mut validators: Vec<Server>) {
         validators.shuffle(&mut rand::rng());
         *self.validators.lock() = validators;
     }
 
-    /// As many of these epochs' batches as can be had without a break, from several servers at once.
+    /// Fetches the first of these epochs' batches, from several servers at once. It stops at
+    /// [`LONGEST_RUN`] batches, or at the first that cannot be had.
     pub async fn run<T>(&self, epochs: Range<u64>, keep: impl Fn(FinalBatch) -> T) -> Vec<T> {
         let epochs = epochs.take(LONGEST_RUN).enumerate();
         let batches = stream::iter(epochs).map(|(turn, it)| self.batch(Epoch(it), turn % AT_ONCE));
@@ -65,7 +68,8 @@ impl Sources {
             .await
     }
 
-    /// Fetches and stores some of each stretch that the archive wants, and says how many batches that was.
+    /// Fetches and stores some batches of each range that the archive lacks. Returns how many were
+    /// stored.
     pub async fn fill_gaps(&self, log: &Server) -> Result<usize, Error> {
         let mut restored = 0;
         for stretch in self.history.wanted() {
@@ -83,8 +87,9 @@ impl Sources {
         Ok(restored)
     }
 
-    /// An epoch's batch, from the first server that gives it whole. It is hollow only if none does and
-    /// f + 1 validators, of which one is honest, have it that way.
+    /// Fetches an epoch's batch from the first server that has it with its entries. A batch without
+    /// entries is returned only if no server has them, and f + 1 validators, of which one is
+    /// honest, have it that way.
     ///
     /// Calls with different `turn`s begin with different servers.
     pub async fn batch(&self, epoch: Epoch, turn: usize) -> Option<FinalBatch> {
@@ -128,7 +133,8 @@ impl Sources {
             .sort_by_key(|server| server.url() == slow.url());
     }
 
-    /// The header comes first, since only a signed header can say how large the rest may be.
+    /// Downloads and verifies one batch. The header is fetched first, because only a signed header
+    /// can tell us how large a download to allow.
     async fn download(&self, server: &Server, epoch: Epoch) -> Result<FinalBatch> {
         let signed = server
             .header(epoch)
@@ -144,7 +150,8 @@ impl Sources {
     }
 }
 
-/// Whether the anchor log has this header for its epoch, or none if the log cannot say.
+/// Whether this is the header that the anchor log has for its epoch. Returns `None` if the log does
+/// not answer, or lacks that epoch.
 pub async fn is_anchored(log: &Server, header: &BatchHeader) -> Option<bool> {
     let anchored = timeout(HEDGE, log.header(header.epoch))
         .await
@@ -153,7 +160,8 @@ pub async fn is_anchored(log: &Server, header: &BatchHeader) -> Option<bool> {
     Some(anchored.batch.header == *header)
 }
 
-/// The anchor log's part of a batch, which is all but the entries.
+/// Fetches and verifies a batch from the anchor log. The log keeps headers and results, so the
+/// batch has no entries.
 pub async fn anchored(log: &Server, genesis: &Genesis, epoch: Epoch) -> Result<FinalBatch> {
     let read = async {
         let reply = log.batch(epoch).await?;

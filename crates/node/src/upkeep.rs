@@ -1,5 +1,5 @@
-//! Chores on the data folder that nothing waits for: dropping the batches that the operator does not
-//! want kept, reading back a disk that was found damaged, and measuring the room that is left.
+//! Background chores on the data folder. They delete the batches that the operator does not want
+//! kept, read back the archive if the disk was found old or damaged, and measure the free space.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,11 +13,11 @@ use tracing::info;
 use crate::Handle;
 
 const PAUSE: Duration = Duration::from_secs(1);
-/// The pause between two stretches of a disk that is being read back. It leaves the disk mostly free
-/// for the syncs that receipts wait for.
+/// The pause between two rounds while the archive is being read back. It leaves the disk mostly
+/// free for the syncs that receipts wait for.
 const PAUSE_WHILE_CHECKING: Duration = Duration::from_millis(100);
 
-/// Does the chores again and again, until the disk fails.
+/// Repeats the chores until the disk fails, and returns that error.
 pub async fn keep_up(handle: Handle, data_dir: PathBuf) -> Error {
     let (shared, mut was_complete) = (Arc::new((handle.clone(), data_dir)), true);
     loop {

@@ -1,7 +1,7 @@
-//! Handing in an amendment.
+//! The route that takes a signed amendment.
 //!
-//! It is judged here first, so that a bad one gets a clear error and never reaches the protocol,
-//! which judges it again for itself.
+//! The amendment is checked here first, so that a bad one gets a clear error and never reaches the
+//! protocol. The protocol then checks it again for itself.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,10 +50,12 @@ pub(super) async fn amend(
 }
 
 impl Api {
-    /// Gives the hash of an amendment that the protocol should be handed. It blocks.
+    /// Checks that an amendment should be handed to the protocol, and returns its hash. This
+    /// blocks.
     fn judge(&self, signed: &Arc<SignedAmendment>) -> Result<Hash> {
         let (library, hash) = (self.validator.library(), signed.amendment.hash());
-        // If every copy of an applied amendment has been lost, this is how one comes back.
+        // Accept an amendment that a batch has already applied, if we lack it. This is how an
+        // operator restores one of which every validator has lost its copy.
         let editions = self.reader.schedule()?.newest().editions;
         if library
             .membership(editions)

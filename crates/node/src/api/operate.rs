@@ -1,4 +1,5 @@
-//! What operators and their tools ask.
+//! The routes for operators and their tools: the status, the metrics, readiness, evidence of forks,
+//! and the directory of URLs.
 
 use std::sync::Arc;
 
@@ -27,7 +28,8 @@ pub(super) async fn directory(State(api): State<Arc<Api>>) -> Result<Json> {
 }
 
 impl Api {
-    /// A report takes as long to write as many receipts, so one is written between other tasks.
+    /// Waits for a turn to render the status or the metrics. That takes as long as writing many
+    /// receipts, so only one is rendered before the other tasks get to run again.
     async fn turn_to_report(&self, account: &Account) -> Result<Turn> {
         let turn = self.reports.wait(account, 1).await?;
         tokio::task::yield_now().await;

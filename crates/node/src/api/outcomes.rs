@@ -1,4 +1,4 @@
-//! Waiting for a batch, and then proving what became of a submitter's submissions.
+//! The route that waits for a batch, and then proves what became of several submissions at once.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,7 +46,8 @@ pub(super) async fn outcomes(
 
     let mut next = api.validator.next();
     if let Some(epoch) = wait_for.filter(|&epoch| epoch >= *next.borrow()) {
-        // A validator that is behind would keep the client waiting for what others already have.
+        // A validator that is behind refuses, or it would keep the client waiting for a batch that
+        // others already have.
         api.validator.vouch()?;
         let _ = timeout(LONGEST_WAIT, next.wait_for(|&next| next > epoch)).await;
     }
@@ -60,7 +61,8 @@ pub(super) async fn outcomes(
     Box::pin(api.shelf.prove(&account, first.epoch, count, write)).await
 }
 
-/// Goes through the batches from `first` up to `end`, until each claim is listed or one is unreadable.
+/// Builds each claim's proofs from the batches from `first` up to `end`. It stops early once every
+/// claim is listed, or at a batch whose entries cannot be read.
 fn prove(claims: &[Claim], first: Epoch, end: Epoch, batches: ArchivedBatches) -> OutcomesReply {
     let mut reply = OutcomesReply {
         batches: Vec::new(),

@@ -1,4 +1,5 @@
-//! Reading what only validators keep: a batch's entries, and so the fate of a submission.
+//! The routes that read a batch's entries, and that report what became of a submission. The anchor
+//! log keeps no entries, so only validators and observers serve these.
 
 use std::sync::Arc;
 
@@ -98,7 +99,8 @@ pub(super) async fn fate(
     Extension(account): Extension<Account>,
     Path((epoch, project, submitter, hash)): Path<(Epoch, String, SubmitterId, Hash)>,
 ) -> Result<Json> {
-    // Any number can be proved absent, so only a name is looked up.
+    // Only a name is looked up. A number is used as it is, since a claim can be proved absent even
+    // for an unknown project.
     let project = match project.parse() {
         Ok(number) => number,
         Err(_) => api.reader.project_number(&account, project).await?,
@@ -112,7 +114,8 @@ pub(super) async fn fate(
     if let Some(NotHeld::KeptOnlyFrom(_)) = api.validator.history.not_held(claim.epoch) {
         api.validator.require_kept(claim.epoch)?;
     }
-    // In this order: a validator that was current had by then every batch that it knew of.
+    // Read `current` before `next`. If the validator was up to date at the first read, then `next`
+    // covers every batch that it knew of at that time.
     let current = api.validator.vouch().is_ok();
     let next = *api.validator.next().borrow();
 

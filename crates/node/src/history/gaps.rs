@@ -1,4 +1,6 @@
-//! The old batches that are not here: which are wanted, how they are put back, and which may go.
+//! Keeps track of the old batches that the archive lacks or cannot read. It says which of them
+//! should be fetched, checks and stores the copies that come, and deletes the batches that the
+//! operator does not want kept.
 
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -14,14 +16,14 @@ use super::History;
 
 /// The most epochs in one of the archive's volumes: 18 days of 12 s epochs.
 const LARGEST_VOLUME: u64 = 1 << 17;
-/// A gap is not cut into pieces that are shorter than this.
+/// A gap is fetched in pieces, which are aligned to multiples of at least this many epochs.
 const SHORTEST_PIECE: u64 = 256;
 /// How much [`History::check_some`] reads at a time.
 const CHECKED_BYTES: usize = 8 << 20;
 const CHECKED_BATCHES: usize = 4096;
 
-/// How many epochs a volume holds. Old batches go a volume at a time, so an operator who keeps less
-/// gets volumes of about an eighth of that.
+/// How many epochs a volume holds. Old batches are deleted a volume at a time, so if the operator
+/// keeps only `keep_epochs`, a volume holds about an eighth of that.
 pub(super) fn volume_epochs(keep_epochs: Option<u64>) -> NonZeroU64 {
     let eighth = keep_epochs.map_or(LARGEST_VOLUME, |keep| (keep / 8).clamp(1, LARGEST_VOLUME));
     NonZeroU64::new(1 << eighth.ilog2()).expect("it is a power of two")
@@ -45,8 +47,8 @@ impl History {
         })
     }
 
-    /// The first epoch to keep: the oldest that the operator wants, or that is not known to have been
-    /// anchored. It moves a volume at a time.
+    /// The first epoch to keep. We keep the epochs that the operator wants, and all that are not
+    /// known to be anchored. The result is rounded down to the start of a volume.
     fn kept_from(&self) -> Epoch {
         let oldest = self
             .keep_epochs
@@ -64,15 +66,15 @@ impl History {
             .filter(|it| !it.is_empty())
     }
 
-    /// The batches that were found damaged, as far as they are still kept.
+    /// The epochs whose batches were found damaged, leaving out those that are no longer kept.
     fn damaged_epochs(&self) -> Vec<Epoch> {
         let mut damaged = self.damaged.lock();
         damaged.retain(|epoch| self.archive.holds(epoch.0));
         damaged.range(self.kept_from()..).copied().collect()
     }
 
-    /// All that should be fetched, the most pressing first: each damaged batch, and then the gaps.
-    /// A long gap comes in several pieces, so that as many peers can fill it at once.
+    /// The ranges of epochs that should be fetched, most urgent first: each damaged batch, and then
+    /// the gaps. A long gap is split into pieces, so that several peers can fill it at once.
     pub fn wanted(&self) -> Vec<Range<u64>> {
         let longest = (self.next().0 / 8).next_power_of_two().max(SHORTEST_PIECE);
         let longest = longest.min(LARGEST_VOLUME);
@@ -87,13 +89,14 @@ impl History {
         damaged.chain(self.gaps().flat_map(pieces)).collect()
     }
 
-    /// Waits until more may be [wanted](Self::wanted) than before. One task calls this.
+    /// Waits until more may be [wanted](Self::wanted) than before. Only one task may call this.
     pub async fn more_is_wanted(&self) {
         self.more_is_wanted.notified().await;
     }
 
     pub fn status(&self) -> HistoryStatus {
-        // In this order, a batch that is found damaged meanwhile is counted as one or the other.
+        // Read `unchecked` before `damaged`, so that a batch that is found damaged in between is
+        // counted in at least one of them.
         let unchecked = self
             .unchecked
             .lock()
@@ -110,11 +113,13 @@ impl History {
         }
     }
 
-    /// Keeps as many of these consecutive, verified batches as fill a gap or replace damaged ones,
-    /// provided that a batch which is here already follows them. It says how many it kept.
+    /// Stores as many of these consecutive, verified batches as fill a gap or replace damaged ones.
+    /// Returns how many were stored, which is none unless a batch that is already here follows
+    /// them.
     ///
-    /// Signatures are not enough. A rescue may replace batches that were never anchored, and a liar
-    /// may still have those. They follow the real chain, but nothing real follows them.
+    /// Their signatures alone are not enough. A rescue may replace batches that were never
+    /// anchored, and a liar may still have those. Such a batch follows the real chain, but no real
+    /// batch follows it.
     pub fn restore(&self, run: &[OldBatch]) -> Result<usize, Error> {
         self.restore_if(run, |last| {
             let next = self.outline(last.epoch.next());
@@ -122,7 +127,8 @@ impl History {
         })
     }
 
-    /// The same for a run whose last batch is in the anchor log, and so need not reach one that is here.
+    /// Like [`Self::restore`], for a run whose last batch is known to be in the anchor log. No
+    /// batch that is already here needs to follow it.
     pub fn restore_anchored(&self, run: &[OldBatch]) -> Result<usize, Error> {
         self.restore_if(run, |_| true)
     }
@@ -158,7 +164,8 @@ impl History {
         Ok(length)
     }
 
-    /// Reads a batch again, since a read may fail once and work the next time.
+    /// Whether a batch is still damaged. It is read again, since a read may fail once and work the
+    /// next time.
     fn is_damaged(&self, epoch: Epoch) -> bool {
         let is_damaged = self.archive.holds(epoch.0) && self.bytes(epoch).is_none();
         if !is_damaged {
@@ -167,7 +174,7 @@ impl History {
         is_damaged
     }
 
-    /// Keeps a copy of a damaged batch, to be read in its place.
+    /// Stores a good copy of a damaged batch, to be read in its place.
     fn patch(&self, batch: &OldBatch) -> Result<(), Error> {
         let (epoch, number) = (batch.epoch(), self.patches.count());
         self.patches.append(&[&batch.bytes])?;
@@ -177,8 +184,8 @@ impl History {
         Ok(())
     }
 
-    /// Takes in where the anchor log stands, and deletes the volumes that the operator does not want
-    /// kept. It deletes no batch that the log lacks.
+    /// Records the first epoch that the anchor log lacks, and deletes the volumes that the operator
+    /// does not want kept. It never deletes a batch that the log lacks.
     pub fn drop_unwanted(&self, anchor_next: Epoch) -> Result<(), Error> {
         let _restoring = self.restoring.lock();
         self.anchored_until
@@ -193,7 +200,7 @@ impl History {
         self.unchecked.lock().get_or_insert(0..self.found_until.0);
     }
 
-    /// Reads back the next few [distrusted](Self::distrust) batches. One thread calls this.
+    /// Reads back the next few [distrusted](Self::distrust) batches. Only one thread may call this.
     pub fn check_some(&self) {
         let Some(unchecked) = self.unchecked.lock().clone() else {
             return;
@@ -210,7 +217,8 @@ impl History {
         *self.unchecked.lock() = Some(rest);
     }
 
-    /// Before this epoch, the operator has agreed to go without the entries that no peer has.
+    /// The epoch before which the operator has agreed, in a rescue, to do without entries that no
+    /// peer has.
     pub fn entries_given_up_before(&self) -> Epoch {
         let last = self.given_up.count().checked_sub(1);
         let bytes = last.and_then(|last| self.given_up.read(last).ok()?);

@@ -1,4 +1,6 @@
-//! The final batches, as every thread but the driver sees them: only once they are on disk.
+//! The final batches on disk, with the last few also in memory. The API, the anchor log and peers
+//! that are behind are all served from here. A batch appears here only once it is synced, so none
+//! of them sees a batch that a crash could lose.
 
 mod gaps;
 #[cfg(test)]
@@ -20,9 +22,11 @@ use tracing::error;
 pub use self::gaps::NotHeld;
 use crate::eras::Eras;
 
-/// The archive, in which each epoch's record is its batch in the compact form.
+/// A validator's or observer's archive of final batches, with its amendments and handovers. Each
+/// epoch's record in the archive is its batch in the compact form.
 ///
-/// It may have [gaps]: epochs that were skipped, and those that the operator does not want kept.
+/// The archive may have [gaps]: epochs that were skipped, and those that the operator does not want
+/// kept. These are not the protocol's gaps, which are epochs whose batches are empty.
 pub struct History {
     archive: Volumes,
     /// How many of the latest epochs the operator wants kept, if not all.
@@ -35,21 +39,25 @@ pub struct History {
     window: usize,
     next: watch::Sender<Epoch>,
 
-    /// Peers' copies of batches that are damaged in the archive, and each one's number there.
+    /// Peers' copies of the batches that are damaged in the archive. `patched` has the number of
+    /// each epoch's record here.
     patches: Archive,
     patched: RwLock<BTreeMap<Epoch, u64>>,
     /// The epochs that a read has found damaged, and that have no patch yet.
     damaged: Mutex<BTreeSet<Epoch>>,
     more_is_wanted: Notify,
-    /// The furthest that the anchor log has been seen to get since this start.
+    /// The first epoch that the anchor log lacked, at the furthest that we have seen it get since
+    /// this start.
     anchored_until: AtomicU64,
     /// Held while old batches are put back or dropped.
     restoring: Mutex<()>,
     /// Where the archive ended when it was opened.
     found_until: Epoch,
-    /// If the disk is distrusted, the epochs that have yet to be read back.
+    /// If the disk was found old or damaged, the epochs whose batches have yet to be read back and
+    /// checked.
     unchecked: Mutex<Option<Range<u64>>>,
-    /// The epoch of each rescue that gave up lost entries.
+    /// One record for each rescue in which the operator gave up lost entries, holding the epoch
+    /// from which the mesh went on.
     given_up: Archive,
 }
 
@@ -87,8 +95,9 @@ impl History {
         Ok(history)
     }
 
-    /// The protocol cannot go on without the last batches, so the archive is cut before any damage
-    /// among them. The validator then finds that it has forgotten, and recovers.
+    /// Loads the last few batches into memory. The protocol cannot run without them, so if one is
+    /// damaged, the archive is cut off before it. The validator then finds that it has lost data,
+    /// and recovers.
     fn load_recent(&self) -> Result<(), Error> {
         loop {
             let next = self.archive.end();
@@ -111,7 +120,8 @@ impl History {
         }
     }
 
-    /// Syncs the next batches, and only then shows them. Any epochs that they skip become a gap.
+    /// Syncs the next batches, and only then makes them visible. Any epochs that they skip become a
+    /// gap in the archive.
     pub fn append(&self, batches: &[Arc<FinalBatch>]) -> Result<(), Error> {
         let mut runs = batches.chunk_by(|a, b| a.epoch().next() == b.epoch());
         runs.try_for_each(|run| self.append_run(run))
@@ -136,7 +146,8 @@ impl History {
         let old: Vec<_> = recent.drain(..excess).collect();
         drop(recent);
         self.next.send_replace(Epoch(self.archive.end()));
-        // Freeing a large batch takes a while, and readers are waiting for the new one.
+        // Freeing a large batch takes a while, so it comes after waking the readers that are
+        // waiting for the new one.
         drop(old);
         Ok(())
     }
@@ -146,7 +157,7 @@ impl History {
         self.eras.genesis()
     }
 
-    /// Syncs a header that has been verified, if it announces the next era.
+    /// Stores a verified header if it is the handover to the next era, and otherwise does nothing.
     pub fn learn(&self, signed: &SignedHeader) -> Result<(), Error> {
         self.eras.learn(signed)
     }
@@ -169,7 +180,8 @@ impl History {
         self.recent.read().iter().cloned().collect()
     }
 
-    /// One of the last few batches. It never blocks.
+    /// An epoch's batch, if it is one of the last few, which are in memory. This never reads the
+    /// disk.
     pub fn recent(&self, epoch: Epoch) -> Option<Arc<FinalBatch>> {
         self.recent
             .read()

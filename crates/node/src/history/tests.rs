@@ -71,7 +71,7 @@ impl Shelf {
     }
 }
 
-/// Nothing here checks signatures, so the batches have none.
+/// A chain of empty batches. They have no signatures, since nothing here checks them.
 fn chain(genesis: &Genesis, mut previous: Hash, length: u64) -> Vec<Arc<FinalBatch>> {
     let batch = |epoch| {
         let (results, entries) = (Paged::new(Vec::new()), Entries::default());
@@ -114,7 +114,7 @@ fn a_skip_leaves_a_gap_that_is_wanted_in_pieces_and_is_filled_in_any_order() {
         assert_eq!(history.wanted(), [512..600, 256..512, 3..256]);
         assert_eq!(history.not_held(Epoch(3)), Some(NotHeld::NotFetched));
     }
-    // An answer may run on into what is here already.
+    // A run may extend into batches that are already stored.
     assert_eq!(history.restore(&shelf.copies(256..601)).unwrap(), 344);
     assert_eq!(
         (history.status().complete, history.status().missing),
@@ -149,8 +149,8 @@ fn batches_of_another_chain_are_not_let_into_a_gap() {
     assert_eq!(history.status().missing, 6);
 }
 
-/// A rescue may replace a batch that was never anchored. That one follows the batch before it just
-/// as its replacement does, and a liar may have kept it.
+/// A batch that a rescue replaced because it was never anchored. It follows the same batch as its
+/// replacement does, and a liar may have kept it.
 fn replaced(batch: &FinalBatch) -> OldBatch {
     let mut rival = batch.clone();
     Arc::make_mut(&mut rival.signed).header.digests = ValidatorSet(0b111);

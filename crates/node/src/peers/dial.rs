@@ -1,4 +1,5 @@
-//! Calling a peer until it answers.
+//! Calls a peer until it answers. Of each pair of validators, the one with the lower number makes
+//! the call.
 
 use std::io;
 use std::sync::Arc;
@@ -14,10 +15,11 @@ use tracing::{debug, warn};
 use super::quic::{Port, Session};
 use super::{HANDSHAKE, RETRY};
 
-/// Enough for a handshake's one round trip between any two places on Earth.
+/// The timeout of a brief call. It is enough for a handshake's one round trip between any two
+/// places on Earth.
 const BRIEF: Duration = Duration::from_millis(500);
-/// How many calls may be turned away before that is worth a warning. Around a handover, validators
-/// take and leave their seats a moment apart.
+/// How many calls may be turned away before we log a warning. Around a handover, validators take
+/// and leave their seats a moment apart, so a few refusals are normal.
 const TOLERATED: usize = 8;
 
 pub struct Dialer {
@@ -29,8 +31,10 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    /// A call made into a partition backs off for many seconds, so brief calls are needed to notice
-    /// a heal at once; on a very slow path only a patient one can succeed. The two race.
+    /// Calls until there is a connection, by racing calls that have a short timeout against calls
+    /// that have a long one. A call that is made during a partition backs off for many seconds, so
+    /// only brief calls notice at once when it heals. On a very slow path, only a long call can
+    /// succeed.
     pub async fn dial(&self) -> Session {
         loop {
             let connection = tokio::select! {
@@ -73,7 +77,8 @@ impl Dialer {
         }
     }
 
-    /// Looks the host up afresh, and takes in turn those of its addresses that our port can reach.
+    /// Makes one call. The host name is looked up afresh, and successive attempts take turns among
+    /// those of its addresses that our socket can reach.
     async fn call(&self, attempt: usize, patience: Duration) -> io::Result<Connection> {
         let has_ipv6 = self.port.endpoint.local_addr()?.is_ipv6();
         let found = lookup_host(&self.address).await?;

@@ -1,9 +1,9 @@
-//! Telling a validator that another process is using its key.
+//! Tells a validator that another process is using its key.
 //!
-//! A validator never calls itself, so only its peers can see such a duplicate. They see a new
-//! connection from another address take the place of the old one, and they say so as they close the
-//! old one. If the validator has merely moved, nobody is left at the old address to hear it. If a
-//! process does hear it, two processes hold the key.
+//! A validator never calls itself, so only its peers can see such a duplicate. A peer sees a new
+//! connection from another address replace the old one, and reports that in the reason with which
+//! it closes the old one. If the validator has merely moved, nothing is left at the old address to
+//! receive the report. So if a process does receive it, two processes hold the key.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -19,7 +19,8 @@ use crate::metrics::{Metrics, labelled};
 /// The code with which a connection is closed when one from another address replaces it. The
 /// reason that goes with it is that address.
 const REPLACED_FROM_ELSEWHERE: VarInt = VarInt::from_u32(1);
-/// The two processes take the link from each other several times a second.
+/// Warnings are limited, because two processes with one key take the link from each other several
+/// times a second.
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(60);
 
 /// Closes a connection that `fresh` replaces, and says so if `fresh` comes from another address.

@@ -1,12 +1,13 @@
-//! QUIC runs on a clock that goes at half speed.
+//! Runs the QUIC library on a clock that goes at half speed, so that it sends fewer packets.
 //!
-//! A packet goes to each peer every 40 ms anyway, and QUIC's acknowledgements could ride on it. But
-//! on a short path the library holds an acknowledgement for 25 ms at most, whatever it is asked. So a
-//! third of all packets were acknowledgements alone, each of which woke both machines. By a clock at
-//! half speed, those 25 ms last for 50.
+//! We send each peer a packet every 40 ms anyway, and QUIC's acknowledgements could travel in
+//! those. But on a short path the library delays an acknowledgement by 25 ms at most, whatever its
+//! settings. So a third of all packets would hold only acknowledgements, and each of those wakes
+//! both machines. On a clock at half speed, the library's 25 ms really last 50 ms.
 //!
-//! Almost all of QUIC's other waits are multiples of the round trip, which it measures by the same
-//! clock, so they last as long as before. Any other time must be converted on its way in or out.
+//! Almost all of QUIC's other timers are multiples of the round trip, which it measures by the same
+//! clock, so their real length does not change. Any other duration must be converted when it is
+//! passed to the library or read from it.
 
 use std::io;
 use std::net::UdpSocket;
@@ -17,12 +18,12 @@ use std::time::{Duration, Instant};
 
 use quinn::{AsyncTimer, AsyncUdpSocket, Runtime, TokioRuntime};
 
-/// What QUIC takes a real time for.
+/// Converts a real duration to QUIC's clock.
 pub fn to_quic(real: Duration) -> Duration {
     real / 2
 }
 
-/// How long a time that QUIC reports really is.
+/// Converts a duration on QUIC's clock to real time.
 pub fn to_real(quic: Duration) -> Duration {
     quic * 2
 }
@@ -40,7 +41,7 @@ impl HalfSpeed {
         }
     }
 
-    /// When this clock will really show a time.
+    /// The real time at which this clock will show `shown`.
     fn when(self, shown: Instant) -> Instant {
         self.start + to_real(shown - self.start)
     }

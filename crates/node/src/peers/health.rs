@@ -1,4 +1,5 @@
-//! Watching a connection: whether it still carries both ways, and whether it keeps up.
+//! Watches one connection through QUIC's statistics. It tells the link when either direction has
+//! fallen silent, and warns the operator when the connection cannot keep up with what we send.
 
 use std::time::Duration;
 
@@ -11,16 +12,18 @@ use tracing::warn;
 use super::half_speed::to_real;
 use crate::metrics::{Metrics, labelled};
 
-/// How often a connection is looked at. A heartbeat goes out if nothing else did since the last look.
+/// The time between two checks of a connection. A keep-alive is sent if nothing else was since the
+/// last check.
 pub const BEAT: Duration = Duration::from_millis(400);
-/// Three beats. With a round trip added, it is more than a sound connection is ever quiet for.
+/// A working connection is never quiet for as long as this (three beats) plus a round trip.
 const SILENCE: Duration = Duration::from_millis(1200);
-/// A link that keeps up has less than this waiting at some moment in every [`BEHIND_FOR`].
+/// A link counts as keeping up if its backlog falls below this many bytes at least once in every
+/// [`BEHIND_FOR`].
 const SMALL_BACKLOG: u64 = 64 << 10;
 const BEHIND_FOR: Duration = Duration::from_secs(10);
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(60);
 
-/// What the operator is told about the link to one peer.
+/// The metrics of the link to one peer.
 pub struct Gauges {
     name: String,
     backlog: Gauge,
@@ -41,15 +44,17 @@ impl Gauges {
     }
 }
 
-/// What has been seen of one connection, beat by beat.
+/// The health of one connection, which is updated at each beat.
 pub struct Health<'a> {
     gauges: &'a Gauges,
     last: ConnectionStats,
     delivered: u64,
-    /// When the peer's messages or heartbeats last came, and when it last acknowledged ours.
+    /// When a message or keep-alive last came from the peer. `acknowledged` is when the peer last
+    /// acknowledged new bytes of ours.
     heard: Instant,
     acknowledged: Instant,
-    /// About how much QUIC has taken from the queues and not yet sent. It does not say.
+    /// An estimate of the bytes that QUIC has taken from our queues and not yet sent. The library
+    /// does not report this.
     unsent: u64,
     kept_up: Instant,
     warned: Option<Instant>,
@@ -70,15 +75,16 @@ impl<'a> Health<'a> {
         }
     }
 
-    /// Takes in a beat in which `written` bytes left the queues, and `queued` are still there.
-    /// The peer has acknowledged `delivered` bytes since the connection began.
+    /// Updates the health after a beat in which `written` bytes left the queues, and `queued` bytes
+    /// remain. The peer has acknowledged `delivered` bytes since the connection began.
     pub fn observe(&mut self, stats: ConnectionStats, delivered: u64, written: u64, queued: u64) {
         let (now, last) = (Instant::now(), std::mem::replace(&mut self.last, stats));
         let grew = |count: fn(&ConnectionStats) -> u64| count(&stats).saturating_sub(count(&last));
         if grew(|stats| stats.frame_rx.stream + stats.frame_rx.datagram) > 0 {
             self.heard = now;
         }
-        // Counting acknowledgements would not do, since a peer repeats its last one in every packet.
+        // We count acknowledged bytes and not ACK frames, since a peer repeats its last ACK in
+        // every packet.
         if std::mem::replace(&mut self.delivered, delivered) < delivered {
             self.acknowledged = now;
         }
@@ -94,7 +100,7 @@ impl<'a> Health<'a> {
         self.gauges
             .lost_packets
             .inc_by(grew(|stats| stats.path.lost_packets));
-        // A silent peer is not slow but unreachable, which is reported elsewhere.
+        // A silent peer counts as unreachable rather than slow, and that is reported elsewhere.
         if backlog < SMALL_BACKLOG || self.is_silent() {
             self.kept_up = now;
         }
@@ -111,8 +117,8 @@ impl<'a> Health<'a> {
         }
     }
 
-    /// Whether either direction has stopped. After an outage one direction can be left waiting out a
-    /// long back-off while the other speaks again, so both must show life.
+    /// Whether either direction has stopped. Both are checked because, after an outage, one
+    /// direction can still be in a long back-off when the other is working again.
     pub fn is_silent(&self) -> bool {
         self.heard.min(self.acknowledged).elapsed() >= SILENCE + to_real(self.last.path.rtt)
     }
@@ -134,7 +140,8 @@ mod tests {
 
     use super::*;
 
-    /// Plays beats in which the peer is heard, and this much is written and sent.
+    /// Simulates `time` of beats. In each, the peer is heard, and these many bytes are written and
+    /// sent.
     async fn play(health: &mut Health<'_>, time: Duration, written: u64, sent: u64) {
         for _ in 0..time.div_duration_f32(BEAT) as u32 {
             advance(BEAT).await;

@@ -1,9 +1,11 @@
-//! The link to one peer, through whatever connections come and go.
+//! The link to one peer. It outlives any one connection, and replaces a connection that fails.
 //!
-//! A connection that falls silent is kept while a new one is sought. If it speaks again first, either
-//! the path has become slow or an outage has ended, and one brief call tells which. On a slow path
-//! the call fails, and the connection is kept. After an outage it succeeds and takes over, because
-//! the old connection takes the outage for a round trip, and may wait as long again before it resends.
+//! A connection that falls silent is kept while we try to make a new one. If the old one comes back
+//! to life first, then either the path has become slow or an outage has ended. One call with a
+//! short timeout tells which. On a slow path that call fails, and the old connection is kept. After
+//! an outage the call succeeds, and its connection takes over. That is better because the old
+//! connection has measured the outage as a round trip, and may wait as long again before it
+//! retransmits.
 
 use std::future::pending;
 use std::io;
@@ -31,21 +33,23 @@ pub enum LinkState {
 
 pub struct Link {
     pub peer: ValidatorId,
-    /// By channel.
+    /// The two pipes, indexed by channel.
     pub pipes: [Pipe; 2],
     pub state: watch::Sender<LinkState>,
     pub gauges: Gauges,
     pub duplicates: duplicate::DuplicateReports,
 }
 
-/// Where a link's connections come from. Of two validators, the lower calls the higher.
+/// Where a link's connections come from. Of two validators, the one with the lower number calls the
+/// other.
 pub enum ConnectionSource {
     Dial(Dialer),
     Accept(mpsc::Receiver<Session>),
 }
 
 impl Link {
-    /// Keeps the link up for ever. All links beat together from `origin`, to share their wake-ups.
+    /// Keeps the link up for ever. All links time their health checks from the same `origin`, so
+    /// that they share wake-ups.
     pub async fn run(
         self: Arc<Self>,
         mut source: ConnectionSource,
@@ -54,7 +58,7 @@ impl Link {
     ) {
         let mut session = self.next(&mut source).await;
         loop {
-            // A peer that reconnects is sent everything again, so it may not do so at will.
+            // A peer that reconnects is sent our votes again, so we limit how often it may do so.
             let earliest = Instant::now() + RETRY;
             self.start_afresh(LinkState::Live);
             deliver(Arrival::Connected(self.peer));
@@ -72,7 +76,8 @@ impl Link {
                 never = carry => never,
                 fresh = async { sleep_until(earliest).await; self.next(&mut source).await } => fresh,
             };
-            // When we are the caller, a new address is only another one of the peer's DNS records.
+            // Only the side that is called reports a new address. When we are the caller, it is
+            // just another of the peer's DNS records.
             if matches!(source, ConnectionSource::Accept(_)) {
                 duplicate::close_replaced(&connection, &session.connection);
             }
@@ -131,7 +136,8 @@ impl Link {
             }
             let stats = connection.stats();
             if std::mem::replace(&mut frames_sent, stats.frame_tx.stream) == frames_sent {
-                // Unlike a stream, a datagram gets through to a peer that is too busy to read.
+                // Nothing was sent since the last beat, so send a keep-alive. Unlike stream data, a
+                // datagram gets through to a peer that is too busy to read.
                 connection
                     .send_datagram(Bytes::from_static(&[0]))
                     .map_err(io::Error::other)?;

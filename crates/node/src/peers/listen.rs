@@ -1,5 +1,8 @@
-//! The peer port. Until a caller has proved a validator's key it holds one of a few slots, which it
-//! loses to later callers, so strangers can fill neither our memory nor the port.
+//! Accepts incoming calls on the peer port, and hands each to its link once the caller has proved
+//! that it holds a validator's key.
+//!
+//! Until then, a call takes one of a fixed number of slots, and may be evicted by a later call. So
+//! strangers can neither use up our memory nor keep validators out.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -16,20 +19,22 @@ use tracing::debug;
 use super::quic::Session;
 use super::{HANDSHAKE, Switchboard};
 
-/// Room for every call of the largest mesh at once, twice over.
+/// The most calls that may be unproven at once. This is enough for every peer in the largest mesh
+/// to make two calls at once.
 pub const SLOTS: usize = 512;
 
-/// The links that wait to be called.
+/// The links whose peers call us, each with the channel on which it takes new connections.
 pub type Callers = HashMap<ValidatorId, mpsc::Sender<Session>>;
 
 pub async fn listen(switchboard: Arc<Switchboard>) {
     let mut unproven: VecDeque<(IpAddr, AbortHandle)> = VecDeque::new();
     while let Some(call) = switchboard.endpoint.accept().await {
-        // A flood of callers gets one turn for each turn of the peers.
+        // Yield after each call, so that a flood of callers cannot starve the connected peers.
         tokio::task::yield_now().await;
         unproven.retain(|(_, task)| !task.is_finished());
-        // Anyone can forge a packet's address. When slots run short, a caller must first show that it
-        // can hear us there, which costs us no memory and no signature.
+        // Anyone can forge a packet's source address. So when slots run short, a caller must first
+        // show that it can receive at its address (a QUIC retry), which costs us no memory and no
+        // signature.
         if unproven.len() >= SLOTS / 2 && !call.remote_address_validated() {
             let _ = call.retry();
             continue;

@@ -3,17 +3,20 @@
 //! Each pair of validators shares one QUIC connection, with a stream for each [`Channel`]. The
 //! protocol relies on these properties:
 //!
-//! - While a connection lasts, each channel delivers every message, in order. Messages are lost only
-//!   with a connection, and both sides hear of the next one as [`Arrival::Connected`].
-//! - Votes never wait behind parcels, in a queue or for a lost packet.
-//! - A slow connection is never given up. A dead one is replaced within a second of a heal.
-//! - Each link has its own queue out and its own credit in. A peer that reads too slowly loses its
-//!   own connection, and one that floods waits for its own turn.
+//! - While a connection lasts, each channel delivers every message, in order. Messages are lost
+//!   only when a connection is, and both sides are told of the next connection by
+//!   [`Arrival::Connected`].
+//! - Votes never wait behind parcels, either in a queue or for a lost packet to be sent again.
+//! - A connection is never given up for being slow. A dead one is replaced within a second of the
+//!   network healing.
+//! - Each link has its own outgoing queue and its own incoming flow control. A peer that reads too
+//!   slowly loses only its own connection, and one that floods us delays only itself.
 //!
-//! From the top down: a [`link`] keeps a connection to one peer, which it gets from [`dial`] or
-//! [`listen`] and watches through [`health`]. For each channel it has a [`pipe`], which turns the
-//! messages in a [`queue`] into the bytes of [`wire`], and back. [`quic`], [`tls`], [`congestion`]
-//! and [`half_speed`] set up the library underneath. The [`switchboard`] holds the links of each era.
+//! From the top down: the [`switchboard`] holds the links of each era. A [`link`] keeps a
+//! connection to one peer, which it gets from [`dial`] or [`listen`] and watches through
+//! [`health`]. For each channel it has a [`pipe`], which turns the messages in a [`queue`] into the
+//! bytes of [`wire`], and back. [`quic`], [`tls`], [`congestion`] and [`half_speed`] set up the
+//! QUIC library underneath.
 
 mod congestion;
 mod dial;
@@ -59,12 +62,13 @@ const HANDSHAKE: Duration = Duration::from_secs(15);
 /// The least time between two calls, or two connections, on one link.
 const RETRY: Duration = Duration::from_millis(250);
 
-/// The largest packet: room for the longest answer to a pull.
+/// The usual limit on a packet's size. It has room for the longest answer to a pull.
 const MAX_PACKET: usize = 8 << 20;
-/// For how long a peer that was asked for batches may begin a [larger one](oversize).
+/// How long after we ask a peer for batches it may start a packet that is [over the
+/// limit](oversize).
 const BATCHES_WITHIN: Duration = Duration::from_secs(120);
 
-/// A peer is served more batches only while less than this waits for it.
+/// A peer is sent more batches only while fewer than this many bytes are queued for it.
 const ROOM_FOR_BATCHES: usize = 4 << 20;
 
 fn name(channel: Channel) -> &'static str {
@@ -78,7 +82,8 @@ fn name(channel: Channel) -> &'static str {
 pub enum Arrival<'a> {
     /// A connection to the peer is new, so packets in either direction may have been lost.
     Connected(ValidatorId),
-    /// A message came, in its usual encoding and not yet decoded. Its link reads only so far ahead of the credit that has been dropped.
+    /// A message has come, in its usual encoding and not yet decoded. Drop `credit` once the
+    /// message has been handled, because the link stops reading while too much credit is held.
     Packet {
         from: ValidatorId,
         position: Option<SignedPosition>,
@@ -87,7 +92,7 @@ pub enum Arrival<'a> {
     },
 }
 
-/// Takes arrivals, without waiting.
+/// The callback that takes arrivals. It must not block.
 pub type Deliver = Arc<dyn Fn(Arrival) + Send + Sync>;
 
 /// The links to all peers.
@@ -96,7 +101,8 @@ pub struct PeerLinks {
 }
 
 impl PeerLinks {
-    /// Starts a link's task for each peer. Also gives the links that wait to be called, and the tasks.
+    /// Starts a task for the link to each peer. Also returns the channels of the links whose peers
+    /// call us, and the tasks.
     fn start(
         genesis: &Genesis,
         me: ValidatorId,
@@ -144,8 +150,8 @@ impl PeerLinks {
         (Self { links }, callers, tasks)
     }
 
-    /// Queues a message for a peer that is connected. It arrives after all that were sent before it
-    /// on its channel, or else the connection ends.
+    /// Queues a message for a peer, or drops it if the peer is not connected. A queued message
+    /// arrives after all that were sent before it on its channel, unless the connection ends.
     pub fn send(
         &self,
         to: ValidatorId,

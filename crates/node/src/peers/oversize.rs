@@ -1,8 +1,10 @@
-//! Packets beyond the usual limit. Only a batch is that large, and the genesis allows one of
-//! gigabytes, which no peer may make us hold on its word alone.
+//! Decides whether to read a packet that is larger than the usual limit. Only a batch can be that
+//! large. The genesis may allow a batch of gigabytes, and a peer must not be able to make us buffer
+//! that much just by claiming to have one.
 //!
-//! So such a packet must show, within the usual limit, a header that a quorum has signed and that
-//! accounts for the rest of its length. And only f + 1 are read at a time: liars can't take every turn.
+//! So the start of such a packet, within the usual limit, must hold a header that a quorum has
+//! signed, and whose counts account for the rest of the length. Only f + 1 such packets are read at
+//! a time. That bounds the memory, and still leaves one turn that liars cannot take.
 
 use std::io;
 
@@ -11,7 +13,7 @@ use tidemark_protocol::Message;
 use tidemark_types::{Genesis, SignedHeader, encode};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// What all of a validator's links share.
+/// The limit on large packets, which all the links of one era share.
 pub struct Oversize {
     genesis: Genesis,
     turns: Semaphore,
@@ -25,7 +27,8 @@ impl Oversize {
         }
     }
 
-    /// Waits for a turn to read the rest of a packet that begins with `start`, if it may be so long.
+    /// Checks that a packet that begins with `start` may have this length, and waits for a turn to
+    /// read the rest.
     pub async fn admit(&self, start: &[u8], length: usize) -> io::Result<SemaphorePermit<'_>> {
         let vouched = last_batch(start).is_some_and(|(offset, signed)| {
             signed.verify(&self.genesis).is_ok() && length <= offset + signed.most_bytes()
@@ -39,7 +42,8 @@ impl Oversize {
     }
 }
 
-/// Where an answer's last batch begins, and its header. All before it are small.
+/// The offset and header of the last batch in a `Batches` message. The batches before it are small,
+/// since an answer ends as soon as it is full.
 fn last_batch(start: &[u8]) -> Option<(usize, SignedHeader)> {
     let empty = encode(&Message::Batches(Vec::new()));
     let rest = &mut start.strip_prefix(&empty[..empty.len() - size_of::<u32>()])?;

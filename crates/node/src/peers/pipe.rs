@@ -1,7 +1,9 @@
-//! One channel to one peer: writing its queue to a stream of bytes, and reading the peer's.
+//! One channel to one peer. A [`Pipe`] writes its queue of messages to a QUIC stream, and reads the
+//! peer's messages from that stream.
 //!
-//! All peers share one thread. Reading and writing each give it up after every [`TURN`] of work,
-//! which includes the decoding of what is delivered, so a busy peer delays the others by that much.
+//! All peers share one thread. Reading and writing each yield it after every [`TURN`] bytes of
+//! work, which includes decoding what was read. So a busy peer delays the others by no more than
+//! that.
 
 use std::convert::Infallible;
 use std::io;
@@ -25,27 +27,29 @@ use crate::metrics::ChannelCounters;
 
 /// The bytes that are read or written in one turn on the thread.
 const TURN: usize = 64 << 10;
-/// What a frame counts as in a turn, besides its length.
+/// The extra bytes of work that each frame counts as, on top of its length.
 const FRAME_WORK: usize = 1 << 10;
-/// The least room that a read is given.
+/// The least free space that the buffer has for each read.
 const READ: usize = 16 << 10;
 /// A buffer that has grown past this gives the memory back.
 const KEPT: usize = 2 * TURN;
-/// The most messages that a channel's credit covers, however small they are.
+/// The most messages that may be delivered and not yet handled, however small they are.
 const MESSAGES: usize = 512;
 
-/// The only way that reading or writing ends.
+/// The result of reading or writing, which only ever ends with an error.
 pub type PipeError = io::Result<Infallible>;
 
 pub struct Pipe {
     pub queue: Queue,
-    /// Until when the peer may begin a packet as large as a batch.
+    /// Until this time the peer may start a packet larger than `MAX_PACKET`, because we have asked
+    /// it for batches.
     pub batches_until: Mutex<Instant>,
     peer: ValidatorId,
     traffic: ChannelCounters,
     written: AtomicU64,
     oversize: Arc<Oversize>,
-    /// The bytes that may yet be delivered before the validator has handled earlier ones.
+    /// Flow control: how many more bytes may be delivered before the validator has handled earlier
+    /// ones.
     credit: Arc<Semaphore>,
     full_credit: usize,
 }
@@ -80,7 +84,8 @@ impl Pipe {
         self.written.swap(0, Ordering::Relaxed)
     }
 
-    /// Writes what is queued, and all that fits in a turn at once, so that it shares packets.
+    /// Writes the queued messages, until the stream fails. Up to a turn's worth are written at
+    /// once, so that they share UDP packets.
     pub async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> PipeError {
         let (mut encoder, mut bytes) = (Encoder::default(), Vec::new());
         loop {
@@ -102,7 +107,8 @@ impl Pipe {
         }
     }
 
-    /// Delivers the peer's messages, as fast as the validator handles them.
+    /// Reads and delivers the peer's messages, no faster than the validator handles them, until the
+    /// stream fails.
     pub async fn read(&self, mut reader: impl AsyncRead + Unpin, deliver: &Deliver) -> PipeError {
         let (mut decoder, mut buffer, mut work) = (Decoder::default(), BytesMut::new(), 0);
         loop {
@@ -156,7 +162,8 @@ impl Pipe {
     }
 }
 
-/// Reads until `buffer` holds `length` bytes. It grows with what arrives, not with what is claimed.
+/// Reads until `buffer` holds `length` bytes. The buffer grows only as bytes arrive, so a false
+/// length allocates nothing.
 async fn fill(
     reader: &mut (impl AsyncRead + Unpin),
     buffer: &mut BytesMut,

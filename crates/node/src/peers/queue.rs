@@ -1,7 +1,7 @@
-//! What waits to be written to one peer on one channel.
+//! The queue of messages that are waiting to be written to one peer on one channel.
 //!
-//! A message waits as it is, sharing its parcels with the other peers' queues, and is encoded only
-//! when the connection has room for it.
+//! A message is encoded only when the connection has room for it. Until then it shares its parcels
+//! with the other peers' queues, so a parcel is in memory only once.
 
 use std::collections::VecDeque;
 
@@ -12,14 +12,15 @@ use tokio::sync::Notify;
 use super::MAX_PACKET;
 use super::wire::SUBMISSION;
 
-/// About what a waiting message, or a parcel apart from its submissions, takes in memory.
+/// Roughly the memory that a queued message or a parcel takes, not counting its contents.
 const OVERHEAD: usize = 256;
 
 /// A message, and the position that its sender's write-ahead log had reached.
 pub type QueuedMessage = (Option<SignedPosition>, Message);
 
-/// It never makes its sender wait, and never loses one message while keeping later ones: when it
-/// is full it [overflows](Self::has_overflowed), and takes nothing more until it is cleared.
+/// A bounded queue that never blocks its sender, and never drops one message while keeping later
+/// ones. When it is full it [overflows](Self::has_overflowed), and takes nothing more until it is
+/// cleared.
 pub struct Queue {
     limit: usize,
     state: Mutex<QueueState>,
@@ -43,7 +44,7 @@ impl Queue {
         }
     }
 
-    /// About how much is waiting.
+    /// Roughly how many bytes are waiting.
     pub fn bytes(&self) -> usize {
         self.state.lock().bytes
     }
@@ -84,7 +85,8 @@ impl Queue {
     }
 }
 
-/// One huge batch must not overflow a queue by itself, so it counts only as the largest usual packet.
+/// The bytes that a message counts as in a queue. A huge batch counts as only `MAX_PACKET`, so that
+/// it cannot overflow a queue by itself.
 fn weight(message: &Message) -> usize {
     let bytes = match message.parcels() {
         [] => borsh::object_length(message).expect("no message comes near the largest number"),

@@ -1,4 +1,4 @@
-//! The links over real sockets.
+//! Tests of the peer links, over real UDP sockets.
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -70,7 +70,7 @@ struct Node {
 }
 
 impl Node {
-    /// A validator that calls the higher ones at these addresses, in order.
+    /// Starts a validator that calls its higher-numbered peers at these addresses, in order.
     async fn start(me: ValidatorId, higher: &[SocketAddr]) -> Self {
         let socket = socket();
         let address = socket.local_addr().unwrap();
@@ -196,12 +196,12 @@ pub fn parcel(submissions: Vec<Submission>) -> Message {
     )
 }
 
-/// Calls as `key` would, expecting the highest validator to answer.
+/// Calls with this key, and expects the highest-numbered validator to answer.
 async fn call(to: SocketAddr, genesis: &Genesis, key: &SecretKey) -> io::Result<Session> {
     Session::open(Port::new(genesis, key, socket())?.call(to, IDS[2]).await?).await
 }
 
-/// Calls as `key` would, and says whether a heartbeat comes back.
+/// Calls with this key, and returns whether a heartbeat comes back.
 async fn is_heard(address: SocketAddr, genesis: &Genesis, key: &SecretKey) -> bool {
     let Ok(session) = call(address, genesis, key).await else {
         return false;
@@ -212,7 +212,8 @@ async fn is_heard(address: SocketAddr, genesis: &Genesis, key: &SecretKey) -> bo
         .is_ok()
 }
 
-/// Begins a frame on the bulk channel of a new connection, and waits for the connection to be ended.
+/// Starts a frame on the bulk channel of a new connection, and returns whether the node then closes
+/// the connection.
 async fn is_ended_by(node: &Node, kind: u8, length: usize, start: &[u8]) -> bool {
     let mut session = call(node.address, &genesis(0), &keys()[0]).await.unwrap();
     let (writer, _) = &mut session.streams[Channel::Bulk as usize];
@@ -221,7 +222,7 @@ async fn is_ended_by(node: &Node, kind: u8, length: usize, start: &[u8]) -> bool
     timeout(PATIENCE, session.connection.closed()).await.is_ok()
 }
 
-/// What happens to the packets on a path, each way.
+/// The delay and the loss on a path, in each direction.
 #[derive(Clone, Copy, Default)]
 struct Weather {
     delay: Duration,
@@ -387,7 +388,8 @@ async fn calls_from_forged_addresses_hold_only_half_the_slots() {
         &Metrics::default(),
     );
     ear.set_nonblocking(true).unwrap();
-    // The first packets of real calls are sent on from an address that never answers.
+    // Forward the first packets of real calls from an address that never answers, as if it were
+    // forged.
     let stranger = Port::new(&genesis(0), &SecretKey::from_seed([9; 32]), socket()).unwrap();
     let (forger, mut packet, mut calls) = (socket(), [0; 2048], Vec::new());
     for _ in 0..listen::SLOTS {

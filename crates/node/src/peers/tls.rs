@@ -1,8 +1,10 @@
-//! TLS 1.3 with raw public keys (RFC 7250): each side proves a key of the genesis, and there are
-//! no certificates to issue or to expire.
+//! Authenticates validators to each other, using TLS 1.3 with raw public keys (RFC 7250). Each side
+//! proves that it holds the key of a member of the committee, so there are no certificates to issue
+//! or to expire.
 //!
-//! The application protocol names the format's version and the era, by the hash of its amendment or
-//! of the genesis. Two sides that differ on either never finish a handshake.
+//! The application protocol (ALPN) names the wire format's version and the era. An era is named by
+//! the hash of the amendment that began it, or of the genesis. Two sides that differ on either
+//! never finish a handshake.
 
 use std::sync::Arc;
 
@@ -26,7 +28,7 @@ const FORMAT: u32 = 2;
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// Both sides of the handshake, for one validator.
+/// One validator's TLS settings for one era, as both client and server.
 pub struct Tls {
     members: Arc<Members>,
     identity: Arc<CertifiedKey>,
@@ -55,7 +57,8 @@ impl Tls {
         }
     }
 
-    /// The side that is called, for all the eras in which one validator has a seat, if it has any.
+    /// The server's settings, which accept calls for all of these eras. Returns `None` if there are
+    /// no eras.
     pub fn server(eras: &[&Self]) -> Option<ServerConfig> {
         let identity = AlwaysResolvesServerRawPublicKeys::new(eras.first()?.identity.clone());
         let members = Members(eras.iter().flat_map(|era| era.members.0.clone()).collect());
@@ -69,7 +72,7 @@ impl Tls {
         Some(server)
     }
 
-    /// The side that calls.
+    /// The client's settings.
     pub fn client(&self) -> ClientConfig {
         let identity = AlwaysResolvesClientRawPublicKeys::new(self.identity.clone());
         let mut client = ClientConfig::builder_with_provider(provider())
@@ -93,7 +96,7 @@ fn provider() -> Arc<CryptoProvider> {
     Arc::new(aws_lc_rs::default_provider())
 }
 
-/// The validators' keys as TLS presents them, in the order of the genesis.
+/// The validators' keys as TLS presents them, in the order of the committee.
 #[derive(Debug)]
 struct Members(Vec<Vec<u8>>);
 

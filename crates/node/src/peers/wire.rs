@@ -1,22 +1,22 @@
-//! Messages as bytes. Both ends of a channel remember a little of what has crossed it, so that it
-//! need not cross again, and both start afresh with each connection.
+//! The encoding of messages on a link. Both ends of a channel remember a little of what has been
+//! sent, so that it need not be sent again. They start afresh with each connection.
 //!
-//! A channel carries frames. Each is a little-endian `u32` length, a byte that gives its kind, and
-//! as many more bytes as the length says:
+//! A channel carries frames. Each has a little-endian `u32` length, one byte for its kind, and then
+//! a body of that length:
 //!
 //! | kind | holds |
 //! |---|---|
 //! | [`POSITION`] | the sender's position, which goes with every message until the next such frame |
-//! | [`PLAIN`] | one message in its usual encoding |
+//! | [`PLAIN`] | one message in its usual (Borsh) encoding |
 //! | [`PACKED`] | one message with its submissions shortened |
 //!
-//! A packed message is a series of pieces: a length and that many bytes of the usual encoding, then a
-//! count and that many short submissions. A short submission leaves out its epoch if that is the same
-//! as the one before, and its hash if that is the last one sent for its project. It takes about 72
-//! bytes in place of 112. Numbers are LEB128.
+//! A packed message is a series of pieces. Each piece has a length and that many bytes of the usual
+//! encoding, and then a count and that many short submissions. A short submission leaves out its
+//! epoch if that is the same as the previous submission's, and its hash if that is the last one
+//! sent for its project. It takes about 72 bytes instead of 112. Numbers are LEB128.
 //!
-//! Unpacking gives back the usual encoding exactly, so this module knows nothing of the other fields
-//! of a message, and checks nothing that the message's own decoder will check.
+//! Unpacking gives back the usual encoding exactly. So this module knows nothing of a message's
+//! other fields, and checks nothing that the message's own decoder will check.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_protocol::{Message, SignedPosition};
@@ -24,7 +24,7 @@ use tidemark_types::{Claim, Epoch, Hash, ProjectId, Submission, SubmitterId, dec
 
 use super::MAX_PACKET;
 
-/// The length and the kind.
+/// The bytes in a frame's header: the length and the kind.
 pub const HEAD: usize = 5;
 pub const POSITION: u8 = 0;
 pub const PLAIN: u8 = 1;
@@ -32,14 +32,16 @@ pub const PACKED: u8 = 2;
 
 /// The size of a submission in the usual encoding.
 pub const SUBMISSION: usize = 112;
-/// How many projects' hashes are remembered: a megabyte at most. Further projects share these places.
+/// How many projects' last hashes are remembered, which takes a megabyte at most. Projects with
+/// higher numbers share these slots.
 const PROJECTS: usize = 1 << 15;
-/// Flags below a short submission's project, which say what it has not left out.
+/// Flags in the low bits of a short submission's project number. They say whether its epoch and its
+/// hash are included.
 const HAS_EPOCH: u64 = 1;
 const HAS_HASH: u64 = 2;
 const FLAG_BITS: u32 = 2;
 
-/// What both ends remember.
+/// The state that the two ends of a channel keep in step.
 #[derive(Default)]
 struct CodecState {
     position: Option<SignedPosition>,
@@ -118,7 +120,7 @@ impl Encoder {
     }
 }
 
-/// A frame that no [`Encoder`] writes.
+/// The error for a frame that no [`Encoder`] would have written.
 #[derive(Debug, PartialEq)]
 pub struct Malformed;
 
@@ -138,8 +140,9 @@ impl Decoder {
         Ok(())
     }
 
-    /// The usual encoding of a [`PACKED`] frame's message. It is less than twice as long as the
-    /// frame, whatever counts the frame claims, and no longer than [`MAX_PACKET`].
+    /// Expands a [`PACKED`] frame into its message's usual encoding. Whatever counts the frame
+    /// claims, the result is less than twice as long as the frame, and no longer than
+    /// [`MAX_PACKET`].
     pub fn unpack(&mut self, mut body: &[u8]) -> Result<Vec<u8>, Malformed> {
         let mut usual = Vec::with_capacity(MAX_PACKET.min(2 * body.len()));
         while !body.is_empty() {

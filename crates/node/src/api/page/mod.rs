@@ -1,4 +1,5 @@
-//! The status page: three static files that read the public API, and nothing from anywhere else.
+//! Serves the status page. It is three static files, which read the public API and load nothing
+//! from anywhere else.
 
 use axum::Router;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};

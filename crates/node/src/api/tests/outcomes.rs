@@ -24,7 +24,8 @@ impl Fixture {
         parse(self.post("/v1/outcomes", serde_json::json!(request)).await).await
     }
 
-    /// A client for which each validator is one of these, in order, and the last is all the rest.
+    /// A client whose validators are these servers, in order. The last server stands in for all the
+    /// remaining validators.
     fn client(servers: &[&Self]) -> Client {
         let url = |index: usize| servers[index.min(servers.len() - 1)].url.clone();
         let validators = (0..4).map(url).collect();
