@@ -1,4 +1,4 @@
-//! Waiting by the wall clock, which the genesis and the record both go by.
+//! Sleeping until a wall-clock time. Both the genesis and the record use Unix time.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Ctrl-C and SIGTERM, turned into an orderly end.
+//! Turns Ctrl-C and SIGTERM into a clean shutdown.
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};

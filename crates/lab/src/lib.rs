@@ -1,4 +1,10 @@
-//! Runs a whole mesh of real processes on one machine, loads it, breaks it and audits it.
+//! The lab: tools that run a whole mesh of real processes, send it traffic, inject faults, and
+//! check the results.
+//!
+//! It implements the commands `devnet`, `bench`, `layout`, `load` and `audit`. The `mesh` module
+//! starts the processes, `links` simulates the network between them, and `faults` breaks them.
+//! `workload` defines the traffic and `load` sends it. What clients and readers saw is kept as a
+//! `record`, which `audit` checks against the five promises.
 
 pub mod audit;
 pub mod bench;

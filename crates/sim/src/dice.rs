@@ -1,4 +1,5 @@
-//! The only source of chance.
+//! The simulator's seeded random numbers. Every random choice comes from here, so a run can be
+//! repeated exactly.
 
 use std::ops::RangeInclusive;
 
@@ -8,11 +9,12 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidemark_types::{Hash, ValidatorId, ValidatorSet};
 
-/// A stream of random choices, fixed by its name.
+/// A stream of random choices, determined by a purpose and a seed.
 pub(crate) struct Dice(ChaCha8Rng);
 
 impl Dice {
-    /// Each part of a run has its own stream, so that a change to one leaves the others alone.
+    /// Each part of a run has its own stream, so that a change to one part does not alter the
+    /// others' random choices.
     pub fn new(purpose: &str, seed: impl BorshSerialize) -> Self {
         Self(ChaCha8Rng::from_seed(Hash::tagged(purpose, &seed).0))
     }

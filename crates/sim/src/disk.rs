@@ -1,4 +1,5 @@
-//! A disk in memory, which keeps no more than the [`Disk`] contract obliges it to.
+//! A simulated disk. It keeps only what the [`Disk`] contract guarantees, so a validator that
+//! relies on anything more fails here.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -9,7 +10,8 @@ use tidemark_types::{Epoch, FinalBatch, ValidatorId};
 
 use crate::dice::Dice;
 
-/// Takes a step apart, for one who means to decide for itself what leaves and when.
+/// Separates a step's writes from its output without syncing, so that the simulator or a liar can
+/// decide when each takes effect.
 pub(crate) fn pry_open(unsynced: Unsynced) -> (Writes, Output) {
     struct Pocket(Writes);
 
@@ -27,7 +29,7 @@ pub(crate) fn pry_open(unsynced: Unsynced) -> (Writes, Output) {
     (pocket.0, output)
 }
 
-/// What has been synced.
+/// Everything that one validator has synced.
 #[derive(Clone, Default)]
 pub(crate) struct SimDisk {
     /// It has gaps where the validator has skipped, and lacks what its operator does not keep.
@@ -100,7 +102,7 @@ impl SimDisk {
         );
     }
 
-    /// The furthest position that it remembers for a peer.
+    /// The latest position of a peer that is recorded on this disk.
     pub fn witnessed(&self, peer: ValidatorId) -> Option<Position> {
         let positions = self.wal.iter().filter_map(|record| match record {
             Record::Witnessed(of, signed) if *of == peer => Some(signed.position),
@@ -109,7 +111,8 @@ impl SimDisk {
         positions.max()
     }
 
-    /// Completes a sync, and then prunes all that it may, some of it, or nothing.
+    /// Completes a sync. If the writes allow pruning, a random amount of what may be pruned is
+    /// removed.
     pub fn write(&mut self, writes: &Writes, dice: &mut Dice) {
         if let Some(floor) = writes.prune_below {
             let zeal = dice.pick(&[100, 100, 50, 0]);
@@ -122,7 +125,7 @@ impl SimDisk {
         self.wal.extend_from_slice(&writes.records);
     }
 
-    /// The part of a sync that reached the disk before the power went.
+    /// A torn write: the random prefix of a sync that reached the disk before the power failed.
     pub fn torn(mut writes: Writes, dice: &mut Dice) -> Writes {
         let kept = dice.roll(0..=(writes.batches.len() + writes.records.len()) as u64) as usize;
         writes

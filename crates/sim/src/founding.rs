@@ -1,4 +1,5 @@
-//! Networks to simulate. Founding one costs more than a run, so runs share them.
+//! The genesis and the secret keys of a simulated network. The key ceremony costs more than a run,
+//! so each network is made once and shared by all runs.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -102,7 +103,7 @@ impl Founding {
     }
 }
 
-/// Limits that a handful of clients can reach.
+/// Variant 0 is the default limits. The others are so low that a handful of clients can reach them.
 pub(crate) fn limits(variant: u64, submitters: usize) -> Limits {
     if variant == 0 {
         return Limits::for_submitters(submitters);

@@ -1,7 +1,8 @@
-//! Submitters and projects that only amendments add.
+//! *Guests*: the submitters and projects that amendments add during a run, to test the registry.
 //!
-//! The ordinary clients are never amended, so that all that they are owed stays owed. The guests
-//! are amended all the time, and go on sending whatever they once could.
+//! The ordinary clients' records are never amended, so the checks on what they are owed stay
+//! simple. The guests' records change all the time, and the guests keep submitting with old keys
+//! and for projects that they may no longer use.
 
 use tidemark_types::{Claim, Epoch, Genesis, Hash, ProjectId, SecretKey, Submission, SubmitterId};
 
@@ -21,12 +22,14 @@ pub(crate) fn key(guest: SubmitterId, turn: u32) -> SecretKey {
     SecretKey::from_seed(Hash::tagged("guest", &(guest, turn)).0)
 }
 
-/// What a guest claims when it signs with this key. So a batch's entry shows which key signed it.
+/// The hash that a guest submits when it signs with its `turn`-th key. A batch's entry therefore
+/// shows which key signed it.
 pub(crate) fn content(turn: u32) -> Hash {
     Hash::tagged("guest's snapshot", &turn)
 }
 
-/// Some guest's submission for some guest project, under any of its keys. It may well not be allowed.
+/// A random guest's submission for a random guest project, under any of its keys. The registry may
+/// well not allow it.
 pub(crate) fn submission(genesis: &Genesis, dice: &mut Dice, epoch: Epoch) -> Submission {
     let mut draw = |most: u32| dice.pick(&[0, 0, 0, 1, 1, 2]).min(most - 1);
     let submitter = SubmitterId(genesis.registry().submitter_count() + draw(MOST));

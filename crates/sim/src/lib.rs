@@ -1,14 +1,15 @@
-//! The real protocol, with real signatures and the real coin, in a world that is out to get it.
+//! A deterministic simulator that runs the real protocol, with real signatures and the real coin,
+//! under crashes, network faults and lying (Byzantine) validators.
 //!
-//! A [`Scenario`] says what goes wrong in one run, and is usually drawn from a seed. Running it
+//! A [`Scenario`] says what goes wrong in one run, and is usually generated from a seed. Running it
 //! drives the same [`Validator`](tidemark_protocol::Validator) that operators run, over a simulated
-//! network, disk and clock. Two judges look on:
+//! network, disk and clock. Every run is checked in two ways:
 //!
-//! - the lab's audit, which knows only what clients and readers saw, and checks the five promises;
-//! - the `watch`, which sees every write and packet, and checks what the promises rest on.
+//! - the lab's audit knows only what clients and readers saw, and checks the five promises;
+//! - the `watch` module sees every write and packet, and checks the invariants behind them.
 //!
-//! Work and bytes cost time in it, so it can also measure the [`Pace`] of a mesh at full scale, and
-//! [`search`] for the attacks that hurt it most.
+//! Computation and network traffic take simulated time, so the simulator can also measure a full
+//! mesh's performance, its [`Pace`], and [`search`] for the attacks that hurt it most.
 //!
 //! A run depends on nothing but its scenario, so any failure can be replayed:
 //!

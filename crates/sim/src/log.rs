@@ -1,4 +1,5 @@
-//! What a run has to tell: its failures, and on request everything else.
+//! The rules that every run must keep, and the log of a run: its failures and, when it is traced,
+//! every event.
 
 use std::fmt;
 
@@ -11,38 +12,40 @@ use tidemark_types::ValidatorId;
 pub enum Rule {
     /// One of the five promises.
     Audit(Kind),
-    /// An honest validator never says two things in one place, whatever happens to it between.
+    /// An honest validator never sends two conflicting messages, even across crashes.
     OneVoice,
-    /// It sends nothing before what that depends on is on its disk.
+    /// An honest validator sends nothing until the writes that it depends on are on its disk.
     SyncFirst,
-    /// Its digest lists every parcel that it acks.
+    /// An honest validator's digest lists every parcel that it acked.
     AcksListed,
     /// Honest validators are ready for the same pick, and decide the same in each agreement.
     Agreement,
-    /// Any receipt or final batch that liars could complete from honest signatures is a true one.
+    /// Any receipt or final batch that liars could complete by adding their own signatures to the
+    /// honest ones keeps the promises too.
     AnyQuorum,
     /// An honest validator stores only parcels that keep their lane's rules.
     ValidParcels,
-    /// It never accuses another honest validator.
+    /// An honest validator never accuses another honest validator.
     NoSlander,
-    /// It gives every request one reply, and a fitting one.
+    /// An honest validator gives every request exactly one reply, and the right kind.
     Replies,
-    /// It notices when it has forgotten, and is whole and up to date soon after the storm.
+    /// An honest validator notices when it has lost its disk, and has fully recovered soon after
+    /// the storm.
     Recovery,
-    /// Nothing that it sends or signs grows without bound.
+    /// Nothing that an honest validator sends or signs grows without bound.
     Bounded,
     /// Only what the registrar signed is applied, in order and in time, and batches list only what
     /// their epoch's registry allows.
     Amendments,
 
-    /// Nothing that it is sent makes it panic.
+    /// No message makes an honest validator panic.
     NoPanic,
 }
 
 /// A broken rule.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BrokenRule {
-    /// Which.
+    /// The rule that was broken.
     pub rule: Rule,
     /// What was seen.
     pub evidence: String,

@@ -1,4 +1,5 @@
-//! How quickly a mesh serves its clients, and how quickly it must whatever the liars do.
+//! The performance figures of a simulated run, and the targets that they must meet whatever the
+//! liars do.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -15,8 +16,8 @@ pub struct Pace {
     /// For each epoch in turn, from its cutoff until the anchor log had its batch from an honest
     /// validator. An epoch that was never anchored counts until the run ended.
     pub lags_ms: Vec<u64>,
-    /// How long each client waited whose first validator was honest, shortest first. One that never
-    /// got a receipt waited until the run ended.
+    /// The waits for a receipt of the clients whose first validator was honest, shortest first. One
+    /// that never got a receipt counts until the run ended.
     pub waits_ms: Vec<u64>,
     /// How many of those were refused by their first validator.
     pub refused: usize,

@@ -1,4 +1,4 @@
-//! Runs many scenarios, on every core.
+//! Runs the scenarios of many seeds in parallel, and adds up their results.
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
@@ -12,7 +12,7 @@ use tidemark_protocol::Mark;
 
 use crate::{BrokenRule, Rule, RunOutcome, Scenario};
 
-/// What many runs came to.
+/// The totals of many runs.
 #[derive(Clone, Debug, Default)]
 pub struct Sweep {
     /// How many runs there were of each size of mesh, and the microseconds that they took.

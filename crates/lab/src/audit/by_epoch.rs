@@ -1,4 +1,5 @@
-//! How clients fared epoch by epoch, since a total hides a collapse and its recovery.
+//! The clients' figures for each epoch separately, since totals can hide a collapse and its
+//! recovery.
 
 use std::fmt;
 
@@ -10,7 +11,8 @@ use super::Spread;
 use super::history::ClaimHistory;
 use crate::record::RunRecord;
 
-/// A load that sends more than one submitter in a hundred later than this is measuring itself.
+/// If more than 1% of submitters send this far behind schedule, the figures measure the load
+/// generator and not only the mesh.
 const TOO_LATE_MS: f64 = 100.0;
 
 /// What became of the distinct genuine submissions that were first sent during one epoch.
@@ -26,8 +28,9 @@ pub struct EpochClients {
     pub on_time: u64,
     /// The p99 of the waits for their first receipts.
     pub receipt_p99_ms: Option<f64>,
-    /// The p99, over submitters, of the furthest that each ran behind its schedule. Counting
-    /// submitters keeps a flood, which delays only itself, from discrediting the rest.
+    /// The 99th percentile, over submitters, of the furthest that each fell behind its schedule. It
+    /// is counted by submitter so that one flooding submitter, which delays only itself, does not
+    /// invalidate the others' figures.
     pub lateness_p99_ms: Option<f64>,
     /// Whether that is too late for this epoch's figures to be trusted.
     pub load_too_late: bool,

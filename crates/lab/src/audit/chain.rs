@@ -1,4 +1,5 @@
-//! Promises 1 and 4: one batch an epoch, in order, and there for good.
+//! Checks promises 1 and 4: there is one batch for each epoch, in order, and none is ever lost or
+//! changed.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -1,4 +1,4 @@
-//! The figures of `docs/benchmark.md` that clients and readers can measure.
+//! Computes the figures of `docs/benchmark.md` that clients and readers can measure.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -63,12 +63,12 @@ pub struct ClientFigures {
     pub last_moment_share: Option<f64>,
 }
 
-/// The middle and the slow end of some durations, in milliseconds.
+/// The median, 99th percentile and maximum of some durations, in milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Spread {
     /// The median.
     pub p50: f64,
-    /// The least that 99% do not exceed.
+    /// The 99th percentile.
     pub p99: f64,
     /// The longest.
     pub max: f64,

@@ -1,4 +1,5 @@
-//! Promises 2 and 3 for one claim: listed if receipted, at most once, and only if really sent.
+//! Checks promises 2 and 3 for one claim: it is listed if it got a receipt, at most once, and only
+//! if it was really sent.
 
 use std::collections::BTreeSet;
 

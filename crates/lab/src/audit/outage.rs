@@ -1,7 +1,9 @@
-//! Promise 5: nothing new without a quorum, and everything within two epoch lengths of its return.
+//! Checks promise 5: the mesh makes no progress without a quorum, and resumes within two epoch
+//! lengths of a quorum's return.
 //!
-//! Work under way when a quorum is lost may still finish, and acks gathered before and after a
-//! change may add up. So only what both began and ended inside one phase without a quorum counts.
+//! Work in progress when a quorum is lost may still finish, and acks from before and after a change
+//! may add up to a quorum. So a receipt or a batch is a violation only if it both began and ended
+//! within one period without a quorum.
 
 use std::ops::Range;
 
@@ -69,7 +71,7 @@ fn allowed_ms(record: &RunRecord) -> u64 {
     2 * u64::from(record.genesis.charter().epoch_ms)
 }
 
-/// The stretches in which something held again, having not held.
+/// The periods in which `holds` became true again after being false.
 fn returns(
     timeline: &Timeline,
     holds: fn(&SteadyPeriod) -> bool,
@@ -111,7 +113,7 @@ pub(super) fn resume_ms(record: &RunRecord, timeline: &Timeline) -> Option<u64> 
         .max()
 }
 
-/// How much of `span` passed before a fresh receipt. None did, if nobody asked for one.
+/// How much of `span` passed before the first fresh receipt. It is zero if nobody asked for one.
 fn wait_for_receipts(record: &RunRecord, timeline: &Timeline, span: &Range<u64>) -> u64 {
     let genesis = &record.genesis;
     let present = genesis.epoch_at(span.start);
@@ -124,7 +126,8 @@ fn wait_for_receipts(record: &RunRecord, timeline: &Timeline, span: &Range<u64>)
     if !asked {
         return 0;
     }
-    // A receipt from before the outage may reach a slow client after it, and shows nothing.
+    // A receipt from before the outage may reach a slow client after it, and does not show that the
+    // mesh has resumed.
     let before = |phase: &&SteadyPeriod| phase.sound_quorum && phase.span.end <= span.start;
     let lost_ms = timeline
         .phases

@@ -1,4 +1,4 @@
-//! Promise 3 for one batch: counts the majorities again, from the entries alone.
+//! Checks promise 3 for one batch, by recounting each project's majority from the entries alone.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,5 @@
-//! When the mesh had a quorum, and what its clocks showed, worked out from what was done to it.
+//! Works out from the recorded faults when the mesh had a quorum, and how far ahead its clocks
+//! were.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,17 +9,18 @@ use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 use crate::record::RunRecord;
 use crate::workload::Action;
 
-/// A stretch of time in which nothing was done to the mesh.
+/// A period in which no fault began or ended.
 pub(super) struct SteadyPeriod {
     pub span: Range<u64>,
     /// Whether any quorum was running and connected, liars and lost disks included. If not,
     /// progress is forbidden.
     pub any_quorum: bool,
-    /// Whether a quorum of honest validators with their memory was. If so, progress is owed.
+    /// Whether a quorum of honest validators with intact disks was running and connected. If so,
+    /// progress is required.
     pub sound_quorum: bool,
     pub anchor_up: bool,
-    /// How far ahead f + 1 clocks were, a liar's being as far as it likes. Any f may be wrong
-    /// without harm, but f + 1 that agree can't be told from the truth.
+    /// The most by which f + 1 clocks were ahead, counting a liar's as infinitely far. Any f clocks
+    /// may be wrong without harm, but f + 1 that agree cannot be told from the true time.
     pub clocks_ahead_ms: u64,
 }
 

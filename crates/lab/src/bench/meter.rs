@@ -1,7 +1,8 @@
-//! What the validators use, read once a second from the operating system and from their metrics.
+//! Measures the validators' CPU, memory, disk and traffic, once a second, from the operating system
+//! and from their metrics.
 //!
-//! A killed process takes its last fraction of a second with it. Without Linux's `/proc`, CPU and
-//! memory read as zero.
+//! A killed process's usage since its last reading is lost. Without Linux's `/proc`, CPU and memory
+//! read as zero.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -46,9 +47,10 @@ pub struct ResourceUsage {
     pub bench_cores: f64,
     /// The largest peak of any validator, as the operating system counts it.
     pub validator_rss_mb: f64,
-    /// Every refusal that validators counted, by code, those that clients got over included.
+    /// Every refusal that validators counted, by code, including those after which the client got a
+    /// receipt elsewhere.
     pub refused_by_validators: BTreeMap<String, u64>,
-    /// The course of the run.
+    /// The usage in each epoch.
     pub usage_by_epoch: Vec<EpochUsage>,
 }
 
@@ -179,7 +181,8 @@ impl Meter {
         }
     }
 
-    /// Charges all that was used, the work after the last cutoff included, to a load of this size.
+    /// The totals for the run. All usage, including the work after the last cutoff, is divided by
+    /// the load's duration and size.
     pub fn usage(mut self, spec: &Spec, sent: u64) -> ResourceUsage {
         let seconds = spec.duration_ms() as f64 / 1000.0;
         let sum = |of: fn(&Gauge) -> f64| self.gauges.iter().map(of).sum::<f64>();

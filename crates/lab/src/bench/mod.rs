@@ -25,7 +25,8 @@ use crate::mesh::{Liars, Mesh, MeshSetup, Network, Node, SPARE_SUBMITTERS};
 use crate::record::{self, RunConditions, RunRecord};
 use crate::workload::{Action, PlannedFault, Spec, Trace};
 
-/// Random faults end this many epochs before the load does, so that the last cure is put to the test.
+/// Random faults end this many epochs before the load does, so that the recovery from the last one
+/// is tested too.
 const CALM_EPOCHS: u64 = 3;
 
 async fn run(args: &Args) -> Result<BenchReport> {

@@ -1,4 +1,4 @@
-//! The course of a run, as SVG files: lag, waits and resources against epochs, with faults marked.
+//! Plots a run as SVG files: lag, waits and resources against epochs, with the faults marked.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -1,4 +1,4 @@
-//! What a run found. The names of its JSON fields are a contract: add to them, never change them.
+//! The benchmark's report. Other programs read its JSON, so fields may be added but never renamed.
 
 use std::fmt;
 
@@ -16,7 +16,8 @@ pub struct BenchReport {
     pub faulty: ValidatorSet,
     /// Broken promises.
     pub violations: Vec<Violation>,
-    /// What went wrong short of that: a process that ended unasked, a validator that never recovered.
+    /// Other failures, such as a process that exited unexpectedly or a validator that never
+    /// recovered.
     pub failures: Vec<String>,
     #[serde(flatten)]
     pub figures: Figures,

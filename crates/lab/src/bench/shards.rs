@@ -1,7 +1,8 @@
-//! A load in which each submitter has its own connection, spread over as many processes as it takes.
+//! Splits the load over several processes when each submitter needs its own connection, because one
+//! process cannot open enough sockets.
 //!
-//! This process plays shard 0, and each other shard is a `tidemark load`. Each has links of its own
-//! between its clients and the validators, since those take sockets too.
+//! This process sends shard 0, and each other shard is a `tidemark load`. Each has its own
+//! simulated links between its clients and the validators, since those use sockets too.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;

@@ -1,8 +1,9 @@
-//! Random faults, in episodes: a calm, a few faults that overlap, their cures, and a wait until
-//! every validator is whole.
+//! Generates random faults for `--chaos`, in episodes. An episode is a quiet period, a few
+//! overlapping faults, their repairs, and a wait until every validator has recovered.
 //!
-//! Any number may be killed, paused or cut off. But no more than f lose their disks in one episode,
-//! less those that are faulty anyway: past that the mesh is meant to stop.
+//! Any number of validators may be killed, paused or cut off. But those that lose their disks in
+//! one episode, together with those that are faulty throughout, are never more than f, because
+//! beyond that the mesh is meant to stop.
 
 use anyhow::Result;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -14,7 +15,8 @@ use tidemark_types::Committee;
 use super::Player;
 use crate::workload::{Action, PlannedFault};
 
-/// Keeps these draws apart from the workload's, which has the same seed.
+/// The random generator's stream. It makes these choices independent of the workload's, which come
+/// from the same seed.
 const STREAM: u64 = u64::from_le_bytes(*b"   chaos");
 
 /// An endless series of episodes, fixed by a seed.
@@ -22,7 +24,7 @@ pub struct Chaos {
     rng: ChaCha8Rng,
     epoch_ms: u64,
     sound: Vec<usize>,
-    /// How many more may be out with a quorum left.
+    /// How many more validators may be unavailable without losing the quorum.
     spare: usize,
 }
 
@@ -74,7 +76,7 @@ impl Chaos {
             let Some((harm, cure)) = self.draw(trouble, &mut untouched) else {
                 continue;
             };
-            // The calm is long enough to take a rollback's backup in.
+            // The quiet period is long enough to take the backup that a rollback needs.
             let begins = self
                 .rng
                 .random_range(self.epoch_ms * 3 / 2..self.epoch_ms * 5 / 2);
@@ -103,7 +105,7 @@ impl Chaos {
         script
     }
 
-    /// A harm and its cure.
+    /// A random fault, and the action that repairs it.
     fn draw(&mut self, trouble: Trouble, untouched: &mut Vec<usize>) -> Option<(Action, Action)> {
         // Mostly a minority, so that most of a run has a quorum to put to the test.
         let most = if self.rng.random_ratio(2, 3) {

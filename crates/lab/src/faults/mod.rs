@@ -1,4 +1,4 @@
-//! Does to a running mesh what a script says, and notes when each fault really took effect.
+//! Injects a script of faults into a running mesh, and records when each really took effect.
 
 mod chaos;
 mod faulty;
@@ -21,8 +21,8 @@ use crate::links::Conditions;
 use crate::mesh::{DataFolder, Mesh, Node};
 use crate::workload::{Action, PlannedFault};
 
-/// A validator that is not whole after this long never will be. It sits out four epochs and refills
-/// its history, which may be hours long.
+/// How long to wait for a validator to recover from a lost disk. It sits out four epochs and
+/// refetches its history, which may be hours long.
 const RECOVERY_EPOCHS: u32 = 25;
 const RECOVERY_SLACK: Duration = Duration::from_secs(60);
 /// Time for a backup to finish, so that all of it is an epoch older than the kill.
@@ -55,14 +55,14 @@ impl<'a> Player<'a> {
         }
     }
 
-    /// The faults so far, in Unix time. A harm is timed when it is complete and a cure when it is
-    /// begun, so the mesh was surely as bad as the record says.
+    /// The faults injected so far, in Unix time. A fault is timed when it is complete and a repair
+    /// when it begins, so the mesh was certainly as broken as the record says.
     pub fn played(&self) -> Vec<PlannedFault> {
         self.played.lock().clone()
     }
 
-    /// Plays a script whose times count from `origin_ms`. Waiting for a validator to be whole puts
-    /// the rest of the script off by as long.
+    /// Plays a script whose times count from `origin_ms`. Any wait for a validator to recover
+    /// delays the rest of the script by the same time.
     pub async fn play(&self, script: &[PlannedFault], mut origin_ms: u64) -> Result<()> {
         let mut backups = Backups::new();
         for (at_ms, line, cue) in cues(script, self.epoch_ms().into()) {
@@ -161,7 +161,7 @@ impl<'a> Player<'a> {
         Ok(())
     }
 
-    /// Starts processes again after `change` has had its way with each one's disk.
+    /// Kills these processes, applies `change` to each one's data folder, and starts them again.
     async fn restart(
         &self,
         nodes: &[Node],
@@ -215,7 +215,7 @@ pub fn needs_clocks(script: &[PlannedFault]) -> bool {
         .any(|fault| matches!(fault.action, Action::StepClock { .. }))
 }
 
-/// The place of each newcomer that playing this script takes, in order.
+/// For each validator that this script replaces, in order, its index.
 pub fn newcomers(script: &[PlannedFault]) -> Vec<usize> {
     let places = |fault: &PlannedFault| match &fault.action {
         Action::Replace { validators } => validators.clone(),

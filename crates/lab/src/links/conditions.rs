@@ -1,4 +1,4 @@
-//! How long a byte takes from one place to another, and whether it gets there.
+//! The state of the simulated network: the delay between any two ends, and which links are cut.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

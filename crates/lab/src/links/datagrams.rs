@@ -1,4 +1,4 @@
-//! Carries the UDP packets of one link, each late by the link's delay. A cut link loses them.
+//! Relays the UDP packets of one link, delaying each. While the link is cut, it drops them.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSliceMut};

@@ -1,8 +1,9 @@
-//! The network between the processes: distance, slow senders and partitions.
+//! A simulated network between real processes, with distance, slow senders and partitions.
 //!
-//! Each link is a proxy in this process, so the validators know nothing of it and nobody needs root.
-//! Links between validators carry UDP, and lose their packets while they are cut. The ends find out by
-//! their own timeouts. Links for HTTP, to and from clients and the anchor log, carry TCP.
+//! Each link is a proxy in this process, so the validators are unmodified and nobody needs root.
+//! Links between validators carry UDP, and drop their packets while they are cut, which the
+//! validators notice through their own timeouts. Links for HTTP, to and from clients and the anchor
+//! log, carry TCP.
 
 mod conditions;
 mod datagrams;

@@ -1,4 +1,4 @@
-//! Carries the TCP connections of one link, each byte late by the link's delay.
+//! Relays the TCP connections of one link, delaying every byte.
 
 use std::io;
 use std::net::SocketAddr;
@@ -59,8 +59,8 @@ pub(super) async fn serve(listener: TcpListener, target: SocketAddr, link: Relay
 /// Runs one connection. An error is an end's doing, and the other end learns of it by the close.
 async fn connect(mut dialer: TcpStream, target: SocketAddr, out: RelayLink) -> io::Result<()> {
     let back = out.reversed();
-    // The dialer's connect has already returned, so it pays for TCP's handshake here. Reading
-    // meanwhile shows when it gives up.
+    // The dialer's `connect` has already returned, so the round trip of TCP's handshake is
+    // simulated here. Reading meanwhile detects a dialer that gives up.
     let handshake = async {
         sleep(out.delay() + back.delay()).await;
         TcpStream::connect(target).await

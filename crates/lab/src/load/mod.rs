@@ -9,10 +9,10 @@
 //!                  └→ senders for those that flood ────┘
 //! ```
 //!
-//! Real submitters have machines of their own, so one must not delay another here. A sender is a
-//! thread with its own connections, and opens more before any request finds them full. A
-//! submitter that exceeds its quota is moved to senders that the others don't use. Every queue is
-//! bounded, which is what keeps the planner only a few seconds ahead.
+//! Real submitters run on separate machines, so one simulated submitter must not delay another.
+//! Each sender is a thread with its own connections, and opens more before they fill up. A
+//! submitter that exceeds its quota (a *flood*) is moved to senders that the others don't use.
+//! Every queue is bounded, which keeps the planner only a few seconds ahead of the senders.
 
 mod args;
 mod outcomes;
@@ -87,8 +87,8 @@ pub struct Plan {
     pub cores: usize,
 }
 
-/// One of several processes that share a trace, each playing every `count`-th submitter, or else
-/// the clients of every `count`-th validator, which lets it stand in their region.
+/// One of several processes that share a trace. It sends for every `count`-th submitter, or else
+/// for the clients of every `count`-th validator, so that it can run in their region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shard {
     index: u32,
@@ -163,7 +163,8 @@ impl Plan {
         self.first_epoch..Epoch(self.first_epoch.0.saturating_add(self.trace.spec.epochs))
     }
 
-    /// Enough for a burst or a fan-out, which no average rate foretells.
+    /// How many sending threads to use. It depends on the number of submitters and not on the
+    /// average rate, so that there are enough for a burst or a fan-out.
     fn senders(&self) -> usize {
         let spec = &self.trace.spec;
         let each = if spec.await_outcomes {
@@ -280,8 +281,9 @@ pub async fn run(plan: Plan, progress: mpsc::Sender<Progress>) -> Result<()> {
     manifest.save(folder, plan.shard.index)
 }
 
-/// Submitters with connections of their own open more as they fail over. If this process can then
-/// open no more, they would blame the validators for it, so the run must not go on.
+/// Resolves with an error when this process can open no more sockets. Submitters with their own
+/// connections open more as they fail over. Their failures would then be blamed on the validators,
+/// so the run must stop.
 async fn until_out_of_sockets() -> anyhow::Error {
     loop {
         if let Err(error) = std::fs::File::open("/dev/null") {

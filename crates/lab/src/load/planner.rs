@@ -1,4 +1,5 @@
-//! Turns rows into requests, and deals them out to the senders a slice of time at a time.
+//! Groups a trace's rows into requests, and distributes them to the sending threads in short slices
+//! of time.
 
 use std::mem;
 

@@ -1,4 +1,5 @@
-//! Connections that submitters share, and that multiply before anyone finds one full.
+//! A pool of clients that submitters share. It adds a client, with new connections, before any
+//! becomes full.
 
 use std::sync::Arc;
 

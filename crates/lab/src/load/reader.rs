@@ -1,4 +1,5 @@
-//! Watches the mesh as a consumer would, noting what each server says whether or not it verifies.
+//! Follows the anchor log and polls the validators during a load, as a reader would. It records
+//! what each server says, whether or not that verifies.
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
@@ -93,7 +94,7 @@ impl<'a> LoadReader<'a> {
         self.seen.into_inner()
     }
 
-    /// One reader's notes serve a whole run.
+    /// Whether this reader records what it sees. Only that of shard 0 needs to.
     fn keeps_notes(&self) -> bool {
         self.plan.record.is_some() && self.plan.shard.index == 0
     }

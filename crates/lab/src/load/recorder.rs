@@ -12,7 +12,7 @@ use crate::record::{OutcomeWait, SendLog, SendOutcome, Sent};
 
 /// How many finished requests may wait to be recorded.
 pub(super) const BACKLOG: usize = 1 << 16;
-/// Looking now and then spares each request the cost of waking this thread.
+/// The thread polls at this interval, which saves each request the cost of waking it.
 const NAP: Duration = Duration::from_millis(20);
 
 /// What a sender has to tell of one request.

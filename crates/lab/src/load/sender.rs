@@ -143,7 +143,7 @@ async fn send(
         .collect()
 }
 
-/// The monotonic clock's name for a Unix time, past or future.
+/// Converts a Unix time, past or future, to an instant of the monotonic clock.
 fn instant_of(unix_ms: u64) -> Instant {
     let at = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
     match at.duration_since(SystemTime::now()) {

@@ -1,8 +1,9 @@
-//! Signs the load's submissions at a small part of the usual cost, since its keys are no secret.
+//! Signs the load's submissions at a fraction of the usual cost, by a method that is safe only
+//! because its keys need not be secret.
 //!
-//! An Ed25519 signature is a point R = rB, for a number r called the nonce, and the number
-//! s = r + Hash(R, public key, message) × secret. Nearly all the work is in multiplying r by B. Here
-//! a nonce is the sum of three that were multiplied beforehand, so R takes two additions.
+//! An Ed25519 signature is a point R = rB, for a number r called the nonce, and the number s = r +
+//! Hash(R, public key, message) × secret. Nearly all the work is in multiplying r by B. Here a
+//! nonce is the sum of three that were multiplied beforehand, so R takes two additions.
 //!
 //! Such nonces can be guessed, which gives the key away, so no real submitter may sign like this.
 //! To a validator nothing changes: each signature has its own R and costs a whole check, and

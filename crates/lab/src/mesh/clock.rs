@@ -1,7 +1,7 @@
-//! Wall clocks that can be stepped, one for each process, without root.
+//! Gives each process its own wall clock, which a test can step without root.
 //!
-//! `clock.c` does the work from inside the program that operators run, which knows nothing of it.
-//! A clock stays wrong across a restart, as a machine's would.
+//! `clock.c` is preloaded into the unmodified `tidemark` program, and adds an offset to the time. A
+//! clock stays wrong across a restart, as a machine's would.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;

@@ -17,8 +17,8 @@ use super::{LONGEST_START, Mesh, Node, POLL};
 const PATIENCE_EPOCHS: u32 = 25;
 
 impl Mesh {
-    /// Hands the places of these validators to new processes, with new keys and empty disks. From then
-    /// on, each place's number stands for its new process.
+    /// Replaces these validators with new processes, which have new keys and empty disks. From then
+    /// on, each of these indexes refers to its new process.
     pub async fn replace(&self, places: &[usize]) -> Result<()> {
         let holder = |&place: &usize| self.holder(Node::Validator(place));
         let leavers: Vec<_> = places.iter().map(holder).collect();
@@ -32,7 +32,8 @@ impl Mesh {
         Ok(())
     }
 
-    /// The next of the [newcomers](super::Setup::newcomers) for a place that has not been started yet.
+    /// The next of the [newcomers](super::MeshSetup::newcomers) for this index that has not been
+    /// started yet.
     pub fn take_newcomer(&self, place: usize) -> Result<Node> {
         let mut started = self.started_newcomers.lock();
         let planned = (self.network.size()..).zip(&self.setup.newcomers);

@@ -1,4 +1,5 @@
-//! What can befall a data folder. Nothing here knows how its files are laid out.
+//! Wipes, backs up, restores and damages a data folder. Nothing here depends on how its files are
+//! laid out.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -45,8 +46,9 @@ impl DataFolder {
         fs::rename(&backup.0, &self.0)
     }
 
-    /// Ruins one sector of each file. Files smaller than a sector are spared: a folder whose label
-    /// is unreadable is refused, by design, and not recovered.
+    /// Overwrites one random sector of each file. Files smaller than a sector are left alone,
+    /// because a validator refuses to start on a folder whose label is unreadable, and does not try
+    /// to recover it.
     pub fn damage(&self, rng: &mut impl Rng) -> io::Result<()> {
         let mut files = self.files();
         files.retain(|file| file.metadata().is_ok_and(|about| about.len() >= SECTOR));

@@ -1,4 +1,5 @@
-//! Validators that run `tidemark-liar`. It is a program apart, so that operators never run its code.
+//! Starts validators that run `tidemark-liar`. That is a separate program, so that the one that
+//! operators run contains no attack code.
 
 use std::fs;
 use std::path::{Path, PathBuf};

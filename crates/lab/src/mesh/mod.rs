@@ -41,7 +41,7 @@ const LONGEST_START: Duration = Duration::from_secs(180);
 /// A guess at the time to start. If it is too short, the load begins an epoch later.
 const USUAL_START_MS: u64 = 2_000;
 const KEYS_PER_MS: u64 = 1_000;
-/// The notice that the load generator needs.
+/// How long before its first epoch the load generator must be started.
 const NOTICE_MS: u64 = 2_000;
 
 /// How to run a network.
@@ -56,7 +56,8 @@ pub struct MeshSetup {
     pub liars: Option<Liars>,
     /// Whether each process gets a wall clock of its own, which can be stepped.
     pub own_clocks: bool,
-    /// For each validator that may join later, the place whose links it has. They are numbered after the founders.
+    /// For each validator that may join later, the index of the founder that it replaces and whose
+    /// links it copies. Newcomers are numbered after the founders.
     pub newcomers: Vec<usize>,
 }
 
@@ -78,11 +79,11 @@ impl MeshSetup {
 pub struct Mesh {
     /// The files.
     pub network: Network,
-    /// The way in that no link delays.
+    /// The servers' direct URLs, which bypass the simulated links.
     pub directory: Directory,
     /// The links, if the mesh was given conditions.
     pub links: Option<Links>,
-    /// The way in for each region's clients.
+    /// The URLs for each region's clients, which go through that region's links.
     regions: Vec<Directory>,
     setup: MeshSetup,
     clocks: Option<Clocks>,
@@ -301,7 +302,7 @@ impl Mesh {
         DataFolder(self.network.disk(self.holder(node)))
     }
 
-    /// A sentence on each process that has ended without being killed from here, oldest first.
+    /// A description of each process that has exited without being killed from here, oldest first.
     pub fn deaths(&self) -> Vec<String> {
         self.notice_deaths();
         self.deaths.lock().clone()
@@ -318,7 +319,8 @@ impl Mesh {
         });
     }
 
-    /// Waits until a process says that it is whole, up to date and within reach of a quorum.
+    /// Waits until a process reports that it is ready: up to date, with its whole history, and in
+    /// reach of a quorum.
     pub async fn until_ready(&self, node: Node, patience: Duration) -> Result<()> {
         let deadline = Instant::now() + patience;
         while !self.is_ready(node).await {

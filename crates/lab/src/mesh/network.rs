@@ -23,8 +23,9 @@ use tidemark_types::{
 
 use crate::workload::{self, Assignments, Spec, Trace};
 
-/// Registered after the workload's submitters, for people and liars to sign with. Their quotas
-/// add up to one submission for each parcel that a lane may have, so liars can try to fill lanes.
+/// How many extra submitters are registered after the workload's, for users and liars to sign with.
+/// Their quotas add up to one submission for each parcel that a lane may have, so liars can try to
+/// fill lanes.
 pub const SPARE_SUBMITTERS: u32 = 32;
 
 const GENESIS_FILE: &str = "genesis.json";

@@ -1,4 +1,5 @@
-//! Ports that stay ours while a validator is down, however many meshes share the machine.
+//! Reserves a block of ports for one mesh, so that no other mesh on this machine takes a
+//! validator's port while it is down.
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 

@@ -1,4 +1,4 @@
-//! Child processes that cannot outlive this one.
+//! Child processes that are killed when this process ends, however it ends.
 
 use std::fs::File;
 use std::io;

@@ -1,4 +1,5 @@
-//! Tells each process where the others are: at their own ports, or at the near end of a link.
+//! Writes each process's configuration with the addresses of the others: either their own ports, or
+//! the simulated links that lead to them.
 
 use std::io;
 use std::net::SocketAddr;
@@ -82,8 +83,8 @@ pub(super) fn wire(
     })
 }
 
-/// Opens a link from each region's clients to each validator, and gives each region's way in. The
-/// reader of the anchor log sits beside it, so only the way to the validators differs.
+/// Opens a link from each region's clients to each validator, and returns each region's URLs. The
+/// anchor log's reader is taken to be next to the log, so only the validators' URLs differ.
 pub(crate) fn seen_from_regions(
     directory: &Directory,
     links: &Links,

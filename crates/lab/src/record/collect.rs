@@ -1,5 +1,6 @@
-//! Reads back, after the load, all that the mesh holds of the run. Doing so during the run would
-//! disturb what is being measured, and would not show that the batches survived its faults.
+//! After the load, downloads the run's batches and each validator's headers into the record. Doing
+//! so during the run would disturb the measurements, and would not show that the batches survived
+//! its faults.
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -49,7 +50,8 @@ pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
     let known = known.max(seen).unwrap_or_default();
     let mut reports = ask_everyone(until(known), &manifest.reports).await;
 
-    // Only now is it safe to wait, since a validator may use any wait to mend a hole.
+    // Wait for the anchor log only after asking the validators. Otherwise a validator could use the
+    // wait to refetch a batch that it had lost, and hide the loss.
     let end = anchored_until(anchor, seen.unwrap_or_default()).await?;
     if end > known {
         reports.extend(ask_everyone((known.0..end.0).map(Epoch).collect(), &[]).await);

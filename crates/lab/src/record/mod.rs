@@ -1,7 +1,7 @@
-//! What clients and readers saw during a run: all that the audit is allowed to know.
+//! The record of a run: what clients and readers saw. The audit uses nothing else.
 //!
-//! A [`RunRecord`] is plain data. The load writes one to a folder as it goes, [`collect()`] adds what
-//! the mesh holds afterwards, and the simulator fills one in memory. All times are Unix times.
+//! A [`RunRecord`] is plain data. The load writes one to a folder as it goes, [`collect()`] adds
+//! what the mesh holds afterwards, and the simulator fills one in memory. All times are Unix times.
 
 mod collect;
 mod files;
@@ -36,7 +36,7 @@ pub struct RunRecord {
     pub anchored: Vec<Sighting>,
     /// What validators said of single epochs, during the run and after it.
     pub reports: Vec<EpochReport>,
-    /// When validators said that they were whole. Only those after a lost disk matter.
+    /// When validators reported that they were ready. Only the reports after a lost disk matter.
     pub recoveries: Vec<RecoveryReport>,
     /// What the anchor log held at the end, in order.
     pub batches: Vec<RecordedBatch>,
@@ -57,7 +57,7 @@ pub struct Sent {
     pub first: ValidatorId,
     /// When it was due to be sent.
     pub at_ms: u64,
-    /// How long after that the load got round to it.
+    /// How long after that the load generator really sent it.
     pub lateness_us: u32,
     /// What the client was left with.
     pub outcome: SendOutcome,
@@ -136,7 +136,7 @@ pub enum EpochReport {
     NotFinal(ValidatorId, Epoch),
 }
 
-/// A validator saying that it is whole.
+/// A validator's report that it is ready, which after a lost disk means that it has recovered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryReport {
     /// Who.
@@ -170,7 +170,8 @@ impl From<&FinalBatch> for RecordedBatch {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RunConditions {
-    /// The faults as played: harm timed once it was done, and repair before it was begun.
+    /// The faults that were injected. Each fault is timed when it was complete, and each repair
+    /// before it began.
     pub faults: Vec<PlannedFault>,
     /// Validators that were crashed, slow or lying throughout. Their clients are reported apart.
     pub faulty: ValidatorSet,

@@ -1,4 +1,5 @@
-//! Quarry's traffic and its variations, an epoch at a time.
+//! Generates the traffic of `quarry`, the standard workload, and of its variations, one epoch at a
+//! time.
 
 use std::collections::HashMap;
 use std::sync::Arc;

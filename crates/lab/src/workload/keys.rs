@@ -1,4 +1,5 @@
-//! Keys and content hashes that follow from a seed, so that any machine can play any submitter.
+//! Derives the submitters' keys and content hashes from a seed, so that any machine can send for
+//! any submitter.
 
 use rayon::prelude::*;
 use tidemark_types::{Epoch, Hash, ProjectId, PublicKey, SecretKey};

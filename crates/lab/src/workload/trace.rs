@@ -1,4 +1,5 @@
-//! A trace, generated or kept in a folder as `workload.json` and `trace.csv`.
+//! A trace is the traffic for one run. It is either generated from a seed, or read from a folder
+//! with `workload.json` and `trace.csv`.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -9,12 +9,12 @@ use super::kit::{Kit, Mail, PeerMessage};
 use super::{digests, lanes};
 use crate::guests;
 
-/// Slips a guest's submission into each parcel. Its signature is real, but it may be by a key that
-/// has been replaced or revoked, or for a project that the guest may not submit for.
+/// Replaces each parcel with one that holds a guest's submission. Its signature is real, but the
+/// key may have been replaced or revoked, or the guest may not submit for that project.
 pub(super) fn trespass(kit: &mut Kit, mail: &mut Mail) {
     lanes::replace_parcels(kit, mail, digests::everyone, |kit, real| {
         let header = *real.header();
-        // Each try that fails gets the liar muted, so it waits until there are guests.
+        // A liar is muted for each attempt that fails, so it waits until some guest is registered.
         if kit.schedule.open[0].editions.registry.number == 0 {
             return vec![real.clone()];
         }
@@ -55,8 +55,8 @@ fn invention(kit: &Kit) -> (Proposal, SignedAmendment) {
     )
 }
 
-/// Proposes the invention in every digest, and announces it to the dupes. Whoever asks for a real
-/// amendment is sent the invention, or nothing.
+/// Proposes the unsigned amendment in every digest, and announces it to the dupes. A peer that asks
+/// for a real amendment is sent the unsigned one, or nothing.
 pub(super) fn invent(kit: &mut Kit, mail: &mut Mail) {
     let (proposal, invention) = invention(kit);
     digests::rewrite(kit, mail, digests::everyone, |_, digest| {
@@ -84,7 +84,7 @@ pub(super) fn invent(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// Serves the invention to those who believe the announcement.
+/// Serves the unsigned amendment to peers that ask for it.
 pub(super) fn serve_invention(kit: &mut Kit, mail: &mut Mail) {
     let (proposal, invention) = invention(kit);
     let hash = proposal.to.registry.hash;

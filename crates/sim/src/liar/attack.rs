@@ -1,4 +1,4 @@
-//! Every attack, and the functions that make it.
+//! The list of attacks, and the dispatch from each attack to the functions that carry it out.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +8,7 @@ use super::{
     streams,
 };
 
-/// One way to lie.
+/// One way in which a liar breaks the protocol. Each description says what the liar does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Attack {
     /// Sends part of the mesh another chain of parcels.
@@ -21,9 +21,10 @@ pub enum Attack {
     ShowFew,
     /// Holds back the end of its lane until the cutoff, and then shows it to a few.
     LastMoment,
-    /// Spends most of its lead on replays just before the cutoff, and shows them to one validator.
+    /// Fills most of its lead with replays just before the cutoff, and sends them to one validator.
     Dump,
-    /// Keeps the acks of its parcels from its peers, and lists nothing that it acked.
+    /// Withholds its parcels' certificates from its peers, and lists no parcel in its digest,
+    /// although it acked them.
     Hoard,
     /// Acks nothing for honest lanes.
     NoAcks,
@@ -45,13 +46,13 @@ pub enum Attack {
     BadShares,
     /// Sends acks, signed echoes and batch signatures that do not verify.
     BadSignatures,
-    /// Is always late enough to cost time, and seldom late enough to be left out.
+    /// Delays its agreement messages enough to cost time, but seldom enough to be left out.
     JustInTime,
-    /// Behaves until an agreement prefers it to all others, and then lets it down.
+    /// Behaves until it is the favourite, and then sends its pick late or to too few.
     Abdicate,
     /// Reports a clock that is far out, in heartbeats and in digests.
     FalseClock,
-    /// Hides or forges what it remembers of its peers, and misstates its own position.
+    /// Hides or forges the positions that it has recorded for its peers, and misstates its own.
     FalsePositions,
     /// Says that it is ahead, and then serves batches that are stripped, damaged or stale.
     FalseHistory,
@@ -64,21 +65,22 @@ pub enum Attack {
     Silent,
     /// Takes no part in agreements, and signs no batch.
     Abstain,
-    /// Lays its own submissions in a long lane, hands them to every honest validator as a client,
-    /// and answers each request for their acks with a bad quorum, to make them fill their lanes.
+    /// Tries to make honest validators fill their own lanes. It packs many submissions of its own,
+    /// sends the same ones to every honest validator as a client, and answers each request for
+    /// their certificate with a bad one.
     Bait,
-    /// Packs copies of honest submissions until the epoch is nearly over, so that liars seem to be the
-    /// lanes that those submitters use, and then packs nothing.
+    /// Packs copies of honest submissions until the epoch is nearly over, and then stops. Honest
+    /// validators come to expect the liars to pack those submitters' submissions, and wait in vain.
     Crowd,
-    /// Draws the requests of a validator that is behind, and times long, useless answers to be under
-    /// check whenever the honest answers come.
+    /// Attracts the requests of a validator that is behind, and times long, useless answers so that
+    /// it is busy checking them whenever the honest answers arrive.
     Starve,
     /// Answers a request for batches with a single one, padded to look like a full answer.
     Pad,
     /// Repeats every vote back to its sender, with valid coin shares, and never says DONE.
     Spin,
-    /// Shows its closing parcel to one validator, serves it to nobody, and keeps sending parcels that
-    /// lead nowhere, so that its lane always seems about to arrive.
+    /// Shows its closing parcel to one validator, serves it to nobody, and keeps sending parcels
+    /// that connect to nothing, so that its lane always seems about to arrive.
     Stall,
     /// Sends one validator a stream of forged quorums of endorsements.
     ForgeEndorsements,
@@ -90,7 +92,8 @@ pub enum Attack {
     FarEvidence,
     /// As the favourite, shows its pick to so few that the others must fetch it.
     Shy,
-    /// Accuses every honest validator of being slow, and makes a few of them slow enough to agree.
+    /// Tries to become the favourite. It accuses every honest favourite of being slow, and delays a
+    /// few honest validators so that they report the same.
     Usurp,
     /// Makes its round trips seem to take no time.
     FeignNearness,
@@ -106,11 +109,12 @@ pub enum Attack {
     CloseLate,
     /// Closes its lane before the cutoff.
     CloseEarly,
-    /// Sends some validators a whole lead of new submissions, just before the cutoff.
+    /// Sends some validators nearly a whole lead of new submissions, just before the cutoff.
     Glut,
-    /// Does the same, with a forgery at the very end.
+    /// Does the same as `Glut`, with a forged submission at the very end.
     Smuggle,
-    /// Carries thousands of its own submissions early in each epoch, to be trusted with a long tail.
+    /// Carries thousands of its own submissions early in each epoch, so that peers will accept a
+    /// long uncertified tail from it later.
     EarnTrust,
     /// Sends every honest validator the whole quota of a few dozen keys, shortly before the cutoff.
     Swamp,
@@ -183,7 +187,7 @@ impl Attack {
         Self::Invent,
     ];
 
-    /// Tampers with mail on its way to the honest core.
+    /// Tampers with incoming messages, before the liar's honest core sees them.
     pub(super) fn on_hearing(self, kit: &mut Kit, mail: &mut Mail) {
         match self {
             Self::Replay => lanes::replay(kit, mail),
@@ -206,7 +210,7 @@ impl Attack {
         }
     }
 
-    /// Tampers with mail on its way out.
+    /// Tampers with outgoing messages, after the honest core has produced them.
     pub(super) fn on_speaking(self, kit: &mut Kit, mail: &mut Mail) {
         match self {
             Self::ForkLane => lanes::fork(kit, mail),

@@ -1,9 +1,10 @@
-//! An attack that makes honest validators fill their own lanes.
+//! An attack that tries to make honest validators fill their own lanes.
 //!
-//! A validator that is given a submission which another lane holds asks that lane's owner for its
-//! acks. If they are bad, it packs the submission itself. Should it do so at once, rather than with
-//! its next parcel, a liar can make it spend a parcel on each submission, until its lane has no
-//! room left for honest votes.
+//! When a validator is given a submission that another lane already holds, it asks that lane's
+//! owner for the certificate. If the certificate is bad, it packs the submission itself. If it did
+//! so at once, rather than with its next regular parcel, a liar could make it spend a parcel on
+//! each submission, until its lane had no room left for honest ones. The liar's submissions are the
+//! *bait*.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,8 +14,8 @@ use tidemark_types::{Claim, Epoch, Hash, ProjectId, Submission, ValidatorId};
 
 use super::kit::{Kit, Mail, PeerMessage};
 
-/// The time between two pieces of bait, each of which gets a parcel of its own. The lead allows one
-/// lane no more than this, so it takes a few liars to make a validator pack as fast as it can.
+/// The time between two bait submissions, each of which gets its own parcel. The lead lets one lane
+/// go no faster, so it takes several liars to make a validator pack as fast as it can.
 pub(super) const GAP_MS: u64 = 12;
 /// How many pieces a validator is offered in one request.
 const HANDFUL: u64 = 4;
@@ -43,8 +44,8 @@ impl BaitCursor {
     }
 }
 
-/// An epoch's bait is laid from shortly before the epoch begins, and each piece is offered once
-/// the honest validators hold it.
+/// Packs an epoch's bait in the liar's lane, starting shortly before the epoch begins. It then
+/// sends each piece to the honest validators as a client, once they hold its parcel.
 pub(super) fn lay_and_offer(kit: &mut Kit) {
     if !kit.every("bait", GAP_MS) {
         return;

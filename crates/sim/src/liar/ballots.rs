@@ -10,8 +10,9 @@ use tidemark_types::{Epoch, Hash, ValidatorId, ValidatorSet};
 use super::digests;
 use super::kit::{Kit, Mail, PeerMessage};
 
-/// The dupes get another digest, and a pick that lists it, with a signed echo to match. In some
-/// epochs everyone gets that pick, cut down to f + 1 digests or listing one that does not exist.
+/// Sends the dupes a different digest, a pick that lists it, and a signed echo to match. In some
+/// epochs every honest validator gets that pick, cut down to f + 1 digests or listing one that does
+/// not exist.
 pub(super) fn fork_pick(kit: &mut Kit, mail: &mut Mail) {
     let kind = |kit: &Kit, epoch| kit.shared_dice("pick", epoch).roll(0..=3);
     let victims = |kit: &Kit, epoch| {
@@ -77,8 +78,8 @@ pub(super) fn split(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// One validator is left out, to fall behind. Each of the others is flattered about some picks and
-/// for some rounds, and then deserted.
+/// Sends each validator's own votes back to it, for some picks and some rounds, and then stops. One
+/// validator gets nothing, so that it falls behind.
 pub(super) fn parrot(kit: &mut Kit, mail: &mut Mail) {
     let (honest, everyone) = (kit.honest(), kit.genesis.committee().everyone());
     for (peer, epoch, heard) in ballots(mail, honest) {
@@ -115,7 +116,8 @@ pub(super) fn parrot(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// A validator's first word is the one that counts, so a parrot keeps the core's to itself.
+/// Removes the core's real votes. Only a validator's first vote counts, so they would spoil the
+/// parroted ones.
 pub(super) fn keep_own_counsel(kit: &mut Kit, mail: &mut Mail) {
     for (_, _, ballot) in ballots(mail, kit.honest()) {
         let Ballot {
@@ -132,10 +134,12 @@ pub(super) fn keep_own_counsel(kit: &mut Kit, mail: &mut Mail) {
 /// The coin shares that a liar has made for the latest rounds.
 pub(super) type Shares = BTreeMap<(Epoch, Round, ValidatorId), CoinShare>;
 
-/// With one honest validator down, the rest can finish each round only with the liars' help, and
-/// can stop only with their DONEs. So they play round after round of an agreement that is decided.
+/// Repeats every vote to its sender, but never sends DONE. With one honest validator down, the rest
+/// need the liars to finish each round, and need their DONEs to stop. So they keep playing rounds
+/// of an agreement that is already decided.
 pub(super) fn mirror(kit: &mut Kit, mail: &mut Mail) {
-    // The core would add its own signature to theirs, and then serve them the batch.
+    // Hide the batch signatures from the core, which would otherwise complete a quorum with its own
+    // and serve the batch.
     mail.retain(|letter| !matches!(letter.message, Message::BatchSignatures(_)));
     for (peer, epoch, heard) in ballots(mail, kit.honest()) {
         let Ballot {
@@ -204,7 +208,7 @@ pub(super) fn spoil_shares(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// Signed echoes, for another pick than the one that was signed.
+/// Changes the pick that each signed echo names, so that its signature no longer matches.
 pub(super) fn spoil_endorsements(ballot: &mut Ballot) {
     ballot
         .endorsement

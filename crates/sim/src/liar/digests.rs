@@ -10,7 +10,7 @@ use tidemark_types::{Epoch, Evidence, Hash, Height, ParcelHeader, ValidatorSet};
 use super::kit::{Kit, Mail};
 use super::lanes;
 
-/// The dupes get a digest that leaves out some lanes.
+/// Sends the dupes a digest that leaves out some lanes.
 pub(super) fn fork(kit: &mut Kit, mail: &mut Mail) {
     rewrite(kit, mail, Kit::dupes, |kit, digest| {
         let mut dice = kit.shared_dice("lanes left out", digest.epoch);
@@ -22,13 +22,15 @@ pub(super) fn fork(kit: &mut Kit, mail: &mut Mail) {
     });
 }
 
-/// A receipt then rests on the one honest acker whose digest is sure to be agreed.
+/// Withholds certificates, and lists nothing in the digest. A receipt is then honoured only thanks
+/// to the one honest acker whose digest is sure to be agreed.
 pub(super) fn hoard(kit: &mut Kit, mail: &mut Mail) {
     mail.retain(|letter| !matches!(letter.message, Message::Quorum(..)));
     rewrite(kit, mail, everyone, |_, digest| digest.tips.fill(None));
 }
 
-/// If the favourite picks it, all the others must first fetch the digest, and then what it lists.
+/// Sends the digest to no honest validator but the favourite. If the favourite picks it, all the
+/// others must first fetch the digest, and then the parcels that it lists.
 pub(super) fn lure(kit: &mut Kit, mail: &mut Mail) {
     let shunned = kit.honest() - ValidatorSet::of(kit.favourite());
     mail.retain(|letter| {
@@ -58,7 +60,8 @@ pub(super) fn list_phantoms(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// The two headers name an honest lane, and bear the liar's signature.
+/// Adds false evidence to each digest: two headers that name an honest lane, but carry the liar's
+/// signature.
 pub(super) fn frame(kit: &mut Kit, mail: &mut Mail) {
     rewrite(kit, mail, everyone, |kit, digest| {
         let lane = kit.shared_dice("framed", digest.epoch).one_of(kit.honest());
@@ -81,7 +84,8 @@ pub(super) fn frame(kit: &mut Kit, mail: &mut Mail) {
     });
 }
 
-/// The lane would be barred until long after that epoch, and every header would say so.
+/// Adds evidence of the liar's own fork in a far future epoch. If it were accepted, every header
+/// would carry that bar for ever.
 pub(super) fn carry_far_evidence(kit: &mut Kit, mail: &mut Mail) {
     rewrite(kit, mail, everyone, |kit, digest| {
         let place = lanes::lone_close(Epoch(1 << 60), kit.me);
@@ -91,8 +95,8 @@ pub(super) fn carry_far_evidence(kit: &mut Kit, mail: &mut Mail) {
     });
 }
 
-/// Each empty tip is one byte on the wire and forty in memory. Under the usual limits the digest
-/// all but fills a packet.
+/// Sends one validator a huge digest. Each empty tip is one byte on the wire and forty in memory,
+/// and under the default limits the digest nearly fills a packet.
 pub(super) fn bloat(kit: &mut Kit) {
     if let Some(epoch) = kit.endgame()
         && kit.once("bloat", epoch)
@@ -110,7 +114,8 @@ pub(super) fn bloat(kit: &mut Kit) {
     }
 }
 
-/// Calls an honest favourite slow. The first two take turns, so the last epoch's is now the second.
+/// A hint that calls the last favourite slow, if it was honest. The first two in the order take
+/// turns, so the last epoch's favourite is now second.
 pub(super) fn slander(kit: &Kit) -> Hint {
     let favourite = kit
         .schedule
@@ -144,8 +149,8 @@ pub(super) fn everyone(kit: &Kit, _: Epoch) -> ValidatorSet {
     kit.genesis.committee().everyone()
 }
 
-/// Gives the victims another digest than the core's. The `edit` must be the same each time, since
-/// the core repeats itself.
+/// Sends the victims an edited digest instead of the core's. The `edit` must be deterministic,
+/// since the core may send its digest more than once.
 pub(super) fn rewrite(
     kit: &mut Kit,
     mail: &mut Mail,

@@ -1,7 +1,8 @@
-//! Attacks on the favourite's seat: to win it, and to be slow in it without losing it.
+//! Attacks on the choice of favourite: becoming the favourite, and being slow as the favourite
+//! without being demoted.
 //!
 //! Both need a pick sooner than an honest validator can have one. So the liars send empty digests
-//! before the cutoff, and each makes its pick by hand from the first quorum of digests that it hears.
+//! before the cutoff, and each builds its own pick from the first quorum of digests that it hears.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,8 +31,8 @@ pub(super) fn open_shyly(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// The confidants and the liars are just enough to deliver the pick. The other honest validators
-/// hear that it has won, and must then get it from a confidant.
+/// Shows the pick only to the confidants and the liars, who are just enough for it to win. The
+/// other honest validators hear that it has won, and must then fetch it from a confidant.
 pub(super) fn confide(kit: &mut Kit, mail: &mut Mail) {
     let (epoch, favourite) = (kit.nearest_cutoff(), kit.favourite());
     if !kit.accomplices().contains(favourite) {

@@ -1,4 +1,4 @@
-//! Attacks on the fetching of parcels that a validator lacks.
+//! Attacks on a validator that is fetching parcels that it lacks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -92,7 +92,8 @@ pub(super) fn claim_parcels(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// The forgeries need no key, and only the arithmetic shows them up.
+/// Answers pulls with forged parcels. They need no key, and can be detected only by verifying their
+/// signatures.
 pub(super) fn answer_with_forgeries(kit: &mut Kit, mail: &mut Mail) {
     let first_open = kit.schedule.open[0].epoch;
     kit.forgeries.retain(|(epoch, _), _| *epoch >= first_open);

@@ -1,4 +1,4 @@
-//! Lies about clocks, positions and history.
+//! Attacks that misreport the liar's clock, its peers' positions, or the batches that it holds.
 
 use std::sync::Arc;
 
@@ -8,7 +8,8 @@ use tidemark_types::{Domain, Epoch, FinalBatch, ValidatorSet};
 use super::kit::{Kit, Mail, PeerMessage};
 use super::{digests, noise};
 
-/// All accomplices pull the same way, to move the mesh's clock or make it skip epochs.
+/// Reports a false time. All the liars err in the same direction, to move the mesh's clock or make
+/// it skip epochs.
 pub(super) fn misreport_clock(kit: &mut Kit, mail: &mut Mail) {
     let error_ms = |kit: &Kit, epoch| {
         let mut dice = kit.shared_dice("clock", epoch);
@@ -24,7 +25,8 @@ pub(super) fn misreport_clock(kit: &mut Kit, mail: &mut Mail) {
         if let Message::Heartbeat(heartbeat) = &mut letter.message {
             let error_ms = error_ms(kit, kit.nearest_cutoff());
             heartbeat.ping.unix_ms = heartbeat.ping.unix_ms.saturating_add_signed(error_ms);
-            // A round trip of nothing makes the false clock's bounds as tight as can be.
+            // A claimed round trip of zero makes the bounds on the false clock as tight as
+            // possible.
             heartbeat
                 .ping
                 .echo
@@ -34,7 +36,8 @@ pub(super) fn misreport_clock(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// Tells a peer that has forgotten that it has not, or one that has not that it has.
+/// Misleads a restarting peer about its disk: either hides that the disk is old, or claims that a
+/// sound disk is.
 pub(super) fn misreport_positions(kit: &mut Kit, mail: &mut Mail) {
     let invent = |kit: &mut Kit| {
         let incarnation = kit.dice.magnitude(u64::MAX);
@@ -68,7 +71,7 @@ pub(super) fn misreport_positions(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// Draws every peer's requests for batches.
+/// Claims to have more batches than it does, so that peers ask it for them.
 pub(super) fn claim_to_be_ahead(kit: &mut Kit, mail: &mut Mail) {
     for letter in mail {
         if let Message::Heartbeat(heartbeat) = &mut letter.message {
@@ -102,11 +105,13 @@ pub(super) fn serve_false_batches(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// How often a validator with a single slot for answers used to ask for batches.
+/// The period at which this attack expects a validator to repeat its request for batches. An
+/// earlier version of the protocol did so.
 const ASKING_BEAT_MS: u64 = 800;
 
-/// A validator that is behind may ask again at a steady beat. The liars take those beats in turn, each
-/// with an answer to an earlier request, which lands between the new request and its answers.
+/// Schedules the next useless answer. If a validator that is behind repeats its request at a fixed
+/// period, the liars take turns to answer an earlier request just between the new request and the
+/// honest answers.
 pub(super) fn note_requests(kit: &mut Kit, mail: &mut Mail) {
     for letter in mail.extract_if(.., |letter| {
         matches!(letter.message, Message::AskBatches(_))
@@ -125,7 +130,8 @@ pub(super) fn note_requests(kit: &mut Kit, mail: &mut Mail) {
 
 pub(super) fn starve(kit: &mut Kit, mail: &mut Mail) {
     let victim = kit.victim(kit.nearest_cutoff());
-    // The liars help the others to leave the victim behind, and from then on help nobody.
+    // The liars first help the others to finish without the victim. Once it is behind, they take no
+    // part in any agreement.
     let is_behind = kit.next_epochs.get(&victim) < Some(&kit.nearest_cutoff());
     mail.retain(|letter| {
         !noise::is_agreement(&letter.message) || !is_behind && letter.peer != victim

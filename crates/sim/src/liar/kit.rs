@@ -1,4 +1,5 @@
-//! What a liar knows, and its tools.
+//! [`Kit`], the state that all of one liar's attacks share: what it has overheard, whom it is
+//! targeting, and helpers for timing and sending.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,7 +17,8 @@ use crate::dice::Dice;
 /// How many overheard submissions are kept, and how many final batches.
 const OVERHEARD: usize = 64;
 const BATCHES: usize = 16;
-/// The ticket of a request that the liar made itself. No shell gets this far.
+/// The ticket of a request that the liar made itself. A real shell's tickets never reach this
+/// number.
 const OWN_TICKET: Ticket = Ticket(u64::MAX);
 
 /// One message to or from one peer.
@@ -45,32 +47,33 @@ pub(super) struct Kit {
     pub coin: CoinKey,
     pub me: ValidatorId,
     plot: Plot,
-    /// For choices that accomplices need not share.
+    /// For random choices that need not match the other liars'.
     pub dice: Dice,
     pub now: Now,
 
     /// Genuine submissions, oldest first.
     pub overheard: VecDeque<Submission>,
-    /// For each open epoch, submissions to dump; none once they have been.
+    /// For each open epoch, the submissions collected for a later attack. `None` once they have
+    /// been used.
     pub stock: BTreeMap<Epoch, Option<Vec<Submission>>>,
     pub batches: VecDeque<Arc<FinalBatch>>,
     /// The first final batch that it saw.
     pub first_batch: Option<Arc<FinalBatch>>,
     pub schedule: Schedule,
-    /// The core's position, and the one that peers are shown.
+    /// The core's real position, and the one that peers are shown.
     position: Option<SignedPosition>,
     pub shown_position: Option<SignedPosition>,
-    /// For each open epoch in which the lane has forked, the end of the chain that the core knows
-    /// nothing of.
+    /// For each open epoch in which the liar has forked its lane, the last parcel of the branch
+    /// that the core does not know about.
     pub forks: BTreeMap<Epoch, ParcelHeader>,
 
     /// How long each peer's last heartbeat took to come, if the two clocks agree.
     pub one_way_ms: BTreeMap<ValidatorId, u64>,
     /// The first epoch that is not final at each peer, by its last heartbeat.
     pub next_epochs: BTreeMap<ValidatorId, Epoch>,
-    /// The things that are done once an epoch, and have been.
+    /// The once-an-epoch actions that have been taken.
     done: BTreeSet<(Epoch, &'static str)>,
-    /// For each thing that is done over and over, the steady time at which it is next due.
+    /// For each repeated action, the steady time at which it is next due.
     repeats: BTreeMap<&'static str, u64>,
     /// The steady time at which some attack wants another step.
     pub wake_at: u64,
@@ -85,11 +88,11 @@ pub(super) struct Kit {
     /// The time of day at which a long answer with batches is to leave.
     pub answer_at_ms: Option<u64>,
 
-    /// For other validators' APIs.
+    /// Submissions to send to other validators' APIs.
     pub as_client: Vec<(ValidatorId, Vec<Submission>)>,
-    /// For the core to pack.
+    /// Requests for the core to pack.
     pub requests: Vec<Request>,
-    /// To go out with the next step, as they are.
+    /// Messages to send with the next step, which no attack will alter.
     pub replies: Mail,
 }
 
@@ -195,8 +198,8 @@ impl Kit {
         &self.plot.submitters
     }
 
-    /// The epoch whose agreement is under attack: from the aim's head start before its cutoff, until
-    /// its batch is final here or half an epoch has passed.
+    /// The epoch whose cutoff is under attack now, if any. That period begins `early_ms` before the
+    /// cutoff, and ends when the batch is final here or half an epoch has passed.
     pub fn endgame(&mut self) -> Option<Epoch> {
         let epoch = self.nearest_cutoff();
         let wait_ms = self.left_ms(epoch).saturating_sub(self.aim(epoch).early_ms);
@@ -206,12 +209,13 @@ impl Kit {
         (wait_ms == 0 && self.schedule.open[0].epoch <= epoch).then_some(epoch)
     }
 
-    /// Whether this is the first time in an epoch that it is asked about some deed.
+    /// Returns true only the first time that it is called for this action and epoch.
     pub fn once(&mut self, deed: &'static str, epoch: Epoch) -> bool {
         self.done.insert((epoch, deed))
     }
 
-    /// Whether a deed that is done every `gap_ms` is due. It asks for a step when it next is.
+    /// Whether an action that repeats every `gap_ms` is due. It also schedules a step for the next
+    /// time.
     pub fn every(&mut self, deed: &'static str, gap_ms: u64) -> bool {
         let next_at = self.repeats.entry(deed).or_default();
         let due = *next_at <= self.now.steady_ms;
@@ -253,7 +257,7 @@ impl Kit {
         self.genesis.committee().everyone() - self.plot.accomplices
     }
 
-    /// Dice that fall the same way for every accomplice, whenever they are asked for.
+    /// Random numbers that are the same for every liar, whenever it asks for them.
     pub fn shared_dice(&self, purpose: &str, epoch: Epoch) -> Dice {
         Dice::new(purpose, (self.plot.seed, epoch))
     }
@@ -263,8 +267,8 @@ impl Kit {
         self.schedule.order[0]
     }
 
-    /// The honest validators who are told the truth in an epoch. With the liars they are a quorum,
-    /// unless the aim says otherwise.
+    /// The *confidants*: the honest validators that get the liar's real messages in an epoch. With
+    /// the liars they make exactly a quorum, unless the aim says otherwise.
     pub fn confidants(&self, epoch: Epoch) -> ValidatorSet {
         let needed = self
             .genesis
@@ -282,7 +286,7 @@ impl Kit {
             .collect()
     }
 
-    /// The other honest validators.
+    /// The *dupes*: the other honest validators, which get altered messages or none.
     pub fn dupes(&self, epoch: Epoch) -> ValidatorSet {
         self.honest() - self.confidants(epoch)
     }
@@ -295,8 +299,8 @@ impl Kit {
         });
     }
 
-    /// Learns from incoming mail, and hides from the core that it has been contradicting itself:
-    /// told of a position that it does not know, it would sit out.
+    /// Learns from incoming messages. It also hides the liar's false positions from the core, which
+    /// would otherwise conclude that its disk was rolled back, and sit out.
     pub fn overhear(&mut self, mail: &mut Mail) {
         let honest = self.honest();
         for letter in mail {
@@ -321,7 +325,7 @@ impl Kit {
         }
     }
 
-    /// Learns from the core's step, and takes its packets away.
+    /// Learns from the core's step, and takes its outgoing packets so that attacks can alter them.
     pub fn intercept(&mut self, writes: &Writes, output: &mut Output) -> Mail {
         writes.batches.iter().for_each(|batch| self.learn(batch));
         output.replies.retain(|reply| reply.ticket != OWN_TICKET);

@@ -11,7 +11,7 @@ use tidemark_types::{
 
 use super::kit::{Kit, Mail, PeerMessage};
 
-/// The share of an epoch, at its end, in which liars replay and hold back.
+/// Liars replay submissions and hold back parcels in the last 1/`ENDGAME` of an epoch.
 const ENDGAME: u64 = 8;
 
 /// From some parcel on, the dupes get another chain, made of replays.
@@ -49,7 +49,7 @@ pub(super) fn fork(kit: &mut Kit, mail: &mut Mail) {
     });
 }
 
-/// Honest validators get, in place of a parcel, something that breaks a rule and little else.
+/// Replaces each parcel, for the honest validators, with one that breaks a single rule of the lane.
 pub(super) fn spoil(kit: &mut Kit, mail: &mut Mail) {
     let victims = |kit: &Kit, _| kit.honest();
     replace_parcels(kit, mail, victims, |kit, real| {
@@ -115,14 +115,16 @@ pub(super) fn spoil(kit: &mut Kit, mail: &mut Mail) {
     });
 }
 
-/// The core would not pack a copy that it holds, so it is given the submissions before the parcel.
+/// Has the core pack copies of honest submissions. It would not pack one that it already holds, so
+/// it is given the submissions before the parcel that carries them.
 pub(super) fn replay(kit: &mut Kit, mail: &mut Mail) {
     pack_copies(kit, mail, |kit, epoch| {
         kit.left_ms(epoch) < kit.epoch_ms() / ENDGAME
     });
 }
 
-/// Honest validators that think a liar will pack a submission wait for its copy, which never comes.
+/// Packs copies of honest submissions until shortly before the cutoff. Honest validators that then
+/// expect a liar to pack a submission wait for its copy, which never comes.
 pub(super) fn join_crowds(kit: &mut Kit, mail: &mut Mail) {
     // Two lanes are a crowd, but each liar more makes it likelier that a liar comes first in it.
     pack_copies(kit, mail, |kit, epoch| {
@@ -193,7 +195,8 @@ pub(super) fn stock_up(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// All liars choose the same validator, from whom everyone else must then fetch the lot.
+/// Sends the collected replays to one validator. All the liars choose the same one, from which
+/// everyone else must then fetch them.
 pub(super) fn dump(kit: &mut Kit, mail: &mut Mail) {
     for letter in std::mem::take(mail) {
         let ending = |epoch| kit.left_ms(epoch) < kit.epoch_ms() / (4 * ENDGAME);
@@ -231,7 +234,7 @@ pub(super) fn withhold_acks(kit: &mut Kit, mail: &mut Mail) {
     });
 }
 
-/// Gives all the victims of an epoch the same stand-ins for each parcel that the core pushes.
+/// Replaces each parcel that the core pushes. All the victims get the same replacements.
 pub(super) fn replace_parcels(
     kit: &mut Kit,
     mail: &mut Mail,
@@ -272,7 +275,7 @@ pub(super) fn lone_close(epoch: Epoch, lane: ValidatorId) -> ParcelHeader {
     }
 }
 
-/// The place that follows a parcel.
+/// A header for the height after this parcel.
 pub(super) fn after(header: &ParcelHeader) -> ParcelHeader {
     let height = Height(header.height.0 + 1);
     ParcelHeader {
@@ -283,7 +286,7 @@ pub(super) fn after(header: &ParcelHeader) -> ParcelHeader {
     }
 }
 
-/// Signs a parcel for a place, whatever the rules say.
+/// Builds and signs a parcel with the epoch, lane and height of `place`, without checking any rule.
 pub(super) fn pack(
     kit: &Kit,
     place: ParcelHeader,

@@ -1,8 +1,12 @@
-//! Validators that lie.
+//! Lying (Byzantine) validators.
 //!
-//! A [`Liar`] is an honest [`Validator`] whose mail is tampered with, both ways. The honest core
-//! keeps it plausible, so that its peers go on listening. Each [`Attack`] is a function or two on
-//! that mail. Liars collude without talking: they draw their victims from a seed that they share.
+//! A [`Liar`] is an honest [`Validator`], its *core*, whose incoming and outgoing messages are
+//! tampered with. The core keeps its behaviour plausible, so that its peers go on listening. Each
+//! [`Attack`] is a function or two on those messages, which the code calls *mail*. Liars collude
+//! without communicating, by choosing their victims from a shared seed.
+//!
+//! Many attacks split the honest validators in two. The *confidants* get the real messages, and the
+//! *dupes* get altered ones or none.
 
 mod amendments;
 mod attack;
@@ -189,12 +193,12 @@ impl Machine for Liar {
     }
 }
 
-/// Letters that are being held up, by the steady time at which they go on.
+/// Messages that are being delayed, by the steady time at which they are released.
 #[derive(Default)]
 struct Tray(BTreeMap<u64, Vec<PeerMessage>>);
 
 impl Tray {
-    /// Takes in more letters, and gives up all that are due.
+    /// Adds messages, and returns all that are now due.
     fn pass(&mut self, now: Now, mail: Vec<PeerMessage>) -> Vec<PeerMessage> {
         for letter in mail {
             self.0

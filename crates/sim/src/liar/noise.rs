@@ -11,7 +11,8 @@ use tidemark_types::{
 use super::kit::{Kit, Mail, PeerMessage};
 use super::{ballots, digests, lanes};
 
-/// One bad signature spoils a whole batch check.
+/// Corrupts the signatures in outgoing messages. One bad signature makes a whole batch verification
+/// fail.
 pub(super) fn spoil_signatures(_: &mut Kit, mail: &mut Mail) {
     let spoil = |signature: &mut Signature| signature.0[40] ^= 1;
     for letter in mail {
@@ -38,7 +39,7 @@ pub(super) fn be_just_in_time(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// It shows its part to too few, too late, or not at all.
+/// As the favourite, sends its agreement messages late, and to only some validators.
 pub(super) fn abdicate(kit: &mut Kit, mail: &mut Mail) {
     if kit.favourite() != kit.me {
         return;
@@ -64,7 +65,8 @@ pub(super) fn abstain(_: &mut Kit, mail: &mut Mail) {
     });
 }
 
-/// The forgeries are for the last open epoch, in which nobody has a real quorum that would end the checks.
+/// Sends forged quorums for the last open epoch. Nobody has a real quorum for it yet, so the victim
+/// cannot skip verifying them.
 pub(super) fn forge_endorsements(kit: &mut Kit) {
     if let Some(epoch) = kit.endgame()
         && kit.every("forge endorsements", kit.aim(epoch).gap_ms)
@@ -106,7 +108,7 @@ pub(super) fn forged_acks(kit: &Kit) -> Acks {
     }
 }
 
-/// Well-formed signatures from everyone, which only the arithmetic shows to be false.
+/// Well-formed signatures from every validator, which only verification shows to be false.
 pub(super) fn forged_quorum(kit: &Kit) -> Quorum {
     let signers = kit.genesis.committee().everyone();
     let signature = kit.key.sign(&kit.genesis, Domain::Echo, &kit.now.steady_ms);
@@ -129,7 +131,7 @@ pub(super) fn read_slowly(kit: &mut Kit, mail: &mut Mail) {
         .for_each(|letter| letter.delay_ms += period_ms - kit.now.steady_ms % period_ms);
 }
 
-/// A volley goes with some of the heartbeats.
+/// Adds a burst of requests and junk to some of the heartbeats.
 pub(super) fn flood(kit: &mut Kit, mail: &mut Mail) {
     let is_heartbeat = |letter: &PeerMessage| matches!(letter.message, Message::Heartbeat(_));
     if mail.iter().any(is_heartbeat) && kit.dice.percent(20) {

@@ -1,4 +1,4 @@
-//! What liars have agreed among themselves: who makes which attacks, and when.
+//! The liars' shared plan: which liar makes which attacks, and when.
 
 use tidemark_types::{Epoch, SecretKey, SubmitterId, ValidatorId, ValidatorSet};
 
@@ -16,17 +16,18 @@ pub struct Plot {
     pub from: Epoch,
     /// The registered submitters whose keys they hold.
     pub submitters: Vec<(SubmitterId, SecretKey)>,
-    /// Who does what.
+    /// Which liar makes which attacks.
     pub plan: AttackPlan,
 }
 
-/// Who does what.
+/// Which liar makes which attacks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum AttackPlan {
-    /// All the [general](Attack::GENERAL) attacks at once, shared out so that as many liars as can stay plausible.
+    /// All the [general](Attack::GENERAL) attacks at once, divided so that as many liars as
+    /// possible stay undetected.
     Mix,
-    /// One liar an epoch makes the attacks that cost most time. The rest keep their good names,
-    /// until an agreement depends on one of them.
+    /// In each epoch, one liar makes the attacks that cost the most time. The rest behave well
+    /// until one of them is the favourite.
     Turns,
     /// These attacks.
     Only(Vec<Attack>),
@@ -34,8 +35,9 @@ pub enum AttackPlan {
     Fixed(Tactics),
 }
 
-/// A liar that is caught out is ignored, and then does no more harm than a crash. So the attacks
-/// that give a liar away are left to the last two crews.
+/// The groups of attacks in the `Mix` plan. A liar that is detected gets muted, and then does no
+/// more harm than a crashed validator. So the attacks that can be detected are confined to the last
+/// two groups.
 const CREWS: [&[Attack]; 4] = [
     &[
         Replay, LastMoment, Lure, NoAcks, SplitVotes, BadShares, Abdicate,
@@ -57,7 +59,7 @@ const CREWS: [&[Attack]; 4] = [
     ],
 ];
 
-/// The crew of each liar in turn.
+/// The index in `CREWS` for each liar in turn.
 const ROSTER: [usize; 8] = [0, 1, 2, 3, 0, 1, 0, 0];
 
 impl AttackPlan {

@@ -46,9 +46,9 @@ pub(super) fn sample_parcels(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// A trickle keeps every honest lane packing at each beat, as it does under real load. At the cutoff,
-/// each validator is asked for a receipt from every one of those parcels, and each receipt needs a
-/// certificate that the validator has yet to check.
+/// Sends a trickle of submissions, so that every honest lane makes a parcel in each interval, as it
+/// does under real load. At the cutoff, each validator is asked for a receipt from every one of
+/// those parcels, and each receipt needs a certificate that the validator has yet to verify.
 pub(super) fn borrow_everything(kit: &mut Kit) {
     const BEAT_MS: u64 = 40;
     if kit.rank() > 0 {

@@ -1,4 +1,5 @@
-//! Attacks on the streams that carry lanes, on the sharing of checks, and on measured round trips.
+//! Attacks on the streams that carry lanes, on how validators share the checking of signatures, and
+//! on their measurements of round trips.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,8 +13,8 @@ use super::{Attack, bait, lanes};
 /// The hash of each parcel that an honest validator has pushed in an open epoch.
 pub(super) type Pushed = BTreeMap<(Epoch, ValidatorId, Height), Hash>;
 
-/// Near peers are chosen as checkers and asked first. With f of them, a quorum seems nearer than any
-/// quorum that will really answer, and every timeout is too short.
+/// Claims a round trip of zero. Near peers are chosen as checkers and are asked first. With f such
+/// liars, a quorum seems nearer than any that will really answer, so every timeout is too short.
 pub(super) fn feign_nearness(_: &mut Kit, mail: &mut Mail) {
     for letter in mail {
         if let Message::Heartbeat(heartbeat) = &mut letter.message {
@@ -37,7 +38,8 @@ pub(super) fn feign_distance(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// The owner soon has a quorum of acks, and too few of them say that the parcel is valid.
+/// Acks parcels only as stored. The owner soon has a quorum of acks, but too few of them say that
+/// the parcel is valid.
 pub(super) fn ack_without_checking(kit: &mut Kit, mail: &mut Mail) {
     for letter in mail {
         if let Message::Ack(epoch, height, ack) = &mut letter.message
@@ -97,8 +99,8 @@ pub(super) fn close_late(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// With f lanes closed already, the nearest honest lanes complete a quorum, and start the grace
-/// before the farthest can be heard from.
+/// Closes the lane before the cutoff. With f lanes closed already, the nearest honest lanes
+/// complete a quorum, and the grace period starts before the farthest can be heard from.
 pub(super) fn close_early(kit: &mut Kit, mail: &mut Mail) {
     if let Some(place) = take_over_lane(kit, mail) {
         let close = lanes::pack(
@@ -117,8 +119,8 @@ pub(super) fn close_early(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// A lane that carries much is trusted with a long tail. This one carries half of what the liars'
-/// keys can sign, in good time, and leaves the other half for a glut.
+/// Peers accept a long tail from a lane that has carried much. So this packs half of what the
+/// liars' keys may submit early in the epoch, and leaves the other half for `glut`.
 pub(super) fn earn_trust(kit: &mut Kit) {
     const HELPINGS: u32 = 24;
     let epoch = kit.genesis.epoch_at(kit.now.unix_ms);
@@ -135,10 +137,10 @@ pub(super) fn earn_trust(kit: &mut Kit) {
     }
 }
 
-/// Most of the lead is spent at once, on genuine submissions that nobody has seen. The confidants must
-/// check them before they can seal, and then serve them to everyone else, since the liars send no
-/// digests that could make a quorum without theirs. If they are `forged` at the very end, those who
-/// are not asked to check will have acked a forgery.
+/// Uses most of the lead at once, for genuine submissions that nobody has seen. The confidants must
+/// verify them before they can seal their digests, and then serve them to everyone else. The liars
+/// send no digests, so no quorum can form without the confidants'. With `forged`, the last
+/// submission is a forgery, which the validators that were not asked to check will have acked.
 pub(super) fn glut(kit: &mut Kit, mail: &mut Mail, forged: bool) {
     mail.retain(|letter| !matches!(letter.message, Message::Digest(_)));
     let Some(mut place) = take_over_lane(kit, mail) else {
@@ -183,7 +185,8 @@ fn signable(kit: &Kit) -> u32 {
     kit.submitters().len() as u32 * kit.genesis.limits().submitter_quota
 }
 
-/// Lets the core's lane out until the endgame, and no further. Then it gives the lane's next place, once.
+/// Lets the core's parcels out until the attack on the cutoff begins, and hides the later ones. At
+/// that moment it returns, once, the header for the lane's next parcel.
 fn take_over_lane(kit: &mut Kit, mail: &mut Mail) -> Option<ParcelHeader> {
     let taken = kit.endgame().filter(|epoch| kit.once("lane", *epoch));
     let is_hidden = |kit: &Kit, epoch| kit.left_ms(epoch) <= kit.aim(epoch).early_ms;

@@ -1,4 +1,4 @@
-//! Plans with nothing left to chance, which a search can vary and a file can keep.
+//! Fully specified attack plans, which the search can mutate and `plans.toml` can store.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
@@ -16,7 +16,8 @@ const REGIONS: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tactics {
-    /// Who lies in the simulator, unless a run says otherwise. Real processes are told by the bench.
+    /// Which validators lie in the simulator, unless a run says otherwise. For real processes,
+    /// `tidemark bench` chooses them.
     pub liars: ValidatorSet,
     /// The attacks of most of the liars.
     pub attacks: Vec<Attack>,
@@ -29,20 +30,21 @@ pub struct Tactics {
     /// In the simulator, they are honest until this epoch begins.
     #[serde(default)]
     pub from_epoch: Epoch,
-    /// Whom they show what, and when.
+    /// Whom the attacks target, and how they are timed.
     pub aim: Aim,
 }
 
-/// The choices that attacks leave open. Each attack reads those that mean something to it.
+/// The parameters of the attacks: their targets and their timing. Each attack reads only those that
+/// apply to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Aim {
-    /// Fixes an order of the honest validators, region by region. The first are shown what the
-    /// others are not, and the last is the victim of attacks on a single validator.
+    /// The seed for an order of the honest validators, region by region. The first in that order
+    /// are the confidants, and the last is the victim of attacks on a single validator.
     pub order: u32,
-    /// How many more are shown things than it takes to make a quorum with the liars.
+    /// How many more confidants there are than it takes to make a quorum with the liars.
     pub extra_confidants: i8,
-    /// Whether each liar shows things to different validators, rather than all to the same.
+    /// Whether each liar has different confidants, rather than all having the same.
     #[serde(default)]
     pub apart: bool,
     /// How long before the moment that matters, usually the cutoff, an attack begins.

@@ -1,8 +1,8 @@
-//! Draws a scenario from a seed.
+//! Generates a random scenario from a seed.
 //!
-//! This is swarm testing (Groce and others): each seed first leaves out most kinds of trouble, and
-//! then has plenty of those that remain. With a little of everything, each kind would get in the
-//! way of the others, and no run would go deep.
+//! This is swarm testing (Groce and others): each seed first disables most kinds of fault, and then
+//! uses plenty of those that remain. If every run had a little of everything, the faults would mask
+//! each other, and no run would reach the rare states of any one.
 
 use tidemark_protocol::{Channel, Tuning};
 use tidemark_types::Committee;
@@ -35,8 +35,9 @@ impl Scenario {
         }
     }
 
-    /// The same, with no registrar, if liars know only these attacks. A new attack changes what every seed draws, so a
-    /// test that keeps a seed which once failed must name the attacks that there were then.
+    /// Like `draw`, with no registrar and with only these attacks. Adding an attack changes the
+    /// scenario of every seed, so a regression test for a seed must name the attacks that existed
+    /// when it failed.
     pub fn draw_among(size: usize, seed: u64, attacks: &[Attack]) -> Self {
         let dice = &mut Dice::new("scenario", (size as u64, seed));
         let committee = Committee::new(size).expect("a mesh may have this size");
@@ -168,7 +169,7 @@ pub(super) fn role(dice: &mut Dice, attacks: &[Attack]) -> Role {
     }
 }
 
-/// No timer may matter to safety.
+/// Random timers for the validators. Safety must not depend on any of them.
 pub(super) fn tuning(dice: &mut Dice) -> Tuning {
     let usual = Tuning::default();
     Tuning {
@@ -228,7 +229,8 @@ pub(super) fn blows(dice: &mut Dice, committee: Committee, storm_epochs: u64) ->
     blows
 }
 
-/// Nearly all that can go wrong happens in the moments around a cutoff.
+/// A random time for a fault, usually near a cutoff, where nearly all the protocol's risky steps
+/// happen.
 fn moment(dice: &mut Dice, epochs: u64) -> u64 {
     let cutoff = dice.roll(1..=epochs) * EPOCH_MS;
     match dice.roll(0..=3) {

@@ -1,4 +1,4 @@
-//! Draws a scenario in which the committee changes, amid the usual storm.
+//! Generates random scenarios in which the committee changes, on top of the usual faults.
 
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 
@@ -8,10 +8,11 @@ use crate::dice::Dice;
 use crate::founding::{EPOCH_MS, Founding};
 use crate::liar::Attack;
 
-/// One committee of a run. Its members are named by their places in [`Scenario::roles`].
+/// One committee of a run. Its members are identified by their indexes in [`Scenario::roles`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Term {
-    /// When its operators first try to put it in office. They wait until the one before it is.
+    /// When its operators first submit the amendment for it. They also wait until the previous
+    /// committee has taken over.
     pub at: u64,
     /// Who is in it.
     pub members: ValidatorSet,
@@ -26,7 +27,7 @@ impl Term {
     }
 }
 
-/// How many machines there are, in and out of office.
+/// How many machines there are, whether or not they are in the committee.
 const MACHINES: usize = 9;
 
 impl Scenario {
@@ -83,7 +84,7 @@ fn terms(dice: &mut Dice, everyone: ValidatorSet, storm_epochs: u64) -> Vec<Term
     terms
 }
 
-/// No committee has more liars than it can bear, though all of them together may.
+/// Chooses the liars. No one committee has more than its f, though all the committees together may.
 fn roles(dice: &mut Dice, terms: &[Term]) -> Vec<Role> {
     let (mut roles, mut liars) = (vec![Role::Honest; MACHINES], ValidatorSet::EMPTY);
     let wanted = dice.pick(&[0, 0, 1, MACHINES]);

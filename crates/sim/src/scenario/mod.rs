@@ -1,7 +1,10 @@
-//! What happens in one run: who is faulty, how the network behaves, and what is done to the mesh.
+//! The description of one run: who is faulty, how the network behaves, and which faults are
+//! injected.
 //!
-//! A run has a *storm*, in which all of this applies, and then a *calm*, in which every validator
-//! is up and the network is sound. Liars go on lying. Times count from the start of epoch 0.
+//! A run begins with a *storm*, in which the faults apply. A *calm* follows, in which every
+//! validator is up and the network is reliable, though liars go on lying. The *weather* is the
+//! faults that last through the whole storm, and a *blow* is one that lasts for part of it. Times
+//! count from the start of epoch 0.
 
 mod draw;
 mod handovers;
@@ -16,18 +19,18 @@ pub use self::handovers::Term;
 use crate::founding::EPOCH_MS;
 use crate::liar::{Attack, AttackPlan};
 
-/// How long after the storm the mesh must be as good as new.
+/// How soon after the storm the mesh must be working normally.
 pub(crate) const RESUME_MS: u64 = 2 * EPOCH_MS;
 
 /// The bandwidth that an operator is told to provide.
 pub const MBIT_PER_S: u64 = 200;
 
-/// Everything about a run but the dice that are thrown during it.
+/// Everything about a run except the random choices that are made during it.
 #[derive(Clone, Debug)]
 pub struct Scenario {
-    /// Fixes those dice.
+    /// The seed for those random choices.
     pub seed: u64,
-    /// Whether the mesh is a toy or lifelike.
+    /// Whether the run is a small, quick one or a realistic one.
     pub scale: Scale,
     /// Each validator's part. At most f are not [`Role::Honest`].
     pub roles: Vec<Role>,
@@ -39,15 +42,15 @@ pub struct Scenario {
     pub tuning: Tuning,
     /// How far apart honest clocks may be.
     pub skew_ms: u64,
-    /// What is wrong all through the storm.
+    /// The faults that last through the whole storm.
     pub weather: Weather,
-    /// What is wrong for parts of it.
+    /// The faults that last for part of the storm.
     pub blows: Vec<Blow>,
-    /// What clients do in it.
+    /// What clients do during the storm.
     pub traffic: Traffic,
     /// Whether a registrar amends the registry meanwhile. Only a toy mesh can have one.
     pub amending: bool,
-    /// When it ends.
+    /// When the storm ends.
     pub calm_at: u64,
     /// One of the benchmark's workloads, to be played at full scale in place of the light load.
     pub workload: Option<Workload>,
@@ -58,7 +61,8 @@ pub struct Scenario {
 /// What a run is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scale {
-    /// To find broken promises quickly: short epochs, drawn delays, and a few unruly clients.
+    /// For finding broken promises quickly: short epochs, random delays, and a few badly behaved
+    /// clients.
     Toy,
     /// To measure the [pace](crate::Pace): real epochs and limits, the round trips of
     /// `data/world-rtt.csv`, and a light, steady load of honest clients.
@@ -126,10 +130,10 @@ impl Default for Weather {
     }
 }
 
-/// A harm, and when it lasts. It ends with the storm at the latest.
+/// One injected fault, and when it is in force. It ends with the storm at the latest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Blow {
-    /// From when until when.
+    /// Its start and end times.
     pub span: Range<u64>,
     /// What is done.
     pub harm: Harm,
@@ -140,8 +144,9 @@ pub struct Blow {
 pub enum Harm {
     /// They lose power, and start again when the blow ends.
     Crash(ValidatorSet, Aftermath),
-    /// It loses power at its next sync of this kind, part way through or just after sending what
-    /// the sync released, and starts again at once: the likeliest way to contradict itself.
+    /// The validator loses power at its next sync of this kind, either part way through or just
+    /// after sending what the sync released, and restarts at once. That is when it is most likely
+    /// to contradict itself.
     Ambush(ValidatorId, Trigger, Aftermath),
     /// They are frozen, and their inputs queue up.
     Pause(ValidatorSet),
@@ -158,8 +163,8 @@ pub enum Harm {
     Choke(Choke),
 }
 
-/// What a crash leaves of a disk. Only f may be faulty or forgetful at once, so where a crash
-/// would make one too many, it leaves the disk intact.
+/// The state of a validator's disk after a crash. At most f validators may be faulty or have lost a
+/// disk at once, so a crash that would exceed that leaves the disk intact.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Aftermath {
     /// All that was synced.
@@ -198,7 +203,8 @@ pub struct Choke {
     pub delay_ms: Option<u64>,
 }
 
-/// What clients do. All but the first are shares of their errands, in percent.
+/// What clients do. An *errand* is one submitter's attempt to submit. Every field after the first
+/// is a percentage of the errands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
     /// How many errands there are in an epoch.
@@ -253,7 +259,8 @@ impl Scenario {
         scenario
     }
 
-    /// When clients send their first. A mesh at full scale has an epoch in which to start.
+    /// When clients send their first submissions. A mesh at full scale is given one epoch to start
+    /// up.
     pub(crate) fn first_errand_at(&self) -> u64 {
         if self.scale == Scale::Toy {
             0
@@ -262,7 +269,7 @@ impl Scenario {
         }
     }
 
-    /// When clients send their last.
+    /// When clients send their last submissions.
     pub(crate) fn last_errand_at(&self) -> u64 {
         match self.scale {
             Scale::Toy => self.calm_at + RESUME_MS + EPOCH_MS / 2,
@@ -278,7 +285,7 @@ impl Scenario {
             .collect()
     }
 
-    /// Those of whom nothing is expected.
+    /// The validators that break the protocol, of which no rule is checked.
     pub(crate) fn liars(&self) -> ValidatorSet {
         self.cast(|role| matches!(role, Role::Liar(_) | Role::Plotter(_) | Role::Twins))
     }

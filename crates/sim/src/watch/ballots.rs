@@ -1,4 +1,4 @@
-//! What a ballot commits its sender to.
+//! Splits a ballot into its separate votes, so that the watch can tell when two of them conflict.
 
 use tidemark_protocol::subset::{Ballot, View, Vote};
 use tidemark_types::{Hash, ValidatorId};
@@ -45,12 +45,13 @@ impl BallotPart {
             .chain(votes)
     }
 
-    /// Whether all honest validators who say anything in its place must say the same.
+    /// Whether all honest validators that cast this kind of vote on one subject must cast the same
+    /// one.
     pub fn is_common(self) -> bool {
         matches!(self, Self::Ready(..) | Self::Vote(_, Vote::Done(_)))
     }
 
-    /// The same for any two statements of which an honest validator makes at most one.
+    /// A key that is equal for any two parts of which an honest validator sends at most one.
     pub fn place(self) -> Self {
         let vote_place = |vote| match vote {
             Vote::Aux(round, _) => Vote::Aux(round, false),

@@ -1,7 +1,8 @@
-//! Watches every write and every packet of the honest validators.
+//! Checks the protocol's internal invariants, on every write and packet of the honest validators.
 //!
-//! A broken promise takes a slip *and* an adversary who is there at the right moment. The slip
-//! alone is far more common, so these rules catch in a few runs what the audit might in millions.
+//! Breaking a promise takes both a bug *and* an adversary that exploits it at the right moment. The
+//! bug alone shows up far more often, so these checks catch in a few runs what the audit might need
+//! millions for.
 
 mod ballots;
 mod parcels;
@@ -39,7 +40,7 @@ enum Word {
 }
 
 impl Word {
-    /// The same for any two words that contradict each other.
+    /// A key that is equal for any two words that would contradict each other.
     fn place(self) -> Self {
         match self {
             Self::Parcel(lane, height, valid, _) => {
@@ -53,11 +54,13 @@ impl Word {
 
 pub(crate) struct Watch {
     founding: Arc<Founding>,
-    /// Liars, and those who may have forgotten with nobody to tell them so.
+    /// The validators that are not checked: liars, and those whose disk was rolled back in a way
+    /// that they may be unable to detect.
     excused: ValidatorSet,
-    /// By speaker, epoch and place.
+    /// What each validator has said, by validator, epoch and key.
     said: BTreeMap<(ValidatorId, Epoch, Word), Word>,
-    /// By epoch and place, the first to say what all must.
+    /// For each vote on which all honest validators must agree, the first that was seen and its
+    /// sender.
     common: BTreeMap<(Epoch, BallotPart), (ValidatorId, BallotPart)>,
     parcels: Parcels,
     quorums: Quorums,
@@ -245,7 +248,8 @@ impl Watch {
         match self.said.insert((id, epoch, word.place()), word) {
             Some(earlier) if earlier == word => {}
             Some(earlier) => log.fail(Rule::OneVoice, format_args!("{says}, after {earlier:?}")),
-            // It will never speak again of an epoch that is in its archive.
+            // A validator never acts again in an epoch that is in its archive, so it needs no
+            // record of what it said there.
             None if self.is_backed(id, wal, word) || epoch < disk.next_epoch() => {}
             None => log.fail(
                 Rule::SyncFirst,

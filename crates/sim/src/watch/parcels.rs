@@ -1,4 +1,4 @@
-//! The rules of a lane, stated afresh, so that a slip in the protocol's own shows up.
+//! A second implementation of a lane's rules, so that a bug in the protocol's own shows up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

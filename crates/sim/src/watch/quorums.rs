@@ -1,5 +1,5 @@
-//! The receipts and final batches that liars *could* make, by adding their own signatures to the
-//! honest ones. Each must be as good as those that were made.
+//! Checks the receipts and final batches that liars *could* make, by adding their own signatures to
+//! the honest ones. Each must keep the same promises as those that were really made.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,4 +1,5 @@
-//! What a write-ahead log holds of one epoch.
+//! Queries on what a simulated write-ahead log holds for one epoch. The watch uses them to check
+//! that a validator has synced everything that it says.
 
 use tidemark_protocol::subset::Note;
 use tidemark_protocol::{Record, Tip};
@@ -61,7 +62,8 @@ impl<'a> EpochRecords<'a> {
         })
     }
 
-    /// Whether its owner would remember a statement after a restart, and could stand by it.
+    /// Whether the log records this part of its owner's ballot, and all the data that the part
+    /// vouches for.
     pub fn backs(self, owner: ValidatorId, statement: BallotPart) -> bool {
         let noted = self.records().any(|record| match record {
             Record::Note(_, Note::Said(ballot)) => {

@@ -1,8 +1,9 @@
-//! Simulated time: what will happen, and when.
+//! The simulator's event queue, which also keeps the simulated time.
 
 use std::collections::BTreeMap;
 
-/// Things that are due. Those due together come in the order in which they were added.
+/// Scheduled events. Those that are due at the same time come in the order in which they were
+/// added.
 pub(super) struct Agenda<T> {
     now: u64,
     added: u64,

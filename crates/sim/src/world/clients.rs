@@ -1,4 +1,4 @@
-//! Submitters, good and bad, and what they may expect of an answer.
+//! The simulated submitters, honest or not, and the checks on the answers that they get.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -62,7 +62,7 @@ struct Open {
     since: u64,
     /// Where its submissions begin in the record.
     first_send: usize,
-    /// Nothing stands in the way of a receipt, on time.
+    /// Whether the mesh is healthy enough that this request must get an on-time receipt.
     owed: bool,
 }
 
@@ -78,7 +78,7 @@ pub(super) struct SimClients {
     faulty: ValidatorSet,
     liars: ValidatorSet,
     open: BTreeMap<Ticket, Open>,
-    /// The hashes of the seals whose signatures have been checked.
+    /// The hashes of the certificates and signed headers that have been verified.
     verified: BTreeSet<Hash>,
     receipted: BTreeSet<Claim>,
     unheeded: u64,
@@ -132,7 +132,8 @@ impl SimClients {
         let committee = self.founding.genesis.committee();
         let (traffic, validators) = match now < self.calm_at {
             true => (self.traffic, committee.everyone()),
-            // So few clients must not all be unlucky.
+            // The calm has few clients, so they avoid faulty validators, or all of them might get
+            // no receipt.
             false => (calm, committee.everyone() - self.faulty),
         };
         let submitter = SubmitterId(
@@ -179,7 +180,7 @@ impl SimClients {
             }
         }
         let longest_gap = |traffic: Traffic| 2 * EPOCH_MS / traffic.errands;
-        // Receipts cannot be seen to resume in a calm in which nobody asks for one.
+        // Some client must submit early in the calm, or the audit could not see receipts resume.
         let latest = now.max(self.calm_at) + longest_gap(calm);
         let next_at = latest.min(now + dice.roll(1..=longest_gap(traffic)));
         (calls, next_at)

@@ -1,4 +1,5 @@
-//! What the real shell does about gaps in the archive, and about operators who keep less.
+//! Simulates how a real node backfills the gaps in its archive and prunes old batches, and checks
+//! the result.
 
 use std::sync::Arc;
 

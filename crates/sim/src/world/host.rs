@@ -1,4 +1,5 @@
-//! One machine: a disk, a clock, and while it has power a process that drives a [`Machine`].
+//! One simulated machine: a disk, a clock, and a process that drives a [`Machine`] while it has
+//! power.
 
 use std::collections::VecDeque;
 
@@ -24,7 +25,8 @@ pub(super) struct Host {
     pub origin_ms: u64,
     /// How far that clock has been stepped since.
     pub stepped_ms: i64,
-    /// How many times it has started. What was due to an earlier process is void.
+    /// How many times it has started. Events that were scheduled for an earlier process are
+    /// ignored.
     pub life: u64,
     pub process: Option<SimProcess>,
     /// How many blows keep it down, and how many keep it frozen.

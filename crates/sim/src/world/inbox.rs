@@ -1,4 +1,5 @@
-//! What waits for a process's voting thread.
+//! The queue of inputs for a simulated process's voting thread, with the same limits as a real
+//! node's.
 
 use std::collections::BTreeMap;
 

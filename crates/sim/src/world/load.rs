@@ -1,4 +1,4 @@
-//! The clients of a run at full scale: honest, and as steady as a real network's.
+//! The clients of a full-scale run, which are honest and send at a steady rate.
 
 use tidemark_types::{Claim, Hash, ProjectId, SubmitterId, ValidatorSet};
 
@@ -16,8 +16,9 @@ const FAILOVER_MS: u64 = 2_000;
 
 /// One submission: its calls with their times, and when the next submission is.
 ///
-/// A client hedges only against a liar, and then with an honest validator. So a slow honest
-/// validator shows in the waits in full, and a client's luck in finding one does not.
+/// A client asks a second validator only if its first is a liar, and the second is always honest.
+/// So the measured waits show a slow honest validator in full, and do not depend on a client's luck
+/// in finding an honest one.
 pub(super) fn errand(
     founding: &Founding,
     liars: ValidatorSet,

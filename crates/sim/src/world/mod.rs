@@ -1,4 +1,5 @@
-//! The mesh, its clients and its anchor log, in one thread and in simulated time.
+//! The simulation itself: the validators, their clients and the anchor log, run in one thread in
+//! simulated time.
 
 mod agenda;
 mod clients;

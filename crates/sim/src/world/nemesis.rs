@@ -1,4 +1,5 @@
-//! Deals a scenario's blows, and keeps them within the fault model.
+//! Injects a scenario's faults, and keeps them within the fault model: at most f validators are
+//! faulty or have lost a disk at once.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -12,16 +13,19 @@ use crate::disk::SimDisk;
 use crate::log::Rule;
 use crate::scenario::{Aftermath, Harm, Trigger};
 
-/// Who has lost what they had synced.
+/// Tracks the validators that have lost data that they had synced.
 #[derive(Default)]
 pub(super) struct Amnesia {
-    /// They count among the f until they have noticed, and then say that they are whole.
+    /// The validators that have lost data. They count among the f until they have noticed and
+    /// recovered.
     pub forgetful: ValidatorSet,
     /// Those of them that have yet to notice.
     unaware: ValidatorSet,
-    /// Those of them that have no excuse for not noticing.
+    /// Those of them that must notice, because their disk is empty or enough peers remember a later
+    /// position.
     warned: ValidatorSet,
-    /// For each, how many agreements take in every epoch that was open on a disk that it lost.
+    /// For each, how many batches must be agreed before every epoch that was open on its lost disk
+    /// is over.
     reach: BTreeMap<ValidatorId, u64>,
 }
 
@@ -108,7 +112,8 @@ impl World<'_> {
             .collect()
     }
 
-    /// Where blows overlap the audit is told of less harm than was done, and so forbids less.
+    /// Records a fault for the audit. Where faults overlap, the audit is told of less harm than was
+    /// done, so it never forbids progress that was possible.
     fn tell_audit(&mut self, action: Action) {
         self.record.conditions.faults.push(PlannedFault {
             at_ms: self.unix_ms(),
@@ -139,7 +144,7 @@ impl World<'_> {
         }
     }
 
-    /// The ambush that the sync under way walks into, if there is one.
+    /// If the sync in progress triggers an ambush, the state in which that crash leaves the disk.
     pub(super) fn ambush(&self, index: usize) -> Option<Aftermath> {
         let host = &self.hosts[index];
         let (trigger, aftermath) = host.ambush?;
@@ -223,7 +228,8 @@ impl World<'_> {
             format_args!("is {aftermath:?}, from {position:?} to {left:?}"),
         );
 
-        // Its start can go without f answers, and up to f - 1 more may come from the unsound.
+        // A restarting validator may not hear from f peers, and up to f - 1 more answers may come
+        // from faulty ones. It is sure to notice only if more peers than that remember.
         let others = self.unsound() - ValidatorSet::of(id);
         let witnesses = (self.committee.everyone() - others).iter().filter(|peer| {
             self.hosts[peer.index()]
@@ -257,7 +263,7 @@ impl World<'_> {
                 );
             }
             Event::Mark(Mark::Forgot) => unaware.remove(id),
-            // A crash can swallow the mark.
+            // The `Forgot` mark may be lost in a crash, so this phase also counts as noticing.
             Event::Phase(Phase::Recovering) if warned.contains(id) => unaware.remove(id),
             Event::Phase(Phase::Serving) if (*unaware & *warned).contains(id) => {
                 self.log.fail(

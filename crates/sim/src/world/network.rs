@@ -1,8 +1,8 @@
-//! The links between validators, and all that goes wrong with them.
+//! The simulated links between validators, and their faults.
 //!
-//! A sound link is like a real one: it loses nothing, keeps its order, carries only so many bytes a
-//! second, and ends its connection if its queue fills. In the storm it also loses, repeats and
-//! reorders packets, which no real link does but the protocol must survive.
+//! A healthy link behaves like a real one: it loses nothing, keeps its order, has a limited
+//! bandwidth, and closes its connection if its queue fills. In the storm it also loses, duplicates
+//! and reorders packets. A real link does none of those, but the protocol must survive them.
 
 use std::collections::VecDeque;
 
@@ -183,7 +183,7 @@ impl SimNetwork {
                 weather.link_ms * (share + dice.roll(0..=20)) / 100
             }
         };
-        // The calm would not be calm if the storm's delays reached far into it.
+        // Cap the delay, so that packets from the storm do not keep arriving long into the calm.
         let latest = self.calm_at.max(sent) + distance_ms + Weather::default().link_ms;
         let last = (sent + delay_ms + choked_ms)
             .min(latest)
@@ -202,9 +202,10 @@ impl SimNetwork {
         ]
     }
 
-    /// Queues a packet, and says when its last byte leaves. The links that are busy at a machine share
-    /// its bandwidth equally, so each of them costs the packet its own length again, or as long as it
-    /// stays busy. Traffic that begins later does not slow a packet that is already queued.
+    /// Queues a packet, and returns when its last byte leaves. The busy links of a machine share
+    /// its bandwidth equally. So each other busy link adds the packet's own transmission time
+    /// again, or less if it finishes sooner. Traffic that begins later does not slow a packet that
+    /// is already queued.
     fn transmit(&mut self, now: u64, route @ (from, to, _): SimRoute, bytes: usize) -> u64 {
         let (index, now_us) = (self.index(route), now * 1000);
         let alone_us = 8 * bytes as u64 / self.mbit_per_s;

@@ -1,5 +1,5 @@
-//! Processor time. Work is counted where it is really done, and charged at fixed prices, so a run
-//! does not depend on the machine that plays it.
+//! Simulated processor time. Operations are counted where the code performs them and charged at
+//! fixed prices, so a run does not depend on the speed of the machine that runs it.
 //!
 //! Signatures are priced at twice what `journal/libraries.md` measured on one core of a Xeon, since
 //! operators may have slower machines.

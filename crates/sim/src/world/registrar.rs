@@ -1,7 +1,8 @@
-//! A registrar that amends the [guests] all through a run, and a judge of the result.
+//! A simulated registrar that amends the [guests] all through a run, and the checks on the result.
 //!
-//! In the storm it hands anyone anything: rivals for one number, replays, forgeries, and amendments
-//! that expire at once. In the calm it hands in one more, which must be applied without delay.
+//! In the storm it sends random validators all kinds of amendment: two with the same number,
+//! replays, forgeries, and some that expire at once. In the calm it sends one more, which must be
+//! applied without delay.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use crate::guests;
 use crate::log::Rule;
 use crate::scenario::RESUME_MS;
 
-/// What the guests may do, stated afresh, so that a slip in the real registry shows up.
+/// A second implementation of what the guests may do, so that a bug in the real registry shows up.
 #[derive(Clone, Default)]
 struct Rights {
     projects: BTreeMap<ProjectId, Access>,
@@ -185,7 +186,7 @@ impl World<'_> {
         newest.unwrap_or(self.founding.genesis.editions()).registry
     }
 
-    /// The registrar's next deed, and a guest's.
+    /// Takes the registrar's next action, and sends one guest's submission.
     pub(super) fn amend(&mut self) {
         let (genesis, now) = (self.founding.genesis.clone(), self.agenda.now());
         let (epoch, after) = (Epoch(now / EPOCH_MS), self.newest_edition().hash);

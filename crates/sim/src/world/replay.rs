@@ -1,4 +1,4 @@
-//! The clients of one of the benchmark's workloads, in their full number.
+//! Simulated clients that send one of the benchmark's workloads at its full size.
 
 use std::iter::Peekable;
 

@@ -1,4 +1,5 @@
-//! The operators' last resort, after more than f validators have lost their disks.
+//! Simulates `tidemark rescue`, which restarts a mesh from the anchor log after more than f
+//! validators have lost their disks.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +13,7 @@ use crate::log::Rule;
 use crate::watch::Watch;
 
 impl World<'_> {
-    /// Does to the disks of a stopped mesh what `tidemark rescue` does, and lets the judges forget
+    /// Changes the disks of a stopped mesh as `tidemark rescue` does, and relaxes the checks by
     /// exactly what a rescue is documented to give up.
     pub(super) fn rescue(&mut self, lost: ValidatorSet) {
         let amendments = self.anchored_amendments();

@@ -1,4 +1,5 @@
-//! What the real shell does for a validator, with every wait stretched by the weather.
+//! The simulated shell, which feeds a validator its inputs, runs its jobs and syncs its writes, as
+//! a real node does. The scenario's weather adds a random delay to each of those.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -100,7 +101,8 @@ impl World<'_> {
             .add(at, Due::Local(index, self.hosts[index].life, local));
     }
 
-    /// Lets something happen to a process, unless it is gone or frozen.
+    /// Delivers an event to a process. The event is dropped if that process has died, and waits if
+    /// it is frozen.
     pub(super) fn happen(&mut self, index: usize, life: u64, local: Local) {
         let now = self.agenda.now();
         let host = &mut self.hosts[index];

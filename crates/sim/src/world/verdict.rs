@@ -1,4 +1,4 @@
-//! When a run is over, and whether it kept the promises, by the rules of the lab's audit.
+//! Decides when a run is over, and then checks the five promises with the lab's audit.
 
 use std::mem;
 use std::sync::Arc;
@@ -151,7 +151,8 @@ impl World<'_> {
             self.check_listings_around(rescued_at);
         }
 
-        // No progress is owed in the storm, so for delays the audit is told that it was an outage.
+        // The mesh need not make progress during the storm. So, for the rules about delays, the
+        // audit is told that the whole storm was an outage.
         let start_ms = self.founding.genesis.charter().start_ms;
         let apart = self
             .committee

@@ -1,4 +1,5 @@
-//! Takes packets from one process to another, within the limits that real links enforce.
+//! Carries packets from one simulated process to another, within the size and queue limits that
+//! real links enforce.
 
 use borsh::object_length;
 use tidemark_protocol::{Envelope, Input, Message, Packet};

@@ -1,3 +1,5 @@
+//! Tests in which a registrar amends the registry while the mesh runs.
+
 use tidemark_protocol::Mark;
 use tidemark_sim::liar::Attack;
 use tidemark_sim::scenario::{Aftermath, Blow, Harm, Role};

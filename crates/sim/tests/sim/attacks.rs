@@ -1,4 +1,5 @@
-//! Each attack that once stopped the mesh or set its pace, played by 8 of 25 validators.
+//! Regression tests for the attacks that once stopped the mesh or slowed it, mostly with 8 liars
+//! among 25 validators.
 
 use tidemark_protocol::Mark;
 use tidemark_sim::liar::{Attack, AttackPlan, Tactics};

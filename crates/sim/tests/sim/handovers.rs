@@ -1,4 +1,4 @@
-//! Committees that change.
+//! Tests in which the committee changes.
 
 use tidemark_protocol::Mark::{AmendmentsFetched, Barred, CaughtUp, Forgot, Gap};
 use tidemark_sim::scenario::{Aftermath, Blow, Harm, Term, Traffic};

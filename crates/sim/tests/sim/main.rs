@@ -1,4 +1,4 @@
-//! The protocol under the simulator: drawn scenarios by the thousand, and a few written by hand.
+//! The simulator's tests: thousands of random scenarios, and a few that are written by hand.
 
 mod amendments;
 mod attacks;

@@ -1,3 +1,5 @@
+//! Hand-written scenarios, each of which tests one fault.
+
 use std::ops::Range;
 
 use tidemark_protocol::Mark;

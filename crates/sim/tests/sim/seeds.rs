@@ -1,3 +1,5 @@
+//! Runs thousands of random scenarios, and checks that a seed always gives the same run.
+
 use std::fmt::Write;
 
 use tidemark_protocol::Mark::*;

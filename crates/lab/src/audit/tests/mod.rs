@@ -1,4 +1,5 @@
-//! A small honest record, which each test doctors in one way.
+//! Tests of the audit. This module builds a small record with no violation, and each test alters it
+//! in one way.
 
 mod figures;
 mod outages;

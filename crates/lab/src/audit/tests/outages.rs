@@ -1,4 +1,4 @@
-//! Promise 5.
+//! Tests of the audit's rules for promise 5.
 
 use tidemark_types::{RefusalCode, ValidatorSet};
 

@@ -1,4 +1,4 @@
-//! Promises 1 to 4.
+//! Tests of the audit's rules for promises 1 to 4.
 
 use tidemark_types::{RefusalCode, ValidatorSet};
 

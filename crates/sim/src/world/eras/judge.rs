@@ -25,7 +25,8 @@ pub(super) struct Judge {
     record: RunRecord,
     outcome: crate::RunOutcome,
     liars: ValidatorSet,
-    /// They have lost a disk, and count among the f until they are whole in the newest era.
+    /// The machines that have lost a disk. They count among the f until they have recovered in the
+    /// newest era.
     forgetful: ValidatorSet,
     /// Their disks were rolled back, which may never be noticed. They count among the f for good.
     rolled_back: ValidatorSet,
@@ -70,8 +71,10 @@ impl Judge {
                 .all(|term| (term.members & unsound).len() <= term.faults())
     }
 
-    /// The disk that is left has records of no era after `last_seat`. A quorum has stored the first
-    /// incarnation of any later seat that acted, so the machine has no excuse for its acts in those eras.
+    /// Records a lost disk, and returns the epochs in which the machine must never act again. The
+    /// remaining disk has no record of any era after `last_seat`. The machine must still detect
+    /// what it did in those eras, because a quorum stored its first position in each before it
+    /// acted.
     pub fn loses_disk(&mut self, machine: ValidatorId, last_seat: Option<u64>) -> Acts {
         if last_seat.is_some() {
             &mut self.rolled_back
@@ -321,7 +324,7 @@ impl EraWorld<'_> {
         }
     }
 
-    /// Something that is still owed, long after the storm.
+    /// Something that the mesh must still do before the run can end, if anything.
     pub(super) fn unfinished(&self) -> Option<(Rule, String)> {
         let Judge {
             open,

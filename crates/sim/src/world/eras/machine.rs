@@ -1,4 +1,5 @@
-//! One machine: a disk, a clock, and while it has power a process.
+//! One simulated machine in a run whose committee changes: a disk, a clock, and a process while it
+//! has power.
 
 use std::mem;
 use std::sync::Arc;

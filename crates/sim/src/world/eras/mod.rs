@@ -1,8 +1,9 @@
-//! A world in which the committee changes. Each machine runs `Seats`, as a real process does.
+//! The simulation of a run in which the committee changes. Each machine runs `Seats`, as a real
+//! process does.
 //!
-//! It has the same scenarios, network, disks and liars as the world of one committee, and the same
-//! audit. Work costs no time in it. A *machine* keeps its number for the whole run, while its number
-//! as a validator is another in each era.
+//! It uses the same scenarios, network, disks, liars and audit as the simulation of a single
+//! committee, but computation takes no time in it. A *machine* keeps its number for the whole run,
+//! while its index as a validator differs from era to era.
 
 mod judge;
 mod machine;
@@ -224,8 +225,8 @@ impl<'a> EraWorld<'a> {
         }
     }
 
-    /// What a process's follower does. It reads the anchor log, which the storm does not reach, and
-    /// honest validators that are up.
+    /// Simulates the part of a process that fetches handovers and batches over HTTP. It reads from
+    /// the anchor log, which the storm does not affect, and from honest validators that are up.
     fn follow(&mut self, id: ValidatorId) {
         let Some(status) = self.status(id) else {
             return;

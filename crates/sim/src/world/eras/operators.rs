@@ -1,4 +1,5 @@
-//! The operators, who hold ceremonies, sign amendments and switch leavers off, and the registrar.
+//! The simulated operators and registrar of a run whose committee changes. They hold ceremonies,
+//! sign amendments, and switch off the validators that have left.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock, OnceLock};
