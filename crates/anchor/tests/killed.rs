@@ -1,4 +1,5 @@
-//! Alone in its program, because a child briefly inherits the locks and ports of any test beside it.
+//! Tests the anchor log across a kill. This is a separate test program, because a child process
+//! briefly inherits the locks and ports of any test that runs beside it.
 
 #[allow(dead_code, reason = "the other tests use the rest")]
 #[path = "anchor_log/fixture.rs"]
@@ -13,7 +14,8 @@ use tidemark_anchor::Config;
 use tidemark_types::api::BatchReply;
 use tidemark_types::encode;
 
-/// Set to a configuration, this makes the test below be the anchor log that it kills.
+/// If this variable is set to a configuration, the test below runs as the anchor log that its
+/// parent will kill.
 const VICTIM: &str = "TIDEMARK_TEST_VICTIM";
 
 struct Victim(Child);

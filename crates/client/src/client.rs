@@ -135,7 +135,7 @@ impl Client {
         self.genesis.epoch_at(unix_ms())
     }
 
-    /// A validator of the genesis or its [successor](Roster::successor), to ask directly.
+    /// A validator of the genesis or its [successor](EraRoster::successor), to ask directly.
     pub fn validator(&self, founder: ValidatorId) -> Server {
         let roster = self.roster();
         roster.server(roster.successor(founder)).clone()

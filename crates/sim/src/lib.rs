@@ -21,7 +21,8 @@
 //! cargo run -p tidemark-sim -- search lag
 //! ```
 //!
-//! The [`liar`]s also run as real processes, in `tidemark-liar`. None of this crate is ever shipped.
+//! The [`liar`]s also run as real processes, in `tidemark-liar`. None of this crate is ever
+//! shipped.
 
 mod dice;
 mod disk;

@@ -15,7 +15,8 @@ use crate::output::OutputArgs;
 
 /// Show the state of each validator and of the anchor log.
 ///
-/// Exits with 0 if a quorum (over two thirds) of the validators is ready or voting, and 1 otherwise.
+/// Exits with 0 if a quorum (over two thirds) of the validators is ready or voting, and 1
+/// otherwise.
 #[derive(clap::Args)]
 pub struct StatusCommand {
     #[command(flatten)]

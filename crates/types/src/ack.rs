@@ -45,7 +45,8 @@ data! {
         pub signers: ValidatorSet,
         /// Their signatures, in ascending order of signer.
         pub signatures: Vec<Signature>,
-        /// The signers who say that the parcel is valid. The others say only that they have stored it.
+        /// The signers who say that the parcel is valid. The others say only that they have stored
+        /// it.
         pub checkers: ValidatorSet,
     }
 }

@@ -59,7 +59,8 @@ impl AmendmentLog {
             .filter(move |it| it.amendment.follows() == editions.of(it.amendment.kind()))
     }
 
-    /// The amendments that lead from one pair of editions to a later one, in the order to apply them.
+    /// The amendments that lead from one pair of editions to a later one, in the order to apply
+    /// them.
     pub fn path(
         &self,
         from: Editions,

@@ -11,7 +11,8 @@ data! {
     pub struct Council {
         /// The validators, in ascending order of key.
         pub validators: Vec<Member>,
-        /// Where to find the validators that have joined since the genesis, and any that have moved.
+        /// Where to find the validators that have joined since the genesis, and any that have
+        /// moved.
         pub contacts: Vec<Contact>,
         /// The public key of the validators' common coin: the polynomial that the key ceremony
         /// made.

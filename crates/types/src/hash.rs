@@ -6,7 +6,8 @@ use sha2::{Digest, Sha256};
 use crate::meter::Operation;
 
 crate::hex::hex_bytes! {
-    /// A SHA-256 hash. As text it is written in hex, and read from hex or from an IPFS identifier (CID).
+    /// A SHA-256 hash. As text it is written in hex, and read from hex or from an IPFS identifier
+    /// (CID).
     Hash, 32, or from_cid, "baf(kr|yb)ei[a-h][a-z2-7]{50}[aeimquy4]|Qm[1-9A-HJ-NP-Za-km-z]{44}", "a SHA-256 CID (Qm..., bafybei... or bafkrei...)"
 }
 
@@ -28,8 +29,8 @@ impl Hash {
     }
 }
 
-/// The digest in an IPFS identifier that holds a SHA-256: version 0 (`Qm…`), or version 1 in its usual
-/// base32, of raw bytes (`bafkrei…`) or of an IPFS file (`bafybei…`).
+/// The digest in an IPFS identifier that holds a SHA-256: version 0 (`Qm…`), or version 1 in its
+/// usual base32, of raw bytes (`bafkrei…`) or of an IPFS file (`bafybei…`).
 fn from_cid(text: &str) -> Option<[u8; 32]> {
     const SHA_256: [u8; 2] = [0x12, 32];
     const RAW: u8 = 0x55;

@@ -18,7 +18,8 @@ data! {
         pub acks: Acks,
     }
 
-    /// Proof that a submission is listed, or will be, in the batch of [`Receipt::deadline`] or an earlier one.
+    /// Proof that a submission is listed, or will be, in the batch of [`Receipt::deadline`] or an
+    /// earlier one.
     #[serde(tag = "kind", rename_all = "snake_case")]
     pub enum Receipt {
         /// The submission is in a parcel that a quorum has acked.

@@ -121,8 +121,9 @@ pub enum RegistryError {
 
 /// The registry as it stands in some epoch.
 ///
-/// A copy shares nearly all its memory with the original, even after a change. So each open epoch can
-/// have its own, and a change costs time in proportion to its own size and not to the registry's.
+/// A copy shares nearly all its memory with the original, even after a change. So each open epoch
+/// can have its own, and a change costs time in proportion to its own size and not to the
+/// registry's.
 #[derive(Clone, Debug, Default)]
 pub struct Registry {
     projects: Vector<Project>,

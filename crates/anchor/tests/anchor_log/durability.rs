@@ -1,3 +1,5 @@
+//! Tests of what the anchor log keeps on its disk.
+
 use std::fs;
 
 use tidemark_types::api::{BatchReply, RequestCode};

@@ -1,3 +1,5 @@
+//! Tests of which offers of batches the anchor log accepts, and which it rejects.
+
 use tidemark_types::api::{BatchReply, Offer, RequestCode, Rival};
 use tidemark_types::{Hash, RefusalCode, ValidatorId};
 
@@ -80,7 +82,7 @@ async fn a_rival_is_rejected_and_recorded_once_and_for_good() {
     let (ours, theirs) = (network.chain(3, 3), network.chain(3, 4));
     log.offer(&ours[..2]).await.unwrap();
 
-    // For an old epoch, for the last, and for the next but after another.
+    // Rivals for an old epoch, for the last one, and for the next one with a different predecessor.
     for epoch in [0, 1, 2, 1] {
         assert!(
             log.offer(&theirs[epoch..=epoch])

@@ -1,3 +1,5 @@
+//! Tests of the anchor log's routes for readers.
+
 use std::collections::VecDeque;
 
 use flate2::read::GzDecoder;

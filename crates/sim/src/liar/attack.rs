@@ -61,7 +61,8 @@ pub enum Attack {
     /// Reads what it is sent seconds late.
     ReadSlowly,
 
-    /// Sends nothing that an honest validator would. The other attacks still send their own messages.
+    /// Sends nothing that an honest validator would. The other attacks still send their own
+    /// messages.
     Silent,
     /// Takes no part in agreements, and signs no batch.
     Abstain,
@@ -84,7 +85,8 @@ pub enum Attack {
     Stall,
     /// Sends one validator a stream of forged quorums of endorsements.
     ForgeEndorsements,
-    /// Claims to hold parcels that one validator lacks, and answers its requests with long forgeries.
+    /// Claims to hold parcels that one validator lacks, and answers its requests with long
+    /// forgeries.
     ForgeAnswers,
     /// Sends one validator a digest as large as a packet.
     Bloat,
@@ -118,7 +120,8 @@ pub enum Attack {
     EarnTrust,
     /// Sends every honest validator the whole quota of a few dozen keys, shortly before the cutoff.
     Swamp,
-    /// Asks every honest validator for a receipt from each parcel of the epoch, just before the cutoff.
+    /// Asks every honest validator for a receipt from each parcel of the epoch, just before the
+    /// cutoff.
     BorrowAll,
 
     /// Packs submissions that are really signed, and that the registry may not allow.

@@ -88,7 +88,8 @@ pub(super) fn answer_with_bad_quorums(kit: &mut Kit, mail: &mut Mail) {
     }
 }
 
-/// For work that begins `ahead_ms` before each epoch: the epoch, and how many pieces are due by now.
+/// For work that begins `ahead_ms` before each epoch: the epoch, and how many pieces are due by
+/// now.
 fn due(kit: &Kit, ahead_ms: u64) -> (Epoch, u64) {
     let epoch = kit.genesis.epoch_at(kit.now.unix_ms + ahead_ms);
     let elapsed_ms = (kit.now.unix_ms + ahead_ms).saturating_sub(kit.genesis.start_ms(epoch));

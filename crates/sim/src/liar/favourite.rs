@@ -14,7 +14,8 @@ use tidemark_types::{Epoch, Hash, ValidatorId, ValidatorSet};
 use super::kit::{Kit, Mail, PeerMessage};
 use super::{digests, noise};
 
-/// How many honest validators are kept waiting for the liars' digests, so that their picks are late.
+/// How many honest validators are kept waiting for the liars' digests, so that their picks are
+/// late.
 const DUPES: usize = 3;
 
 /// The digests that a liar has heard in the epoch under attack.

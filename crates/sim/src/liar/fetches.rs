@@ -17,9 +17,9 @@ const FORGED_PARCELS: usize = 8;
 /// The forged chain for each lane of each epoch that has been asked for.
 pub(super) type Forgeries = BTreeMap<(Epoch, ValidatorId), Vec<Arc<Parcel>>>;
 
-/// Each liar's lane is one closing parcel, which a single honest validator gets just in time to list
-/// it. Every liar's digest lists them all, so the others may ask each liar in turn before they ask
-/// the one validator that will answer.
+/// Each liar's lane is one closing parcel, which a single honest validator gets just in time to
+/// list it. Every liar's digest lists them all, so the others may ask each liar in turn before they
+/// ask the one validator that will answer.
 pub(super) fn stall(kit: &mut Kit, mail: &mut Mail) {
     mail.retain(|letter| {
         letter.message.parcels().is_empty()

@@ -76,7 +76,8 @@ impl Liar {
         self.kit.attacks().contains(&attack)
     }
 
-    /// The submissions that it wants sent, as from a client, and the validator that each lot is for.
+    /// The submissions that it wants sent, as from a client, and the validator that each lot is
+    /// for.
     pub fn take_requests(&mut self) -> Vec<(ValidatorId, Vec<Submission>)> {
         mem::take(&mut self.kit.as_client)
     }

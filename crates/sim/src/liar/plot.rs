@@ -31,7 +31,8 @@ pub enum AttackPlan {
     Turns,
     /// These attacks.
     Only(Vec<Attack>),
-    /// The same attacks with the same aim in every epoch. The other plans draw their aim each epoch.
+    /// The same attacks with the same aim in every epoch. The other plans draw their aim each
+    /// epoch.
     Fixed(Tactics),
 }
 

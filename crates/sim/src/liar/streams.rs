@@ -147,7 +147,8 @@ pub(super) fn glut(kit: &mut Kit, mail: &mut Mail, forged: bool) {
         return;
     };
     let (epoch, limits) = (place.epoch, *kit.genesis.limits());
-    // The parcels are small, so that a validator that accepts only part of the tail takes all it can.
+    // The parcels are small, so that a validator that accepts only part of the tail takes all it
+    // can.
     let parcels = (limits.lead_parcels / 2).max(1);
     let size = (limits.lead_submissions * 9 / 10 / parcels).clamp(1, limits.parcel_submissions);
     let spent = if kit.attacks().contains(&Attack::EarnTrust) {

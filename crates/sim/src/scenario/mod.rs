@@ -34,7 +34,8 @@ pub struct Scenario {
     pub scale: Scale,
     /// Each validator's part. At most f are not [`Role::Honest`].
     pub roles: Vec<Role>,
-    /// The committees in turn, if the committee changes. The roles are then those of all their members.
+    /// The committees in turn, if the committee changes. The roles are then those of all their
+    /// members.
     pub terms: Vec<Term>,
     /// Which set of limits the genesis has. 0 is the default, and the others are tight.
     pub limits: u64,

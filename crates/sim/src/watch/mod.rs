@@ -33,7 +33,8 @@ const LAST_LIKELY_ROUND: Round = 50;
 /// Something that a validator says about an epoch, and must never contradict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Word {
-    /// Its signature on a parcel, as the lane's owner or as an acker, and whether that says "valid".
+    /// Its signature on a parcel, as the lane's owner or as an acker, and whether that says
+    /// "valid".
     Parcel(ValidatorId, Height, bool, Signature),
     Digest(Hash),
     Ballot(BallotPart),

@@ -37,7 +37,8 @@ impl World<'_> {
         }
     }
 
-    /// Archives old batches that a validator has fetched. They must be the anchored ones, and whole.
+    /// Archives old batches that a validator has fetched. They must be the anchored ones, and
+    /// whole.
     pub(super) fn fill_gap(&mut self, index: usize, run: &[OldBatch]) {
         let host = &mut self.hosts[index];
         let (id, next) = (host.id, host.disk.next_epoch());
@@ -59,7 +60,8 @@ impl World<'_> {
         self.tend_archive(index);
     }
 
-    /// A validator that has skipped must not serve until it has all the batches that a reduction reads.
+    /// A validator that has skipped must not serve until it has all the batches that a reduction
+    /// reads.
     pub(super) fn begins_to_serve(&mut self, index: usize) {
         let (host, late_window) = (
             &self.hosts[index],

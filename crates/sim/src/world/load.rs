@@ -7,11 +7,13 @@ use crate::dice::Dice;
 use crate::founding::Founding;
 use crate::pace::LAST_MOMENT_MS;
 
-/// The mean time between two submissions. In the last moments of an epoch they come five times as fast.
+/// The mean time between two submissions. In the last moments of an epoch they come five times as
+/// fast.
 const GAP_MS: u64 = 125;
 /// How long a client waits for its first validator before it also asks another.
 const HEDGE_MS: u64 = 700;
-/// A client that asks a liar needs this long before the cutoff, to be sure of reaching someone honest.
+/// A client that asks a liar needs this long before the cutoff, to be sure of reaching someone
+/// honest.
 const FAILOVER_MS: u64 = 2_000;
 
 /// One submission: its calls with their times, and when the next submission is.

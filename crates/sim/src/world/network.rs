@@ -63,7 +63,8 @@ struct SimLink {
     share: Option<u64>,
     /// When its last packet arrives.
     last_arrival: u64,
-    /// The packets that it has yet to send in full: the microsecond of each one's end, and its size.
+    /// The packets that it has yet to send in full: the microsecond of each one's end, and its
+    /// size.
     queue: VecDeque<(u64, usize)>,
     queued_bytes: usize,
     /// When its present connection began, or will begin. What was sent earlier is lost.

@@ -62,7 +62,8 @@ impl Threads {
         self.voting / NS_IN_MS
     }
 
-    /// Occupies a worker with a job of the last step, and gives the millisecond in which it is done.
+    /// Occupies a worker with a job of the last step, and gives the millisecond in which it is
+    /// done.
     pub fn work(&mut self, cost_ns: u64) -> u64 {
         let worker = self.workers.iter_mut().min().expect("there is a worker");
         *worker = self.voting.max(*worker) + JOB_NS + cost_ns;

@@ -207,7 +207,8 @@ impl World<'_> {
         );
         let next_at = now + dice.roll(1..=EPOCH_MS / 3);
         let (to, deed) = (dice.up_to(everyone, 2), dice.roll(0..=9));
-        // Whatever is left pending when the storm ends must not stand in the way of the last amendment.
+        // Whatever is left pending when the storm ends must not stand in the way of the last
+        // amendment.
         let expires = epoch
             .plus(dice.pick(&[0, 1, 3]))
             .min(Epoch(calm_at / EPOCH_MS));

@@ -35,7 +35,8 @@ impl TraceReplay {
         }
     }
 
-    /// The next submitter's requests, one for each validator that it asks, and when the next one's are.
+    /// The next submitter's requests, one for each validator that it asks, and when the next one's
+    /// are.
     pub fn errand(&mut self, founding: &Founding) -> (Vec<(u64, PlannedCall)>, u64) {
         let Some(&first) = self.rows.peek() else {
             return (Vec::new(), u64::MAX);

@@ -47,8 +47,8 @@ fn keeps_pace(scenario: &Scenario) -> RunOutcome {
 /// For how long after the second cutoff a validator is cut off.
 const BLIP_MS: u64 = 950;
 
-/// A validator misses the end of an agreement, and the liars then sign nothing, so no later batch can be
-/// final until it has caught up.
+/// A validator misses the end of an agreement, and the liars then sign nothing, so no later batch
+/// can be final until it has caught up.
 fn after_a_blip(tactics: &Tactics) -> RunOutcome {
     let cutoff = 2 * FULL_EPOCH_MS;
     let harm = Harm::Partition(ValidatorSet::of(tactics.victim()));

@@ -75,7 +75,8 @@ fn an_outage_across_a_handover_leaves_gaps_that_the_new_committee_signs() {
     });
 }
 
-/// The handover is batch 0, so the new era has epochs from 3 on, and they open from the first cutoff on.
+/// The handover is batch 0, so the new era has epochs from 3 on, and they open from the first
+/// cutoff on.
 #[test]
 fn a_disk_that_is_lost_at_any_moment_of_a_handover_never_acts_twice_in_an_epoch() {
     assert_passes(120, 2, |seed| {

@@ -24,7 +24,8 @@ fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
         Borrowed,
         Deferred,
     ];
-    // Long tails and failed checkers need a mesh at full scale, so the tests of attacks reach those.
+    // Long tails and failed checkers need a mesh at full scale, so the tests of attacks reach
+    // those.
     let streams = [Rewound, StreamPaused, ForgeryFound];
     let subset = [SealedAlone, ReadyAmplified, PickAbandoned, FavouriteSkipped];
     let agreement = [LateBvalRelay, RealCoin, BadCoinShare];

@@ -1,4 +1,4 @@
-//! Disks that are full, damaged or wiped, a few at a time.
+//! Tests in which a few validators' disks are full, damaged or wiped.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -135,8 +135,8 @@ async fn rot_in_old_batches_on_every_disk_stops_nobody_and_is_mended_for_good() 
     let anchored = rig.anchored().await;
     let unreadable = async || {
         let mut count = 0;
-        // The latest rot first. A peer that is asked for a batch reads on from there, and would find
-        // and mend its own rot before we came to it.
+        // Ask for the latest damage first. A peer that is asked for a batch reads on from
+        // there, and would otherwise find and repair its own damage before the test reached it.
         for index in (0..4).rev() {
             for (epoch, &hash) in (0..100).map(Epoch).zip(&anchored) {
                 match rig.server(index).header(epoch).await {

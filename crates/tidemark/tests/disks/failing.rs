@@ -1,7 +1,7 @@
-//! Writes and syncs that fail, one after another at each place where they can, under load.
+//! Makes each write and sync that a process performs fail in turn, under load.
 //!
-//! After each the process is started again and used, and then its power is cut: whatever it built
-//! on bytes that were only in the cache is lost then, and shows at the next start.
+//! After each failure the process is restarted and used, and then its power is cut. Anything that
+//! it built on bytes that were only in the page cache is lost then, and the next start shows it.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -136,7 +136,8 @@ impl<'a> Trial<'a> {
         Some(last)
     }
 
-    /// Every packet says how far its sender's write-ahead log is synced, and peers hold it to that.
+    /// Checks that the process has not had to recover. Every packet says how far its sender's
+    /// write-ahead log is synced, so peers would notice if it had lost any of that.
     fn assert_nothing_is_forgotten(&self) {
         assert!(
             !self.rig.log(self.node).contains("recovering"),
@@ -250,7 +251,8 @@ async fn a_validator_that_cannot_begin_or_retire_a_segment_stops_and_loses_nothi
 }
 
 /// Pads the victim's last segment to its full 16 MiB, by repeating a record that says nothing new.
-/// Opening the write-ahead log also removes its spares, so the next start syncs its folder just once.
+/// Opening the write-ahead log also removes its spares, so the next start syncs its folder just
+/// once.
 fn fill_segment(rig: &Rig) {
     let (mut wal, groups) = Wal::open(&rig.data(0), u64::MAX).unwrap();
     let mut records = groups

@@ -1,4 +1,5 @@
-//! Validators that lack some of the history: for a while after a new disk or a rescue, or for good.
+//! Tests of validators that lack old batches, either for a while after a new disk or a rescue, or
+//! for good.
 
 use std::ffi::OsStr;
 use std::process::Command;

@@ -1,4 +1,5 @@
-//! Batches that were never agreed. Signing and checking so many submissions would take minutes.
+//! Builds signed batches directly, without running the protocol, which would take minutes to sign
+//! and check so many submissions.
 
 use std::process::Command;
 

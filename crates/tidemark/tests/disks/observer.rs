@@ -87,7 +87,8 @@ async fn an_observer_serves_the_past_and_the_present_and_believes_no_server_with
     );
     assert_eq!(observer.server.evidence().await.unwrap(), []);
 
-    // What it has it keeps through a kill, and serves without the mesh. It then vouches for no more.
+    // What it has it keeps through a kill, and serves without the mesh. It then vouches for no
+    // more.
     drop(observer);
     let observer = Observer::start(&rig, &[]).await;
     rig.mesh.kill(&VALIDATORS);

@@ -1,7 +1,8 @@
-//! One process's disk, told apart from its page cache, and failing to order.
+//! A simulated disk under one real process. It tells what is on the disk from what is only in the
+//! page cache, and can make chosen calls fail.
 //!
-//! `platter.c` does the work, from inside the program that operators run. It keeps track of what
-//! files hold; their names count as durable at once.
+//! `platter.c` does the work, from inside the unmodified `tidemark` program. It tracks the contents
+//! of files. Their names count as durable at once.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -108,8 +109,8 @@ impl<'a> Platter<'a> {
         self.rig.mesh.launch_with(self.node, &variables).unwrap();
     }
 
-    /// Starts the process, and does something again and again until the fault has stopped it. Its
-    /// last words must name the place, the trouble and the cure.
+    /// Starts the process, and repeats `meanwhile` until the fault has stopped it. The end of its
+    /// log must name the file, the error and the remedy.
     pub async fn expect_stop(&self, fault: Fault, meanwhile: impl AsyncFn()) {
         let (mesh, logged) = (&self.rig.mesh, self.rig.log(self.node).len());
         let deaths = mesh.deaths().len();

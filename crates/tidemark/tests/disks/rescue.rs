@@ -1,4 +1,4 @@
-//! More than f disks lost at once.
+//! Tests of `tidemark rescue`, after more than f validators have lost their disks at once.
 
 use tidemark_client::Suspects;
 use tidemark_lab::workload::submitter_key;

@@ -1,4 +1,5 @@
-//! Clients that never stop submitting, and what they were promised.
+//! Clients that submit continuously during a test, and a final check that their receipts were
+//! honoured.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -14,7 +15,7 @@ use crate::rig::{Rig, SEED, until};
 
 const SUBMITTERS: u32 = 8;
 const PAUSE: Duration = Duration::from_millis(20);
-/// A client that soon starts afresh is never backing off when the next fault comes.
+/// A short patience, so that a client is never in a long backoff when the next fault comes.
 const PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Traffic {

@@ -1,3 +1,5 @@
+//! Tests of the commands that submit, read and verify, against a running network.
+
 use serde_json::Value;
 use tidemark_types::Fate;
 

@@ -64,7 +64,8 @@ fn prepare_newcomer(network: &Network) -> Desk {
     fir
 }
 
-/// As [`Desk::refuses`], for a desk whose validator or anchor log is running, and so keeps writing in its data folder.
+/// As [`Desk::refuses`], for a desk whose validator or anchor log is running, and so keeps writing
+/// in its data folder.
 #[track_caller]
 fn refuses(desk: &Desk, line: &str, words: &str) {
     let files = || {
@@ -187,7 +188,8 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
     );
     outsider.run("verify new.json --offline genesis.json --handovers handovers.json");
 
-    // A rescue works in a later era too, for a founder and a newcomer that have only the genesis left.
+    // A rescue works in a later era too, for a founder and a newcomer that have only the genesis
+    // left.
     for process in [2, 3, 5] {
         terminate(&mut processes[process]);
     }

@@ -1,4 +1,4 @@
-//! The files in `deploy/` against the program that they are for.
+//! Checks that the alerts, dashboard, units and settings in `deploy/` match the program.
 
 use std::collections::BTreeSet;
 

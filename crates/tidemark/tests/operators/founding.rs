@@ -1,3 +1,5 @@
+//! Tests of founding a network with the ceremony's commands.
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 

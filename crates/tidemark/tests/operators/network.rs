@@ -136,7 +136,8 @@ impl Network {
             .unwrap()
     }
 
-    /// The operators in the order of the genesis. Of any two validators, the earlier calls the later.
+    /// The operators in the order of the genesis. Of any two validators, the earlier calls the
+    /// later.
     pub fn in_genesis_order(&self) -> Vec<&Desk> {
         let genesis = self.outsider.json("genesis");
         let desk = |member: &serde_json::Value| {

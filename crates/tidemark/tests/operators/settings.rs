@@ -1,3 +1,5 @@
+//! Tests of a validator's settings, and of what it says when they are wrong.
+
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
 

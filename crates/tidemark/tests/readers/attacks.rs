@@ -19,7 +19,8 @@ pub struct Attack {
     bytes: Vec<u8>,
 }
 
-/// Every attack. Each of the large ones would take far more than the budget, if it were not stopped.
+/// Every attack. Each of the large ones would take far more than the budget, if it were not
+/// stopped.
 pub fn all() -> Vec<Attack> {
     let attack = |name, connections, bytes| Attack {
         name,
@@ -90,7 +91,8 @@ pub fn all() -> Vec<Attack> {
 }
 
 impl Attack {
-    /// Opens this many of its connections, from a few addresses, and gives those that were accepted.
+    /// Opens this many of its connections, from a few addresses, and gives those that were
+    /// accepted.
     pub async fn launch(&self, server: SocketAddr, connections: usize) -> Vec<TcpStream> {
         let open = async |number: usize| {
             let socket = TcpSocket::new_v4().ok()?;

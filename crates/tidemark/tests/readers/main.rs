@@ -1,4 +1,5 @@
-//! What readers and stalled connections can cost a real validator and a real anchor log.
+//! Measures the memory and delay that hostile readers and stalled connections can cause in a real
+//! validator and a real anchor log.
 
 mod attacks;
 mod history;

@@ -18,8 +18,8 @@ fn step(at_ms: u64, validators: &[usize], by_ms: i64) -> PlannedFault {
     }
 }
 
-/// The audit has found no early batch. Nor may any client have noticed the steps: one that was
-/// turned away and failed over would still hold a receipt, so the validators' own counts are read.
+/// Checks that no client was affected by the clock steps. A client that was refused and failed over
+/// would still hold a receipt, so this reads the validators' own counts of refusals.
 fn assert_no_client_noticed(run: &Run) {
     let genuine = run.record.sends.iter().filter(|sent| !sent.forged);
     let without_receipt =
@@ -45,7 +45,8 @@ fn any_f_clocks_stepped_and_put_right_and_then_f_others_cost_nothing() {
     ];
     let mut scenario = Scenario::calm("stepped-clocks", 13);
     let mut pairs = (0..).map(|nth| [2 * nth % 7, (2 * nth + 1) % 7]);
-    // Each round is a little longer than an epoch, so the steps fall at ever different points in one.
+    // Each round is a little longer than an epoch, so the steps fall at ever different points in
+    // one.
     for (round, by_ms) in (0..).zip(amounts) {
         for at_ms in [0, 2_300].map(|ms| EPOCH_MS + 5_300 * round + ms) {
             let pair = pairs.next().unwrap();

@@ -49,7 +49,8 @@ fn a_handover_of_every_seat_at_once_refuses_nobody_and_adds_under_a_second() {
     );
 }
 
-/// Grows the committee from 4 to `size`, and then replaces all of them, with a wiped disk in between.
+/// Grows the committee from 4 to `size`, and then replaces all of them, with a wiped disk in
+/// between.
 async fn grow_and_replace(size: usize, epochs: u64) {
     let spec = Spec {
         validators: 4,

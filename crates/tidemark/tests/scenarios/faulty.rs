@@ -1,4 +1,4 @@
-//! f validators that are faulty throughout, and faults at random.
+//! Tests with f validators that are faulty throughout, and tests with random faults.
 
 use tidemark_types::ValidatorSet;
 

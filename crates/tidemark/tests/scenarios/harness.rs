@@ -144,7 +144,8 @@ impl Run {
         );
     }
 
-    /// The audit has checked the time; this checks that there was something to time.
+    /// Checks that the run had an outage to resume from. The audit has already checked how long the
+    /// resumption took.
     #[track_caller]
     pub fn assert_resumed_within_two_epochs(&self) {
         let epoch_ms = f64::from(self.record.genesis.charter().epoch_ms);

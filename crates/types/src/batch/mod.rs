@@ -86,7 +86,8 @@ pub struct FinalBatch {
     pub signed: Arc<SignedHeader>,
     /// A result for each project that had a submitter on time.
     pub results: Paged<ProjectResult>,
-    /// Every submission that no earlier batch lists; empty if the batch [is hollow](Self::is_hollow).
+    /// Every submission that no earlier batch lists; empty if the batch [is
+    /// hollow](Self::is_hollow).
     pub entries: Entries,
 }
 

@@ -250,7 +250,8 @@ fn a_council_that_breaks_a_rule_is_refused_with_that_rule() {
     }
 }
 
-/// The header of an epoch, with `handover` if it is given, signed in `era` by the keys with these seeds.
+/// The header of an epoch, with `handover` if it is given, signed in `era` by the keys with these
+/// seeds.
 fn header(era: &Membership, epoch: u64, handover: Option<Council>, seeds: &[u8]) -> SignedHeader {
     let terms = |ahead| Terms {
         epoch: Epoch(epoch + ahead),
@@ -321,7 +322,8 @@ fn a_reader_follows_a_handover_and_holds_each_epoch_to_its_own_committee() {
     assert_eq!(new(8).verify(&stale), Err(Invalid::Era));
 }
 
-/// Otherwise three acks of a committee of 25 could pass for a quorum of the four that it grew from.
+/// If it did, three acks from a committee of 25 could pass for a quorum of the four validators that
+/// it grew from.
 #[test]
 fn what_validators_sign_in_one_era_means_nothing_to_a_reader_of_the_one_before() {
     let (stale, mut reader) = (genesis(0), genesis(0));

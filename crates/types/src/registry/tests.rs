@@ -22,7 +22,8 @@ fn submitter(number: u32, key: Option<PublicKey>, projects: &[u32]) -> Registrat
     }
 }
 
-/// One project of each kind, a submitter that is assigned to two, one that is not, and a revoked one.
+/// One project of each kind, a submitter that is assigned to two, one that is not, and a revoked
+/// one.
 fn registry() -> Registry {
     let first = RegistryChange {
         projects: vec![

@@ -1,5 +1,6 @@
-//! The signatures on which Ed25519 libraries disagree. Validators that disagreed on one would split,
-//! so our verdicts, singly and in batches, are held against the reference for ZIP-215.
+//! Tests the signatures on which Ed25519 libraries disagree. Validators that disagreed on one could
+//! not agree on a batch, so our verdicts, singly and in batches, are compared with the reference
+//! implementation of ZIP-215.
 
 use borsh::BorshSerialize;
 use curve25519_dalek::constants::EIGHT_TORSION;

@@ -105,7 +105,8 @@ impl Judge {
 }
 
 impl EraWorld<'_> {
-    /// One client sends one submission to a validator of the committee in office, often near a cutoff.
+    /// One client sends one submission to a validator of the committee in office, often near a
+    /// cutoff.
     pub(super) fn run_errand(&mut self) {
         let (now, at_ms, dice) = (self.agenda.now(), self.unix_ms(), &mut self.dice);
         let cutoff = (now / EPOCH_MS + 1) * EPOCH_MS;
@@ -356,7 +357,8 @@ impl EraWorld<'_> {
 
     pub(super) fn conclude(mut self) -> crate::RunOutcome {
         self.judge.record.ended_ms = self.unix_ms();
-        // The audit is told of no faults, so it takes every outage for a delay. Receipts in the calm are checked above.
+        // The audit is told of no faults, so it takes every outage for a delay. Receipts in the
+        // calm are checked above.
         let is_delay = |kind| matches!(kind, Kind::SlowResume | Kind::Stalled);
         for wrong in audit::violations(&self.judge.record)
             .iter()

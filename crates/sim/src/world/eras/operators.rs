@@ -148,7 +148,8 @@ fn coin(keys: &[SecretKey], members: ValidatorSet) -> Arc<CeremonyCoin> {
 }
 
 impl EraWorld<'_> {
-    /// Hands the next amendment of each kind to some validator, and may switch a leaver off for good.
+    /// Hands the next amendment of each kind to some validator, and may switch a leaver off for
+    /// good.
     pub(super) fn operate(&mut self) {
         let (genesis, now) = (self.genesis.clone(), self.agenda.now());
         let (present, last) = (

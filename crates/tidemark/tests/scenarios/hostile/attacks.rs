@@ -1,4 +1,5 @@
-//! What hostile clients do. Each goes as fast as it is answered, from the honest clients' own address.
+//! What hostile clients do. Each goes as fast as it is answered, from the honest clients' own
+//! address.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -1,4 +1,4 @@
-//! Hostile clients beside honest load, and what the honest ones pay.
+//! Runs hostile clients beside an honest load, and measures the harm to the honest clients.
 
 mod attacks;
 mod newcomers;
@@ -33,7 +33,8 @@ struct Round {
     epochs: u64,
 }
 
-/// What a round cost the honest clients, and the first validator in memory. Half of them ask it first.
+/// What a round cost the honest clients, and the first validator in memory. Half of them ask it
+/// first.
 struct Cost {
     attack: Attack,
     load: Waits,
@@ -54,7 +55,8 @@ struct Waits {
 async fn hostile_clients_get_clear_errors_and_cost_honest_ones_little() {
     use Attack::*;
     const EPOCH_MS: u64 = 3_000;
-    // A validator rations waste as if it had the machine to itself, so only so many can be flooded.
+    // A validator's limit on wasted work assumes that it has the machine to itself, so only as many
+    // are flooded as this machine has cores for.
     let flooded = (std::thread::available_parallelism().unwrap().get() / 2).clamp(1, VALIDATORS);
     let plan = [
         (Malformed, 1, 1, "malformed"),
@@ -221,7 +223,7 @@ async fn play(mesh: &Mesh, mut epoch: Epoch, rounds: &[Round]) -> Vec<Played> {
     let genesis = &mesh.network.genesis;
     let targets: Vec<_> = (0..VALIDATORS).map(|index| target(mesh, index)).collect();
     let mut played = Vec::new();
-    // On the reader's threads, their work would be taken for lag.
+    // The attackers get their own threads. On the reader's, their work would be measured as lag.
     let hostile = Builder::new_multi_thread()
         .worker_threads(2)
         .enable_all()

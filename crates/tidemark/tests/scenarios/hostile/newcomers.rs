@@ -1,4 +1,5 @@
-//! Honest clients that open a connection for each request. Unlike the load's, theirs have no credit.
+//! Honest clients that open a connection for each request. Unlike the load's, theirs have no
+//! credit.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
