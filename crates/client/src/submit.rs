@@ -11,7 +11,7 @@ use tidemark_types::{
     decode, encode,
 };
 
-use crate::failover::{self, Errand, Heard};
+use crate::failover::{self, Errand, ReplySummary};
 use crate::item::Item;
 use crate::server::Submitted;
 use crate::{Client, EraRoster, Error, Failure, Suspects};
@@ -114,28 +114,28 @@ struct Submitting<'a> {
     genesis: Genesis,
     items: Vec<Item<'a>>,
     /// The last request that was sent. It is encoded once, however many validators it goes to.
-    request: Option<Request>,
+    request: Option<PartialRequest>,
     /// Those that were asked, and have given no sound reply.
     unheard: ValidatorSet,
 }
 
-struct Request {
+struct PartialRequest {
     /// Which of the items it holds.
     places: Arc<[usize]>,
     sole: bool,
     body: Bytes,
 }
 
-struct Reply {
+struct PartialReply {
     /// Which of the items it is about.
     places: Arc<[usize]>,
     submitted: Submitted,
 }
 
 impl Errand for Submitting<'_> {
-    type Reply = Reply;
+    type Reply = PartialReply;
 
-    fn ask(&mut self, validator: ValidatorId, sole: bool) -> BoxFuture<'static, Reply> {
+    fn ask(&mut self, validator: ValidatorId, sole: bool) -> BoxFuture<'static, PartialReply> {
         let unsettled = self.unsettled().count();
         let last = self.request.take();
         let last = last.filter(|last| last.sole == sole && last.places.len() == unsettled);
@@ -145,14 +145,14 @@ impl Errand for Submitting<'_> {
         self.unheard.insert(validator);
         let server = self.roster.server(validator).clone();
         Box::pin(async move {
-            Reply {
+            PartialReply {
                 submitted: server.submit(body, places.len()).await,
                 places,
             }
         })
     }
 
-    async fn take(&mut self, validator: ValidatorId, reply: Reply) -> Heard {
+    async fn take(&mut self, validator: ValidatorId, reply: PartialReply) -> ReplySummary {
         let heard = self.judge(validator, reply).await;
         heard
             .inspect(|_| self.unheard.remove(validator))
@@ -177,13 +177,13 @@ impl Submitting<'_> {
         (0..self.items.len()).filter(|&place| !self.items[place].settled)
     }
 
-    fn encode(&self, sole: bool) -> Request {
+    fn encode(&self, sole: bool) -> PartialRequest {
         let places: Arc<[_]> = self.unsettled().collect();
         let submissions = places
             .iter()
             .map(|&place| *self.items[place].submission)
             .collect();
-        Request {
+        PartialRequest {
             places,
             sole,
             body: encode(&SubmitRequest { submissions, sole }).into(),
@@ -192,9 +192,13 @@ impl Submitting<'_> {
 
     /// Applies a validator's reply to the items that it is about. Gives an error if the validator
     /// is down or dishonest.
-    async fn judge(&mut self, validator: ValidatorId, reply: Reply) -> Result<Heard, Error> {
+    async fn judge(
+        &mut self,
+        validator: ValidatorId,
+        reply: PartialReply,
+    ) -> Result<ReplySummary, Error> {
         let (
-            Reply {
+            PartialReply {
                 places,
                 submitted: Submitted { body, jam },
             },
@@ -234,7 +238,7 @@ impl Submitting<'_> {
             Some(header) => self.client.jammed(genesis, header.as_bytes()).await,
             None => None,
         };
-        Ok(Heard {
+        Ok(ReplySummary {
             receipt,
             busy,
             jammed,

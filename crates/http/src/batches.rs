@@ -214,12 +214,12 @@ pub fn batch_routes(reader: Arc<BatchReader>) -> OpenApiRouter {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(crate) struct Detail {
+pub(crate) struct BatchQuery {
     /// Whether to give the results as well as the signed header. By default, yes.
     results: Option<bool>,
 }
 
-impl Detail {
+impl BatchQuery {
     pub fn results(&self) -> bool {
         self.results.unwrap_or(true)
     }
@@ -242,7 +242,7 @@ async fn genesis(
 }
 
 /// One epoch's batch, or the latest that this server has.
-#[utoipa::path(get, path = "/v1/batches/{epoch}", params(("epoch" = inline(EpochOrLatest), Path), Detail), responses(
+#[utoipa::path(get, path = "/v1/batches/{epoch}", params(("epoch" = inline(EpochOrLatest), Path), BatchQuery), responses(
     (status = 200, description = "The batch.", body = BatchReply),
     (status = "default", description = "`not_final`, `not_kept`, `recovering` or `busy`.", body = Problem),
 ))]
@@ -250,7 +250,7 @@ async fn batch(
     State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
     Path(epoch): Path<EpochOrLatest>,
-    Query(detail): Query<Detail>,
+    Query(detail): Query<BatchQuery>,
 ) -> Result<Json> {
     reader
         .batch(&account, reader.find(epoch)?, detail.results())

@@ -143,13 +143,13 @@ async fn submitter(
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct Reach {
+struct AmendmentsQuery {
     /// Give the amendments before it too, as far back as the one after this number.
     after: Option<u64>,
 }
 
 /// An amendment by its hash, and as many of those before it as were asked for and fit in 1 MiB.
-#[utoipa::path(get, path = "/v1/amendments/{hash}", params(("hash" = Hash, Path), Reach), responses(
+#[utoipa::path(get, path = "/v1/amendments/{hash}", params(("hash" = Hash, Path), AmendmentsQuery), responses(
     (status = 200, description = "The amendments, last first.", body = Vec<SignedAmendment>),
     (status = "default", description = "`not_found` or `busy`.", body = Problem),
 ))]
@@ -157,7 +157,7 @@ async fn amendments(
     State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
     Path(last): Path<Hash>,
-    Query(reach): Query<Reach>,
+    Query(reach): Query<AmendmentsQuery>,
 ) -> Result<Json> {
     let log = reader.source.library().log();
     let advice = "This server has no amendment with that hash; ask another.";

@@ -16,7 +16,7 @@ use tidemark_types::{Epoch, ProjectId, RefusalCode};
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
-use crate::batches::Detail;
+use crate::batches::BatchQuery;
 use crate::{Account, BatchReader, Query, Result};
 
 /// The longest silence, so that both ends can tell a quiet stream from a dead one.
@@ -26,7 +26,7 @@ const CHUNK_BYTES: usize = 256 * 1024;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(crate) struct Selection {
+pub(crate) struct StreamQuery {
     /// The first epoch to send. By default, the next to become final.
     from: Option<Epoch>,
     /// The last epoch to send, after which the stream ends. By default it never ends.
@@ -51,15 +51,15 @@ enum StreamLine {
 ///
 /// One JSON object a line, and an empty line after 5 s of silence. If the stream ends early, ask again
 /// from the epoch after the last whole line.
-#[utoipa::path(get, path = "/v1/stream", params(Selection, Detail), responses(
+#[utoipa::path(get, path = "/v1/stream", params(StreamQuery, BatchQuery), responses(
     (status = 200, description = "Batches, or one project's results.", body = StreamLine, content_type = "application/x-ndjson"),
     (status = "default", description = "`malformed`, `unknown_project`, `not_kept` or `recovering`.", body = Problem),
 ))]
 pub(crate) async fn stream(
     State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
-    Query(Selection { from, to, project }): Query<Selection>,
-    Query(detail): Query<Detail>,
+    Query(StreamQuery { from, to, project }): Query<StreamQuery>,
+    Query(detail): Query<BatchQuery>,
 ) -> Result<impl IntoResponse> {
     let project = match project {
         Some(project) => Some(reader.project_number(&account, project).await?),

@@ -16,7 +16,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use tidemark_client::{Error as ClientError, Server, unix_ms};
-use tidemark_protocol::News;
+use tidemark_protocol::ShellInput;
 use tidemark_store::Error;
 use tidemark_types::api::{RequestCode, State};
 use tidemark_types::{Epoch, FinalBatch, Genesis};
@@ -126,7 +126,7 @@ async fn follow_handovers(
             if let Ok(Err(error)) = spawn_blocking(move || history.learn(&kept)).await {
                 return error;
             }
-            handle.inbox.news(News::Handover(header));
+            handle.inbox.news(ShellInput::Handover(header));
         }
     }
 }
@@ -199,9 +199,9 @@ async fn fetch(handle: &Handle, log: &Server, epoch: Epoch, servers: Vec<Server>
     );
     let batch = unless_replaced(&genesis, log, epoch, sources.batch(epoch, 0)).await?;
     let news = if epoch > handle.history.next() {
-        News::Skip
+        ShellInput::Skip
     } else {
-        News::Batch
+        ShellInput::Batch
     };
     handle.inbox.news(news(Arc::new(batch)));
     let mut archived = handle.history.watch();
@@ -272,7 +272,7 @@ async fn follow_amendments(handle: &Handle, mut validators: Validators) -> Error
             && let Some(server) = validators.any(&genesis)
         {
             let found = server.amendments(missing).await.into_iter().flatten();
-            found.for_each(|signed| handle.inbox.news(News::Amendment(signed)));
+            found.for_each(|signed| handle.inbox.news(ShellInput::Amendment(signed)));
         }
     }
 }
@@ -282,7 +282,7 @@ async fn find_shares(handle: &Handle, config: &Config) -> Error {
     loop {
         sleep(POLL).await;
         if handle.report.lacks_share() {
-            handle.inbox.news(News::Shares(read_shares(config)));
+            handle.inbox.news(ShellInput::Shares(read_shares(config)));
         }
     }
 }

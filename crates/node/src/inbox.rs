@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tidemark_protocol::{Done, Machine, Message, News, Packet, Seats};
+use tidemark_protocol::{Done, Machine, Message, Packet, Seats, ShellInput};
 use tidemark_types::{
     Epoch, Receipt, Refusal, SignedAmendment, Submission, ValidatorId, ValidatorSet,
 };
@@ -52,7 +52,7 @@ pub struct Arrivals {
     pub packets: Vec<(Peer, Packet, OwnedSemaphorePermit)>,
     /// Each with the era of the seat that asked for it.
     pub done: Vec<(u64, Done)>,
-    pub news: Vec<News>,
+    pub news: Vec<ShellInput>,
     pub amendments: Vec<Arc<SignedAmendment>>,
     pub calls: Vec<Call>,
     pub questions: Vec<Question>,
@@ -120,7 +120,7 @@ impl Inbox {
     }
 
     /// The follower waits a moment after each piece of news, which bounds how many are here.
-    pub fn news(&self, news: News) {
+    pub fn news(&self, news: ShellInput) {
         self.put(|state| state.turn.news.push(news));
     }
 

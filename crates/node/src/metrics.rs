@@ -9,7 +9,7 @@ use prometheus_client::registry::Registry;
 use tidemark_types::Era;
 
 /// A metric for each value of one label.
-type By<M> = Family<[(&'static str, String); 1], M>;
+type ByLabel<M> = Family<[(&'static str, String); 1], M>;
 type Seconds = Gauge<f64, std::sync::atomic::AtomicU64>;
 
 /// Declares each metric once: its field is its name, and its comment is its help.
@@ -38,7 +38,7 @@ macro_rules! metrics {
 
 metrics! {
     /// 1 for the state that the validator is in, and 0 for the others.
-    state: By<Gauge>,
+    state: ByLabel<Gauge>,
     /// The era in which the validator has its seat, which is how often the council had changed by then.
     era: Gauge,
     /// The version of the protocol that this era speaks.
@@ -56,16 +56,16 @@ metrics! {
     /// From an epoch's cutoff until its batch is final here.
     lag_seconds: Histogram = Histogram::new(exponential_buckets(0.0625, 2.0, 12)),
     /// From the latest epoch's cutoff until each of its stages.
-    stage_seconds: By<Seconds>,
+    stage_seconds: ByLabel<Seconds>,
     /// Submissions listed in the batches that became final here.
     entries: Counter,
 
     /// Receipts given.
     receipts: Counter,
     /// Submissions refused, by code.
-    refusals: By<Counter>,
+    refusals: ByLabel<Counter>,
     /// Submissions, and whole requests, refused as busy, by reason.
-    busy: By<Counter>,
+    busy: ByLabel<Counter>,
     /// From a request's arrival until its answer, if that holds a receipt.
     receipt_seconds: Histogram = Histogram::new(exponential_buckets(0.005, 2.0, 12)),
     /// Clients' submissions that await an answer.
@@ -74,43 +74,43 @@ metrics! {
     mesh_jammed: Gauge,
 
     /// 1 for each peer that hears this validator and is heard by it.
-    peer_reachable: By<Gauge>,
+    peer_reachable: ByLabel<Gauge>,
     /// The newest version of the protocol that each peer's program speaks.
-    peer_protocol_version: By<Gauge>,
+    peer_protocol_version: ByLabel<Gauge>,
     /// How many peers are reachable.
     peers_reachable: Gauge,
     /// 1 for each peer that is being ignored, for having sent what no honest validator sends.
-    peer_muted: By<Gauge>,
+    peer_muted: ByLabel<Gauge>,
     /// The usual round trip to each peer, queues included.
-    peer_round_trip_seconds: By<Seconds>,
+    peer_round_trip_seconds: ByLabel<Seconds>,
     /// How many submissions of this validator's lane each peer is not known to hold yet.
-    peer_backlog_submissions: By<Gauge>,
+    peer_backlog_submissions: ByLabel<Gauge>,
     /// The number of the validator from which each lane is being received. It is usually the lane's own.
-    lane_source: By<Gauge>,
+    lane_source: ByLabel<Gauge>,
     /// How many validators make a quorum. It is 0 while this one only observes, and needs none.
     quorum_size: Gauge,
     /// Copies of submissions received from peers, repairs and repeats included.
     submission_deliveries: Counter,
     /// Bytes of messages written to peers, by channel.
-    peer_sent_bytes: By<Counter>,
+    peer_sent_bytes: ByLabel<Counter>,
     /// Bytes of messages read from peers, by channel.
-    peer_received_bytes: By<Counter>,
+    peer_received_bytes: ByLabel<Counter>,
     /// Connections ended because too much was waiting to be sent, by peer.
-    peer_overflows: By<Counter>,
+    peer_overflows: ByLabel<Counter>,
     /// About how much is waiting to be sent, by peer.
-    peer_backlog_bytes: By<Gauge>,
+    peer_backlog_bytes: ByLabel<Gauge>,
     /// UDP packets sent, by peer.
-    peer_sent_packets: By<Counter>,
+    peer_sent_packets: ByLabel<Counter>,
     /// UDP packets that were lost on their way, by peer.
-    peer_lost_packets: By<Counter>,
+    peer_lost_packets: ByLabel<Counter>,
     /// Things that no honest validator does, by the peer that did them.
-    peer_faults: By<Counter>,
+    peer_faults: ByLabel<Counter>,
     /// Times that a peer said that another process is using this validator's key, by peer.
-    duplicate_key_reports: By<Counter>,
+    duplicate_key_reports: ByLabel<Counter>,
     /// Times that a lane was found to have forked, by its validator.
-    forks: By<Counter>,
+    forks: ByLabel<Counter>,
     /// Times that the protocol took a rare path, by path.
-    rare_paths: By<Counter>,
+    rare_paths: ByLabel<Counter>,
 
     /// Steps of the protocol.
     steps: Counter,
@@ -215,7 +215,7 @@ fn to_prometheus_format(open_metrics: &str) -> String {
 }
 
 /// The metric of a family that has this label.
-pub fn labelled<M: Clone>(family: &By<M>, label: &'static str, value: &str) -> M {
+pub fn labelled<M: Clone>(family: &ByLabel<M>, label: &'static str, value: &str) -> M {
     // The encoder escapes nothing, and validators choose their own names.
     let value = value.replace(
         |c: char| c == '"' || c == '\\' || c == '#' || c.is_control(),

@@ -86,14 +86,14 @@ pub struct Outbox {
     steps: mpsc::Sender<Vec<Envelope>>,
     /// The thread to rouse from its [`nap`].
     network: Thread,
-    serves: Arc<Serves>,
+    serves: Arc<BatchRequests>,
     mender: mpsc::Sender<Vec<OldBatch>>,
     seats: watch::Sender<Vec<u64>>,
 }
 
 /// Each peer's last two requests for batches: it may be catching up and filling a gap at once.
 #[derive(Default)]
-struct Serves {
+struct BatchRequests {
     waiting: Mutex<BTreeMap<Peer, [Option<Serve>; 2]>>,
     asked: Notify,
 }
@@ -106,7 +106,7 @@ impl Outbox {
         config: &Config,
         mender: mpsc::Sender<Vec<OldBatch>>,
     ) -> Self {
-        let (history, serves) = (handle.history.clone(), Arc::<Serves>::default());
+        let (history, serves) = (handle.history.clone(), Arc::<BatchRequests>::default());
         let (seats, seated) = watch::channel(Vec::new());
         tokio::spawn(link_seats(
             peers.clone(),
@@ -180,7 +180,7 @@ fn post(
 }
 
 /// Answers one peer at a time, round and round, and only those that have read the last answers.
-async fn serve_in_turn(serves: Arc<Serves>, peers: Arc<Switchboard>, history: Arc<History>) {
+async fn serve_in_turn(serves: Arc<BatchRequests>, peers: Arc<Switchboard>, history: Arc<History>) {
     loop {
         serves.asked.notified().await;
         let round = std::mem::take(&mut *serves.waiting.lock());

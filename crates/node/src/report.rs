@@ -50,7 +50,7 @@ pub struct Report {
     /// Whether the follower must fetch the next batch.
     wants_batches: AtomicBool,
     /// A seat that cannot be taken, and why.
-    lack: Mutex<Option<(u64, SeatObstacle)>>,
+    obstacle: Mutex<Option<(u64, SeatObstacle)>>,
 }
 
 impl Report {
@@ -96,7 +96,7 @@ impl Report {
             status: Mutex::new(status),
             recent: Mutex::default(),
             wants_batches: AtomicBool::new(false),
-            lack: Mutex::default(),
+            obstacle: Mutex::default(),
             jam: Mutex::default(),
             observed_forks: None,
         }
@@ -107,7 +107,7 @@ impl Report {
     }
 
     pub fn lacks_share(&self) -> bool {
-        matches!(*self.lack.lock(), Some((_, SeatObstacle::Share)))
+        matches!(*self.obstacle.lock(), Some((_, SeatObstacle::Share)))
     }
 
     /// Takes in the last batches that were on the disk at the start.
@@ -257,7 +257,7 @@ impl Report {
     pub fn stands(&self, genesis: &Genesis, process: &ProcessStatus) {
         self.wants_batches
             .store(process.wants_batches, Ordering::Relaxed);
-        self.note_lack(process.lack);
+        self.note_obstacle(process.obstacle);
         let header = |proof: &JamProof| proof.to_header().try_into().expect("it is base64");
         let jam = process
             .seat
@@ -303,10 +303,10 @@ impl Report {
     }
 
     /// A share is read only when it is first missed, so that is no news until the follower has looked.
-    fn note_lack(&self, lack: Option<(u64, SeatObstacle)>) {
-        self.metrics.seat_untaken.set(lack.is_some().into());
-        let before = std::mem::replace(&mut *self.lack.lock(), lack);
-        match lack.filter(|_| lack != before) {
+    fn note_obstacle(&self, obstacle: Option<(u64, SeatObstacle)>) {
+        self.metrics.seat_untaken.set(obstacle.is_some().into());
+        let before = std::mem::replace(&mut *self.obstacle.lock(), obstacle);
+        match obstacle.filter(|_| obstacle != before) {
             Some((era, SeatObstacle::Share)) => {
                 info!(era, "looking for this validator's share of the new coin")
             }

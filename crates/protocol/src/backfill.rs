@@ -22,7 +22,7 @@ const REST_MS: u64 = 750;
 #[derive(Default)]
 pub(crate) struct Backfill {
     fetcher: Fetcher<Epoch>,
-    wanted: BTreeMap<Epoch, Hollow>,
+    wanted: BTreeMap<Epoch, HollowCounts>,
     /// When each peer was last asked.
     asked_at: BTreeMap<ValidatorId, u64>,
     /// The last epoch that each peer said it lacks, and when. A peer that keeps less lacks all before
@@ -31,7 +31,7 @@ pub(crate) struct Backfill {
 }
 
 /// For each peer whose answer began with batches that have no entries, how many those were.
-type Hollow = BTreeMap<ValidatorId, usize>;
+type HollowCounts = BTreeMap<ValidatorId, usize>;
 
 impl Backfill {
     /// Replaces the epochs that are wanted.

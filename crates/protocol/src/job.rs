@@ -37,9 +37,9 @@ pub(crate) enum Work {
 }
 
 /// What a job computed. Only running the job can make one.
-pub struct Done(pub(crate) Finding);
+pub struct Done(pub(crate) JobResult);
 
-pub(crate) enum Finding {
+pub(crate) enum JobResult {
     /// Whether each submission is genuine.
     Submissions(u64, Vec<bool>),
     Parcels(Track, Vec<Checked>),
@@ -81,9 +81,11 @@ impl Job {
                 for (Submission { claim, signature }, key) in &submissions {
                     checks.push(key, Domain::Submission, claim, signature);
                 }
-                Finding::Submissions(number, checks.verdicts())
+                JobResult::Submissions(number, checks.verdicts())
             }
-            Work::CheckParcels(track, tasks) => Finding::Parcels(track, check::run(genesis, tasks)),
+            Work::CheckParcels(track, tasks) => {
+                JobResult::Parcels(track, check::run(genesis, tasks))
+            }
             Work::CheckBatches(peer, batches) => {
                 // A handover among the batches says who signs those that follow it.
                 let mut genesis = Genesis::clone(genesis);
@@ -91,32 +93,32 @@ impl Job {
                     let batch = FinalBatch::from_untrusted(&genesis, bytes)?;
                     genesis.follow_trusted(&batch.signed).and(Ok(batch))
                 };
-                Finding::Batches(peer, batches.iter().map(check).collect())
+                JobResult::Batches(peer, batches.iter().map(check).collect())
             }
             Work::CheckOldBatches(peer, batches) => {
                 let check = |bytes: Vec<u8>| {
                     let batch = FinalBatch::from_untrusted(genesis, &bytes)?;
                     Ok(OldBatch::from(&batch))
                 };
-                Finding::OldBatches(peer, batches.into_iter().map(check).collect())
+                JobResult::OldBatches(peer, batches.into_iter().map(check).collect())
             }
-            Work::Presort(epoch, merge) => Finding::Presorted(epoch, Box::new(merge.run())),
+            Work::Presort(epoch, merge) => JobResult::Presorted(epoch, Box::new(merge.run())),
             Work::Reduce(outcome, reduction) => {
                 let (batch, forked) = reduction.run(genesis);
-                Finding::Reduced {
+                JobResult::Reduced {
                     outcome,
                     batch: Box::new(batch),
                     forked,
                 }
             }
-            Work::JudgeAmendment(candidate) => Finding::Judged(Box::new(candidate.judge())),
-            Work::ApplyAmendments(base, path) => Finding::Applied(Arc::new(base.after(&path))),
+            Work::JudgeAmendment(candidate) => JobResult::Judged(Box::new(candidate.judge())),
+            Work::ApplyAmendments(base, path) => JobResult::Applied(Arc::new(base.after(&path))),
             Work::FindOverspending(batch, registry) => {
-                Finding::Overspending(Overspending::in_batch(&batch, &registry, genesis.limits()))
+                JobResult::Overspending(Overspending::in_batch(&batch, &registry, genesis.limits()))
             }
             Work::Free(garbage) => {
                 drop(garbage);
-                Finding::Freed
+                JobResult::Freed
             }
         })
     }
@@ -147,15 +149,15 @@ impl std::fmt::Debug for Job {
 impl std::fmt::Debug for Done {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(match self.0 {
-            Finding::Submissions(..) => "submissions checked",
-            Finding::Parcels(..) => "parcels checked",
-            Finding::Batches(..) | Finding::OldBatches(..) => "batches checked",
-            Finding::Presorted(..) => "presorted",
-            Finding::Reduced { .. } => "reduced",
-            Finding::Judged(_) => "amendment judged",
-            Finding::Applied(_) => "amendments applied",
-            Finding::Overspending(_) => "overspending found",
-            Finding::Freed => "freed",
+            JobResult::Submissions(..) => "submissions checked",
+            JobResult::Parcels(..) => "parcels checked",
+            JobResult::Batches(..) | JobResult::OldBatches(..) => "batches checked",
+            JobResult::Presorted(..) => "presorted",
+            JobResult::Reduced { .. } => "reduced",
+            JobResult::Judged(_) => "amendment judged",
+            JobResult::Applied(_) => "amendments applied",
+            JobResult::Overspending(_) => "overspending found",
+            JobResult::Freed => "freed",
         })
     }
 }

@@ -69,5 +69,5 @@ pub use old_batch::OldBatch;
 pub use position::{Archived, Position, RestartState, SignedPosition};
 pub use proposal::Proposal;
 pub use record::Record;
-pub use seats::{MakeSeat, News, ProcessSetup, ProcessStatus, SeatObstacle, Seats, VERSION};
+pub use seats::{MakeSeat, ProcessSetup, ProcessStatus, SeatObstacle, Seats, ShellInput, VERSION};
 pub use validator::{Setup, Validator};

@@ -8,14 +8,14 @@ use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::mesh::batches;
 use tidemark_fuzz::network::GENESIS;
 use tidemark_fuzz::sow;
-use tidemark_node::fuzzing::Port;
+use tidemark_node::fuzzing::FuzzedPort;
 use tidemark_protocol::Message;
 use tidemark_types::encode;
 use tokio::runtime::{Builder, Runtime};
 
 static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_current_thread().build().unwrap());
-static PORT: LazyLock<Port> = LazyLock::new(|| Port::new(&GENESIS));
+static PORT: LazyLock<FuzzedPort> = LazyLock::new(|| FuzzedPort::new(&GENESIS));
 
 fuzz_target!(init: sow("oversize", seeds()), |bytes: &[u8]| {
     let most = batches().iter().map(|batch| batch.signed.most_bytes()).max().unwrap();

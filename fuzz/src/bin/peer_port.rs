@@ -9,14 +9,14 @@ use libfuzzer_sys::fuzz_target;
 use tidemark_fuzz::mesh::SAMPLE;
 use tidemark_fuzz::network::{GENESIS, KEYS};
 use tidemark_fuzz::sow;
-use tidemark_node::fuzzing::{Handshake, Port, Reached, Side};
+use tidemark_node::fuzzing::{FuzzedPort, Handshake, Reached, Side};
 use tidemark_protocol::Message;
 use tidemark_types::{decode, encode};
 use tokio::runtime::{Builder, Runtime};
 
 static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_current_thread().enable_all().build().unwrap());
-static PORT: LazyLock<Port> = LazyLock::new(|| Port::new(&GENESIS));
+static PORT: LazyLock<FuzzedPort> = LazyLock::new(|| FuzzedPort::new(&GENESIS));
 static HANDSHAKE: LazyLock<Handshake> = LazyLock::new(|| Handshake::new(&GENESIS, &KEYS[0]));
 
 fuzz_target!(init: sow("peer_port", seeds()), |bytes: &[u8]| {
@@ -31,7 +31,7 @@ fuzz_target!(init: sow("peer_port", seeds()), |bytes: &[u8]| {
 
     // Whatever messages those were, they cross again unchanged.
     let messages: Vec<Message> = delivered.iter().filter_map(|bytes| decode(bytes).ok()).collect();
-    let again = RUNTIME.block_on(PORT.messages(&Port::frames(&messages)));
+    let again = RUNTIME.block_on(PORT.messages(&FuzzedPort::frames(&messages)));
     assert_eq!(again, messages.iter().map(encode).collect::<Vec<_>>());
 });
 
@@ -53,6 +53,6 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
     SAMPLE
         .packets
         .iter()
-        .map(|packet| Port::frames(&packet.messages))
+        .map(|packet| FuzzedPort::frames(&packet.messages))
         .chain([call, answer])
 }

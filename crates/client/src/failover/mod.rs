@@ -46,7 +46,7 @@ pub(crate) trait Errand {
     fn ask(&mut self, validator: ValidatorId, sole: bool) -> BoxFuture<'static, Self::Reply>;
 
     /// Checks a reply, and keeps what is good in it.
-    async fn take(&mut self, validator: ValidatorId, reply: Self::Reply) -> Heard;
+    async fn take(&mut self, validator: ValidatorId, reply: Self::Reply) -> ReplySummary;
 
     /// How long it may be left before this is asked again. Zero means that it is done.
     fn time_wanted(&mut self) -> Duration;
@@ -54,7 +54,7 @@ pub(crate) trait Errand {
 
 /// What one reply amounts to. The default is a validator that is down, or that lied.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Heard {
+pub(crate) struct ReplySummary {
     /// It holds a verified receipt.
     pub receipt: bool,
     /// It refuses something as `busy`.
@@ -266,7 +266,7 @@ impl Failover {
         &mut self,
         experience: &mut Experience,
         validator: ValidatorId,
-        heard: Heard,
+        heard: ReplySummary,
         wait: Duration,
         now: Instant,
     ) {
@@ -297,9 +297,9 @@ impl Failover {
         }
 
         let service = match heard {
-            Heard { receipt: true, .. } if wait <= PROMPT => ServiceQuality::Prompt,
-            Heard { receipt: true, .. } => ServiceQuality::Overdue,
-            Heard { busy: true, .. } => ServiceQuality::Busy,
+            ReplySummary { receipt: true, .. } if wait <= PROMPT => ServiceQuality::Prompt,
+            ReplySummary { receipt: true, .. } => ServiceQuality::Overdue,
+            ReplySummary { busy: true, .. } => ServiceQuality::Busy,
             _ => ServiceQuality::Failed,
         };
         if service == ServiceQuality::Prompt

@@ -25,18 +25,18 @@ struct Occupancy {
     /// Submissions that were let in, and have no answer yet.
     waiting: usize,
     /// When the gate last refused.
-    full: Option<Full>,
+    full: Option<LastRefusal>,
 }
 
 #[derive(Clone, Copy)]
-struct Full {
+struct LastRefusal {
     at: Instant,
     waiting: usize,
     retry_after_ms: u64,
 }
 
 /// Submissions that are inside. They leave when this is dropped.
-pub(super) struct Inside<'a> {
+pub(super) struct AdmittedSubmissions<'a> {
     door: &'a Door,
     count: usize,
 }
@@ -60,13 +60,13 @@ impl Door {
         }
     }
 
-    pub fn enter(&self, count: usize) -> Inside<'_> {
+    pub fn enter(&self, count: usize) -> AdmittedSubmissions<'_> {
         self.0.lock().waiting += count;
-        Inside { door: self, count }
+        AdmittedSubmissions { door: self, count }
     }
 }
 
-impl Inside<'_> {
+impl AdmittedSubmissions<'_> {
     /// Learns from the protocol's answers.
     pub fn leave(self, answers: &[Result<Receipt, Refusal>]) {
         let mut refusals = answers.iter().filter_map(|answer| answer.as_ref().err());
@@ -78,7 +78,7 @@ impl Inside<'_> {
         });
         if let Some(refusal) = full {
             let mut occupancy = self.door.0.lock();
-            occupancy.full = Some(Full {
+            occupancy.full = Some(LastRefusal {
                 at: Instant::now(),
                 waiting: (occupancy.waiting - self.count).max(MAX_SUBMISSIONS),
                 retry_after_ms: refusal.retry_after_ms.unwrap_or_default(),
@@ -87,7 +87,7 @@ impl Inside<'_> {
     }
 }
 
-impl Drop for Inside<'_> {
+impl Drop for AdmittedSubmissions<'_> {
     fn drop(&mut self) {
         self.door.0.lock().waiting -= self.count;
     }

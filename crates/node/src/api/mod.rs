@@ -25,8 +25,8 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::door::Door;
-use self::shelf::Shelf;
-use self::worth::Receipted;
+use self::shelf::BatchLender;
+use self::worth::RecentReceipts;
 use crate::Handle;
 
 /// The submissions a second that clients may waste for each thread that checks signatures. If all
@@ -38,14 +38,14 @@ struct Api {
     validator: Handle,
     addresses: Option<Addresses>,
     reader: Arc<BatchReader>,
-    shelf: Shelf,
+    shelf: BatchLender,
     door: Door,
     /// For the status and the metrics.
     reports: Line,
     /// Apart from the readers' pool, so that no amount of reading keeps an amendment out.
     amendments: Pool,
     ration: Ration,
-    receipted: Receipted,
+    receipted: RecentReceipts,
 }
 
 /// Serves the API until `stop` resolves.
@@ -83,7 +83,7 @@ fn router(
         )
     };
     let api = Api {
-        shelf: Shelf::new(validator.clone(), reader.clone()),
+        shelf: BatchLender::new(validator.clone(), reader.clone()),
         validator,
         addresses,
         reader: reader.clone(),
@@ -91,7 +91,7 @@ fn router(
         reports: Line::new(1),
         amendments: Pool::new(1),
         ration: Ration::new(WASTE_PER_THREAD.saturating_mul(threads as u32)),
-        receipted: Receipted::new(),
+        receipted: RecentReceipts::new(),
     };
     let routes = submitting
         .routes(routes!(outcomes::outcomes))

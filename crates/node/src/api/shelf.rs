@@ -21,7 +21,7 @@ const KEPT: usize = 2;
 /// Gives a final batch, unless it cannot be read.
 pub(super) type ArchivedBatches<'a> = &'a dyn Fn(Epoch) -> Option<Arc<FinalBatch>>;
 
-pub(super) struct Shelf {
+pub(super) struct BatchLender {
     validator: Handle,
     reader: Arc<BatchReader>,
     expanded: Arc<Mutex<VecDeque<Arc<FinalBatch>>>>,
@@ -29,7 +29,7 @@ pub(super) struct Shelf {
     provers: Line,
 }
 
-impl Shelf {
+impl BatchLender {
     pub fn new(validator: Handle, reader: Arc<BatchReader>) -> Self {
         Self {
             validator,

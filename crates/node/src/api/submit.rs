@@ -17,7 +17,7 @@ use tidemark_types::{Receipt, Refusal, RefusalCode, Submission, decode};
 use utoipa::IntoParams;
 
 use super::Api;
-use super::worth::Worth;
+use super::worth::Usefulness;
 
 /// About the length of a submission's JSON, so that a body can be priced before it is parsed.
 const JSON_SUBMISSION_BYTES: usize = 256;
@@ -83,8 +83,8 @@ impl Api {
             .map(|answer| self.receipted.judge(answer))
             .collect();
         let count = |worth| worths.iter().filter(|&&it| it == worth).count();
-        let (items, useful) = (items.max(1), count(Worth::Useful));
-        deposit.settle(items, useful, items - useful - count(Worth::Neither));
+        let (items, useful) = (items.max(1), count(Usefulness::Useful));
+        deposit.settle(items, useful, items - useful - count(Usefulness::Neither));
         answers
     }
 }

@@ -10,7 +10,7 @@ use tidemark_types::{Claim, Receipt, Refusal, RefusalCode};
 const SLOTS: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Worth {
+pub(super) enum Usefulness {
     /// It got its first receipt here.
     Useful,
     /// A replay, or a refusal that the client brought on itself.
@@ -20,12 +20,12 @@ pub(super) enum Worth {
 }
 
 /// Fingerprints of the claims lately receipted. A mistake either way only misprices one submission.
-pub(super) struct Receipted {
+pub(super) struct RecentReceipts {
     hasher: RandomState,
     slots: Box<[AtomicU16]>,
 }
 
-impl Receipted {
+impl RecentReceipts {
     pub fn new() -> Self {
         Self {
             hasher: RandomState::new(),
@@ -33,15 +33,17 @@ impl Receipted {
         }
     }
 
-    pub fn judge(&self, answer: &Result<Receipt, Refusal>) -> Worth {
+    pub fn judge(&self, answer: &Result<Receipt, Refusal>) -> Usefulness {
         use RefusalCode::{Busy, NoQuorum, Recovering};
         match answer {
-            Ok(receipt @ Receipt::Acked { .. }) if self.is_new(receipt.claim()) => Worth::Useful,
+            Ok(receipt @ Receipt::Acked { .. }) if self.is_new(receipt.claim()) => {
+                Usefulness::Useful
+            }
             Err(Refusal {
                 code: Busy | NoQuorum | Recovering,
                 ..
-            }) => Worth::Neither,
-            Ok(_) | Err(_) => Worth::Wasted,
+            }) => Usefulness::Neither,
+            Ok(_) | Err(_) => Usefulness::Wasted,
         }
     }
 

@@ -22,9 +22,9 @@ const CHANCE: u64 = 14_000;
 const INITIAL_WINDOW: u64 = 512 << 10;
 
 /// Makes the controller of each new connection.
-pub struct Factory;
+pub struct LossTolerantFactory;
 
-impl ControllerFactory for Factory {
+impl ControllerFactory for LossTolerantFactory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         Box::new(LossTolerant::new(now, mtu))
     }

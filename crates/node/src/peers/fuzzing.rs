@@ -17,12 +17,12 @@ use super::{Arrival, Deliver};
 use crate::metrics::Metrics;
 
 /// One validator's peer port.
-pub struct Port {
+pub struct FuzzedPort {
     pipe: Pipe,
     oversize: Arc<Oversize>,
 }
 
-impl Port {
+impl FuzzedPort {
     /// The port of a validator of this genesis.
     pub fn new(genesis: &Genesis) -> Self {
         let traffic = Metrics::default().traffic("bulk");

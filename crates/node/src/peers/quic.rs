@@ -169,7 +169,7 @@ fn transport(streams: u8) -> Arc<TransportConfig> {
         .max_ack_delay(Some(to_quic(ACK_AFTER)));
     let mut config = TransportConfig::default();
     config
-        .congestion_controller_factory(Arc::new(congestion::Factory))
+        .congestion_controller_factory(Arc::new(congestion::LossTolerantFactory))
         .ack_frequency_config(Some(acks))
         .initial_rtt(to_quic(FIRST_ROUND_TRIP))
         .max_idle_timeout(Some(to_quic(IDLE).try_into().expect("it is short enough")))

@@ -20,11 +20,11 @@ use crate::metrics::Metrics;
 pub struct Switchboard {
     pub(super) endpoint: Endpoint,
     key: SecretKey,
-    eras: RwLock<BTreeMap<u64, Lines>>,
+    eras: RwLock<BTreeMap<u64, EraLinks>>,
 }
 
 /// One era's links. Dropping this ends them.
-struct Lines {
+struct EraLinks {
     port: Arc<Port>,
     callers: Callers,
     peers: Arc<PeerLinks>,
@@ -59,7 +59,7 @@ impl Switchboard {
         let (peers, callers, _tasks) =
             PeerLinks::start(genesis, me, addresses, &port, deliver, metrics);
         let peers = Arc::new(peers);
-        let lines = Lines {
+        let lines = EraLinks {
             port,
             callers,
             peers: peers.clone(),
@@ -89,7 +89,7 @@ impl Switchboard {
             .ok_or(io::Error::other("it is for us to call"))
     }
 
-    fn change(&self, change: impl FnOnce(&mut BTreeMap<u64, Lines>)) {
+    fn change(&self, change: impl FnOnce(&mut BTreeMap<u64, EraLinks>)) {
         let mut eras = self.eras.write();
         change(&mut eras);
         let ports: Vec<_> = eras.values().map(|lines| &*lines.port).collect();

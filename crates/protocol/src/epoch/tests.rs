@@ -10,7 +10,7 @@ use tidemark_types::Membership;
 use super::*;
 use crate::desk::{Desk, DeskInputs};
 use crate::fixtures::{Network, claim, exchange_heartbeats};
-use crate::job::Finding;
+use crate::job::JobResult;
 use crate::subset::{Ballot, Pick};
 use crate::{Cursor, Fault, Mark, Pull, Push, Request, SignedDigest, Ticket, Tip};
 
@@ -104,8 +104,8 @@ impl Scene {
             shared.queue.dispatch(cx, 0);
             let Some(job) = cx.out.jobs.pop() else { return };
             match job.run().0 {
-                Finding::Submissions(job, genuine) => desk.on_checked(cx, job, genuine),
-                Finding::Parcels(track, results) => {
+                JobResult::Submissions(job, genuine) => desk.on_checked(cx, job, genuine),
+                JobResult::Parcels(track, results) => {
                     shared.queue.finished(track, &results);
                     for checked in results {
                         let from = checked.task.from;

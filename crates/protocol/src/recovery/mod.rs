@@ -1,12 +1,12 @@
 //! A validator cannot tell by itself that its disk is old, so its peers remember for it.
 //!
 //! Everything that it sends carries its signed [`Position`], and each peer keeps the latest. At
-//! every start it goes through these [stages](Stage) before it packs, acks, votes or answers a client:
+//! every start it goes through these [stages](RecoveryStage) before it packs, acks, votes or answers a client:
 //!
 //! 1. **Recalling.** It asks a quorum for its position, and for their highest final batch.
 //! 2. **Announcing.** It writes a new incarnation, and waits until a quorum has stored that.
 //! 3. **Running**, once it has caught up. If its disk was empty, or behind a position that a peer
-//!    shows, it has [forgotten](Memory::Forgotten): it first sits out every epoch that it can have touched.
+//!    shows, it has [forgotten](DiskTrust::Forgotten): it first sits out every epoch that it can have touched.
 //!
 //! No clock is involved. Epochs are counted in agreements, because gaps are never voted in.
 
@@ -32,7 +32,7 @@ const MOST_MISSED: u64 = 100;
 
 pub(crate) struct Recovery {
     stage: RecoveryStage,
-    memory: DiskTrust,
+    disk_trust: DiskTrust,
     goal: CatchUpGoal,
     restart_state: RestartState,
     signed: Option<SignedPosition>,
@@ -99,7 +99,7 @@ impl Recovery {
         rescued: bool,
         nonce: u64,
     ) -> Self {
-        let memory = if rescued {
+        let disk_trust = if rescued {
             DiskTrust::Rescued
         } else {
             DiskTrust::of(restart_state, ledger)
@@ -111,7 +111,7 @@ impl Recovery {
         }
         Self {
             stage: RecoveryStage::Recalling(Recalling::default()),
-            memory,
+            disk_trust,
             goal: CatchUpGoal::default(),
             restart_state,
             signed: None,
@@ -142,7 +142,7 @@ impl Recovery {
     /// Whether it has forgotten something, and has yet to sit out all the epochs that it may concern.
     pub fn has_forgotten(&self, ledger: &Ledger) -> bool {
         let is_sitting_out = ledger.schedule().agreements < self.restart_state.sit_out;
-        is_sitting_out || self.memory == DiskTrust::Forgotten && !self.has_started()
+        is_sitting_out || self.disk_trust == DiskTrust::Forgotten && !self.has_started()
     }
 
     /// Whether it should get to the present first, and fetch what it has missed afterwards.
@@ -262,9 +262,9 @@ impl Recovery {
         }
         self.found = shown;
         self.highest_incarnation = self.highest_incarnation.max(shown.incarnation);
-        let news = self.memory == DiskTrust::Intact;
+        let news = self.disk_trust == DiskTrust::Intact;
         if news {
-            self.memory = DiskTrust::Forgotten;
+            self.disk_trust = DiskTrust::Forgotten;
         }
         // A late witness sends us back to the start, since we need the highest final batch as of now.
         if !recalling && (news || shown.incarnation > current) {
@@ -277,7 +277,7 @@ impl Recovery {
 
     /// Ends the recalling: decides how long to sit out, and writes a new incarnation.
     fn incarnate(&mut self, cx: &mut Context, ledger: &Ledger) {
-        if self.memory == DiskTrust::Forgotten {
+        if self.disk_trust == DiskTrust::Forgotten {
             cx.mark(Mark::Forgot);
             // Our committee need not know of the batches that the one before it signed.
             let reported = self.goal.agreements.max(cx.genesis.era().agreements_before);
@@ -297,7 +297,7 @@ impl Recovery {
     /// Moves the position past everything written in this step.
     pub fn bind(&mut self, cx: &mut Context, ledger: &Ledger) {
         self.restart_state.position.step += 1;
-        self.restart_state.archived = match (self.memory, &self.stage) {
+        self.restart_state.archived = match (self.disk_trust, &self.stage) {
             (DiskTrust::Forgotten, RecoveryStage::Recalling(_)) => Archived::Forgotten,
             _ => Archived::Before(ledger.next_epoch()),
         };

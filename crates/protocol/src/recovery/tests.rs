@@ -165,7 +165,7 @@ fn a_position_that_we_never_signed_is_its_senders_fault_and_changes_nothing() {
     answer.positions[1].as_mut().unwrap().position.step = 10;
     start.hear(&[0], &answer);
     assert_eq!(start.cx.out.blamed, ValidatorSet::of(ValidatorId(0)));
-    assert_eq!(start.recovery.memory, DiskTrust::Intact);
+    assert_eq!(start.recovery.disk_trust, DiskTrust::Intact);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! at most times, two around a handover, and none for a newcomer or a leaver. Seats share the disk
 //! and the final batches, and know nothing else of each other.
 
-mod memory;
+mod records;
 mod relay;
 #[cfg(test)]
 mod tests;
@@ -19,7 +19,7 @@ use tidemark_types::{
     SignedHeader,
 };
 
-use self::memory::SeatRecords;
+use self::records::SeatRecords;
 use self::relay::{Relay, Relayed};
 use crate::ledger::Ledger;
 use crate::subset::CoinKey;
@@ -54,7 +54,7 @@ pub type MakeSeat<M> = Box<dyn FnMut(Setup, Vec<Arc<FinalBatch>>, Vec<Record>) -
 
 /// What the shell has found out by itself, and not from a seat's peers.
 #[derive(Debug)]
-pub enum News {
+pub enum ShellInput {
     /// A handover that has been verified, and is on the disk.
     Handover(Arc<SignedHeader>),
     /// A batch that has been verified. It is taken if it is the next.
@@ -89,7 +89,7 @@ pub struct ProcessStatus {
     /// Whether a seat in the next era would have to sit out, because the disk was lost.
     pub has_forgotten: bool,
     /// A seat that it cannot take, and why.
-    pub lack: Option<(u64, SeatObstacle)>,
+    pub obstacle: Option<(u64, SeatObstacle)>,
 }
 
 /// All the seats of one process.
@@ -98,8 +98,8 @@ pub struct Seats<M> {
     make: MakeSeat<M>,
     /// By era.
     seats: BTreeMap<u64, M>,
-    lack: Option<(u64, SeatObstacle)>,
-    memory: SeatRecords,
+    obstacle: Option<(u64, SeatObstacle)>,
+    seat_records: SeatRecords,
     ledger: Ledger,
     relay: Relay,
     /// The batches and replies that no seat has made, for the next step.
@@ -121,8 +121,8 @@ impl<M: Machine> Seats<M> {
             setup,
             make,
             seats: BTreeMap::new(),
-            lack: None,
-            memory: SeatRecords::new(records),
+            obstacle: None,
+            seat_records: SeatRecords::new(records),
             ledger,
             relay: Relay::default(),
             writes: Writes::default(),
@@ -198,26 +198,26 @@ impl<M: Machine> Seats<M> {
     }
 
     /// Takes in something that the shell has found out.
-    pub fn hear(&mut self, now: Now, news: News) {
+    pub fn hear(&mut self, now: Now, news: ShellInput) {
         match news {
-            News::Handover(header) => self.learn(now, &header),
-            News::Batch(batch) => {
+            ShellInput::Handover(header) => self.learn(now, &header),
+            ShellInput::Batch(batch) => {
                 if batch.header().previous == self.ledger.previous() && !batch.is_hollow() {
                     self.finalize(now, vec![batch]);
                 }
             }
-            News::Skip(batch) => {
+            ShellInput::Skip(batch) => {
                 if self.ledger.may_skip_to(self.genesis(), &batch) && !batch.is_hollow() {
                     self.finalize(now, vec![batch]);
                 }
             }
-            News::Amendment(signed) => {
+            ShellInput::Amendment(signed) => {
                 self.write(0, Record::Amendment(signed.clone()));
                 for seat in self.seats.values_mut() {
                     seat.handle(now, Input::Applied(signed.clone()));
                 }
             }
-            News::Shares(shares) => self.setup.shares = shares,
+            ShellInput::Shares(shares) => self.setup.shares = shares,
         }
         self.take_seats();
     }
@@ -293,9 +293,9 @@ impl<M: Machine> Seats<M> {
         ProcessStatus {
             wants_batches: !seat.as_ref().is_some_and(is_reliable),
             has_forgotten: self
-                .memory
+                .seat_records
                 .has_forgotten(genesis, self.ledger.schedule().agreements),
-            lack: self.lack,
+            obstacle: self.obstacle,
             next_epoch,
             seat,
         }
@@ -312,7 +312,7 @@ impl<M: Machine> Seats<M> {
     }
 
     fn write(&mut self, era: u64, record: Record) {
-        self.memory.note(era, &record);
+        self.seat_records.note(era, &record);
         self.writes.records.push(record.in_era(era));
     }
 
@@ -385,19 +385,19 @@ impl<M: Machine> Seats<M> {
 
     fn take_seats(&mut self) {
         let (genesis, oldest) = (self.genesis().clone(), self.oldest_at_work());
-        self.memory.drop_records_before(oldest);
-        self.lack = None;
+        self.seat_records.drop_records_before(oldest);
+        self.obstacle = None;
         for era in &genesis.eras()[oldest as usize..] {
             if !self.seats.contains_key(&era.number())
                 && let Some(setup) = self.setup_for(era).transpose()
             {
                 match setup {
                     Ok(setup) => {
-                        let records = self.memory.take_records(&genesis, era.number());
+                        let records = self.seat_records.take_records(&genesis, era.number());
                         let seat = (self.make)(setup, self.ledger.recent(), records);
                         self.seats.insert(era.number(), seat);
                     }
-                    Err(lack) => self.lack = Some((era.number(), lack)),
+                    Err(obstacle) => self.obstacle = Some((era.number(), obstacle)),
                 }
             }
         }

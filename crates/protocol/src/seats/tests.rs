@@ -44,7 +44,7 @@ fn a_seat_takes_every_amendment_that_the_shell_has_fetched_for_it() {
     amendments
         .into_iter()
         .rev()
-        .for_each(|signed| seats.hear(now, News::Amendment(signed)));
+        .for_each(|signed| seats.hear(now, ShellInput::Amendment(signed)));
 
     let mut jobs = seats.step(now).into_iter().flat_map(|(_, step)| step.jobs);
     assert!(jobs.any(|job| format!("{job:?}") == "apply 2 amendments"));

@@ -32,9 +32,9 @@ use std::mem;
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 
 use super::ballot::{ROUNDS, Round, View, Vote, fixed_coin};
+use super::ballot_writer::BallotWriter;
 use super::coin::{Coin, CoinShares};
 use super::tally::Tally;
-use super::voice::BallotWriter;
 use crate::{Fault, Mark};
 
 /// Votes further ahead of our round than this are dropped; their senders will repeat them.
@@ -157,29 +157,29 @@ impl Agreement {
     }
 
     /// Takes every step that the votes so far allow.
-    pub fn advance(&mut self, voice: &mut BallotWriter) {
+    pub fn advance(&mut self, writer: &mut BallotWriter) {
         // Step 5.
-        if let Some(value) = self.done.reaching(voice.committee.faults() + 1) {
-            self.decide(value, voice);
+        if let Some(value) = self.done.reaching(writer.committee.faults() + 1) {
+            self.decide(value, writer);
         }
         // Step 4, in hindsight: one liar's AUX can spoil our view, but it can't delay a decision.
-        let quorum = voice.committee.quorum();
+        let quorum = writer.committee.quorum();
         let is_won = |(votes, round): (&Votes, Round)| {
             fixed_coin(round).filter(|coin| votes.auxs.backers(View::Only(*coin)).len() >= quorum)
         };
         if let Some(coin) = self.rounds.iter().zip(0..).find_map(is_won) {
-            self.decide(coin, voice);
+            self.decide(coin, writer);
         }
-        while self.stopped_at(voice.committee).is_none() {
-            self.relay(voice);
+        while self.stopped_at(writer.committee).is_none() {
+            self.relay(writer);
             if self.is_resting {
                 return;
             }
-            let Some(RoundEnd { estimate, is_win }) = self.play_round(voice) else {
+            let Some(RoundEnd { estimate, is_win }) = self.play_round(writer) else {
                 return;
             };
             if is_win {
-                self.decide(estimate, voice);
+                self.decide(estimate, writer);
                 // Step 6.
                 self.is_resting = mem::replace(&mut self.has_won_a_round, true);
             }
@@ -189,36 +189,36 @@ impl Agreement {
                 return;
             }
             if fixed_coin(self.round) == Some(estimate) {
-                self.say(Vote::Aux(next, estimate), voice);
+                self.say(Vote::Aux(next, estimate), writer);
             } else {
-                self.say(Vote::Bval(next, estimate), voice);
+                self.say(Vote::Bval(next, estimate), writer);
             }
         }
     }
 
     /// Step 1. A validator still in an old round may lack only our BVAL to accept a value.
-    fn relay(&mut self, voice: &mut BallotWriter) {
+    fn relay(&mut self, writer: &mut BallotWriter) {
         for round in 1..=self.round {
             for value in [false, true] {
                 let backers = self.votes(round).bvals[usize::from(value)];
-                if backers.len() > voice.committee.faults() && !backers.contains(voice.me) {
-                    voice
+                if backers.len() > writer.committee.faults() && !backers.contains(writer.me) {
+                    writer
                         .marks
                         .extend((round < self.round).then_some(Mark::LateBvalRelay));
-                    self.say(Vote::Bval(round, value), voice);
+                    self.say(Vote::Bval(round, value), writer);
                 }
             }
         }
     }
 
     /// Steps 2 to 4: how the current round ends, once it has.
-    fn play_round(&mut self, voice: &mut BallotWriter) -> Option<RoundEnd> {
-        let (round, me, quorum) = (self.round, voice.me, voice.committee.quorum());
+    fn play_round(&mut self, writer: &mut BallotWriter) -> Option<RoundEnd> {
+        let (round, me, quorum) = (self.round, writer.me, writer.committee.quorum());
         let accepted = [false, true].map(|value| self.is_accepted(round, value, quorum));
         if !self.votes(round).auxs.has(me) {
             self.say(
-                Vote::Aux(round, self.choice(accepted, voice.committee)?),
-                voice,
+                Vote::Aux(round, self.choice(accepted, writer.committee)?),
+                writer,
             );
         }
         let view = view_of(&self.votes(round).auxs, accepted, quorum)?;
@@ -226,8 +226,8 @@ impl Agreement {
             return Some(RoundEnd::new(view, coin));
         }
         if !self.votes(round).confs.has(me) {
-            self.say(Vote::Conf(round, view), voice);
-            self.say(Vote::Coin(round, self.coin.share(round)), voice);
+            self.say(Vote::Conf(round, view), writer);
+            self.say(Vote::Coin(round, self.coin.share(round)), writer);
         }
         let view = view_of(&self.votes(round).confs, accepted, quorum)?;
         // Checking a coin takes milliseconds, and this one could only tell us what we know.
@@ -238,7 +238,7 @@ impl Agreement {
             });
         }
         let toss = &mut self.rounds[usize::from(round)].toss;
-        Some(RoundEnd::new(view, self.coin.reveal(round, toss, voice)?))
+        Some(RoundEnd::new(view, self.coin.reveal(round, toss, writer)?))
     }
 
     /// The value for our AUX, if it was not settled on entering the round.
@@ -268,15 +268,15 @@ impl Agreement {
     }
 
     /// Decides a value that the agreement is sure to come to.
-    pub fn decide(&mut self, value: bool, voice: &mut BallotWriter) {
+    pub fn decide(&mut self, value: bool, writer: &mut BallotWriter) {
         if self.decision.is_none() {
-            self.say(Vote::Done(value), voice);
+            self.say(Vote::Done(value), writer);
         }
     }
 
-    fn say(&mut self, vote: Vote, voice: &mut BallotWriter) {
-        self.own(voice.me, vote);
-        voice.ballot.cast(self.coin.subject, vote);
+    fn say(&mut self, vote: Vote, writer: &mut BallotWriter) {
+        self.own(writer.me, vote);
+        writer.ballot.cast(self.coin.subject, vote);
     }
 
     fn votes(&mut self, round: Round) -> &mut Votes {

@@ -14,8 +14,8 @@
 
 use tidemark_types::{Committee, Hash, ValidatorId};
 
+use super::ballot_writer::BallotWriter;
 use super::tally::Tally;
-use super::voice::BallotWriter;
 use crate::Mark;
 
 /// One owner's broadcast, as one validator sees it.
@@ -50,18 +50,18 @@ impl Broadcast {
     }
 
     /// Steps 2 to 4.
-    pub fn advance(&mut self, owner: ValidatorId, voice: &mut BallotWriter) {
-        let committee = voice.committee;
-        if !self.readies.has(voice.me) {
+    pub fn advance(&mut self, owner: ValidatorId, writer: &mut BallotWriter) {
+        let committee = writer.committee;
+        if !self.readies.has(writer.me) {
             let echoed = self.echoes.reaching(committee.quorum()).flatten();
             let Some(hash) = echoed.or(self.readies.reaching(committee.faults() + 1)) else {
                 return;
             };
             self.readies
-                .add(voice.me, hash)
+                .add(writer.me, hash)
                 .expect("this is our first READY");
-            voice.ballot.readies.insert(owner, hash);
-            voice
+            writer.ballot.readies.insert(owner, hash);
+            writer
                 .marks
                 .extend(echoed.is_none().then_some(Mark::ReadyAmplified));
         }

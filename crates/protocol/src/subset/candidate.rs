@@ -6,10 +6,10 @@ use tidemark_types::{Hash, ValidatorId, ValidatorSet};
 
 use super::agreement::Agreement;
 use super::ballot::{Note, Pick};
+use super::ballot_writer::BallotWriter;
 use super::broadcast::Broadcast;
 use super::coin::Coin;
 use super::picks::Picks;
-use super::voice::BallotWriter;
 use crate::Mark;
 
 /// The digests that we hold in full, with their owners.
@@ -50,9 +50,9 @@ impl Candidate {
 
     /// Turns to the pick that was delivered or, until we have echoed one, to a pick that f+1 others
     /// have echoed. So an owner gains little by showing its pick to only a few.
-    pub fn follow_others(&mut self, picks: &Picks, voice: &BallotWriter) {
-        let is_free = self.broadcast.echoed_by(voice.me).is_none();
-        let vouched = || self.broadcast.vouched(voice.committee).filter(|_| is_free);
+    pub fn follow_others(&mut self, picks: &Picks, writer: &BallotWriter) {
+        let is_free = self.broadcast.echoed_by(writer.me).is_none();
+        let vouched = || self.broadcast.vouched(writer.committee).filter(|_| is_free);
         if let Some(hash) = self.broadcast.delivered().or_else(vouched)
             && self.shown.as_ref().is_none_or(|shown| shown.hash != hash)
             && let Some(pick) = picks.get(hash)
@@ -106,33 +106,33 @@ impl Candidate {
     }
 
     /// An echo promises that the pick and all it lists can be had from us, even after a restart.
-    pub fn echo_if_held(&mut self, offered: &Offered, voice: &mut BallotWriter) {
+    pub fn echo_if_held(&mut self, offered: &Offered, writer: &mut BallotWriter) {
         let Some(shown) = &mut self.shown else { return };
         shown.missing.retain(|digest| !offered.contains(digest));
-        if shown.missing.is_empty() && self.broadcast.echo(Some(shown.hash), voice.me) {
-            voice
+        if shown.missing.is_empty() && self.broadcast.echo(Some(shown.hash), writer.me) {
+            writer
                 .notes
                 .push(Note::Echoed(self.owner, shown.pick.clone()));
-            voice.ballot.echoes.insert(self.owner, shown.hash);
+            writer.ballot.echoes.insert(self.owner, shown.hash);
         }
     }
 
     /// A pick whose digests we are still fetching is spared: a split vote is slower than the wait.
-    pub fn give_up_if_absent(&mut self, voice: &mut BallotWriter) {
-        if self.shown.is_none() && self.broadcast.echo(None, voice.me) {
-            voice.ballot.nevers.insert(self.owner);
+    pub fn give_up_if_absent(&mut self, writer: &mut BallotWriter) {
+        if self.shown.is_none() && self.broadcast.echo(None, writer.me) {
+            writer.ballot.nevers.insert(self.owner);
         }
     }
 
     /// Lets the agreement know how the broadcast has ended, if it has, and advances it.
-    pub fn vote(&mut self, voice: &mut BallotWriter) {
+    pub fn vote(&mut self, writer: &mut BallotWriter) {
         if self.broadcast.delivered().is_some() {
             self.agreement.admit(true);
-        } else if self.broadcast.is_dead(voice.committee) && self.agreement.decision().is_none() {
+        } else if self.broadcast.is_dead(writer.committee) && self.agreement.decision().is_none() {
             // Nobody will ever admit 1, so the agreement can only come to 0.
-            self.agreement.decide(false, voice);
-            voice.marks.push(Mark::PickAbandoned);
+            self.agreement.decide(false, writer);
+            writer.marks.push(Mark::PickAbandoned);
         }
-        self.agreement.advance(voice);
+        self.agreement.advance(writer);
     }
 }

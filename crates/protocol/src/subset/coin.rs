@@ -22,7 +22,7 @@ use tidemark_types::meter::Operation;
 use tidemark_types::{Epoch, Hash, Membership, ValidatorId, ValidatorSet, encode};
 
 use super::ballot::{CoinShare, Round};
-use super::voice::BallotWriter;
+use super::ballot_writer::BallotWriter;
 use crate::Mark;
 
 const DOMAIN: &[u8] = b"tidemark/v1/coin";
@@ -116,19 +116,19 @@ impl Coin {
     ///
     /// Checking one share costs as much as checking their combination, so shares are checked
     /// singly only once a combination has failed, and then never twice. Whoever sent a bad one
-    /// joins the voice's forgers, whose shares spoil no later combination.
+    /// joins the writer's forgers, whose shares spoil no later combination.
     pub fn reveal(
         &self,
         round: Round,
         toss: &mut CoinShares,
-        voice: &mut BallotWriter,
+        writer: &mut BallotWriter,
     ) -> Option<bool> {
         let (sharing, name) = (
             &self.key.sharing,
             self.key.name(self.epoch, self.subject, round),
         );
         toss.unchecked
-            .retain(|from, _| !voice.forgers.contains(*from));
+            .retain(|from, _| !writer.forgers.contains(*from));
         while toss.good.len() + toss.unchecked.len() >= sharing.required() as usize {
             let unchecked = mem::take(&mut toss.unchecked);
             let parsed = unchecked
@@ -143,23 +143,23 @@ impl Coin {
                 && ops::verify_message::<MinSig>(sharing.public(), DOMAIN, &name, &signature)
                     .is_ok()
             {
-                voice.marks.push(Mark::RealCoin);
+                writer.marks.push(Mark::RealCoin);
                 let garbled = parsed.iter().filter(|(_, share)| share.is_none());
-                voice.forgers = voice.forgers | garbled.map(|(from, _)| *from).collect();
+                writer.forgers = writer.forgers | garbled.map(|(from, _)| *from).collect();
                 return Some(Hash::of(&signature.encode()).0[0] & 1 == 1);
             }
             assert!(
                 !parsed.is_empty(),
                 "good shares combine to a good signature"
             );
-            voice.marks.push(Mark::BadCoinShare);
+            writer.marks.push(Mark::BadCoinShare);
             Operation::CoinCheck.count(parsed.len());
             let is_good =
                 |share: &_| threshold::verify_message(sharing, DOMAIN, &name, share).is_ok();
             for (from, share) in parsed {
                 match share.filter(is_good) {
                     Some(share) => toss.good.push(share),
-                    None => _ = voice.forgers.insert(from),
+                    None => _ = writer.forgers.insert(from),
                 }
             }
         }

@@ -12,7 +12,7 @@ use tidemark_types::{
 };
 
 use super::ballot::{Ballot, Endorsed, Endorsement, endorsed_hash};
-use super::voice::BallotWriter;
+use super::ballot_writer::BallotWriter;
 use crate::Fault;
 
 /// One epoch's endorsements: each sender's first, until a quorum of them match.
@@ -46,11 +46,11 @@ impl Endorsements {
     }
 
     /// Signs our echo of the favourite's pick, unless we have.
-    pub fn endorse(&mut self, owner: ValidatorId, pick: Hash, voice: &mut BallotWriter) {
-        if self.is_waiting_for(voice.me) {
+    pub fn endorse(&mut self, owner: ValidatorId, pick: Hash, writer: &mut BallotWriter) {
+        if self.is_waiting_for(writer.me) {
             let endorsement = Endorsement::sign(&self.genesis, &self.key, self.epoch, owner, pick);
-            self.count(voice.me, &endorsement);
-            voice.ballot.endorsement = Some(endorsement);
+            self.count(writer.me, &endorsement);
+            writer.ballot.endorsement = Some(endorsement);
         }
     }
 

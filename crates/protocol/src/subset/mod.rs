@@ -20,6 +20,7 @@
 
 mod agreement;
 mod ballot;
+mod ballot_writer;
 mod broadcast;
 mod candidate;
 mod coin;
@@ -29,7 +30,6 @@ mod picks;
 mod tally;
 #[cfg(test)]
 mod tests;
-mod voice;
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -38,18 +38,18 @@ use std::sync::Arc;
 use tidemark_types::{Epoch, Genesis, Hash, SecretKey, ValidatorId, ValidatorSet};
 
 pub use self::ballot::{Ballot, CoinShare, Endorsed, Endorsement, Note, Pick, Round, View, Vote};
+use self::ballot_writer::BallotWriter;
 use self::candidate::{Candidate, Offered};
 use self::coin::Coin;
 pub use self::coin::{CoinKey, CoinKeyError};
 use self::endorsement::Endorsements;
 pub use self::order::{ChosenSubset, Hint, Order};
 use self::picks::Picks;
-use self::voice::BallotWriter;
 use crate::{Fault, Mark};
 
 /// One validator's part in choosing one epoch's subset.
 pub struct Subset {
-    voice: BallotWriter,
+    writer: BallotWriter,
     /// Everything that we have sent.
     said: Ballot,
     offered: Offered,
@@ -103,7 +103,7 @@ impl Subset {
             })
         };
         Self {
-            voice: BallotWriter::new(coin.holder(), committee),
+            writer: BallotWriter::new(coin.holder(), committee),
             said: Ballot::default(),
             offered: Offered::new(),
             picks: Picks::default(),
@@ -120,7 +120,7 @@ impl Subset {
         match note {
             Note::Echoed(owner, pick) => self.candidates[owner.index()].keep(pick),
             Note::Said(ballot) => {
-                self.count(self.voice.me, &ballot)
+                self.count(self.writer.me, &ballot)
                     .expect("the write-ahead log holds our own ballots");
                 self.said.merge(&ballot);
             }
@@ -156,7 +156,7 @@ impl Subset {
 
     /// Takes in a peer's ballot, up to the first fault in it.
     pub fn receive(&mut self, from: ValidatorId, ballot: Ballot) -> Result<(), Fault> {
-        if from == self.voice.me || !self.voice.committee.contains(from) {
+        if from == self.writer.me || !self.writer.committee.contains(from) {
             return Err(Fault::MalformedBallot);
         }
         self.count(from, &ballot)
@@ -167,7 +167,7 @@ impl Subset {
         if !mem::take(&mut self.has_news) {
             return SubsetStep::default();
         }
-        let known_forgers = self.voice.forgers;
+        let known_forgers = self.writer.forgers;
         self.pick();
         self.broadcast();
         self.give_up_on_the_absent();
@@ -179,7 +179,7 @@ impl Subset {
             marks,
             forgers,
             ..
-        } = &mut self.voice;
+        } = &mut self.writer;
         let (ballot, mut notes, marks) = (mem::take(ballot), mem::take(notes), mem::take(marks));
         let faults = (*forgers - known_forgers)
             .iter()
@@ -251,7 +251,7 @@ impl Subset {
 
     fn count(&mut self, from: ValidatorId, ballot: &Ballot) -> Result<(), Fault> {
         self.has_news = true;
-        let committee = self.voice.committee;
+        let committee = self.writer.committee;
         if !ballot.is_well_formed(committee) {
             return Err(Fault::MalformedBallot);
         }
@@ -274,7 +274,7 @@ impl Subset {
         for (vote, subjects) in &ballot.votes {
             for subject in subjects.iter() {
                 let agreement = &mut self.candidates[subject.index()].agreement;
-                if from == self.voice.me {
+                if from == self.writer.me {
                     agreement.own(from, *vote)
                 } else {
                     agreement.hear(from, *vote)?
@@ -299,31 +299,31 @@ impl Subset {
 
     /// Step 1.
     fn pick(&mut self) {
-        let me = self.voice.me;
+        let me = self.writer.me;
         if self.said.picks.contains_key(&me) {
             return;
         }
         let pick = Pick(self.offered.iter().copied().collect());
-        if pick.0.len() >= self.voice.committee.quorum() {
+        if pick.0.len() >= self.writer.committee.quorum() {
             self.candidates[me.index()].keep(pick.clone());
-            self.voice.ballot.picks.insert(me, pick);
+            self.writer.ballot.picks.insert(me, pick);
         }
     }
 
     /// Step 2.
     fn broadcast(&mut self) {
-        let voice = &mut self.voice;
+        let writer = &mut self.writer;
         for candidate in &mut self.candidates {
-            candidate.follow_others(&self.picks, voice);
-            candidate.echo_if_held(&self.offered, voice);
-            candidate.broadcast.advance(candidate.owner, voice);
+            candidate.follow_others(&self.picks, writer);
+            candidate.echo_if_held(&self.offered, writer);
+            candidate.broadcast.advance(candidate.owner, writer);
         }
         if let Some(favourite) = self.order.first()
             && let Some(pick) = self.candidates[favourite.index()]
                 .broadcast
-                .echoed_by(voice.me)
+                .echoed_by(writer.me)
         {
-            self.endorsements.endorse(*favourite, pick, voice);
+            self.endorsements.endorse(*favourite, pick, writer);
         }
         if let Some(endorsed) = self.endorsements.endorsed() {
             self.candidates[endorsed.owner.index()]
@@ -331,22 +331,22 @@ impl Subset {
                 .deliver(endorsed.pick);
             // Liars may have shown their signatures only to us, and what we deliver, all must.
             if self.said.endorsed.is_none() {
-                voice.ballot.endorsed = Some(endorsed.clone());
+                writer.ballot.endorsed = Some(endorsed.clone());
             }
         }
         // What was delivered just now may not be the pick that we were shown.
         for candidate in &mut self.candidates {
-            candidate.follow_others(&self.picks, voice);
-            candidate.echo_if_held(&self.offered, voice);
+            candidate.follow_others(&self.picks, writer);
+            candidate.echo_if_held(&self.offered, writer);
         }
     }
 
     /// Step 4. Any f+1 picks include an honest one, so liars can't run down this timer by being quick.
     fn give_up_on_the_absent(&mut self) {
         let delivered = self.those(|it| it.broadcast.delivered().is_some());
-        if delivered.len() > self.voice.committee.faults() {
-            for owner in (self.voice.committee.everyone() - self.awaited).iter() {
-                self.candidates[owner.index()].give_up_if_absent(&mut self.voice);
+        if delivered.len() > self.writer.committee.faults() {
+            for owner in (self.writer.committee.everyone() - self.awaited).iter() {
+                self.candidates[owner.index()].give_up_if_absent(&mut self.writer);
             }
         }
     }
@@ -356,7 +356,7 @@ impl Subset {
         let running = self.running();
         running
             .iter()
-            .for_each(|owner| self.candidates[owner.index()].vote(&mut self.voice));
+            .for_each(|owner| self.candidates[owner.index()].vote(&mut self.writer));
         if !self
             .those(|it| it.agreement.decision() == Some(true))
             .is_empty()
@@ -364,7 +364,7 @@ impl Subset {
             for owner in (running - self.awaited).iter() {
                 let agreement = &mut self.candidates[owner.index()].agreement;
                 agreement.admit(false);
-                agreement.advance(&mut self.voice);
+                agreement.advance(&mut self.writer);
             }
         }
     }
@@ -372,7 +372,7 @@ impl Subset {
     /// All but those behind a sure winner. They can't matter, and liars would have us toss coins
     /// for them.
     fn running(&self) -> ValidatorSet {
-        let committee = self.voice.committee;
+        let committee = self.writer.committee;
         let sure = self.those(|it| it.agreement.stopped_at(committee) == Some(true));
         let moot = self
             .order
@@ -389,7 +389,7 @@ impl Subset {
             let leaning = || {
                 candidate
                     .agreement
-                    .leaning(self.voice.me)
+                    .leaning(self.writer.me)
                     .filter(|_| seat == 0)
             };
             if candidate.agreement.decision().or_else(leaning)? {
@@ -402,7 +402,7 @@ impl Subset {
     /// A liar may show its pick to no more than f+1 honest validators. So we pass on the winner's
     /// pick, and the favourite's as soon as we echo it.
     fn pass_on_picks(&mut self) {
-        let me = self.voice.me;
+        let me = self.writer.me;
         let favourite = self
             .order
             .first()
@@ -415,8 +415,8 @@ impl Subset {
         let news = news.filter(|(_, owner, pick)| self.said.picks.get(owner) != Some(pick));
         let news = Vec::from_iter(news.map(|(seat, owner, pick)| (seat, owner, pick.clone())));
         for (seat, owner, pick) in news {
-            self.voice.ballot.picks.insert(owner, pick);
-            self.voice
+            self.writer.ballot.picks.insert(owner, pick);
+            self.writer
                 .marks
                 .extend((seat > 0).then_some(Mark::FavouriteSkipped));
         }

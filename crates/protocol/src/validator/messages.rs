@@ -136,7 +136,7 @@ mod tests {
     use super::*;
     use crate::catch_up::CatchUpUrgency;
     use crate::fixtures::{Network, exchange_heartbeats};
-    use crate::job::Finding;
+    use crate::job::JobResult;
     use crate::subset::CoinKey;
     use crate::validator::Setup;
     use crate::{Phase, Record};
@@ -218,7 +218,7 @@ mod tests {
         let network = Network::new();
         let (mut validator, batches) = (rescued(&network, None), network.batches(8));
         let mut next_after = |peer, epochs: std::ops::Range<usize>| {
-            validator.on_done(Finding::Batches(peer, Ok(batches[epochs].to_vec())));
+            validator.on_done(JobResult::Batches(peer, Ok(batches[epochs].to_vec())));
             validator.ledger.next_epoch()
         };
         // The rescue may have replaced these, however often the liar gives them.
@@ -229,7 +229,7 @@ mod tests {
 
         // No replaced batch can follow `window` + 1 new ones, so one peer is enough again.
         let later = network.batches(10)[4..].to_vec();
-        validator.on_done(Finding::Batches(LIAR, Ok(later)));
+        validator.on_done(JobResult::Batches(LIAR, Ok(later)));
         assert_eq!(validator.ledger.next_epoch(), Epoch(10));
     }
 
@@ -244,7 +244,7 @@ mod tests {
         );
         ours.header = batches[0].header().clone();
         validator.finality.sign(&mut validator.cx, vec![ours]);
-        validator.on_done(Finding::Batches(ValidatorId(1), Ok(batches)));
+        validator.on_done(JobResult::Batches(ValidatorId(1), Ok(batches)));
         assert_eq!(validator.ledger.next_epoch(), Epoch(1));
     }
 

@@ -21,7 +21,7 @@ use crate::desk::{Desk, DeskInputs};
 use crate::epoch::{Lessons, OpenEpoch, SharedByEpochs, Tails};
 use crate::evidence::EvidencePool;
 use crate::finality::Finality;
-use crate::job::{Finding, Work};
+use crate::job::{JobResult, Work};
 use crate::ledger::Ledger;
 use crate::peers::Peers;
 use crate::recovery::{Recovery, Witness};
@@ -267,12 +267,12 @@ impl Validator {
             .for_each(|open| open.forget_queued(peer));
     }
 
-    fn on_done(&mut self, finding: Finding) {
+    fn on_done(&mut self, finding: JobResult) {
         let serving = self.is_serving();
         let cx = &mut self.cx;
         match finding {
-            Finding::Submissions(job, genuine) => self.desk.on_checked(cx, job, genuine),
-            Finding::Parcels(track, results) => {
+            JobResult::Submissions(job, genuine) => self.desk.on_checked(cx, job, genuine),
+            JobResult::Parcels(track, results) => {
                 self.shared.queue.finished(track, &results);
                 for checked in results.into_iter().filter(|_| serving) {
                     let from = checked.task.from;
@@ -283,12 +283,12 @@ impl Validator {
                     }
                 }
             }
-            Finding::Presorted(epoch, sorted) => {
+            JobResult::Presorted(epoch, sorted) => {
                 if let Some(open) = self.epochs.get_mut(&epoch) {
                     open.presorter.on_merged(*sorted);
                 }
             }
-            Finding::Reduced {
+            JobResult::Reduced {
                 outcome,
                 batch,
                 forked,
@@ -296,16 +296,16 @@ impl Validator {
                 self.finality
                     .on_reduced(cx, &self.ledger, &outcome, (*batch, forked));
             }
-            Finding::Judged(judged) => {
+            JobResult::Judged(judged) => {
                 self.shared
                     .amendments
                     .on_judged(cx, *judged, self.ledger.first_open())
             }
-            Finding::Applied(membership) => self.shared.amendments.on_applied(cx, membership),
-            Finding::Overspending(overspending) => self.desk.debts.add(overspending),
-            Finding::Reduced { .. } | Finding::Freed => {}
-            Finding::OldBatches(from, batches) => self.backfill.on_checked(cx, from, batches),
-            Finding::Batches(from, mut batches) => {
+            JobResult::Applied(membership) => self.shared.amendments.on_applied(cx, membership),
+            JobResult::Overspending(overspending) => self.desk.debts.add(overspending),
+            JobResult::Reduced { .. } | JobResult::Freed => {}
+            JobResult::OldBatches(from, batches) => self.backfill.on_checked(cx, from, batches),
+            JobResult::Batches(from, mut batches) => {
                 if let Ok(batches) = &mut batches
                     && self.recovery.is_just_rescued(&self.ledger)
                 {

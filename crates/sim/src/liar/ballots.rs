@@ -132,7 +132,7 @@ pub(super) fn keep_own_counsel(kit: &mut Kit, mail: &mut Mail) {
 }
 
 /// The coin shares that a liar has made for the latest rounds.
-pub(super) type Shares = BTreeMap<(Epoch, Round, ValidatorId), CoinShare>;
+pub(super) type LiarShares = BTreeMap<(Epoch, Round, ValidatorId), CoinShare>;
 
 /// Repeats every vote to its sender, but never sends DONE. With one honest validator down, the rest
 /// need the liars to finish each round, and need their DONEs to stop. So they keep playing rounds

@@ -82,7 +82,7 @@ pub(super) struct Kit {
     pub pushed: streams::Pushed,
     /// For each open epoch, the last parcel of the core's lane that was let out.
     pub lane_ends: BTreeMap<Epoch, ParcelHeader>,
-    pub shares: ballots::Shares,
+    pub shares: ballots::LiarShares,
     pub campaign: favourite::Campaign,
     pub forgeries: fetches::Forgeries,
     /// The time of day at which a long answer with batches is to leave.

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Options;
 use crate::experience::Experience;
-use crate::failover::{self, Errand, Heard};
+use crate::failover::{self, Errand, ReplySummary};
 
 pub const VALIDATORS: u8 = 25;
 pub const EPOCH: Duration = Duration::from_secs(12);
@@ -170,9 +170,9 @@ struct Request<'a> {
 }
 
 impl Errand for Request<'_> {
-    type Reply = Heard;
+    type Reply = ReplySummary;
 
-    fn ask(&mut self, validator: ValidatorId, _: bool) -> BoxFuture<'static, Heard> {
+    fn ask(&mut self, validator: ValidatorId, _: bool) -> BoxFuture<'static, ReplySummary> {
         let (rng, script) = &mut *self.mesh.script.lock();
         let response = script(&mut Visit {
             validator,
@@ -180,18 +180,18 @@ impl Errand for Request<'_> {
             rng,
         });
         self.record.asked.push(validator);
-        let failure = Heard::default();
+        let failure = ReplySummary::default();
         let (work, heard) = match response {
             Response::Receipt(work) => (
                 work,
-                Heard {
+                ReplySummary {
                     receipt: true,
                     ..failure
                 },
             ),
             Response::Busy => (
                 ms(0),
-                Heard {
+                ReplySummary {
                     busy: true,
                     retry_after: ms(500),
                     ..failure
@@ -199,7 +199,7 @@ impl Errand for Request<'_> {
             ),
             Response::Jammed => (
                 ms(0),
-                Heard {
+                ReplySummary {
                     busy: true,
                     jammed: Some(committee().everyone()),
                     ..failure
@@ -207,7 +207,7 @@ impl Errand for Request<'_> {
             ),
             Response::Refusal(retry_after) => (
                 ms(0),
-                Heard {
+                ReplySummary {
                     retry_after,
                     ..failure
                 },
@@ -222,7 +222,7 @@ impl Errand for Request<'_> {
         })
     }
 
-    async fn take(&mut self, _: ValidatorId, heard: Heard) -> Heard {
+    async fn take(&mut self, _: ValidatorId, heard: ReplySummary) -> ReplySummary {
         self.record.wait = heard.receipt.then(|| self.started_at.elapsed());
         heard
     }

@@ -119,7 +119,7 @@ impl Fixture {
             seat: Some((0, seat)),
             wants_batches: false,
             has_forgotten: false,
-            lack: None,
+            obstacle: None,
         };
         self.handle.report.stands(self.genesis(), &process);
     }

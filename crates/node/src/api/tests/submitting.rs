@@ -3,7 +3,7 @@ use tidemark_http::Account;
 use tidemark_types::api::{BINARY, CompactReply, MAX_SUBMISSIONS, SubmitReply, SubmitRequest};
 
 use super::*;
-use crate::api::worth::{Receipted, Worth};
+use crate::api::worth::{RecentReceipts, Usefulness};
 use crate::inbox::Call;
 
 impl Fixture {
@@ -168,7 +168,7 @@ async fn a_request_that_is_unreadable_or_too_long_is_refused_whole_and_briefly()
 
 #[tokio::test]
 async fn only_a_first_receipt_is_useful_and_only_the_clients_own_faults_are_waste() {
-    let (api, receipted) = (Fixture::start(), Receipted::new());
+    let (api, receipted) = (Fixture::start(), RecentReceipts::new());
     let (response, _) = tokio::join!(
         api.post("/v1/submission", json!(api.submission(0))),
         api.pack()
@@ -176,16 +176,16 @@ async fn only_a_first_receipt_is_useful_and_only_the_clients_own_faults_are_wast
     let receipt = Ok(parse::<Receipt>(response).await.unwrap());
     assert_eq!(
         [(); 2].map(|()| receipted.judge(&receipt)),
-        [Worth::Useful, Worth::Wasted]
+        [Usefulness::Useful, Usefulness::Wasted]
     );
     let judge = |code: RefusalCode| receipted.judge(&Err(code.into()));
     assert_eq!(
         [RefusalCode::BadSignature, RefusalCode::OverQuota].map(judge),
-        [Worth::Wasted; 2]
+        [Usefulness::Wasted; 2]
     );
     assert_eq!(
         [RefusalCode::Busy, RefusalCode::NoQuorum].map(judge),
-        [Worth::Neither; 2]
+        [Usefulness::Neither; 2]
     );
 }
 

@@ -5,8 +5,8 @@ use std::mem;
 use std::sync::Arc;
 
 use tidemark_protocol::{
-    Event, Input, MakeSeat, News, Now, Output, ProcessSetup, ProcessStatus, Record, Request, Seats,
-    Setup, Validator, Writes,
+    Event, Input, MakeSeat, Now, Output, ProcessSetup, ProcessStatus, Record, Request, Seats,
+    Setup, ShellInput, Validator, Writes,
 };
 use tidemark_types::{
     AmendmentLog, Epoch, FinalBatch, Genesis, SignedAmendment, SignedHeader, ValidatorId,
@@ -56,7 +56,7 @@ pub(super) enum EraLocal {
     Input(u64, Input),
     Submit(Request),
     Amendment(Arc<SignedAmendment>),
-    News(News),
+    News(ShellInput),
     Step,
     Synced,
 }

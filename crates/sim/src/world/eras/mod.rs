@@ -11,7 +11,7 @@ mod operators;
 
 use std::sync::Arc;
 
-use tidemark_protocol::{Envelope, Input, Message, News, Packet, Phase};
+use tidemark_protocol::{Envelope, Input, Message, Packet, Phase, ShellInput};
 use tidemark_types::{Era, FinalBatch, Genesis, ValidatorId, ValidatorSet, encode, meter};
 
 use self::judge::Judge;
@@ -240,12 +240,15 @@ impl<'a> EraWorld<'a> {
         let genesis = self.genesis.clone();
         for header in genesis.handovers_after(known).filter(|_| !is_ready) {
             self.machines[id.index()].learn(header);
-            self.soon(0, id, EraLocal::News(News::Handover(header.clone())));
+            self.soon(0, id, EraLocal::News(ShellInput::Handover(header.clone())));
         }
         let sources = self.everyone() - self.scenario.liars() - ValidatorSet::of(id);
         let source = &self.machines[self.dice.one_of(sources).index()];
         if status.wants_batches && source.is_up() {
-            let amendments = source.amendments_named().into_iter().map(News::Amendment);
+            let amendments = source
+                .amendments_named()
+                .into_iter()
+                .map(ShellInput::Amendment);
             // A source that has skipped lacks what we want, and then we skip too.
             let mut batches = source
                 .batches_from(status.next_epoch)
@@ -253,10 +256,11 @@ impl<'a> EraWorld<'a> {
                 .peekable();
             let skip = batches
                 .next_if(|first| first.epoch() > status.next_epoch)
-                .map(News::Skip);
-            let batches = skip.into_iter().chain(batches.map(News::Batch));
+                .map(ShellInput::Skip);
+            let batches = skip.into_iter().chain(batches.map(ShellInput::Batch));
             let held = self.machines[id.index()].amendments_named();
-            let is_new = |news: &News| !matches!(news, News::Amendment(it) if held.contains(it));
+            let is_new =
+                |news: &ShellInput| !matches!(news, ShellInput::Amendment(it) if held.contains(it));
             let news: Vec<_> = amendments.filter(is_new).chain(batches).collect();
             news.into_iter()
                 .for_each(|news| self.soon(0, id, EraLocal::News(news)));

@@ -19,14 +19,14 @@ pub(super) struct SeatRecords {
 
 impl SeatRecords {
     pub fn new(wal: Vec<Record>) -> Self {
-        let mut memory = Self::default();
+        let mut seat_records = Self::default();
         for (era, record) in wal.into_iter().map(Record::split_era) {
-            memory.note(era, &record);
+            seat_records.note(era, &record);
             if !record.is_permanent() {
-                memory.untaken.entry(era).or_default().push(record);
+                seat_records.untaken.entry(era).or_default().push(record);
             }
         }
-        memory
+        seat_records
     }
 
     /// Takes note of what the seat in an era writes.
@@ -116,8 +116,8 @@ mod tests {
         let wal = wal
             .iter()
             .map(|(era, it)| Record::RestartState(*it).in_era(*era));
-        let (genesis, mut memory) = (three_eras(), SeatRecords::new(wal.collect()));
-        [0, 1, 2].map(|era| !memory.take_records(&genesis, era).is_empty())
+        let (genesis, mut seat_records) = (three_eras(), SeatRecords::new(wal.collect()));
+        [0, 1, 2].map(|era| !seat_records.take_records(&genesis, era).is_empty())
     }
 
     #[test]
