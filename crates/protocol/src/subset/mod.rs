@@ -217,9 +217,9 @@ impl Subset {
     /// By step 6 it may change, between two values at most, and then both batches are to be
     /// signed. Only the agreed one can gather a quorum.
     pub fn outcome(&self) -> Option<ChosenSubset> {
-        let (seat, winner) = self.winner()?;
+        let (place, winner) = self.winner()?;
         let pick = winner.delivered().and(winner.held())?;
-        let skipped = self.order[..seat].iter().copied().collect();
+        let skipped = self.order[..place].iter().copied().collect();
         Some(ChosenSubset {
             digests: pick.digests(),
             skipped,
@@ -384,16 +384,16 @@ impl Subset {
 
     /// Steps 5 and 6: who wins, and from which seat in the order.
     fn winner(&self) -> Option<(usize, &Candidate)> {
-        for (seat, owner) in self.order.iter().enumerate() {
+        for (place, owner) in self.order.iter().enumerate() {
             let candidate = &self.candidates[owner.index()];
             let leaning = || {
                 candidate
                     .agreement
                     .leaning(self.writer.me)
-                    .filter(|_| seat == 0)
+                    .filter(|_| place == 0)
             };
             if candidate.agreement.decision().or_else(leaning)? {
-                return Some((seat, candidate));
+                return Some((place, candidate));
             }
         }
         None
@@ -410,15 +410,15 @@ impl Subset {
         let echoed = favourite.and_then(|it| Some((0, it.owner, it.echoed_by(me)?)));
         let won = self
             .winner()
-            .and_then(|(seat, it)| Some((seat, it.owner, it.delivered()?)));
+            .and_then(|(place, it)| Some((place, it.owner, it.delivered()?)));
         let news = [echoed, won].into_iter().flatten();
         let news = news.filter(|(_, owner, pick)| self.said.picks.get(owner) != Some(pick));
-        let news = Vec::from_iter(news.map(|(seat, owner, pick)| (seat, owner, pick.clone())));
-        for (seat, owner, pick) in news {
+        let news = Vec::from_iter(news.map(|(place, owner, pick)| (place, owner, pick.clone())));
+        for (place, owner, pick) in news {
             self.writer.ballot.picks.insert(owner, pick);
             self.writer
                 .marks
-                .extend((seat > 0).then_some(Mark::FavouriteSkipped));
+                .extend((place > 0).then_some(Mark::FavouriteSkipped));
         }
     }
 

@@ -102,12 +102,12 @@ impl ChosenSubset {
             let is_passable =
                 |it: &ValidatorId| passable.contains(&handicap_ms(it)) && prompt.contains(*it);
             let next = (handicap_ms(&validators[1]) == UNTRIED).then_some(1);
-            let seat = validators
+            let place = validators
                 .iter()
                 .position(is_passable)
                 .or(next)
                 .unwrap_or(0);
-            validators[..=seat].rotate_right(1);
+            validators[..=place].rotate_right(1);
         }
         Order {
             validators,
