@@ -62,6 +62,19 @@ processor time, and each connection also passes through a relay. But a mesh of s
 on another crowded machine, so the fault may be ours. We suspect the [memory budget](read-budget.md). By arithmetic, 10,500 waiting submitters
 fill nine tenths of it. A new connection is charged four times as much until its first receipt, and with delays there are hundreds of those at a cutoff.
 
+That suspicion was right. On a machine with AVX-512 the run survived, and a profile showed both API threads of the busiest validator
+at work all through the epoch, for 900 requests a second. Its submitters had filled the budget, so it evicted some, who came back at
+four times the charge and evicted others. Meanwhile the newcomers spun, waiting for memory. A connection that earns receipts is now
+not charged for existing, and only the limit of 20,000 connections bounds those. These are single runs of 4 epochs with world round
+trips, on a machine that was also compiling:
+
+| a submitter's connection is charged | outcome p99 | receipt p99 | last moment counted | API threads of all validators | RSS |
+|---|---|---|---|---|---|
+| 9 kB | 3,999 | 1,389 | 90.3% | 3.4 cores | 418 MB |
+| **nothing** | 2,485 | 832 | 99.3% | 1.5 cores | 453 MB |
+
+The price is that registered keys can hold 20,000 idle connections, or about 550 MB, where the budget had stopped them at 15,500.
+
 ## The door
 
 Under overload every refused submission used to queue for the thread that votes, and be refused there. Now, when the

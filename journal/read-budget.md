@@ -11,7 +11,7 @@ memory was not. And the allocator kept whatever it had once been given.
 
 - **No request holds a batch while it waits.** It waits first, and is then lent the batch while its reply is written.
 - **Connections are charged too**, at the worst that their bytes could have done inside the HTTP library. Receipts
-  excuse a submitter's bytes, so about 11,000 submitters fit. Eviction goes by bytes times age.
+  excuse a submitter's bytes, so about 11,000 submitters fit ([too few](outcomes.md#measured): they are no longer charged). Eviction goes by bytes times age.
 - **Readers take turns** by connection and then by address, in three queues in a row.
 - **A flood is not read** while its dropped connections still hold memory, while it takes no replies, or while 256
   requests wait to start.

@@ -291,3 +291,30 @@ impl Drop for Charge {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::ServerLimits;
+
+    #[test]
+    fn as_many_submitters_as_may_connect_can_all_wait_for_their_outcomes() {
+        const WAITING_REQUEST_BYTES: usize = 5 << 10;
+        let limits = ServerLimits::default();
+        let table = ConnectionTable::new(limits.connections, limits.held_bytes);
+        let submit_and_wait = |_| {
+            let slot = table.admit([10, 0, 0, 1].into());
+            slot.0.update_footprint(|footprint| {
+                footprint.received(900);
+                footprint.earned(3);
+            });
+            (slot.0.charge(WAITING_REQUEST_BYTES), slot)
+        };
+        let waiting: Vec<_> = (0..limits.connections).map(submit_and_wait).collect();
+        for (_, slot) in &waiting {
+            assert!(slot.0.evicted().now_or_never().is_none());
+        }
+    }
+}

@@ -13,9 +13,6 @@ use tokio::time::Instant;
 /// What an HTTP/2 connection that has made a few small requests allocates. It touches only two thirds
 /// of that, but when connections come and go the rest was touched by an earlier one. HTTP/1 costs less.
 const BASE_BYTES: usize = 30 << 10;
-/// What a submitter's connection is charged instead. The budget leaves as much again for what the
-/// allocator cannot reuse when memory churns, and a connection that stays open causes no churn.
-const SUBMITTER_BYTES: usize = 9 << 10;
 /// How much one byte from the client can unfold into, and how far all its buffers can stretch.
 const UNFOLDING: usize = 64;
 const MOST_STRETCH_BYTES: usize = 64 << 10;
@@ -92,13 +89,8 @@ impl Footprint {
     }
 
     pub fn bytes(&self) -> usize {
-        let base = if self.is_submitter() {
-            SUBMITTER_BYTES
-        } else {
-            BASE_BYTES
-        };
         if self.has_spoken {
-            base + self.growth()
+            self.base() + self.growth()
         } else {
             0
         }
@@ -107,12 +99,19 @@ impl Footprint {
     /// Its bytes, times the microseconds for which nothing has justified them. Any progress
     /// justifies the connection, but only receipts justify what it has grown by.
     pub fn burden(&self, now: Instant) -> u128 {
-        BASE_BYTES as u128 * self.idle_micros(now)
+        self.base() as u128 * self.idle_micros(now)
             + self.growth() as u128 * (now - self.useful).as_micros()
     }
 
     pub fn idle_micros(&self, now: Instant) -> u128 {
         (now - self.progress.unwrap_or(self.useful)).as_micros()
+    }
+
+    /// A submitter's connection is not charged for existing. Each one takes a new submission from a
+    /// registered key, and the limit on open connections bounds them all. If they shared the
+    /// readers' budget, a busy validator's own submitters would fill it and evict each other.
+    fn base(&self) -> usize {
+        if self.is_submitter() { 0 } else { BASE_BYTES }
     }
 
     fn growth(&self) -> usize {
