@@ -14,7 +14,8 @@ pub struct Config {
     pub genesis: PathBuf,
     /// The file with this validator's secret key.
     pub key: PathBuf,
-    /// The file with this validator's share of the coin's key. Its shares of later coins lie beside it.
+    /// The file with this validator's share of the coin's key. Its shares of later coins lie beside
+    /// it.
     pub coin_share: PathBuf,
     /// Set this if the validator's key, or a name under `peers`, is not in the genesis because that
     /// validator joins by an amendment.
@@ -38,8 +39,8 @@ pub struct Config {
     /// The most threads that check signatures. By default, one for each core, up to four.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub threads: Option<usize>,
-    /// Every other validator's `host:port`, by its name, unless an amendment has given it. A host name is
-    /// looked up again at each call.
+    /// Every other validator's `host:port`, by its name, unless an amendment has given it. A host
+    /// name is looked up again at each call.
     pub peers: BTreeMap<String, String>,
 }
 

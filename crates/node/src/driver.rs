@@ -33,7 +33,8 @@ const STATUS_MS: u64 = 100;
 /// behind one for a wrong guess.
 const URGENT_WORKERS: usize = 2;
 
-/// Builds a machine from what the disk holds, and drives it until the inbox closes or the disk fails.
+/// Builds a machine from what the disk holds, and drives it until the inbox closes or the disk
+/// fails.
 pub fn drive(
     folder: &Folder,
     handle: &Handle,

@@ -31,7 +31,8 @@ impl<T> PeerQueues<T> {
         self.queues.values().all(VecDeque::is_empty)
     }
 
-    /// Handles each peer's packets until they or its slice of time run out. The rest wait for the next round.
+    /// Handles each peer's packets until they or its slice of time run out. The rest wait for the
+    /// next round.
     pub fn round(&mut self, mut handle: impl FnMut(Peer, T)) {
         for (&peer, queue) in self
             .queues

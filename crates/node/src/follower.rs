@@ -1,8 +1,8 @@
-//! Finds out over HTTP what no seat's peers can tell: who the committee is now, and the batches of
-//! an era in which this process has no seat.
+//! The *follower* fetches over HTTP what the protocol cannot get from its peers: changes of
+//! committee, and the batches and amendments of an era in which this process has no seat.
 //!
-//! This is how a newcomer catches up, and how a validator that has slept through its era finds the
-//! present one. Nothing is taken on trust, so any server will do.
+//! This is how a newcomer catches up, and how a validator that was down for the rest of its era
+//! finds the current one. Everything that is fetched is verified, so any server will do.
 
 #[cfg(test)]
 mod tests;
@@ -28,16 +28,19 @@ use crate::identity::read_shares;
 use crate::sources::Sources;
 use crate::{Config, Handle};
 
-/// The time between two looks at whether there is anything to find out.
+/// The time between two checks of whether there is anything to fetch.
 const POLL: Duration = Duration::from_millis(250);
-/// The time between two questions about handovers. Others' batches bring them sooner.
+/// The time between two requests for handovers. This can be long, because a handover usually
+/// arrives sooner in a batch.
 const HANDOVER_POLL: Duration = Duration::from_secs(1);
-/// How long a batch waits for the anchor log's header. A silent log must not keep a newcomer behind.
+/// How long a batch waits for the anchor log's header. A silent log must not keep a newcomer
+/// behind.
 const LOG_PATIENCE: Duration = Duration::from_millis(500);
-/// With more epochs than this to fetch, it skips to the last few, and fills in the rest afterwards.
+/// If more epochs than this are missing, we skip to the last few batches, and fill in the rest
+/// afterwards.
 pub const MOST_MISSED: u32 = 100;
 
-/// Follows for as long as the disk works.
+/// Runs the follower's tasks. It returns only if the disk fails.
 pub async fn follow(
     handle: Handle,
     config: Config,
@@ -62,7 +65,7 @@ pub async fn follow(
 struct Validators {
     /// The URLs of the validators of the genesis, in its order. There may be none.
     founders: Vec<String>,
-    /// By URL, so that their connections last.
+    /// The clients for the validators, by URL. They are kept so that their connections are reused.
     servers: BTreeMap<String, Server>,
 }
 
@@ -99,7 +102,9 @@ impl Validators {
     }
 }
 
-/// Asks the anchor log if it is given, and validators if not. Neither can then hold up the other.
+/// Polls for handovers while this validator is not ready. It asks the anchor log if `log` is given,
+/// and validators otherwise. One task of each kind runs, so that neither source can hold up the
+/// other.
 async fn follow_handovers(
     handle: &Handle,
     log: Option<Server>,
@@ -120,7 +125,8 @@ async fn follow_handovers(
             if genesis.follow(&header) != Ok(true) {
                 break;
             }
-            // The protocol writes records for an era only once the disk knows of it.
+            // Store the handover before telling the protocol, which must not write records for an
+            // era that the disk does not know of.
             let (history, header) = (handle.history.clone(), Arc::new(header));
             let kept = header.clone();
             if let Ok(Err(error)) = spawn_blocking(move || history.learn(&kept)).await {
@@ -131,7 +137,8 @@ async fn follow_handovers(
     }
 }
 
-/// While a batch is due, asks one more server at each poll, so that none can hold us up by silence.
+/// Fetches batches while the protocol wants them. One more server is asked at each poll, so that a
+/// server that never answers cannot hold us up.
 async fn follow_batches(handle: &Handle, log: &Server, mut validators: Validators) -> Error {
     let (mut asking, mut source) = (FuturesUnordered::new(), None);
     loop {
@@ -191,7 +198,8 @@ async fn epoch_to_fetch(genesis: &Genesis, next: Epoch, server: &Server) -> Resu
     Ok(next)
 }
 
-/// Fetches a batch from the first of these servers that gives it, and waits until it is on the disk.
+/// Fetches a batch from the first of these servers that gives it, and waits until it is on the
+/// disk.
 async fn fetch(handle: &Handle, log: &Server, epoch: Epoch, servers: Vec<Server>) -> Result<()> {
     let (genesis, sources) = (
         handle.history.genesis(),
@@ -236,7 +244,8 @@ fn is_not_kept<T>(answer: &Result<T, ClientError>) -> bool {
     matches!(answer, Err(ClientError::Problem(problem)) if problem.is(RequestCode::NotKept))
 }
 
-/// Fetches old batches while no peer does: there is no seat yet, or every peer is a newcomer too.
+/// Fetches old batches over HTTP when the backfill from peers is making no progress. That happens
+/// if we have no seat yet, or if every peer is a newcomer too.
 async fn fill_gaps(handle: &Handle, log: &Server, mut validators: Validators) -> Error {
     let epoch = Duration::from_millis(handle.genesis().charter().epoch_ms.into());
     let mut missing = 0;
@@ -257,7 +266,8 @@ async fn fill_gaps(handle: &Handle, log: &Server, mut validators: Validators) ->
     }
 }
 
-/// Fetches the amendments that the batches name. In a committee of newcomers, no peer would have them.
+/// Fetches the amendments that the batches name. In a committee of newcomers, no peer would have
+/// them.
 async fn follow_amendments(handle: &Handle, mut validators: Validators) -> Error {
     loop {
         sleep(POLL).await;
@@ -277,7 +287,8 @@ async fn follow_amendments(handle: &Handle, mut validators: Validators) -> Error
     }
 }
 
-/// A share is made after the process has started, so it is looked for when a seat lacks it.
+/// Reads the coin share files again whenever a seat lacks its share, since a new era's share is
+/// made after the process has started.
 async fn find_shares(handle: &Handle, config: &Config) -> Error {
     loop {
         sleep(POLL).await;

@@ -44,7 +44,8 @@ impl Identity {
         Ok(Self { genesis, key })
     }
 
-    /// Checks that there is an address for every other validator of the newest committee that is known.
+    /// Checks that there is an address for every other validator of the newest committee that is
+    /// known.
     pub fn check_addresses(&self, config: &Config, genesis: &Genesis) -> Result<()> {
         let (council, key) = (genesis.newest().membership.council(), self.key.public());
         if !council.validators.iter().any(|member| member.key == key) {

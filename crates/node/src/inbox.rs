@@ -1,7 +1,8 @@
-//! Where every other thread leaves work for the driver.
+//! The driver's inbox. All other threads leave their work for the driver here, and the driver takes
+//! it at the start of each turn.
 //!
-//! Nothing here grows without bound: a peer's packets hold its credit, clients are refused beyond a
-//! limit, and the protocol starts only so many jobs.
+//! Nothing here grows without bound. A peer's packets hold its flow-control credit until they are
+//! handled, clients are refused beyond a limit, and the protocol limits how many jobs it starts.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,16 +17,18 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 /// The most submissions that may wait for the driver.
 const MAX_QUEUED: usize = 65_536;
-/// The most that it takes in a turn, so that clients cannot keep it from its peers for long.
+/// The most submissions that the driver takes in one turn, so that clients cannot keep it from its
+/// peers for long.
 const MAX_IN_TURN: usize = 8192;
-/// How long a call may be left for the driver to find, to save waking it.
+/// A client's call does not wake the driver if the driver will wake within this time anyway.
 const CALL_DELAY: Duration = Duration::from_millis(50);
-/// The same for a [routine](is_routine) packet.
+/// A [routine](is_routine) packet does not wake the driver if the driver will wake within this time
+/// anyway.
 const PACKET_DELAY: Duration = Duration::from_millis(3);
 const MAX_AMENDMENTS: usize = 4;
 const MAX_QUESTIONS: usize = 1024;
 
-/// A validator of the committee of an era.
+/// Identifies a peer by an era, and its number in that era's committee.
 pub type Peer = (u64, ValidatorId);
 
 /// A client's submissions, and where their answers go.
@@ -35,10 +38,10 @@ pub struct Call {
     pub answer: oneshot::Sender<Vec<Result<Receipt, Refusal>>>,
 }
 
-/// Reads something of the machine's, after a step.
+/// A function that reads something from the state machine. The driver runs it just after a step.
 pub type Question = Box<dyn FnOnce(&Seats<Box<dyn Machine>>) -> QuestionCallback + Send>;
 
-/// Tells the asker what was read. It is called once that step is on disk.
+/// A function that gives the asker what was read. It is called once that step is on disk.
 pub type QuestionCallback = Box<dyn FnOnce() + Send>;
 
 /// What has come since the driver last looked.
@@ -47,10 +50,10 @@ pub struct Arrivals {
     pub connected: BTreeSet<Peer>,
     /// The peers that sent something that could not be decoded.
     pub malformed: BTreeSet<Peer>,
-    /// A change in which old batches are wanted.
+    /// The epochs from which old batches are now wanted, if that has changed.
     pub old_batches: Option<Vec<Epoch>>,
     pub packets: Vec<(Peer, Packet, OwnedSemaphorePermit)>,
-    /// Each with the era of the seat that asked for it.
+    /// The results of jobs, each with the era of the seat that started it.
     pub done: Vec<(u64, Done)>,
     pub news: Vec<ShellInput>,
     pub amendments: Vec<Arc<SignedAmendment>>,
@@ -69,7 +72,7 @@ struct InboxState {
     turn: Arrivals,
     calls: VecDeque<Call>,
     queued: usize,
-    /// When the driver will next take a turn unprompted, while it sleeps.
+    /// While the driver is asleep, the time at which it will wake by itself.
     deadline: Option<Instant>,
     /// The peers whose packets the protocol is ignoring.
     muted: BTreeMap<u64, ValidatorSet>,
@@ -119,7 +122,7 @@ impl Inbox {
         self.put(|state| state.turn.done.push((era, done)));
     }
 
-    /// The follower waits a moment after each piece of news, which bounds how many are here.
+    /// Queues news from the follower. This needs no limit, since the follower paces itself.
     pub fn news(&self, news: ShellInput) {
         self.put(|state| state.turn.news.push(news));
     }
@@ -130,7 +133,8 @@ impl Inbox {
         if !state.closed && state.queued + call.weight() <= MAX_QUEUED {
             state.queued += call.weight();
             state.calls.push_back(call);
-            // It would only wait for the next parcel, so a turn that is coming anyway will do.
+            // The submissions would only wait for the next parcel, so there is no need to wake a
+            // driver that will soon wake anyway.
             if !state.wakes_within(CALL_DELAY) {
                 self.wake(state);
             }
@@ -155,7 +159,7 @@ impl Inbox {
         });
     }
 
-    /// Ends the driver's turns, and drops what waits and whatever comes later.
+    /// Closes the inbox, which stops the driver. Whatever is waiting, or comes later, is dropped.
     pub fn close(&self) {
         self.put(|state| {
             *state = InboxState {
@@ -165,7 +169,8 @@ impl Inbox {
         });
     }
 
-    /// Waits until something has come or it is `deadline`. Gives nothing once closed.
+    /// Waits until something has come or `deadline` has passed, and takes the work for one turn.
+    /// Returns `None` once the inbox is closed.
     pub fn take(&self, deadline: Instant) -> Option<Arrivals> {
         let mut state = self.state.lock();
         state.deadline = Some(deadline);
@@ -200,15 +205,16 @@ impl Inbox {
 }
 
 impl InboxState {
-    /// Whether the driver is asleep, and will take a turn this soon unprompted.
+    /// Whether the driver is asleep, and will wake by itself within `delay`.
     fn wakes_within(&self, delay: Duration) -> bool {
         self.deadline
             .is_some_and(|deadline| deadline <= Instant::now() + delay)
     }
 }
 
-/// Whether it is one of the parcels and acks that come from every peer at every beat. Each only
-/// waits for company, and no agreement waits for it.
+/// Whether this is one of the ordinary parcels and acks that every peer sends every few tens of
+/// milliseconds. They are checked in batches anyway, and no agreement is waiting for them, so they
+/// can wait a moment.
 fn is_routine(message: &Message) -> bool {
     match message {
         Message::Parcel(parcel, _) => !parcel.header().closes,
@@ -233,7 +239,7 @@ mod tests {
 
     use super::*;
 
-    /// Leaves a call of 256 submissions, and says whether it was let in.
+    /// Queues a call of 256 submissions, and returns whether it was let in.
     fn admits(inbox: &Inbox) -> bool {
         let (project, submitter) = (ProjectId(0), SubmitterId(0));
         let claim = Claim {

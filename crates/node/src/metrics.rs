@@ -1,4 +1,5 @@
-//! What a validator counts, in Prometheus's terms. Every name starts with `tidemark_`.
+//! A validator's Prometheus metrics. Every name starts with `tidemark_`. The doc comment on each
+//! metric below is also the help text that `/metrics` serves.
 
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
@@ -8,7 +9,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tidemark_types::Era;
 
-/// A metric for each value of one label.
+/// A family of metrics, with one for each value of a single label.
 type ByLabel<M> = Family<[(&'static str, String); 1], M>;
 type Seconds = Gauge<f64, std::sync::atomic::AtomicU64>;
 
@@ -142,7 +143,7 @@ pub struct ChannelCounters {
 }
 
 impl Metrics {
-    /// Sets what follows from the era.
+    /// Sets the metrics that describe an era, and creates its validators' fault counters at zero.
     pub fn describe(&self, era: &Era) {
         let council = era.membership.council();
         self.era.set(era.number() as i64);
@@ -153,7 +154,8 @@ impl Metrics {
         }
     }
 
-    /// Drops the gauges that mirror the peers' status, so that none is left for a peer that has gone.
+    /// Drops the gauges that are copied from the peers' status, so that none is left for a peer
+    /// that has gone.
     pub fn forget_peers(&self) {
         let Self {
             peer_reachable,
@@ -181,7 +183,7 @@ impl Metrics {
         }
     }
 
-    /// Everything, in Prometheus's text format.
+    /// All the metrics, in Prometheus's text format.
     pub fn render(&self) -> String {
         let mut text = String::new();
         encode(&mut text, &self.registry).expect("writing to memory cannot fail");
@@ -216,7 +218,7 @@ fn to_prometheus_format(open_metrics: &str) -> String {
 
 /// The metric of a family that has this label.
 pub fn labelled<M: Clone>(family: &ByLabel<M>, label: &'static str, value: &str) -> M {
-    // The encoder escapes nothing, and validators choose their own names.
+    // The encoder does not escape label values, and validators choose their own names.
     let value = value.replace(
         |c: char| c == '"' || c == '\\' || c == '#' || c.is_control(),
         "_",

@@ -319,7 +319,8 @@ impl Observer {
         }
     }
 
-    /// Fetches the amendments that the last batch names, which readers need to look up names and keys.
+    /// Fetches the amendments that the last batch names, which readers need to look up names and
+    /// keys.
     async fn collect_amendments(&self, server: &Server) -> Result<()> {
         let Some(latest) = self.handle.history.latest().pop() else {
             return Ok(());

@@ -1,7 +1,10 @@
-//! Between the protocol's packets and the links' bytes, in both directions.
+//! Connects the protocol to the peer links, in both directions. It sends the packets of each synced
+//! step, answers peers' requests for batches from the archive, and decodes incoming messages into
+//! the driver's inbox.
 //!
-//! Each message crosses by itself. A link's bounds thus count messages, and nobody
-//! can pack a million small ones into what costs the credit of one.
+//! Each message is sent in a frame of its own, and not as part of a packet. So a link's limits
+//! count messages, and a peer cannot get a million small ones through for the flow-control credit
+//! of one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,13 +25,15 @@ use crate::{Config, Handle};
 /// How many steps the driver may run ahead of the network's thread.
 const STEPS: usize = 64;
 
-/// Holds the network's thread for a moment whenever it has run out of work, unless the driver has
-/// something to send. Packets come in bursts, and waking for each costs more than reading it does.
+/// Pauses the network thread for a millisecond whenever it runs out of work, unless the driver has
+/// something to send. Packets come in bursts, and waking up for each one costs more than reading
+/// it.
 pub fn nap() {
     thread::park_timeout(Duration::from_millis(1));
 }
 
-/// Keeps links to the committee of each era in which there is a seat, and to no other.
+/// Keeps links to the committee of each era in which this process has a seat, and closes all
+/// others.
 async fn link_seats(
     switchboard: Arc<Switchboard>,
     mut seats: watch::Receiver<Vec<u64>>,
@@ -80,18 +85,19 @@ fn deliver_to(handle: Handle, genesis: Genesis) -> Deliver {
     })
 }
 
-/// The driver's way to its peers.
+/// The handle through which the driver sends to its peers.
 #[derive(Clone)]
 pub struct Outbox {
     steps: mpsc::Sender<Vec<Envelope>>,
-    /// The thread to rouse from its [`nap`].
+    /// The network thread, which must be woken from its [`nap`] when there is something to send.
     network: Thread,
     serves: Arc<BatchRequests>,
     mender: mpsc::Sender<Vec<OldBatch>>,
     seats: watch::Sender<Vec<u64>>,
 }
 
-/// Each peer's last two requests for batches: it may be catching up and filling a gap at once.
+/// The waiting requests for batches. Each peer's last two are kept, since it may be catching up and
+/// backfilling at once.
 #[derive(Default)]
 struct BatchRequests {
     waiting: Mutex<BTreeMap<Peer, [Option<Serve>; 2]>>,
@@ -99,7 +105,8 @@ struct BatchRequests {
 }
 
 impl Outbox {
-    /// Starts the tasks that empty it, on the current runtime, which has only this thread.
+    /// Creates the outbox, and starts the tasks that empty it. This must be called on the network
+    /// thread, whose runtime runs those tasks.
     pub fn start(
         peers: Arc<Switchboard>,
         handle: &Handle,
@@ -130,7 +137,8 @@ impl Outbox {
         }
     }
 
-    /// Says in which eras there are seats now. The disk must know of each.
+    /// Sets the eras in which this process now has a seat. Each of them must already be known to
+    /// the history on disk.
     pub fn seated_in(&self, eras: Vec<u64>) {
         self.seats
             .send_if_modified(|before| std::mem::replace(before, eras) != *before);
@@ -145,7 +153,8 @@ impl Outbox {
         }
     }
 
-    /// Hands peers' copies of old batches to the mender. It asks again for any that it has no room for.
+    /// Hands peers' copies of old batches to the mender. Any that it has no room for are dropped,
+    /// and it will ask for them again.
     pub fn mend(&self, runs: Vec<Vec<OldBatch>>) {
         runs.into_iter()
             .for_each(|run| _ = self.mender.try_send(run));
@@ -179,7 +188,8 @@ fn post(
     }
 }
 
-/// Answers one peer at a time, round and round, and only those that have read the last answers.
+/// Answers requests for batches, one peer at a time and in rotation. A request is dropped if its
+/// peer has yet to read most of the earlier answers.
 async fn serve_in_turn(serves: Arc<BatchRequests>, peers: Arc<Switchboard>, history: Arc<History>) {
     loop {
         serves.asked.notified().await;

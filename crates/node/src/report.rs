@@ -1,6 +1,7 @@
-//! Turns what the protocol says of itself into logs, metrics and a status.
+//! Turns the protocol's events and status into logs, metrics and the status that the API serves.
+//! The driver writes to a [`Report`], and the other threads read it.
 //!
-//! A warning means that something is wrong: a sound mesh logs none.
+//! A warning always means that something is wrong. A healthy mesh logs none.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -37,19 +38,20 @@ const STATES: [(State, &str); 7] = [
     (State::Observing, "observing"),
 ];
 
-/// What is known of a validator outside its driver.
+/// The latest status and metrics of a validator or observer, which all its threads share.
 pub struct Report {
     pub genesis: Arc<Genesis>,
     pub metrics: Metrics,
-    /// Proof that the whole mesh is overloaded, ready to be sent.
+    /// Proof that the whole mesh is overloaded, already encoded as an HTTP header.
     pub jam: Mutex<Option<HeaderValue>>,
     status: Mutex<Status>,
     recent: Mutex<VecDeque<EpochSummary>>,
     /// If this is an observer, the newest evidence that it has verified against each validator.
     observed_forks: Option<Mutex<BTreeMap<ValidatorId, Evidence>>>,
-    /// Whether the follower must fetch the next batch.
+    /// Whether the follower must fetch the next batch over HTTP, because no seat can get it from
+    /// peers.
     wants_batches: AtomicBool,
-    /// A seat that cannot be taken, and why.
+    /// The era of a seat that this process cannot take, and the reason.
     obstacle: Mutex<Option<(u64, SeatObstacle)>>,
 }
 
@@ -85,7 +87,8 @@ impl Report {
         let metrics = Metrics::default();
         metrics.protocol_version.set(protocol.into());
         metrics.describe(genesis.newest());
-        // An alert on a counter's increase misses the first event, unless it has seen the zero.
+        // Create these counters at zero. An alert on a counter's increase misses the first event
+        // unless it has seen the zero.
         labelled(&metrics.refusals, "code", RefusalCode::Busy.name());
         for reason in BusyReason::ALL {
             labelled(&metrics.busy, "reason", reason.name());
@@ -110,7 +113,8 @@ impl Report {
         matches!(*self.obstacle.lock(), Some((_, SeatObstacle::Share)))
     }
 
-    /// Takes in the last batches that were on the disk at the start.
+    /// Loads summaries of the last batches in the archive, so that the status can show them
+    /// straight after a start.
     pub fn recall(&self, history: &History) {
         let next = history.next();
         let recent =
@@ -124,7 +128,8 @@ impl Report {
         self.observed_forks.is_some()
     }
 
-    /// The evidence that an observer has collected. A validator's is kept by its protocol.
+    /// The evidence that an observer has collected. This is `None` for a validator, whose evidence
+    /// is kept by the protocol.
     pub fn observed_forks(&self) -> Option<Vec<Evidence>> {
         Some(
             self.observed_forks
@@ -136,7 +141,7 @@ impl Report {
         )
     }
 
-    /// Takes in evidence that an observer has verified, against a validator of this era.
+    /// Records evidence that an observer has verified, against a validator of this era.
     pub fn observed_fork(&self, era: &Era, fork: Evidence) {
         let Some(mut forks) = self.observed_forks.as_ref().map(Mutex::lock) else {
             return;
@@ -151,7 +156,7 @@ impl Report {
         }
     }
 
-    /// Takes in how an observer stands, and which of an era's validators answer it.
+    /// Records an observer's state, and which of an era's validators are answering it.
     pub fn observes(&self, state: State, clock_epoch: Epoch, era: &Era, answering: ValidatorSet) {
         let peer = |validator| PeerStatus {
             validator,
@@ -175,7 +180,8 @@ impl Report {
         self.status.lock().anchor_next
     }
 
-    /// The state as the protocol sees it. That knows nothing of the history, so it is never `Voting`.
+    /// The state as the protocol sees it. It is never `Voting`, because the protocol does not know
+    /// whether the archive is complete.
     pub fn state(&self) -> State {
         self.status.lock().state
     }
@@ -197,7 +203,8 @@ impl Report {
         }
     }
 
-    /// Says what to check, once a minute, until this validator has first reached a quorum.
+    /// Logs a warning once a minute that says what to check, until this validator first reaches a
+    /// quorum.
     pub async fn warn_until_connected(self: Arc<Self>) {
         let mut warn_at = Instant::now() + TIME_TO_CONNECT;
         loop {
@@ -220,7 +227,7 @@ impl Report {
         }
     }
 
-    /// The metrics, with those that mirror the status brought up to date.
+    /// Renders the metrics, after updating those that are copied from the status.
     pub fn render(&self, status: &Status) -> String {
         let metrics = &self.metrics;
         for (state, name) in STATES {
@@ -253,7 +260,7 @@ impl Report {
         metrics.render()
     }
 
-    /// Takes in how the protocol stands after a synced step.
+    /// Records the protocol's status after a synced step, and logs any change of state.
     pub fn stands(&self, genesis: &Genesis, process: &ProcessStatus) {
         self.wants_batches
             .store(process.wants_batches, Ordering::Relaxed);
@@ -302,7 +309,8 @@ impl Report {
         }
     }
 
-    /// A share is read only when it is first missed, so that is no news until the follower has looked.
+    /// Records why a seat cannot be taken, and logs any change. A missing coin share is not a
+    /// warning, because the follower only reads a share's file once it is found to be missing.
     fn note_obstacle(&self, obstacle: Option<(u64, SeatObstacle)>) {
         self.metrics.seat_untaken.set(obstacle.is_some().into());
         let before = std::mem::replace(&mut *self.obstacle.lock(), obstacle);
@@ -367,7 +375,8 @@ impl Report {
         }
     }
 
-    /// Counts a peer's fault. Only the 1st, 2nd, 4th, … is logged, or a liar could fill the log.
+    /// Counts a peer's fault. Only its 1st, 2nd, 4th, 8th and so on are logged, or a liar could
+    /// fill the log.
     fn fault(&self, peer: &str, fault: &dyn std::fmt::Display) {
         let count = labelled(&self.metrics.peer_faults, "peer", peer).inc() + 1;
         if count.is_power_of_two() {
@@ -375,7 +384,8 @@ impl Report {
         }
     }
 
-    /// Takes in a batch that is on disk: one that became final at `unix_ms`, or an older one.
+    /// Records a batch that is on disk. `unix_ms` is when it became final, or `None` if that was
+    /// before this start.
     pub fn finalized(&self, header: &BatchHeader, unix_ms: Option<u64>) {
         let lag_ms = unix_ms.map(|unix_ms| self.since_cutoff(header.epoch, unix_ms));
         let summary = EpochSummary::new(header, lag_ms);
@@ -396,7 +406,7 @@ impl Report {
         recent.push_back(summary);
     }
 
-    /// Takes in where the anchor log stands.
+    /// Records the first epoch that the anchor log lacks.
     pub fn anchored(&self, next: Epoch) {
         self.status.lock().anchor_next = Some(next);
         self.metrics.anchor_next_epoch.set(next.0 as i64);

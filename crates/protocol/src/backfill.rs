@@ -1,8 +1,10 @@
-//! Fetching old batches for the archive: those that the validator skipped so as to vote sooner, and
-//! those that have rotted. The protocol never reads them, so nothing waits for them.
+//! Fetches old batches for the archive: those that the validator skipped so that it could vote
+//! sooner, and those that are damaged on disk. The protocol never reads old batches, so nothing
+//! waits for them.
 //!
-//! The shell names a few epochs at a time, and each is asked of a different peer. An answer is a run
-//! of batches from that epoch on, so the shell then names the epoch after the run.
+//! The shell names a few epochs at a time, and each is requested from a different peer. An answer
+//! is a run of batches that starts at that epoch. The shell stores the run, and then names the
+//! epoch after it.
 
 use std::collections::BTreeMap;
 
@@ -15,8 +17,8 @@ use crate::message::Message;
 use crate::old_batch::OldBatch;
 use crate::peers::Peers;
 
-/// The least time between two questions to one peer. A peer allows us two answers a second, and some
-/// of those must be left for catching up.
+/// The least time between two requests to one peer. A peer gives us at most two answers a second,
+/// and some of those must be left for catching up.
 const REST_MS: u64 = 750;
 
 #[derive(Default)]
@@ -25,12 +27,14 @@ pub(crate) struct Backfill {
     wanted: BTreeMap<Epoch, HollowCounts>,
     /// When each peer was last asked.
     asked_at: BTreeMap<ValidatorId, u64>,
-    /// The last epoch that each peer said it lacks, and when. A peer that keeps less lacks all before
-    /// that one too, so for a while it is asked for none of them.
+    /// The last epoch that each peer said it lacks, and when it said so. A peer that keeps only
+    /// recent batches lacks all the earlier ones too, so for a while it is not asked for any of
+    /// them.
     lacks: BTreeMap<ValidatorId, (Epoch, u64)>,
 }
 
-/// For each peer whose answer began with batches that have no entries, how many those were.
+/// For each peer whose answer began with hollow batches (those with no entries), how many there
+/// were.
 type HollowCounts = BTreeMap<ValidatorId, usize>;
 
 impl Backfill {
@@ -73,7 +77,7 @@ impl Backfill {
         }
     }
 
-    /// Passes on as much of a checked answer as may go into the archive.
+    /// Hands the shell as much of a checked answer as may go into the archive.
     pub fn on_checked(
         &mut self,
         cx: &mut Context,
@@ -91,7 +95,8 @@ impl Backfill {
             return;
         };
 
-        // Anyone can strip a batch of its entries. Only an honest peer's word says that they are lost.
+        // Anyone can strip a batch of its entries. So we accept a batch without them only once
+        // f + 1 peers, and so at least one honest peer, have sent it that way.
         let mut length = run.iter().take_while(|batch| !batch.is_hollow).count();
         if length == 0 {
             hollow.insert(from, run.iter().take_while(|batch| batch.is_hollow).count());
@@ -142,7 +147,7 @@ mod tests {
             }
         }
 
-        /// The peers that it asks now.
+        /// The peers that the validator asks now.
         fn asks(&mut self) -> Vec<u8> {
             self.backfill.advance(&mut self.cx, &mut self.peers);
             self.cx
@@ -154,7 +159,8 @@ mod tests {
                 .collect()
         }
 
-        /// Answers with these epochs, of which the first few are hollow, and says how many are passed on.
+        /// Has a peer answer with these epochs, of which those below `hollow` have no entries.
+        /// Returns how many batches are handed to the shell.
         fn answer(&mut self, peer: u8, epochs: &[usize], hollow: usize) -> usize {
             let copy = |&epoch: &usize| OldBatch {
                 is_hollow: epoch < hollow,

@@ -1,7 +1,8 @@
-//! Taking final batches from peers. Signed batches are all that a returning validator needs.
+//! Fetches the final batches that this validator has missed from its peers. A quorum's signatures
+//! prove each batch, so a returning validator needs nothing else from the epochs that it missed.
 //!
-//! It needs only the last `late_window` of them to vote. So one that is far behind may **skip** to
-//! those, and leave the rest to the [backfill](crate::backfill).
+//! Voting needs only the last `late_window` batches. So a validator that is far behind may **skip**
+//! to those, and leave the older ones to the [backfill](crate::backfill).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,15 +17,15 @@ use crate::peers::Peers;
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
-    /// By the first epoch that was asked for.
+    /// Each fetch is keyed by the first epoch that it asks for.
     fetcher: Fetcher<Epoch>,
-    /// The epoch that peers have and we lack, and since when.
+    /// The first epoch that peers have and we lack, and when we first saw that.
     behind: Option<(Epoch, u64)>,
-    /// A later epoch that we are asking for in its place.
+    /// The later epoch that we are asking for instead, if we are skipping.
     skip_to: Option<Epoch>,
-    /// Peers that have the batch that we are asking for only as a hollow one.
+    /// The peers that sent the batch that we are asking for without its entries.
     hollow: ValidatorSet,
-    /// Peers that do not have it at all.
+    /// The peers that answered that they do not have that batch.
     lacking: ValidatorSet,
     /// Just after a rescue, the hashes of the batches in each peer's last answer.
     given: BTreeMap<ValidatorId, BTreeSet<Hash>>,
@@ -33,16 +34,17 @@ pub(crate) struct CatchUp {
 /// How soon a validator should ask for the batches that its peers have.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CatchUpUrgency {
-    /// It is voting, and is usually just about to finish the batch itself, so it waits a little first.
+    /// The validator is voting, and is usually about to finish the batch itself, so it waits a
+    /// little before asking.
     Voting,
-    /// It asks at once, for every batch in order.
+    /// The validator asks at once, for every batch in order.
     Behind,
-    /// It asks at once, and skips what it does not need.
+    /// The validator asks at once, and skips the batches that it does not need for voting.
     FarBehind,
 }
 
 impl CatchUp {
-    /// Asks the peers that are ahead.
+    /// Asks peers that are ahead of us for the next batches that we need, if it is time to.
     pub fn advance(
         &mut self,
         cx: &mut Context,
@@ -69,7 +71,8 @@ impl CatchUp {
             return;
         }
 
-        // An epoch that was chosen is kept while it can be had, or a slow link would never get one.
+        // We keep the same target for as long as f + 1 peers have it. If the target moved with
+        // every new batch, a validator on a slow link would never finish fetching one.
         let is_out_of_reach = self
             .skip_to
             .is_some_and(|to| peers.past(cx, to).len() <= faults);
@@ -80,7 +83,7 @@ impl CatchUp {
         {
             let late_window = cx.limits().late_window;
             let first_needed = peers.next_epoch_of_some_honest(cx).minus(late_window);
-            // A short way is not worth a gap in the archive.
+            // Skipping only a few batches is not worth leaving a hole in the archive.
             let least = if is_not_kept {
                 next
             } else {
@@ -152,7 +155,8 @@ impl CatchUp {
         }
     }
 
-    /// The checked batches that follow the ledger, or that begin at the epoch that we skip to.
+    /// Returns the batches of a checked answer that can be used: those that follow the ledger, or
+    /// that begin at the epoch that we are skipping to.
     pub fn on_checked(
         &mut self,
         cx: &mut Context,
@@ -160,7 +164,8 @@ impl CatchUp {
         from: ValidatorId,
         batches: Result<Vec<FinalBatch>, Invalid>,
     ) -> Vec<FinalBatch> {
-        // A skip may pass over a handover. The shell will hear of that, and then we ask again.
+        // A skip may pass over a handover that we do not know of, which is not the peer's fault.
+        // The shell will learn of the handover, and we will then ask again.
         if self.skip_to.is_some() && matches!(batches, Err(Invalid::Era)) {
             return Vec::new();
         }
@@ -181,7 +186,8 @@ impl CatchUp {
             if batch.header().previous != previous {
                 break;
             }
-            // Anyone can strip a batch of its entries. Only an honest peer's word says that they are lost.
+            // Anyone can strip a batch of its entries. So we accept a batch without them only once
+            // f + 1 peers, and so at least one honest peer, have sent it that way.
             if batch.is_hollow() {
                 if !run.is_empty() || Some(batch.epoch()) != self.aim() {
                     break;
@@ -217,7 +223,7 @@ mod tests {
     }
 
     impl Scene {
-        /// A validator with no batches, whose three peers say that they have got this far.
+        /// A validator with no batches, whose three peers report these as their next epochs.
         fn among(next_epochs: [u64; 3]) -> Self {
             let mut cx = Network::new().context();
             let (mut peers, ledger) = (Peers::new(&cx, 0), Ledger::new(&cx.genesis));
@@ -231,7 +237,7 @@ mod tests {
             }
         }
 
-        /// Whom it asks now, and for which epoch.
+        /// The peer that the validator asks now, and the epoch that it asks for.
         fn asks(&mut self, haste: CatchUpUrgency) -> (ValidatorId, Epoch) {
             self.catch_up
                 .advance(&mut self.cx, &mut self.peers, &self.ledger, haste);

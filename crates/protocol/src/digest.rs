@@ -24,7 +24,8 @@ pub struct Digest {
     /// For each lane, the last parcel that the owner lists. Listing a parcel also lists every
     /// parcel before it.
     pub tips: Vec<Option<Tip>>,
-    /// The epoch that the owner's clock showed, which tells the mesh how far to jump after an outage.
+    /// The epoch that the owner's clock showed, which tells the mesh how far to jump after an
+    /// outage.
     pub clock: Epoch,
     /// The owner's report on how long the last epoch took, which is used to judge that epoch's
     /// favourite.

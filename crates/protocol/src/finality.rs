@@ -1,13 +1,14 @@
-//! Signing batches, in order. A quorum of signatures makes a batch final.
+//! Signs batches in order, and gathers the peers' signatures. A quorum of signatures makes a batch
+//! final.
 //!
-//! A batch need not be stored before it is signed: the write-ahead log keeps all that it was computed
-//! from until the signed batch is in the archive.
+//! A batch need not be stored before it is signed, because the write-ahead log keeps everything
+//! that it was computed from until the final batch is in the archive.
 //!
-//! A signature doubles as a vote in the [`subset`](crate::subset), so an epoch may have two drafts.
-//! Only the agreed one can gather a quorum.
+//! A signature also serves as a vote in the [`subset`](crate::subset), so a validator may sign two
+//! drafts of one epoch's batch. Only the agreed one can gather a quorum.
 //!
-//! The favourite's pick nearly always wins, so its batch is computed while the votes on it are still
-//! travelling. It is signed only once the subset allows that.
+//! The favourite's pick nearly always wins, so its batch is computed while the votes on it are
+//! still on their way. It is signed only once the subset allows that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -31,7 +32,8 @@ type Signatures = Arc<[(Hash, Signature)]>;
 pub(crate) struct Finality {
     /// The batches that we have signed and that are not final, by hash.
     drafts: BTreeMap<Hash, PendingBatch>,
-    /// The outcomes of the next epoch whose reduction has begun: a guess, and the two that may be signed.
+    /// The outcomes of the next epoch's agreement for which we have started to compute a batch.
+    /// There are at most three: an early guess, and the two that may be signed.
     attempts: Vec<Attempt>,
     /// The messages that carried our signatures, and when they were last sent.
     sent: Vec<Signatures>,
@@ -43,7 +45,8 @@ pub(crate) struct Finality {
 struct Attempt {
     outcome: ChosenSubset,
     may_sign: bool,
-    /// The batch and whether it has both sides of a fork, from when it is computed until it is signed.
+    /// The batch, and whether it includes both branches of a fork. This is set once the batch is
+    /// computed, and taken when it is signed.
     reduced: Option<(Batch, bool)>,
 }
 
@@ -53,7 +56,8 @@ struct PendingBatch {
 }
 
 impl Finality {
-    /// Starts on whatever follows the ledger: a run of gaps, or the first open epoch once it is agreed.
+    /// Starts work on the batches that follow the ledger. Those are either a run of gaps, or the
+    /// first open epoch's batch, once its outcome is agreed or can be guessed.
     pub fn advance(&mut self, cx: &mut Context, peers: &Peers, ledger: &Ledger, open: &OpenEpoch) {
         if ledger.next_epoch() < open.epoch {
             if self.drafts.is_empty() {
@@ -65,7 +69,8 @@ impl Finality {
             if !std::mem::replace(&mut attempt.may_sign, true) {
                 cx.report(Event::Stage(open.epoch, Stage::Agreed));
                 if self.sign_reduced(cx) {
-                    // Ours may have been the last signature needed, which the next step will find.
+                    // Our signature may have completed the quorum, so ask for another step to find
+                    // out.
                     cx.due(cx.now + 1);
                 }
             }
@@ -93,7 +98,7 @@ impl Finality {
         outcome: &ChosenSubset,
         reduced: (Batch, bool),
     ) {
-        // The epoch may have become final meanwhile, by a peer's signed batch.
+        // The epoch may have become final in the meantime, if a peer sent us its final batch.
         if reduced.0.header.previous == ledger.previous()
             && let Some(attempt) = self.attempts.iter_mut().find(|it| it.outcome == *outcome)
         {
@@ -102,7 +107,8 @@ impl Finality {
         }
     }
 
-    /// The attempt at an outcome. Its reduction is started if it is new.
+    /// Finds the attempt for an outcome. If there is none, this adds one and starts computing its
+    /// batch.
     fn attempt(
         &mut self,
         cx: &mut Context,
@@ -127,7 +133,8 @@ impl Finality {
         &mut self.attempts[place]
     }
 
-    /// Signs the batch that has just become both computed and allowed, and says whether there was one.
+    /// Signs a batch that has been computed and that the subset allows us to sign. Returns whether
+    /// there was one.
     fn sign_reduced(&mut self, cx: &mut Context) -> bool {
         let mut allowed = self.attempts.iter_mut().filter(|attempt| attempt.may_sign);
         let Some((batch, forked)) = allowed.find_map(|attempt| attempt.reduced.take()) else {
@@ -185,7 +192,8 @@ impl Finality {
         let needs = |draft: &PendingBatch| {
             draft.signatures.len() < quorum && !draft.signatures.contains_key(&from)
         };
-        // A liar may repeat one signature thousands of times, and only one copy is checked.
+        // A liar may repeat one signature thousands of times, so only one for each batch is
+        // checked.
         let useful: BTreeMap<_, _> = signatures
             .iter()
             .copied()
@@ -229,7 +237,7 @@ impl Finality {
             .collect()
     }
 
-    /// Drops what the ledger has overtaken.
+    /// Drops the drafts, attempts and signatures of epochs that are now final.
     pub fn on_final(&mut self, ledger: &Ledger) {
         self.drafts
             .retain(|_, draft| draft.batch.header.epoch >= ledger.next_epoch());

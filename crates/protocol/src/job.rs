@@ -1,4 +1,8 @@
-//! Work too heavy for the thread that votes. A job reads nothing but what it carries.
+//! Work that is too heavy for the thread that runs the state machine, such as checking signatures
+//! or computing a batch.
+//!
+//! A step returns jobs, the shell runs them on worker threads, and each result comes back as an
+//! input. A job reads only the data that it carries, so it needs no locks.
 
 use std::sync::Arc;
 
@@ -21,7 +25,8 @@ pub struct Job {
 }
 
 pub(crate) enum Work {
-    /// Clients' submissions and their keys, under a number by which the desk knows them.
+    /// Checks clients' submissions against their submitters' keys. The desk uses the number to
+    /// match the result to the job.
     CheckSubmissions(u64, Vec<(Submission, PublicKey)>),
     CheckParcels(Track, Vec<Task>),
     CheckBatches(ValidatorId, Vec<Vec<u8>>),
@@ -29,14 +34,15 @@ pub(crate) enum Work {
     Presort(Epoch, Merge),
     Reduce(ChosenSubset, Box<Reduction>),
     JudgeAmendment(UnjudgedAmendment),
-    /// Works out a membership, from an earlier one and the amendments between.
+    /// Computes a membership by applying these amendments to an earlier one.
     ApplyAmendments(Arc<Membership>, Vec<Arc<SignedAmendment>>),
     FindOverspending(Arc<FinalBatch>, Arc<Registry>),
-    /// Something large that is no longer needed. Freeing an epoch's parcels takes a while.
+    /// Drops something large, so that the state machine's thread does not have to. Freeing an
+    /// epoch's parcels takes a while.
     Free(Box<dyn Send + Sync>),
 }
 
-/// What a job computed. Only running the job can make one.
+/// The result of a job. The only way to make one is to run the job.
 pub struct Done(pub(crate) JobResult);
 
 pub(crate) enum JobResult {
@@ -62,12 +68,12 @@ impl Job {
         Self { genesis, work }
     }
 
-    /// Whether everyone waits for this job, so that it must not queue behind others.
+    /// Whether the next batch is waiting for this job, so that it must not queue behind others.
     pub fn is_urgent(&self) -> bool {
         matches!(self.work, Work::Reduce(..))
     }
 
-    /// Whether nothing waits for this job, so that it must never keep a worker from another.
+    /// Whether this is background work, which must never keep a worker from another job.
     pub fn is_idle(&self) -> bool {
         matches!(self.work, Work::CheckOldBatches(..))
     }

@@ -1,25 +1,33 @@
-//! A Tidemark validator as a pure state machine: no sockets, disks, clocks or threads.
+//! A Tidemark validator as a pure state machine, with no sockets, disks, clocks or threads of its
+//! own. The code that drives it and does the real input and output is called the *shell*: the
+//! `node` crate in production, and the simulator in tests.
 //!
 //! ```text
 //! submission → parcel → acks → receipt                            all through the epoch
 //! close → digest → common subset → reduce → batch → signatures    once, at its cutoff
 //! ```
 //!
-//! `docs/protocol.md` says why each promise holds. To read the code beside it, follow a submission:
+//! Start with `docs/walkthrough.md`. `docs/glossary.md` defines our words, and `docs/protocol.md`
+//! gives the rules and says why each promise holds. There are n validators, of which at most f are
+//! faulty, and a *quorum* is n − f of them. In these comments, "we" is the validator that runs the
+//! code, and a *liar* is a Byzantine peer.
+//!
+//! The modules are listed here in the order in which a submission meets them:
 //!
 //! | module | what happens there |
 //! |---|---|
-//! | `machine`, `validator` | inputs come in, and steps go out, held back until they are synced |
-//! | `desk` | a client's submission is checked, deduplicated and packed |
-//! | `check`, `check_queue`, `lane` | parcels are checked and chained |
-//! | `epoch` | lanes are streamed and repaired; acks become receipts; the digest is sealed |
-//! | [`subset`] | a quorum of digests is agreed |
-//! | `reduce` | their union becomes a batch |
-//! | `finality`, `ledger` | the batch is signed, and opens another epoch |
-//! | `amendments`, `proposal` | a change of membership is spread, proposed and put in force |
-//! | `peers`, `fetch`, `clock` | peers are timed, charged and judged; what is missing is asked for; the time is agreed |
-//! | `evidence`, `catch_up`, `backfill`, `recovery` | forks, absence and lost disks are dealt with |
-//! | `seats` | one validator is run for each committee that has this process's key |
+//! | `machine`, `validator` | take inputs, and return output that is held back until it is synced |
+//! | `desk` | checks a client's submission, removes duplicates, and packs it into a parcel |
+//! | `check`, `check_queue`, `lane` | verify peers' parcels, and add them to their lanes |
+//! | `epoch` | streams and repairs lanes, turns acks into receipts, and seals the digest |
+//! | [`subset`] | agrees with the other validators on a quorum of digests |
+//! | `reduce` | computes the batch from the agreed digests |
+//! | `finality`, `ledger` | gather signatures on the batch, and open the next epoch |
+//! | `amendments`, `proposal` | spread changes of membership, propose them, and put them in force |
+//! | `peers`, `clock` | time, rate-limit and mute peers, and work out the time of day from them |
+//! | `fetch` | chooses which peers to ask for anything that is missing |
+//! | `evidence`, `catch_up`, `backfill`, `recovery` | handle forks, missed batches and lost disks |
+//! | `seats` | runs one validator for each committee that has this process's key |
 
 mod amendments;
 mod backfill;

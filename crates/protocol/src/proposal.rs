@@ -15,7 +15,8 @@ use tidemark_types::{
     ValidatorId,
 };
 
-/// One validator's word that it holds a valid amendment, which leads from one membership to another.
+/// One validator's word that it holds a valid amendment, which leads from one membership to
+/// another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
     /// The membership that it was judged against.
@@ -43,7 +44,8 @@ impl Proposal {
     }
 }
 
-/// The editions of the epoch that a batch opens, given those of the last and its digests' proposals.
+/// The editions of the epoch that a batch opens, given those of the last and its digests'
+/// proposals.
 pub(crate) fn adopted(
     committee: Committee,
     last: Editions,

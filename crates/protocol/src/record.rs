@@ -38,7 +38,8 @@ pub enum Record {
     /// survive. A batch that was final but not yet anchored may be replaced. A submission that is
     /// already listed may be listed once more, as late.
     Rescued,
-    /// An amendment that is valid, or that a final header names. It [is never pruned](Self::is_permanent).
+    /// An amendment that is valid, or that a final header names. It [is never
+    /// pruned](Self::is_permanent).
     Amendment(Arc<SignedAmendment>),
     /// Wraps a record that was written by the seat in this era. Records of era 0 are not wrapped.
     InEra(u64, Box<Record>),

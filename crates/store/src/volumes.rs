@@ -97,7 +97,8 @@ impl Volumes {
             .is_some_and(|(first, volume)| number < first + volume.count())
     }
 
-    /// The record with this number, or `None` if it is not here. It fails as [`Archive::read`] does.
+    /// The record with this number, or `None` if it is not here. It fails as [`Archive::read`]
+    /// does.
     pub fn read(&self, number: u64) -> Result<Option<Vec<u8>>> {
         self.volume_from(number)
             .map_or(Ok(None), |(first, volume)| volume.read(number - first))

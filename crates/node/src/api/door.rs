@@ -1,11 +1,13 @@
-//! Refuses at once what the protocol would only refuse later.
+//! The *door* refuses requests in an overload before they are parsed or reach the protocol.
 //!
-//! The protocol's gate decides how many submissions may await receipts. But each that it refuses has
-//! first queued for, and taken time from, the one thread that also votes. So when the gate is full,
-//! the door notes how many are waiting, and for a short while turns away requests while as many wait.
+//! The protocol's gate decides how many submissions may wait for receipts. But each submission that
+//! the gate refuses has already taken time on the driver thread, which also votes. So when the gate
+//! refuses one, the door notes how many are waiting. For a short while, it then refuses requests
+//! itself whenever that many are waiting.
 //!
-//! A *stale* request, which has waited long in its socket, has probably been sent elsewhere by now.
-//! Those may fill only half of the gate, so that no backlog of them gets a fresh request refused.
+//! A *stale* request is one that has waited long in its socket, so its client has probably sent it
+//! elsewhere by now. Stale requests may fill only half of the gate, so that a backlog of them never
+//! causes a fresh request to be refused.
 
 use std::time::Duration;
 
@@ -14,7 +16,8 @@ use tidemark_types::api::MAX_SUBMISSIONS;
 use tidemark_types::{BusyReason, Receipt, Refusal};
 use tokio::time::Instant;
 
-/// How long the door goes on refusing before it asks the gate again: about one round trip.
+/// How long the door refuses on its own before it lets requests reach the gate again. It is about
+/// one round trip.
 const TRUST: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -22,9 +25,9 @@ pub(super) struct Door(Mutex<Occupancy>);
 
 #[derive(Default)]
 struct Occupancy {
-    /// Submissions that were let in, and have no answer yet.
+    /// How many submissions have been let in, and have no answer yet.
     waiting: usize,
-    /// When the gate last refused.
+    /// When the gate last refused, and how many submissions were waiting then.
     full: Option<LastRefusal>,
 }
 
@@ -35,14 +38,14 @@ struct LastRefusal {
     retry_after_ms: u64,
 }
 
-/// Submissions that are inside. They leave when this is dropped.
+/// Counts some submissions as waiting, until it is dropped.
 pub(super) struct AdmittedSubmissions<'a> {
     door: &'a Door,
     count: usize,
 }
 
 impl Door {
-    /// Fails if the gate has no room, as far as is known.
+    /// Refuses a request if the gate is likely to have no room for it.
     pub fn check(&self, is_stale: bool) -> Result<(), Refusal> {
         let Occupancy {
             waiting,
@@ -67,7 +70,8 @@ impl Door {
 }
 
 impl AdmittedSubmissions<'_> {
-    /// Learns from the protocol's answers.
+    /// Stops counting these submissions as waiting, and notes whether their answers show that the
+    /// gate is full.
     pub fn leave(self, answers: &[Result<Receipt, Refusal>]) {
         let mut refusals = answers.iter().filter_map(|answer| answer.as_ref().err());
         let full = refusals.find(|refusal| {

@@ -1,7 +1,9 @@
-//! A validator's HTTP API. `docs/api.md` describes it, and `/openapi.json` is generated from here.
+//! A validator's HTTP API. `docs/api.md` describes it, and `/openapi.json` is generated from the
+//! handlers here, including their doc comments.
 //!
-//! Submitting runs on the runtime's threads and touches no disk. Reading runs on the reader's
-//! small pool, or in short turns between receipts, so no amount of it holds a receipt up.
+//! Submitting runs on the API's own threads, and does not touch the disk. Reading runs on a small
+//! separate pool, or in short turns between other tasks, so no amount of reading can hold up a
+//! receipt.
 
 mod amend;
 mod door;
@@ -29,8 +31,9 @@ use self::shelf::BatchLender;
 use self::worth::RecentReceipts;
 use crate::Handle;
 
-/// The submissions a second that clients may waste for each thread that checks signatures. If all
-/// are forgeries, finding them takes about a tenth of those threads' time.
+/// How many wasted submissions (forgeries and replays) clients may send in a second, for each
+/// thread that checks signatures. If all are forgeries, finding them takes about a tenth of those
+/// threads' time.
 const WASTE_PER_THREAD: u32 = 1250;
 
 /// What every handler is given.
@@ -40,9 +43,10 @@ struct Api {
     reader: Arc<BatchReader>,
     shelf: BatchLender,
     door: Door,
-    /// For the status and the metrics.
+    /// The queue of requests for the status and the metrics.
     reports: Line,
-    /// Apart from the readers' pool, so that no amount of reading keeps an amendment out.
+    /// The thread that judges amendments. It is separate from the readers' pool, so that no amount
+    /// of reading can keep an amendment out.
     amendments: Pool,
     ration: Ration,
     receipted: RecentReceipts,

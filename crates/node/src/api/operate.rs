@@ -13,7 +13,8 @@ use tidemark_types::{Evidence, RefusalCode};
 
 use super::Api;
 
-/// The URLs of all the validators and of the anchor log, if this validator's operator publishes them.
+/// The URLs of all the validators and of the anchor log, if this validator's operator publishes
+/// them.
 #[utoipa::path(get, path = "/v1/directory", responses(
     (status = 200, description = "The URLs.", body = Addresses),
     (status = "default", description = "`not_found`.", body = Problem),

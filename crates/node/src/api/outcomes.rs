@@ -15,7 +15,8 @@ use tokio::time::timeout;
 use super::Api;
 use super::shelf::ArchivedBatches;
 
-/// The longest wait for a batch. It is well under the time after which an idle connection is closed.
+/// The longest wait for a batch. It is well under the time after which an idle connection is
+/// closed.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
 /// Waits for a batch, and proves what became of up to 64 submissions of one epoch.

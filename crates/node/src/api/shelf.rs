@@ -1,8 +1,8 @@
-//! Where readers get whole batches.
+//! Lends decoded batches to the requests that read them, while bounding the memory that they use.
 //!
-//! The last few batches are in memory anyway. An older one has to be expanded from the archive, and
-//! is an epoch's whole traffic. So no request ever holds a batch while it waits: it waits first, and
-//! is then lent what it needs for as long as it takes to write its reply.
+//! The last few batches are in memory anyway. An older one must be decoded from the archive, and
+//! holds a whole epoch's submissions. So a request never holds a batch while it waits. It waits for
+//! its turn first, and then borrows the batches only for as long as it takes to build its reply.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,17 +15,18 @@ use tokio::task::yield_now;
 
 use crate::Handle;
 
-/// How many old batches stay expanded, for a reader that goes through one in several requests.
+/// How many old batches are kept decoded, for a reader that goes through one in several requests.
 const KEPT: usize = 2;
 
-/// Gives a final batch, unless it cannot be read.
+/// A function that returns an epoch's final batch, or `None` if that cannot be read.
 pub(super) type ArchivedBatches<'a> = &'a dyn Fn(Epoch) -> Option<Arc<FinalBatch>>;
 
 pub(super) struct BatchLender {
     validator: Handle,
     reader: Arc<BatchReader>,
     expanded: Arc<Mutex<VecDeque<Arc<FinalBatch>>>>,
-    /// For proofs that are made on the threads that also give receipts. It counts claims.
+    /// The queue for proofs that are made on the threads that also serve receipts. Each request's
+    /// weight is its number of claims.
     provers: Line,
 }
 
@@ -39,11 +40,12 @@ impl BatchLender {
         }
     }
 
-    /// Lends the batches from `first` on, to prove something about this many claims.
+    /// Runs `prove`, which reads the batches from `first` on to prove something about this many
+    /// claims.
     ///
-    /// A proof from memory takes less time than handing it to another thread would. But thousands
-    /// are wanted the moment that a batch is final, so only a few are made each time that all the
-    /// other tasks have run.
+    /// If those batches are in memory, the proof is made on this thread, since that is quicker than
+    /// handing it to another. But thousands of proofs are requested the moment that a batch is
+    /// final, so only a few are made before the other tasks get to run again.
     pub async fn prove<T: Send + 'static>(
         &self,
         account: &Account,
@@ -62,7 +64,7 @@ impl BatchLender {
         self.read(account, prove).await
     }
 
-    /// Lends any batch to work that runs on one of the readers' threads.
+    /// Runs `read` on one of the readers' threads, and lends it any batch that it asks for.
     pub async fn read<T: Send + 'static>(
         &self,
         account: &Account,

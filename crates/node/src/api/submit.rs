@@ -1,4 +1,6 @@
-//! Submitting.
+//! The routes that take submissions. A request first passes the door and the ration, which refuse
+//! it cheaply in an overload. It is then parsed and handed to the protocol, and waits for its
+//! receipts.
 
 use std::sync::Arc;
 
@@ -19,7 +21,8 @@ use utoipa::IntoParams;
 use super::Api;
 use super::worth::Usefulness;
 
-/// About the length of a submission's JSON, so that a body can be priced before it is parsed.
+/// Roughly the length of a submission in JSON. It is used to estimate the number of submissions in
+/// a body before parsing it.
 const JSON_SUBMISSION_BYTES: usize = 256;
 /// The length of a submission's binary encoding.
 const BINARY_SUBMISSION_BYTES: usize = 112;
@@ -53,7 +56,8 @@ impl Api {
             .map(|proof| [(JAM_HEADER, proof)])
     }
 
-    /// Lets a request of about this many submissions in, or says why it is `busy`.
+    /// Waits for a request of about `size` submissions to be let in, or returns the reason why we
+    /// are `busy`.
     async fn admit<'a>(
         &'a self,
         account: &'a Account,
@@ -63,7 +67,8 @@ impl Api {
         self.ration.admit(account, size).await
     }
 
-    /// Answers the `sound` ones among a request's `items`, and settles for all of them.
+    /// Hands the `sound` submissions, which are those that could be parsed, to the protocol, and
+    /// returns its answers. It then charges the connection's ration for all the request's `items`.
     async fn submit(
         &self,
         deposit: Deposit<'_>,
@@ -115,7 +120,8 @@ fn too_many() -> Problem {
     Problem::new(RefusalCode::TooLarge, advice)
 }
 
-/// The body's length says how many submissions it has, so it can be refused without being parsed.
+/// Handles a binary request. The body's length gives the number of submissions, so it can be
+/// refused without being parsed.
 async fn submit_binary(api: &Api, account: &Account, body: Bytes) -> Result<Response> {
     let size = body.len() / BINARY_SUBMISSION_BYTES;
     let deposit = api.admit(account, size).await;
@@ -130,7 +136,8 @@ async fn submit_binary(api: &Api, account: &Account, body: Bytes) -> Result<Resp
 }
 
 async fn submit_json(api: &Api, account: &Account, body: Bytes) -> Result<Json> {
-    // A bad request waits for its turn too, but is not told `busy`, which would bring it back.
+    // A malformed request waits for its turn like any other. But it is told that it is malformed
+    // rather than `busy`, since `busy` would make the client send it again.
     let deposit = api.admit(account, body.len() / JSON_SUBMISSION_BYTES).await;
     let RawSubmitRequest { submissions, sole } =
         serde_json::from_slice(&body).map_err(|why| api.refuse(malformed(why)))?;

@@ -1,12 +1,13 @@
-//! Whether a submission was worth its work, so that the [`Ration`](tidemark_http::Ration) can tell
-//! honest connections from hostile ones.
+//! Classifies each submission as useful or wasted work. The [`Ration`](tidemark_http::Ration) uses
+//! this to tell honest connections from those that send forgeries or replays.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicU16, Ordering};
 
 use tidemark_types::{Claim, Receipt, Refusal, RefusalCode};
 
-/// Several times the claims of the epochs that are open at once.
+/// The size of the table of fingerprints. It is several times the number of claims in the open
+/// epochs.
 const SLOTS: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,7 +20,8 @@ pub(super) enum Usefulness {
     Neither,
 }
 
-/// Fingerprints of the claims lately receipted. A mistake either way only misprices one submission.
+/// A lossy table of the claims that have recently had a receipt here. A mistake only misclassifies
+/// one submission.
 pub(super) struct RecentReceipts {
     hasher: RandomState,
     slots: Box<[AtomicU16]>,

@@ -72,7 +72,8 @@ impl Network {
         }
     }
 
-    /// What the follower makes of a server that gives `header` for any epoch, and `latest` as its last.
+    /// The epoch that the follower chooses to fetch, from a server that gives `header` for any
+    /// epoch, and `latest` as its last.
     async fn advice(&self, header: BatchReply, latest: BatchReply) -> Option<Epoch> {
         let server = Self::server(header, latest);
         epoch_to_fetch(&self.genesis, NEXT, &server).await.ok()

@@ -1,9 +1,9 @@
-//! How much may be on its way to one peer.
+//! Congestion control for the links to peers: CUBIC, changed to tolerate random packet loss.
 //!
-//! CUBIC takes every lost packet for a sign of a full link, and slows down. But a long path also
-//! loses packets at random, and at 0.5% CUBIC settles at about 1 Mbit/s, less than a busy lane needs.
-//! So the library's CUBIC is told of losses only while they exceed what a path with room to spare
-//! might lose. BBR's second version draws the same kind of line.
+//! CUBIC takes every lost packet as a sign of a full link, and slows down. But a long path also
+//! loses packets at random. At 0.5% loss CUBIC settles at about 1 Mbit/s, which is less than a busy
+//! lane needs. So the library's CUBIC is told of losses only while they exceed about 5% of the
+//! bytes delivered. BBRv2 uses a similar threshold.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -13,12 +13,14 @@ use quinn::Connection;
 use quinn::congestion::{Controller, ControllerFactory, CubicConfig};
 use quinn_proto::RttEstimator;
 
-/// One lost byte is forgiven for this many that arrive.
+/// One lost byte is ignored for every this many bytes that are delivered.
 const DELIVERED_PER_LOST: u64 = 20;
-/// How far losses may run ahead of that by chance: about ten packets.
+/// How many more bytes than that may be lost by chance before CUBIC is told. It is about ten
+/// packets.
 const CHANCE: u64 = 14_000;
-/// A window grows only while it is full, so a rush would meet a small one and wait several round
-/// trips for it to open. This one holds the busiest lane's last moment of an epoch.
+/// The congestion window of a new connection. A window grows only while it is full, so with a small
+/// one, a rush of submissions would wait several round trips for it to grow. This size holds the
+/// busiest lane's rush at the end of an epoch.
 const INITIAL_WINDOW: u64 = 512 << 10;
 
 /// Makes the controller of each new connection.
@@ -30,7 +32,8 @@ impl ControllerFactory for LossTolerantFactory {
     }
 }
 
-/// How many of our bytes the peer has acknowledged. Only the controller is told this.
+/// How many of our bytes the peer has acknowledged. The library reports this only to the congestion
+/// controller.
 pub fn delivered(connection: &Connection) -> u64 {
     let controller = connection.congestion_state().into_any();
     controller
@@ -75,10 +78,11 @@ impl Controller for LossTolerant {
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, outage: bool, lost: u64) {
         self.unforgiven += lost;
-        // With nothing lost, it is a router that has marked our packets to say that it is full.
+        // An event with nothing lost means that a router has marked our packets as congested (ECN).
         let marked = lost == 0;
         if outage {
-            // An outage says nothing of how much the path carries, so start as a new connection would.
+            // An outage says nothing of how much the path carries, so start as a new connection
+            // would.
             *self = Self {
                 delivered: self.delivered,
                 ..Self::new(now, self.mtu)

@@ -1,5 +1,6 @@
-//! The peer port without its socket and QUIC's packets, for the fuzz targets: a stranger's handshake,
-//! and what a peer's bytes go through after its own.
+//! Entry points for the fuzz targets. They expose two parts of the peer port without its socket or
+//! QUIC's packets: the TLS handshake that a stranger meets, and the decoding of the bytes that an
+//! authenticated peer sends.
 
 use std::sync::Arc;
 
@@ -55,14 +56,16 @@ impl FuzzedPort {
         std::mem::take(&mut messages.lock())
     }
 
-    /// Whether a packet beyond the usual limit may begin with these bytes, and be so long.
+    /// Whether a packet that is over the usual limit is allowed, given its first bytes and its
+    /// length.
     pub async fn vouches_for(&self, start: &[u8], length: usize) -> bool {
         self.oversize.admit(start, length).await.is_ok()
     }
 }
 
-/// One validator's side of TLS. QUIC encrypts even its first packet, so changed packets would never
-/// be read. These are the messages inside them, which anyone can encrypt.
+/// One validator's side of a TLS handshake. QUIC encrypts even its first packet, so mutated packets
+/// would be dropped unread. The fuzzer mutates the TLS messages inside them instead, which an
+/// attacker could encrypt for itself.
 pub struct Handshake(Tls);
 
 /// A side of a handshake.
@@ -91,7 +94,7 @@ impl Handshake {
         Self(Tls::new(genesis, key))
     }
 
-    /// All that the caller says in a sound handshake, and all that the other side says.
+    /// The bytes that the caller sends in a correct handshake, and those that the other side sends.
     pub fn transcripts(&self) -> [Vec<u8>; 2] {
         let (mut caller, mut called) = (self.begin(Side::Caller), self.begin(Side::Called));
         let hello = speak(&mut caller);
@@ -100,7 +103,7 @@ impl Handshake {
         [[hello, proof].concat(), answer]
     }
 
-    /// Takes one side of a handshake with a stranger who says these bytes.
+    /// Plays one side of a handshake against a stranger that sends these bytes.
     pub fn meet(&self, side: Side, bytes: &[u8]) -> Reached {
         let mut ours = self.begin(side);
         speak(&mut ours);
@@ -128,7 +131,8 @@ impl Handshake {
     }
 }
 
-/// Reads one message at a time, since the keys change between them, and returns what is said in reply.
+/// Feeds in one TLS message at a time, since the keys change between them, and returns the bytes
+/// that are sent in reply.
 fn hear(connection: &mut Connection, mut bytes: &[u8]) -> Result<Vec<u8>, Error> {
     let mut reply = Vec::new();
     while let [kind, a, b, c, ..] = *bytes {

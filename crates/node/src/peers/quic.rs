@@ -1,4 +1,6 @@
-//! QUIC connections between validators: one for each pair, with a stream for each channel.
+//! Sets up the QUIC connections between validators. Each pair has one connection, with a stream for
+//! each channel. This module holds the transport's settings, and the steps that turn a handshake
+//! into a [`Session`].
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -19,23 +21,27 @@ use super::congestion;
 use super::half_speed::{HalfSpeed, to_quic};
 use super::tls::Tls;
 
-/// How far a peer may send on one channel beyond what we have read. It allows 100 Mbit/s across the world.
+/// How far a peer may send on one channel beyond what we have read. It allows 100 Mbit/s across the
+/// world.
 const STREAM_WINDOW: u32 = 4 << 20;
-/// What we ask for as the socket's buffers. Many kernels grant a twentieth of it, which also works.
+/// The size that we request for the socket's buffers. Many kernels grant only a twentieth of it,
+/// which also works.
 const SOCKET_BUFFER: usize = 4 << 20;
 /// A connection ends when nothing at all has come on it for this long.
 const IDLE: Duration = Duration::from_secs(30);
-/// What the round trip is taken to be until it is measured, as the standard advises.
+/// The round trip that is assumed until it has been measured, as the QUIC standard advises.
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(333);
-/// Calls that may wait for [`listen`](super::listen) to look at them, and the bytes that each may hold.
+/// How many incoming calls may wait for [`listen`](super::listen) to look at them. `WAITING_BYTES`
+/// is how much each may buffer.
 const WAITING_CALLS: usize = 1024;
 const WAITING_BYTES: u64 = 16 << 10;
-/// Acknowledgements wait for this many packets, or this long, for a packet to ride on. Each that
-/// goes alone wakes both machines.
+/// A QUIC acknowledgement waits for an outgoing packet to carry it, until this many packets have
+/// come or `ACK_AFTER` has passed. An acknowledgement that is sent alone wakes both machines.
 const ACK_AFTER_PACKETS: u32 = 16;
 const ACK_AFTER: Duration = Duration::from_millis(50);
 
-/// One validator's UDP port, on which it both calls and is called, as one era's committee sees it.
+/// A validator's UDP port, with the TLS settings for one era. The validator both calls and is
+/// called on this port.
 pub struct Port {
     pub(super) endpoint: Endpoint,
     tls: Tls,
@@ -45,11 +51,12 @@ pub struct Port {
 /// A connection on which both sides have proved their keys, and which the caller has chosen to use.
 pub struct Session {
     pub connection: Connection,
-    /// By channel.
+    /// The two streams, indexed by channel.
     pub streams: [(SendStream, RecvStream); 2],
 }
 
-/// Starts to serve `socket` on the current runtime. It answers no call [yet](answer_for).
+/// Starts to serve `socket` on the current runtime. It answers no call until [`answer_for`] is
+/// called.
 pub(super) fn endpoint(socket: UdpSocket) -> io::Result<Endpoint> {
     let _ = SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER);
     let _ = SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER);
@@ -97,8 +104,8 @@ impl Port {
         }
     }
 
-    /// Shakes hands as the side that calls, and insists that it is `peer` who answers. The error is
-    /// `InvalidData` if something answered that has another key, genesis or version.
+    /// Calls `peer` at this address, and fails unless it is that validator who answers. The error
+    /// is `InvalidData` if whatever answered has another key, genesis or version.
     pub async fn call(&self, address: SocketAddr, peer: ValidatorId) -> io::Result<Connection> {
         let call = self
             .endpoint
@@ -133,7 +140,8 @@ impl Port {
 }
 
 impl Session {
-    /// Chooses a connection that we called. The other side learns of a stream from its first byte.
+    /// Opens the streams on a connection that we called, which tells the other side that we have
+    /// chosen it. One byte is sent on each, since QUIC announces a stream only with its first byte.
     pub async fn open(connection: Connection) -> io::Result<Self> {
         let mut streams = [connection.open_bi().await?, connection.open_bi().await?];
         for (writer, _) in &mut streams {
@@ -153,7 +161,8 @@ impl Session {
 
     fn new(connection: Connection, streams: [(SendStream, RecvStream); 2]) -> io::Result<Self> {
         let [(control, _), _] = &streams;
-        // Votes take their place in the next packet, however many parcels are waiting.
+        // The control channel has priority, so votes go in the next packet however many parcels are
+        // waiting.
         control.set_priority(1)?;
         Ok(Self {
             connection,
@@ -176,9 +185,10 @@ fn transport(streams: u8) -> Arc<TransportConfig> {
         .max_concurrent_bidi_streams(streams.into())
         .max_concurrent_uni_streams(0u8.into())
         .stream_receive_window(STREAM_WINDOW.into())
-        // The channels share this, so parcels alone must not be able to fill it.
+        // The two channels share this window, so it must be larger than parcels alone can fill.
         .send_window(3 * u64::from(STREAM_WINDOW))
-        // The only datagrams are heartbeats, which count by arriving and are never read.
+        // The only datagrams are keep-alives. It matters only that they arrive, so they are never
+        // read.
         .datagram_receive_buffer_size(Some(64))
         .datagram_send_buffer_size(64);
     Arc::new(config)

@@ -1,5 +1,6 @@
-//! The one UDP port that all of a process's seats share. A call names its era in the handshake, so
-//! each era has connections of its own, and only between validators that both have their seats.
+//! Shares one UDP port among all of a process's seats. Around a handover, a process may have a seat
+//! in two eras. A call names its era in the handshake, so each era has its own connections, which
+//! exist only between validators that both have a seat in it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -79,7 +80,7 @@ impl Switchboard {
         self.eras.read().get(&era).map(|lines| lines.peers.clone())
     }
 
-    /// The link that waits for a call which has just been answered.
+    /// Finds the link that should take over a call that has just been answered.
     pub(super) fn link_for(&self, call: &Connection) -> io::Result<mpsc::Sender<Session>> {
         let eras = self.eras.read();
         let lines = eras.values().find(|lines| lines.port.is_meant_by(call));

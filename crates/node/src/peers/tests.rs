@@ -365,7 +365,8 @@ async fn a_call_answered_by_another_validator_or_network_is_known_for_a_mistake(
 #[tokio::test]
 async fn strangers_that_hold_every_slot_do_not_keep_a_peer_out() {
     let node = Node::start(IDS[2], &[]).await;
-    // Only a validator's key gets through the handshake. It then holds a slot until it opens its streams.
+    // Only a validator's key gets through the handshake. It then holds a slot until it opens its
+    // streams.
     let squatter = Port::new(&genesis(0), &keys()[0], socket()).unwrap();
     let mut calls = Vec::new();
     for _ in 0..listen::SLOTS + 100 {
@@ -536,7 +537,8 @@ async fn an_idle_link_stays_and_a_cut_one_carries_both_ways_within_a_second_of_t
 
     // With its window full of lost packets, a sender backs off for longer and longer.
     for stuck in [IDS[1], IDS[0]] {
-        // These arrive, but their acknowledgements come only after the heal, as a false sign of life.
+        // These arrive, but their acknowledgements come only after the heal, as a false sign of
+        // life.
         pair.low.send(stuck, Message::Recall(9));
         pair.high.send(stuck, Message::Recall(9));
         sleep(Duration::from_millis(5)).await;

@@ -232,7 +232,8 @@ mod tests {
         }
     }
 
-    /// Sends messages through one channel, checks that each arrives unchanged, and counts the bytes.
+    /// Sends messages through one channel, checks that each arrives unchanged, and counts the
+    /// bytes.
     fn cross(messages: impl IntoIterator<Item = Message>) -> usize {
         let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
         let cross = |message| {

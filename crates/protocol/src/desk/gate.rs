@@ -83,7 +83,8 @@ impl Gate {
         admits
     }
 
-    /// Whether the jam has lasted longer than a burst may queue. Until then, clients do well to retry.
+    /// Whether the jam has lasted longer than a burst may queue. Until then, clients do well to
+    /// retry.
     pub fn has_long_been_jammed(&self, cx: &Context) -> bool {
         self.is_jammed(cx) && self.jammed_at >= Some(self.jammed_since + BURST_MS)
     }

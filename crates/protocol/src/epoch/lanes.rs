@@ -133,7 +133,8 @@ impl Lanes {
         let serves = |(place, copy): &(SubmissionPlace, &Submission)| {
             *copy == submission || self.is_valid(*place)
         };
-        // A liar's copy must not hide a certified one, or every lane would pack the submission again.
+        // A liar's copy must not hide a certified one, or every lane would pack the submission
+        // again.
         let is_certified =
             |place: &SubmissionPlace| place.height < self[place.lane].certified_height();
         let places = self

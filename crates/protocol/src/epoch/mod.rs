@@ -423,7 +423,8 @@ impl OpenEpoch {
         if let Some(tip) = own.tip_below(own.next_height()) {
             self.certifier.choose_checkers(cx, peers);
             self.outflow.mark_ends(cx, peers.reachable(cx));
-            // After a restart nothing else asks for acks, and without them the lane runs out of lead.
+            // After a restart nothing else asks for acks, and without them the lane runs out of
+            // lead.
             self.seek_certificate(cx, cx.me, tip.height);
         }
         let wait_ms = peers.silence_ms(cx) + 2 * peers.patience_ms(cx);

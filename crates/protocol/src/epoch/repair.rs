@@ -277,7 +277,8 @@ impl Repair {
         }))
     }
 
-    /// Adds the parcels of an answer that has passed its checks, and asks for the rest of the target.
+    /// Adds the parcels of an answer that has passed its checks, and asks for the rest of the
+    /// target.
     pub fn on_checked(
         &mut self,
         cx: &mut Context,

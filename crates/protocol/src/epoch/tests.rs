@@ -1,4 +1,4 @@
-//! One validator's open epoch, among peers that lie.
+//! Tests of one validator's open epoch and desk, with scripted peers, some of which lie.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -28,7 +28,8 @@ struct Scene {
 }
 
 impl Scene {
-    /// The last of so many validators, all reachable, with the lowest nearest.
+    /// The last of `size` validators. All its peers are reachable, and those with lower numbers are
+    /// nearer.
     fn new(size: u8) -> Self {
         let network = Network::of(size);
         let mut cx = network.context();
@@ -133,7 +134,7 @@ impl Scene {
         self.run(0);
     }
 
-    /// Passes the cutoff, and waits until the digest is sealed for want of other lanes.
+    /// Passes the cutoff, and waits until the digest is sealed without a quorum of closed lanes.
     fn seal(&mut self) {
         self.cx.unix_ms = 1000;
         self.run(0);
@@ -141,7 +142,7 @@ impl Scene {
         assert!(self.open().is_sealed());
     }
 
-    /// What has been sent since the last look, of one kind, with each receiver.
+    /// Drains the sent messages, and returns those that `kind` selects, each with its receiver.
     fn sent<T: Clone>(&mut self, kind: impl Fn(Message) -> Option<T>) -> Vec<(ValidatorId, T)> {
         let sent = self
             .cx
@@ -290,7 +291,7 @@ impl Scene {
         self.pulls()
     }
 
-    /// Answers a pull with one parcel, as if no more would fit.
+    /// Answers a pull with one parcel, as if no more would fit in the answer.
     fn answer(&mut self, holder: ValidatorId, pull: Pull, parcel: &Authentic) {
         let pull = Box::new(Pull {
             from: parcel.header().height,
@@ -315,7 +316,7 @@ impl Scene {
     }
 }
 
-// Streams.
+// Streaming our lane, and receiving the peers'.
 
 #[test]
 fn a_parcel_is_never_pushed_again_because_its_ack_is_slow() {
@@ -404,7 +405,7 @@ fn a_validator_that_is_behind_on_every_stream_asks_for_no_copies() {
     assert!(scene.pulls().is_empty());
 }
 
-// Checking signatures f + 1 times.
+// Checkers and audits, which let most validators skip the submitters' signatures.
 
 #[test]
 fn a_validator_that_is_asked_to_check_a_parcel_vouches_for_those_before_it_too() {
@@ -764,7 +765,8 @@ fn a_submission_that_waits_on_another_lane_at_the_cutoff_goes_into_our_closing_p
 }
 
 /// Sends a request every other millisecond from shortly before the cutoff until `rush_ms` after it.
-/// Says whether the last of them got into the lane, and how long after the cutoff it closed.
+/// Returns whether the last request got into the lane, and how long after the cutoff the lane
+/// closed.
 fn rush_past_the_cutoff(rush_ms: u64) -> (bool, u64) {
     let mut scene = Scene::new(4);
     let (me, cutoff_ms) = (scene.cx.me, scene.cx.genesis.cutoff_ms(Epoch(0)));

@@ -59,7 +59,8 @@ impl Message {
             [12, ..] => SMALL + Ballot::most_bytes(genesis.committee()),
             // BatchSignatures.
             [13, ..] => SMALL + Self::MOST_SIGNATURES * 96,
-            // Batches. Their own signed headers bound their length. Here only their number is checked.
+            // Batches. Their own signed headers bound their length. Here only their number is
+            // checked.
             [15, a, b, c, d, ..] => {
                 let count = u32::from_le_bytes([*a, *b, *c, *d]) as usize;
                 if count <= 1 + start.len() / LEAST_BATCH {
@@ -68,7 +69,8 @@ impl Message {
                     0
                 }
             }
-            // Recalled: two positions, and a signed batch header, which may be any committee's handover.
+            // Recalled: two positions, and a signed batch header, which may be any committee's
+            // handover.
             [17, ..] => (6 + window + Committee::SIZES.end()) * SMALL + Council::MOST_BYTES,
             // Proposals: one of each kind.
             [18, ..] => 3 * SMALL,

@@ -33,7 +33,8 @@ const MUTED_EPOCHS: u64 = 5;
 pub(crate) struct Peers {
     /// Indexed by validator. Our own entry is unused.
     peers: Vec<PeerState>,
-    /// Added to the steady time in our pings, so that an echo from before a restart matches nothing.
+    /// Added to the steady time in our pings, so that an echo from before a restart matches
+    /// nothing.
     stamp_base: u64,
     /// The peers that have most recently kept us waiting, oldest first.
     suspects: VecDeque<ValidatorId>,
@@ -243,8 +244,8 @@ impl Peers {
         })
     }
 
-    /// The reachable peers whose next heartbeat is not overdue. One that has just been frozen or cut
-    /// off leaves this set well before it counts as silent.
+    /// The reachable peers whose next heartbeat is not overdue. One that has just been frozen or
+    /// cut off leaves this set well before it counts as silent.
     pub fn punctual(&self, cx: &mut Context) -> ValidatorSet {
         let reachable = self.reachable(cx);
         let is_punctual = |peer: &ValidatorId| {

@@ -1,4 +1,5 @@
-//! Charges each message to its sender, and hands it to the part that it is for.
+//! Handles packets from peers. Each message is charged to its sender's allowance, and then passed
+//! to the part of the validator that deals with it.
 
 use tidemark_types::{FinalBatch, ValidatorId, ValidatorSet};
 
@@ -8,7 +9,7 @@ use crate::job::Work;
 use crate::machine::Serve;
 use crate::message::{Cost, Heartbeat, Message, Packet, Recalled};
 
-/// What it costs to say everything again to one peer.
+/// What a peer is charged when we send it our digests, votes and batch signatures again.
 const REPEAT: Cost = Cost::Micros(5000);
 
 impl Validator {
@@ -24,14 +25,16 @@ impl Validator {
         }
     }
 
-    /// Says again all that a peer needs from us, since it may have missed it.
+    /// Sends a peer our digests, votes and batch signatures again, since it may have missed them.
     pub(super) fn repeat_to(&mut self, peer: ValidatorId) {
         if self.cx.peers().contains(peer) && self.shared.peers.charge(&self.cx, peer, REPEAT) {
             self.repeat(ValidatorSet::of(peer));
         }
     }
 
-    /// All but an open epoch's messages are heeded in every phase, or a whole mesh could never restart.
+    /// Messages that belong to an open epoch are handled only while we are serving. All others are
+    /// handled in every phase, since otherwise a mesh whose validators all restart could never
+    /// start.
     fn on_message(&mut self, from: ValidatorId, message: Message) {
         let serving = self.is_serving();
         let cx = &mut self.cx;
@@ -41,7 +44,8 @@ impl Validator {
                 self.desk.jams.on_jammed(cx, from, second, signature)
             }
             Message::Recall(nonce) => {
-                // The answer may tell the peer that its new incarnation is stored.
+                // The answer may tell the peer that we have stored its new incarnation, so that
+                // must be written first.
                 self.witness.write_moved(cx);
                 let (positions, latest) = (self.witness.of(from), self.ledger.latest());
                 let forgotten = self.recovery.has_forgotten(&self.ledger);
@@ -83,7 +87,8 @@ impl Validator {
             Message::Amendments(hash, answer) => {
                 self.shared.amendments.on_answer(cx, from, hash, answer)
             }
-            // If its epoch is not open here it is dropped. We will ask for it again, or take the batch.
+            // A message for an epoch that is not open here is dropped. We will either get it again
+            // later, or fetch that epoch's final batch.
             message => {
                 if let Some(epoch) = message.epoch().filter(|_| serving)
                     && let Some(open) = self.epochs.get_mut(&epoch)
@@ -95,9 +100,11 @@ impl Validator {
         }
     }
 
-    /// Has an answer checked in a job of its own, so that no answer waits for another's.
+    /// Starts a job to check a peer's batches. Each answer gets its own job, so that one peer's
+    /// answer never waits for another's.
     fn on_batches(&mut self, from: ValidatorId, batches: Vec<Vec<u8>>) {
-        // Entries grow about twentyfold as they are read, and a liar can repeat a real batch at will.
+        // Decoding makes a batch's entries about twenty times larger, and a liar could fill an
+        // answer with copies of a real batch. So the size is checked first.
         if !Serve::fits(&batches) {
             return self.cx.blame(from, Fault::BadHistory);
         }
@@ -112,7 +119,7 @@ impl Validator {
     }
 
     fn on_heartbeat(&mut self, from: ValidatorId, heartbeat: Heartbeat) {
-        // Until a peer serves, it drops most of what we send it.
+        // A peer drops most of what we send until it is serving, so we then send it again.
         if self.shared.peers.on_heartbeat(&self.cx, from, &heartbeat) {
             self.repeat_to(from);
         }
@@ -195,7 +202,8 @@ mod tests {
 
     const LIAR: ValidatorId = ValidatorId(0);
 
-    /// A validator that was rescued at epoch 0 and has started. The liar showed it this batch as its latest.
+    /// A validator that was rescued at epoch 0 and has started. The liar showed it this batch as
+    /// its latest.
     fn rescued(network: &Network, shown: Option<&FinalBatch>) -> Validator {
         let mut validator = restored(network, vec![Record::Rescued]);
         while !validator.recovery.has_started() {
@@ -254,7 +262,8 @@ mod tests {
         let mut validator = rescued(&network, network.batches(8).last());
         assert_eq!(validator.recovery.phase(&validator.ledger), Phase::Serving);
 
-        // After the gap that the outage left, the real chain has fewer agreements than the replaced one.
+        // After the gap that the outage left, the real chain has fewer agreements than the replaced
+        // one.
         let mut present = network.batches(21).split_off(19);
         for (batch, agreements) in present.iter_mut().zip(4..) {
             Arc::make_mut(&mut batch.signed).header.schedule.agreements = agreements;

@@ -1,4 +1,6 @@
-//! The validator: its parts, how it is restored, and the order in which a step moves them.
+//! The top of the state machine. [`Validator`] owns all the other parts of the protocol. This
+//! module restores them from disk at a start, passes each input to the right part, and runs them in
+//! order at each step.
 
 mod messages;
 
@@ -36,23 +38,24 @@ const WRONG_CLOCK_MS: u64 = 1000;
 
 /// What a validator is given at each start.
 pub struct Setup {
-    /// The network, dereferencing to the era in which this validator has its seat.
+    /// The network's genesis. It must dereference to the era in which this validator has its seat.
     pub genesis: Arc<Genesis>,
-    /// The key of one of its validators.
+    /// The secret key of one of that era's validators.
     pub key: SecretKey,
     /// That validator's share of the coin.
     pub coin: CoinKey,
-    /// The newest version of the protocol that its program speaks, which it tells its peers.
+    /// The newest protocol version that this program supports. The validator reports it to its
+    /// peers.
     pub version: u32,
     /// A random number, new at every start.
     pub nonce: u64,
     /// How many jobs the shell can run at once.
     pub workers: usize,
-    /// Its waits.
+    /// The validator's intervals and timeouts.
     pub tuning: Tuning,
 }
 
-/// One validator.
+/// The whole protocol state of one validator, in one era.
 pub struct Validator {
     cx: Context,
     coin: Arc<CoinKey>,
@@ -61,16 +64,17 @@ pub struct Validator {
     recovery: Recovery,
     witness: Witness,
     clock: Clock,
-    /// How wrong our wall clock was last reported to be.
+    /// The error in our wall clock that we last reported.
     clock_error_ms: i64,
     heartbeat: PeriodicTimer,
     desk: Desk,
     shared: SharedByEpochs,
-    /// The `window` epochs in which anything is packed, acked or voted on. Nothing else can pile up.
+    /// The open epochs, of which there are at most `window`. Nothing is packed, acked or voted on
+    /// in any other epoch, so no backlog can build up.
     epochs: BTreeMap<Epoch, OpenEpoch>,
     /// The write-ahead log's records of epochs that cannot be opened until their registry is known.
     unrestored: Vec<Record>,
-    /// From the last epoch that became final.
+    /// What we learned from the last epoch that became final.
     lessons: Lessons,
     finality: Finality,
     catch_up: CatchUp,
@@ -79,8 +83,9 @@ pub struct Validator {
 }
 
 impl Validator {
-    /// Restores a validator from its disk: the whole write-ahead log, and the archive's last `late_window`
-    /// batches, or as many of those as follow its last gap.
+    /// Restores a validator from its disk. `records` is the whole write-ahead log. `recent` is the
+    /// last `late_window` batches in the archive, or fewer if the validator has just skipped ahead
+    /// and lacks the earlier ones.
     ///
     /// # Panics
     /// If the key is not a validator's in this genesis.
@@ -163,7 +168,8 @@ impl Validator {
         validator
     }
 
-    /// Opens the epochs of the schedule in order, as far as their registries are known.
+    /// Opens the epochs that the schedule lists, in order. It stops at the first whose registry is
+    /// not known yet.
     fn open_epochs(&mut self) {
         self.unrestored
             .retain(|record| record.epoch() >= Some(self.ledger.next_epoch()));
@@ -223,7 +229,8 @@ impl Validator {
         }
     }
 
-    /// Whether all the epochs of our era are final. Requests that were waiting must still be answered.
+    /// Whether all the epochs of our era are final. Requests that were waiting must still be
+    /// answered.
     fn has_handed_over(&self) -> bool {
         self.ledger.schedule().open[0].era() > self.cx.era()
     }
@@ -241,9 +248,10 @@ impl Validator {
         self.shared.peers.heard(&self.cx).len() + 1 >= self.cx.committee().quorum()
     }
 
-    /// Why no client can have a receipt just now.
+    /// The refusal that every client must get, if this validator cannot give receipts just now.
     fn refusal(&self) -> Option<Refusal> {
-        // A validator that is starting and hears no quorum is held up by that, and by nothing of its own.
+        // If we are not serving and hear no quorum, the missing quorum is the real cause, so that
+        // is what the client is told.
         let code = match self.is_serving() {
             true if self.has_quorum() => return None,
             false if self.hears_quorum() => RefusalCode::Recovering,
@@ -252,7 +260,7 @@ impl Validator {
         Some(code.retry_after(2 * self.cx.tuning.heartbeat_ms))
     }
 
-    /// Mutes the peers that have just been blamed. This is the only verdict on a peer.
+    /// Mutes the peers that have just been blamed. This is the only place where a peer is muted.
     fn mute_blamed(&mut self) {
         for peer in (std::mem::take(&mut self.cx.out.blamed) & self.cx.peers()).iter() {
             self.shared.peers.mute(&self.cx, peer);
@@ -321,7 +329,8 @@ impl Validator {
         }
     }
 
-    /// A submission's whole way, in order, so that one step takes it as far as it can go.
+    /// Runs each stage of the protocol in the order in which a submission meets them, so that one
+    /// step takes a submission as far as it can go.
     fn serve(&mut self) {
         let batches = self.finality.take_final(&self.cx, &self.ledger);
         self.finalize(batches);
@@ -339,7 +348,8 @@ impl Validator {
         self.desk.advance(cx, &mut space);
 
         for open in self.epochs.values_mut() {
-            // Gaps pass the order on unchanged, so the first open epoch's is settled.
+            // A gap does not change the order of picks, so the order for the first open epoch is
+            // already known, even if there are gaps before it.
             if open.epoch == self.ledger.first_open() {
                 open.subset
                     .rank(&self.ledger.order(cx.genesis.era()).validators);
@@ -354,14 +364,16 @@ impl Validator {
             open.agree(cx, &mut shared.peers);
         }
         shared.queue.dispatch(cx, shared.peers.distance_ms());
-        // Another era's committee signs that era's batches, and the gaps before them.
+        // If the first open epoch is in another era, it is not in `epochs`. That era's committee
+        // signs its batch, and any gaps before it.
         if let Some(first) = self.epochs.get(&self.ledger.first_open()) {
             self.finality
                 .advance(cx, &shared.peers, &self.ledger, first);
         }
     }
 
-    /// Takes batches as final: writes them, drops their epochs' state, and opens the next epochs.
+    /// Accepts batches as final. This writes them, drops their epochs' state, opens the next
+    /// epochs, and lets the write-ahead log be pruned.
     fn finalize(&mut self, batches: Vec<FinalBatch>) {
         if batches.is_empty() {
             return;
@@ -378,7 +390,9 @@ impl Validator {
         cx.out.writes.prune_below = Some(self.ledger.next_epoch());
     }
 
-    /// All of finalizing but the writes. Those move our position, which must stay put until the start is over.
+    /// Does all that `finalize` does except the writes, so it also serves for batches that someone
+    /// else stores. Writes advance our position, which must not move until recovery has finished
+    /// starting.
     fn move_past(&mut self, batches: &[Arc<FinalBatch>]) {
         let (cx, next_epoch) = (&mut self.cx, self.ledger.next_epoch());
         for batch in batches.iter().filter(|batch| batch.epoch() >= next_epoch) {
@@ -433,7 +447,8 @@ impl Validator {
         ahead.len() > self.cx.committee().faults()
     }
 
-    /// Tells each peer how we stand, and chases whatever is overdue.
+    /// The periodic work of each heartbeat: compares clocks, retries whatever is overdue, and sends
+    /// our status to each peer.
     fn beat(&mut self, now: Now) {
         self.compare_clocks(now);
         let (cx, shared) = (&mut self.cx, &mut self.shared);
@@ -472,7 +487,8 @@ impl Validator {
         }
     }
 
-    /// Says again all that peers need from us to finish the open epochs.
+    /// Sends our digests, votes and batch signatures again. They are all that peers need from us to
+    /// finish the open epochs.
     fn repeat(&mut self, to: ValidatorSet) {
         if self.is_serving() {
             self.epochs
@@ -482,12 +498,13 @@ impl Validator {
         }
     }
 
-    /// Ends the step: moves our position past its writes, and packs its messages behind that position.
+    /// Ends the step. This advances our position if the step's writes commit us to anything, and
+    /// bundles the messages into packets that carry that position.
     fn wrap_up(&mut self) -> Step {
         let cx = &mut self.cx;
         let writes = &cx.out.writes;
-        // Remembering a peer's position must not move ours, or two validators would never fall quiet.
-        // Nor does keeping an amendment, which commits us to nothing.
+        // Storing a peer's position must not advance ours, or two validators would advance each
+        // other's for ever. Storing an amendment does not either, since it commits us to nothing.
         let binding = |record: &Record| {
             !matches!(
                 record,
@@ -600,7 +617,8 @@ impl Machine for Validator {
         if phase == Phase::Serving && !self.hears_quorum() {
             self.shared.tails.excuse_outage(&self.cx);
         }
-        // This may set the clock, and all that follows must ask for its wake-ups by the new time.
+        // `beat` may adjust the clock, so it comes before the work below, which schedules its
+        // wake-ups by the time of day.
         let period_ms = self.cx.tuning.heartbeat_ms;
         if self.heartbeat.beats(&mut self.cx, period_ms) || changed {
             self.beat(now);

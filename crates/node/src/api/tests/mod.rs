@@ -1,4 +1,5 @@
-//! The API over a real archive and inbox, with the tests in the protocol's place.
+//! Tests of the API over a real archive and inbox. The tests themselves play the part of the
+//! protocol.
 
 mod outcomes;
 mod reading;
@@ -124,7 +125,7 @@ impl Fixture {
         self.handle.report.stands(self.genesis(), &process);
     }
 
-    /// Waits for what the API asks of the protocol.
+    /// Waits for the API to put something in the inbox, and takes it as the driver would.
     async fn turn(&self) -> Arrivals {
         let (inbox, deadline) = (
             self.handle.inbox.clone(),

@@ -31,7 +31,8 @@ impl Fixture {
             .contains(&format!("busy_total{{reason=\"{reason}\"}} {times}\n"))
     }
 
-    /// Packs the next request into one parcel and gives its receipts. Says whether it was `sole`.
+    /// Packs the next request into one parcel, and answers with its receipts. Returns whether the
+    /// request was `sole`.
     async fn pack(&self) -> bool {
         self.pack_call(self.turn().await.calls.remove(0))
     }
@@ -294,7 +295,8 @@ async fn once_the_protocol_is_full_requests_are_refused_without_it_until_one_is_
         };
         assert_eq!(tokio::join!(api.post_binary(&one), answer).0.status(), 200);
     };
-    // This reason is about one submission, which a client could choose so as to shut the door.
+    // This refusal is about one submission. It must not shut the door, or a client could choose a
+    // submission that does.
     refuse(BusyReason::LaneFull).await;
     refuse(BusyReason::TooManyWaiting).await;
 
