@@ -177,8 +177,8 @@ async fn follow_batches(handle: &Handle, log: &Server, mut validators: Validator
 
 /// The epoch whose batch to fetch now, if a server can prove that it is final.
 ///
-/// A seat serves only with the last `late_window` batches, and a new committee may be unable to sign
-/// another until it does. So a skip must land that far before a batch which is proved to exist.
+/// A seat serves only with the last `late_window` batches, and a new committee may be unable to
+/// sign another until it does. So a skip must land that far before a batch that is proved to exist.
 async fn epoch_to_fetch(genesis: &Genesis, next: Epoch, server: &Server) -> Result<Epoch> {
     let header = server.header(next).await;
     if genesis.epoch_at(unix_ms()) > next.plus(MOST_MISSED) || is_not_kept(&header) {

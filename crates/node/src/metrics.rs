@@ -192,8 +192,8 @@ impl Metrics {
 }
 
 /// The library writes OpenMetrics, which `promtool` and many other tools cannot read. For our
-/// metrics the formats differ in two ways: OpenMetrics ends with `# EOF`, and it leaves `_total` off
-/// a counter's name in the `HELP` and `TYPE` lines.
+/// metrics the formats differ in two ways: OpenMetrics ends with `# EOF`, and it leaves `_total`
+/// off a counter's name in the `HELP` and `TYPE` lines.
 fn to_prometheus_format(open_metrics: &str) -> String {
     let families = open_metrics
         .trim_end_matches("# EOF\n")

@@ -126,11 +126,13 @@ impl CatchUp {
         }
     }
 
-    /// Just after a rescue, cuts a peer's answer off at the first batch that the rescue may have replaced.
+    /// Just after a rescue, cuts a peer's answer off at the first batch that the rescue may have
+    /// replaced.
     ///
-    /// A liar may have kept such a batch, and it has a quorum's signatures. No honest validator has
-    /// it, so a batch is real if f + 1 peers have given it. A batch that is final at fewer has been
-    /// signed by f + 1 honest validators since the rescue. They take it from anyone, and the rest from them.
+    /// A liar may have kept a replaced batch, which still has a quorum's signatures. No honest
+    /// validator has one, so a batch is real if f + 1 peers have sent it. A real batch that fewer
+    /// peers hold has been signed by f + 1 honest validators since the rescue. Those validators
+    /// accept it from any peer, and the others can then get it from them.
     pub fn drop_unconfirmed(
         &mut self,
         cx: &Context,

@@ -6,7 +6,7 @@
 //!
 //! | kind | holds |
 //! |---|---|
-//! | [`POSITION`] | the sender's position, which goes with every message until the next such frame |
+//! | [`POSITION`] | the sender's position, for every message until the next such frame |
 //! | [`PLAIN`] | one message in its usual (Borsh) encoding |
 //! | [`PACKED`] | one message with its submissions shortened |
 //!
