@@ -255,3 +255,6 @@ What was wrong, how it was found, and what changed.
   a quorum's signatures, which such a batch has. A rescued validator now wants f + 1 peers' word or its own new signature, and a newcomer asks the anchor log.
 - **After a rescue, one liar could keep every validator from serving** (by reading, never released). It showed a replaced header as its latest, and
   each validator waited to catch up with it. A validator no longer waits for such a header just after a rescue, or once it is past that epoch.
+- **A dishonest registrar could exhaust every validator's memory for good** (by reading, never released), at about 2.5 GB an hour, even with
+  amendments that were never applied. Each kind now has 512 MiB, and more only when the committee names a new registrar. A liar could also pad a
+  fetched amendment to 1 MB with signatures, which its hash does not cover.

@@ -30,6 +30,9 @@ use crate::peers::Peers;
 use crate::proposal::{Judged, Proposal, UnjudgedAmendment};
 use crate::{Fault, Mark, Message, Record};
 
+/// How many valid proposals are remembered. Only a dishonest registrar signs so many with one number.
+const MOST_JUDGED: usize = 1024;
+
 struct PendingAmendment {
     proposal: Proposal,
     expires: Epoch,
@@ -217,12 +220,13 @@ impl Amendments {
             return;
         };
         let (kind, expires) = (signed.amendment.kind(), signed.amendment.expires);
+        let room = self.newest.check_room_in(&self.log, &signed.amendment);
         if proposal.from != self.newest.editions() {
             // It may still follow, if it was an amendment of the other kind that came between.
             if signed.amendment.follows() == self.newest.editions().of(kind) {
                 self.judge(cx, None, signed);
             }
-        } else if expires < first_open {
+        } else if expires < first_open || room.is_err() {
             self.judged.insert(proposal);
         } else if !self.pending.contains_key(&kind) {
             self.judged.insert(proposal);
@@ -270,6 +274,9 @@ impl Amendments {
             .retain(|_, pending| pending.expires >= first_open);
         self.announced
             .retain(|_, (at, _)| cx.now < *at + peers.silence_ms(cx));
+        while self.judged.len() > MOST_JUDGED {
+            self.judged.pop_first();
+        }
         if std::mem::take(&mut self.unexamined) {
             let successors = self.log.successors(self.newest.editions());
             for signed in successors.filter(|it| it.amendment.expires >= first_open) {
@@ -333,5 +340,54 @@ impl Amendments {
         live.map(|it| &it.proposal)
             .find(|it| holders(it).len() >= cx.committee().quorum())
             .copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_types::{Change, Registration, RegistryChange, SubmitterId};
+
+    use super::*;
+    use crate::fixtures::Network;
+
+    #[test]
+    fn amendments_that_expire_unapplied_fill_only_so_much_and_never_keep_out_the_committees() {
+        let (cx, network) = (&mut Network::new().context(), Network::new());
+        let base = Arc::new(Membership::clone(&network.genesis));
+        let mut peers = Peers::new(cx, 0);
+        let mut amendments = Amendments::new(Membership::clone(&base), AmendmentLog::default());
+        let mut is_kept = |change: &Change, epoch| {
+            amendments.tick(cx, &mut peers, epoch);
+            let signed = Arc::new(base.draft(change.clone(), epoch).sign(&base, []));
+            let after = Arc::new(base.apply(&signed.amendment).unwrap());
+            let hash = signed.amendment.hash();
+            let valid = UnjudgedAmendment {
+                source: None,
+                base: base.clone(),
+                signed,
+            };
+            amendments.on_judged(cx, Judged(valid, Some(after)), epoch);
+            amendments.log.get(&hash).is_some()
+        };
+
+        let register = |number| Registration {
+            submitter: SubmitterId(number),
+            key: None,
+            projects: [].into(),
+        };
+        let change = RegistryChange {
+            projects: Vec::new(),
+            submitters: (0..110_000).map(register).collect(),
+        };
+        let (most, heavy) = (
+            Membership::ROOM_PER_REGISTRAR / change.weight(),
+            Change::Registry(change),
+        );
+        let kept = (0..most + 3).filter(|epoch| is_kept(&heavy, Epoch(*epoch)));
+        assert_eq!(kept.count() as u64, most);
+
+        let mut council = base.council().clone();
+        council.registrar = Some(network.validators[0].public());
+        assert!(is_kept(&Change::Committee(council), Epoch(most + 3)));
     }
 }

@@ -103,6 +103,7 @@ impl Apply {
                 .output
                 .show(&json!(null), "The registry already says all of that.");
         }
+        membership.check_room(changes.iter().map(RegistryChange::weight).sum())?;
         for change in changes {
             let summary = summary(membership.registry(), &change);
             let expires = client.current_epoch().plus(self.lifetime);

@@ -116,6 +116,16 @@ pub enum AmendmentError {
          committee must sign to say that they are ready, which takes {0} more"
     )]
     NotReady(usize),
+    #[error(
+        "it needs {needed} bytes of the validators' memory, and the registrar has {left} left: \
+         the committee must name a new registrar, which brings more room"
+    )]
+    NoRoom { needed: u64, left: u64 },
+    #[error(
+        "too many of the registrar's amendments were never applied, and there is no room to keep \
+         another: the committee must name a new registrar, which brings more room"
+    )]
+    TooManyUnapplied,
     #[error(transparent)]
     Registry(#[from] RegistryError),
     #[error("{0}")]
@@ -139,6 +149,15 @@ impl Amendment {
         match self.change {
             Change::Committee(_) => AmendmentKind::Committee,
             Change::Registry(_) => AmendmentKind::Registry,
+        }
+    }
+
+    /// How much of the [registrar's room](Membership::ROOM_PER_REGISTRAR) it takes. The committee's
+    /// amendments take none, so a registrar that has used it all can still be dismissed.
+    pub fn weight(&self) -> u64 {
+        match &self.change {
+            Change::Committee(_) => 0,
+            Change::Registry(change) => change.weight(),
         }
     }
 

@@ -8,12 +8,15 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 
-use crate::{AmendmentKind, Edition, Editions, Hash, Membership, SignedAmendment};
+use crate::{AmendmentKind, Committee, Edition, Editions, Hash, Membership, SignedAmendment};
 
 /// The amendments that a server or client holds, whether or not they have been applied. It is cheap
 /// to clone.
 #[derive(Clone, Debug, Default)]
-pub struct AmendmentLog(OrdMap<Hash, Arc<SignedAmendment>>);
+pub struct AmendmentLog {
+    by_hash: OrdMap<Hash, Arc<SignedAmendment>>,
+    weight: u64,
+}
 
 /// A range of one chain of amendments that the requester lacks.
 #[derive(
@@ -38,19 +41,26 @@ pub struct MissingAmendments {
 impl AmendmentLog {
     /// Stores an amendment. Returns false if exactly this one was already stored.
     pub fn insert(&mut self, signed: Arc<SignedAmendment>) -> bool {
-        self.0
-            .insert(signed.amendment.hash(), signed.clone())
-            .is_none_or(|old| old != signed)
+        let old = self.by_hash.insert(signed.amendment.hash(), signed.clone());
+        if old.is_none() {
+            self.weight += signed.amendment.weight();
+        }
+        old.is_none_or(|old| old != signed)
+    }
+
+    /// The [weight](crate::Amendment::weight) of all its amendments together.
+    pub fn weight(&self) -> u64 {
+        self.weight
     }
 
     /// The amendment with this hash.
     pub fn get(&self, hash: &Hash) -> Option<&Arc<SignedAmendment>> {
-        self.0.get(hash)
+        self.by_hash.get(hash)
     }
 
     /// Every amendment, in order of hash.
     pub fn iter(&self) -> impl Iterator<Item = &Arc<SignedAmendment>> {
-        self.0.values()
+        self.by_hash.values()
     }
 
     /// The amendments that name these editions as their predecessors. They may be invalid.
@@ -107,8 +117,18 @@ impl MissingAmendments {
         let mut is_next = |signed: &Arc<SignedAmendment>| {
             std::mem::replace(&mut expected, signed.amendment.previous) == signed.amendment.hash()
                 && signed.size() <= SignedAmendment::MOST_BYTES
+                // The hash does not cover the signatures, so a liar could pad each amendment with them.
+                && signed.signatures.len() <= most_signatures(signed.amendment.kind())
         };
         !answer.is_empty() && answer.iter().all(&mut is_next)
+    }
+}
+
+/// The registrar signs alone. A committee amendment is signed by the present committee and by the next.
+fn most_signatures(kind: AmendmentKind) -> usize {
+    match kind {
+        AmendmentKind::Committee => 2 * Committee::SIZES.end(),
+        AmendmentKind::Registry => 1,
     }
 }
 

@@ -11,9 +11,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::{
-    Amendment, AmendmentError, AmendmentKind, Approval, Change, Charter, Committee, Council,
-    Domain, Edition, Editions, Epoch, GenesisError, Hash, Limits, Member, PublicKey, Registry,
-    SignedAmendment, ValidatorId,
+    Amendment, AmendmentError, AmendmentKind, AmendmentLog, Approval, Change, Charter, Committee,
+    Council, Domain, Edition, Editions, Epoch, GenesisError, Hash, Limits, Member, PublicKey,
+    Registry, SignedAmendment, ValidatorId,
 };
 
 /// One network's council and registry, after some amendments. It is cheap to clone.
@@ -26,9 +26,19 @@ pub struct Membership {
     council: Arc<Council>,
     committee: Committee,
     registry: Arc<Registry>,
+    /// The most that the applied registry amendments may weigh together.
+    room: u64,
+    /// What they do weigh.
+    room_used: u64,
 }
 
 impl Membership {
+    /// The [weight](crate::RegistryChange::weight) of amendments that a network has room for at first.
+    /// It gets as much again each time that the committee names a new registrar.
+    ///
+    /// That is enough for 1.5 million submitters with three projects each.
+    pub const ROOM_PER_REGISTRAR: u64 = 512 << 20;
+
     pub(crate) fn founded_by(charter: &Charter) -> Result<Self, GenesisError> {
         let (genesis_hash, council) = (
             Hash::tagged("tidemark/v1/genesis", charter),
@@ -42,6 +52,8 @@ impl Membership {
             committee: council.check()?,
             council: Arc::new(council),
             registry: Arc::new(charter.registry()?),
+            room: Self::ROOM_PER_REGISTRAR,
+            room_used: 0,
         })
     }
 
@@ -73,6 +85,7 @@ impl Membership {
             return Err(AmendmentError::Expired(amendment.expires));
         }
         self.authorize(signed)?;
+        self.check_room(amendment.weight())?;
         if let Change::Registry(change) = &amendment.change {
             change.check_keys()?;
         }
@@ -90,16 +103,55 @@ impl Membership {
         let mut next = self.clone();
         next.editions = self.editions.with(amendment.kind(), edition);
         match &amendment.change {
-            Change::Registry(change) => next.registry = Arc::new(self.registry.changed(change)?),
+            Change::Registry(change) => {
+                next.registry = Arc::new(self.registry.changed(change)?);
+                next.room_used += change.weight();
+            }
             Change::Committee(council) => {
                 next.committee = self
                     .council
                     .check_successor(council)
                     .map_err(AmendmentError::Council)?;
                 next.council = Arc::new(council.clone());
+                next.room = self.room_under(council);
             }
         }
         Ok(next)
+    }
+
+    /// Checks that there is room to apply amendments of this weight.
+    ///
+    /// [`apply`](Self::apply) leaves this out. Whoever rebuilds a membership applies all the registry's
+    /// amendments first, before those of the committee that made room for them.
+    pub fn check_room(&self, needed: u64) -> Result<(), AmendmentError> {
+        let left = self.room.saturating_sub(self.room_used);
+        if needed > left {
+            return Err(AmendmentError::NoRoom { needed, left });
+        }
+        Ok(())
+    }
+
+    /// Checks that a log has room to keep a valid amendment, which may never be applied. A validator
+    /// keeps those for ever too, so they have a room of their own, of the same size.
+    pub fn check_room_in(
+        &self,
+        log: &AmendmentLog,
+        amendment: &Amendment,
+    ) -> Result<(), AmendmentError> {
+        let left = self
+            .room
+            .saturating_sub(log.weight().saturating_sub(self.room_used));
+        if amendment.weight() > left && log.get(&amendment.hash()).is_none() {
+            return Err(AmendmentError::TooManyUnapplied);
+        }
+        Ok(())
+    }
+
+    /// The room once this council has taken over.
+    fn room_under(&self, next: &Council) -> u64 {
+        let has_new_registrar =
+            next.registrar.is_some() && next.registrar != self.council.registrar;
+        self.room + u64::from(has_new_registrar) * Self::ROOM_PER_REGISTRAR
     }
 
     /// Checks that an amendment is the next in its chain.
@@ -189,6 +241,7 @@ impl Membership {
             editions: self.editions.with(AmendmentKind::Committee, edition),
             committee: Committee::new(council.validators.len())?,
             council: council.clone(),
+            room: self.room_under(council),
             ..self.clone()
         })
     }

@@ -74,6 +74,13 @@ impl Project {
 }
 
 impl RegistryChange {
+    /// Roughly how many bytes of memory a validator needs for this change: for the amendment that
+    /// carries it, which is kept for ever, and for its records in the registry.
+    pub fn weight(&self) -> u64 {
+        let assignments: usize = self.submitters.iter().map(|it| it.projects.len()).sum();
+        (1024 + 1024 * self.projects.len() + 320 * self.submitters.len() + 8 * assignments) as u64
+    }
+
     /// Checks that each key is sound, so that only its holder can sign for it. This costs ten times
     /// as much as applying the change, so it is not repeated for an amendment that a final header
     /// names.

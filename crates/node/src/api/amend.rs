@@ -66,6 +66,7 @@ impl Api {
         let (membership, log) = (self.reader.membership()?, library.log());
         let epoch = self.reader.schedule()?.open[0].epoch;
         membership.judge(signed, epoch)?;
+        membership.check_room_in(&log, &signed.amendment)?;
 
         let is_rival = |other: &&Arc<SignedAmendment>| {
             other.amendment.kind() == signed.amendment.kind()

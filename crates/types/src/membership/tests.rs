@@ -344,3 +344,80 @@ fn what_validators_sign_in_one_era_means_nothing_to_a_reader_of_the_one_before()
         [false, false, true]
     );
 }
+
+/// A heavy amendment, which adds or rewrites 110,000 submitters.
+fn heavy(before: &Membership, registrar: u8) -> SignedAmendment {
+    signed(before, adding(0..110_000, 20), &[registrar])
+}
+
+#[test]
+fn a_registrar_runs_out_of_room_and_the_committee_can_still_replace_it() {
+    let start = genesis(0);
+    let (mut full, mut log) = (Membership::clone(&start), AmendmentLog::default());
+    let needed = heavy(&start, REGISTRAR).amendment.weight();
+    for _ in 0..Membership::ROOM_PER_REGISTRAR / needed {
+        let next = heavy(&full, REGISTRAR);
+        full = full.judge(&next, Epoch(5)).unwrap();
+        log.insert(Arc::new(next));
+    }
+    assert_eq!(full.editions().registry.number, 15);
+    let left = Membership::ROOM_PER_REGISTRAR % needed;
+    assert_eq!(
+        error(&full, &heavy(&full, REGISTRAR)),
+        AmendmentError::NoRoom { needed, left }
+    );
+
+    // Only a new registrar brings more room, whether its council comes in an amendment or in a header.
+    let mut naming = |registrar: Option<u8>| {
+        let mut council = full.council().clone();
+        council.registrar = registrar.map(|seed| secret(seed).public());
+        council.limits.bar_epochs += 1;
+        let amendment = signed(&full, Change::Committee(council.clone()), &[0, 1, 2]);
+        let after = full.judge(&amendment, Epoch(5)).unwrap();
+        let announced = full.under(after.editions().committee, &Arc::new(council));
+        assert_eq!(
+            announced.unwrap().check_room(needed),
+            after.check_room(needed)
+        );
+        log.insert(Arc::new(amendment));
+        after
+    };
+    assert!(naming(None).check_room(needed).is_err());
+    assert!(naming(Some(REGISTRAR)).check_room(needed).is_err());
+    let replaced = naming(Some(10));
+    let more = heavy(&replaced, 10);
+    let last = replaced.judge(&more, Epoch(5)).unwrap();
+
+    log.insert(Arc::new(more));
+    let rebuilt = start.after(&log.path(start.editions(), last.editions()).unwrap());
+    assert_eq!(
+        (rebuilt.room, rebuilt.room_used),
+        (last.room, last.room_used)
+    );
+}
+
+#[test]
+fn there_is_room_for_a_million_and_a_half_submitters_with_three_projects_each() {
+    let submitter = Registration {
+        submitter: SubmitterId(0),
+        key: None,
+        projects: [0, 1, 2].map(crate::ProjectId).into(),
+    };
+    let change = RegistryChange {
+        projects: Vec::new(),
+        submitters: vec![submitter; 20_000],
+    };
+    assert_eq!(genesis(0).check_room(75 * change.weight()), Ok(()));
+}
+
+#[test]
+fn a_fetched_amendment_cannot_be_padded_with_signatures() {
+    let mut fetched = signed(&genesis(0), adding(0..1, 20), &[REGISTRAR]);
+    let missing = crate::MissingAmendments {
+        last: fetched.amendment.hash(),
+        after: 0,
+    };
+    assert!(missing.are_met_by(&[Arc::new(fetched.clone())]));
+    fetched.signatures = vec![fetched.signatures[0]; 10_000];
+    assert!(!missing.are_met_by(&[Arc::new(fetched)]));
+}
