@@ -5,6 +5,7 @@ import json
 import random
 import secrets
 import time
+from collections.abc import Iterable
 from itertools import count, cycle
 
 from nacl.signing import SigningKey
@@ -107,7 +108,9 @@ class Clients:
                 await asyncio.sleep(pause * self.genesis.length)
                 await self.send(draw.choice(order), genuine, "once", draw)
 
-    async def insist(self, order: list[int], submissions: list[Json], draw: random.Random) -> None:
+    async def insist(
+        self, order: Iterable[int], submissions: list[Json], draw: random.Random
+    ) -> None:
         """Fails over for two epochs, until a validator that is not lying gives every receipt."""
         give_up = time.time() + 2 * self.genesis.length
         attempts: list[asyncio.Task[Exchange]] = []

@@ -9,6 +9,7 @@ from itertools import permutations
 from typing import TypeVar
 
 import amendments
+import eras
 import liveness
 import observers
 import pace
@@ -28,7 +29,8 @@ DOCTORS: dict[Check, Callable[[Facts], Doctored]] = {}
 def missed_by(check: Check, facts: Facts) -> list[str]:
     """What was done to each doctored record that `check` let pass."""
     try:
-        return [what for what, record in DOCTORS[check](facts) if not any(check(Facts(record)))]
+        doctored = DOCTORS[check](facts)
+        return [what for what, record in doctored if not any(check(type(facts)(record)))]
     except NothingToDoctor:
         return ["the record has nothing of the kind that this check judges"]
 
@@ -517,3 +519,79 @@ def overlapping_keys(facts: Facts) -> Doctored:
             e for e in facts.record.exchanges if e.route != "submit" or e.subject["manner"] != key
         ]
         yield f"the {key} never taken", replace(facts.record, exchanges=unsent)
+
+
+@against(eras.reported_batches_stay_in_every_era)
+def batches_lost_in_growth(facts: Facts) -> Doctored:
+    read = first(e for e in reversed(facts.replies("binary")))
+    yield "a lost batch", swap(facts, read, subject=[0], status=404, body={"code": "not_final"})
+    yield "a step back", edit(facts, facts.replies("latest")[-1], "epoch", lambda _: 0)
+
+
+@against(eras.refusals_are_truthful_in_every_era)
+def false_refusals_in_growth(facts: Facts) -> Doctored:
+    yield from DOCTORS[safety.refusals_are_truthful](facts)
+    for manner, code in [
+        ("insistent", "handed_over"),
+        ("insistent", "not_assigned"),
+        ("assigned at first", "not_assigned"),
+    ]:
+        sent = first(a.exchange for a in facts.receipts if a.exchange.subject["manner"] == manner)
+        refusal = {"code": code, "status": eras.STATUSES[code]}
+        yield f"a false {code}", swap(facts, sent, status=refusal["status"], body=refusal)
+
+
+@against(eras.newcomers_and_new_disks_get_the_history)
+def empty_newcomers(facts: Facts) -> Doctored:
+    yield "never whole", rephase(facts, forgetful=[max(facts.validators)])
+
+
+@against(eras.the_mesh_grew_and_was_replaced)
+def no_growth(facts: Facts) -> Doctored:
+    last = facts.anchored[eras.of_eras(facts).handovers[-1]["epoch"]]
+    yield "a handover too few", edit(facts, last, "batch.header.handover", lambda _: None)
+    yield "no later receipt", keep(facts, lambda e: e.route != "submit" or e.asked < last.answered)
+    founder = "batch.header.handover.validators.0.name"
+    yield "a founder who stays", edit(facts, last, founder, lambda _: "validator-0")
+
+
+@against(eras.only_those_with_the_right_are_listed)
+def trespassers(facts: Facts) -> Doctored:
+    sent = first(a.exchange for a in reversed(facts.receipts))
+    for manner in ("assigned at first", "revoked", "on a retired project"):
+        yield (
+            f"listed though {manner}",
+            swap(facts, sent, subject=sent.subject | {"manner": manner}),
+        )
+    yield (
+        "never refused",
+        keep(
+            facts, lambda e: e.route != "submit" or e.status < 400 and "refused" not in str(e.body)
+        ),
+    )
+
+
+@against(eras.bad_amendments_get_clear_errors)
+def unclear_errors(facts: Facts) -> Doctored:
+    post = first(e for e in facts.record.exchanges if e.route == "amendment")
+    yield "one taken", swap(facts, post, status=200, body={})
+    yield "another code", edit(facts, post, "code", lambda _: "malformed")
+    yield "none posted", keep(facts, lambda exchange: exchange.route != "amendment")
+
+
+@against(eras.bad_amendments_change_nothing)
+def bad_amendments_applied(facts: Facts) -> Doctored:
+    post = first(e for e in facts.record.exchanges if e.route == "amendment")
+    last, editions = facts.anchored[max(facts.anchored)], "batch.header.schedule.open.-1.editions"
+    yield "applied", edit(facts, last, f"{editions}.committee.hash", lambda _: post.subject["hash"])
+    yield "one too many", edit(facts, last, f"{editions}.registry.number", lambda n: n + 1)
+
+
+@against(eras.the_audit_finds_nothing)
+def failed_audits(facts: Facts) -> Doctored:
+    yield "a finding", replace(facts.record, audit={"status": 1, "report": "receipt_not_honoured"})
+
+
+@against(eras.the_growth_met_every_case)
+def idle_growth(facts: Facts) -> Doctored:
+    return DOCTORS[liveness.the_run_met_every_case](facts)

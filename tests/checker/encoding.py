@@ -54,6 +54,8 @@ STRUCTS = {
         "Acks": "signers:Set signatures:[Signature] checkers:Set",
         "ParcelHeader": "epoch:u64 lane:u8 height:u32 previous:Hash count:u32 root:Hash"
         " shown:Hash? closes:bool",
+        "RegistryChange": "projects:[Project] submitters:[Registration]",
+        "Registration": "submitter:u32 key:Key? projects:[u32]",
         "JamProof": "second:u64 signatures:Quorum",
         "Offer": "batch:SignedHeader results:[ProjectResult]",
     }.items()

@@ -83,6 +83,9 @@ class Facts:
                 # A handover that fails leaves every later batch unsigned, which is then reported.
                 flaw_in(self.genesis.follow, line.body["batch"])
 
+    def last_committee(self) -> set[int]:
+        return self.validators
+
     def phase_at(self, moment: float) -> Phase:
         index = bisect_right(self.record.phases, moment, key=lambda phase: phase.begun)
         return self.record.phases[max(0, index - 1)]

@@ -124,7 +124,7 @@ def all_history_is_served(facts: Facts) -> Evidence:
         (e.server, *e.subject) for e in facts.replies("batch", "binary") if e.asked > last.done
     }
     for epoch in (e for e, line in facts.anchored.items() if line.answered < last.begun):
-        for server in {ANCHOR, *facts.validators} - set(last.liars):
+        for server in {ANCHOR, *facts.last_committee()} - set(last.liars):
             if (server, epoch) not in served:
                 yield f"{name(server)} did not serve epoch {epoch}"
         if epoch not in facts.entries:

@@ -15,6 +15,7 @@ from aiohttp import ClientSession, TCPConnector
 
 import amendments
 import doctor
+import eras
 import liveness
 import observers
 import pace
@@ -22,7 +23,9 @@ import safety
 import vectors
 from clients import Clients
 from facts import Facts
+from growth import LOAD_EPOCHS, OPERATORS, Followers, Growth
 from mesh import CORES, Mesh
+from operators import Operators
 from readers import Readers
 from record import ANCHOR, Record
 from scenes import Scenes
@@ -54,14 +57,22 @@ def options() -> argparse.Namespace:
         action="store_true",
         help="replace every disk, and keep agreements slow longer",
     )
+    parser.add_argument(
+        "--growth",
+        action="store_true",
+        help="in place of the usual faults, grow from 4 validators to 25 and replace them all",
+    )
     return parser.parse_args()
 
 
-async def observe(mesh: Mesh, rounds: int, thorough: bool) -> None:
+def session() -> ClientSession:
     # Idle connections are dropped well before a server would drop them under us.
     connector = TCPConnector(limit=0, keepalive_timeout=5)
-    session = ClientSession(connector=connector, read_bufsize=1 << 22)
-    async with session as http, asyncio.TaskGroup() as tasks:
+    return ClientSession(connector=connector, read_bufsize=1 << 22)
+
+
+async def observe(mesh: Mesh, rounds: int, thorough: bool) -> None:
+    async with session() as http, asyncio.TaskGroup() as tasks:
         readers = Readers(mesh, http, tasks)
         scenes = Scenes(readers)
         chores = [readers.poll(), readers.offer_forgeries(), readers.collect_evidence()]
@@ -81,6 +92,24 @@ async def observe(mesh: Mesh, rounds: int, thorough: bool) -> None:
         await clients.finish()
         await read_back(readers)
         await watchers.read_back(readers.due[ANCHOR])
+        for task in readers.pending:
+            task.cancel()
+
+
+async def observe_growth(mesh: Operators) -> None:
+    async with session() as http, asyncio.TaskGroup() as tasks:
+        readers = Readers(mesh, http, tasks)
+        growth, clients = Growth(readers), Followers(readers)
+        await growth.begin()
+        chores = [readers.poll(), readers.offer_forgeries(), readers.await_outcomes()]
+        for work in [*chores, clients.run()]:
+            readers.meanwhile(work)
+        mesh.start_load("load", mesh.load, epochs=LOAD_EPOCHS)
+        await growth.grow_and_replace()
+        await asyncio.to_thread(mesh.await_load)
+        await clients.finish()
+        await read_back(readers)
+        await asyncio.to_thread(mesh.audit)
         for task in readers.pending:
             task.cancel()
 
@@ -105,18 +134,25 @@ async def read_back(readers: Readers) -> None:
 def make_record(arguments: argparse.Namespace, folder: Path) -> Record:
     program = Path(os.environ["TIDEMARK"]).resolve()
     size, load, seed = arguments.validators, arguments.load, arguments.seed
-    print(f"{size} validators, {load} of quarry, seed {seed}, on {CORES} cores, in {folder}")
-    mesh = Mesh(program, folder, size, arguments.epoch_ms, load, arguments.overload, seed)
+    sizes = "4 to 25" if arguments.growth else size
+    print(f"{sizes} validators, {load} of quarry, seed {seed}, on {CORES} cores, in {folder}")
+    mesh: Mesh
+    if arguments.growth:
+        mesh = Operators(program, folder, OPERATORS, arguments.epoch_ms, load, seed)
+        run = observe_growth(mesh)
+    else:
+        mesh = Mesh(program, folder, size, arguments.epoch_ms, load, arguments.overload, seed)
+        run = observe(mesh, arguments.rounds, arguments.thorough)
     try:
-        asyncio.run(observe(mesh, arguments.rounds, arguments.thorough))
+        asyncio.run(run)
     finally:
         mesh.end(mesh.running)
         mesh.record.save(folder / "record.json.gz")
     return mesh.record
 
 
-def judge(record: Record) -> bool:
-    facts = Facts(record)
+def judge(record: Record, growth: bool) -> bool:
+    facts = eras.EraFacts(record) if growth else Facts(record)
     print(f"\n{len(record.exchanges)} exchanges:", end=" ")
     print(", ".join(f"{count} {case}" for case, count in sorted(liveness.seen(facts).items())))
     for what, waits in {
@@ -130,8 +166,9 @@ def judge(record: Record) -> bool:
         )
     print(*pace.figures(facts), sep="\n")
     overloaded = any(phase.overloaded for phase in record.phases)
+    checks = eras.CHECKS if growth else CHECKS + (pace.OVERLOAD_CHECKS if overloaded else [])
     sound = True
-    for check in CHECKS + (pace.OVERLOAD_CHECKS if overloaded else []):
+    for check in checks:
         found = list(check(facts))
         missed = [] if found else doctor.missed_by(check, facts)
         verdict = f"VIOLATED {len(found)} times" if found else "BLIND" if missed else "ok"
@@ -145,11 +182,11 @@ def main() -> None:
     vectors.check()
     gc.disable()  # the record only grows, and a collection would stall the clients' stopwatches
     if arguments.recheck:
-        sys.exit(not judge(Record.load(arguments.recheck / "record.json.gz")))
+        sys.exit(not judge(Record.load(arguments.recheck / "record.json.gz"), arguments.growth))
     # Only named here: `tidemark layout` refuses a folder that exists.
     scratch = Path(tempfile.gettempdir(), f"tidemark-checker-{secrets.token_hex(4)}")
     folder = (arguments.out or scratch).resolve()
-    if not judge(make_record(arguments, folder)):
+    if not judge(make_record(arguments, folder), arguments.growth):
         sys.exit(f"FAILED. The record and the logs are in {folder}")
     if not arguments.out:
         shutil.rmtree(folder)

@@ -67,11 +67,21 @@ class Mesh:
         overload: float,
         seed: int,
     ) -> None:
+        self.prepare(program, folder, size, load, overload, seed)
+        self.port = free_ports(2 * size + 5) + 4  # the observers listen below the anchor log
+        self.found(epoch_ms)
+        self.relays = [self.relay(self.validators[i::CORES]) for i in range(min(size, CORES))]
+        for validator in self.validators:
+            self.run("init", "--config", self.config(validator))
+
+    def prepare(
+        self, program: Path, folder: Path, size: int, load: float, overload: float, seed: int
+    ) -> None:
+        """Notes the terms of the run, and that nothing is running or harmed yet."""
         self.program, self.folder, self.seed = program, folder, seed
         self.load, self.overload = load, overload
         self.validators = list(range(size))
         self.servers = [ANCHOR, *self.validators]
-        self.port = free_ports(2 * size + 5) + 4  # the observers listen below the anchor log
         self.running: dict[str, Process] = {}
         self.frozen: set[int] = set()
         self.cuts: list[list[int]] = []
@@ -81,10 +91,6 @@ class Mesh:
         self.forgetful: set[int] = set()
         self.liars: set[int] = set()
         self.lost_disks: list[int] = []
-        self.found(epoch_ms)
-        self.relays = [self.relay(self.validators[i::CORES]) for i in range(min(size, CORES))]
-        for validator in self.validators:
-            self.run("init", "--config", self.config(validator))
 
     def found(self, epoch_ms: int) -> None:
         """Lays out a network, and registers our own keys between the load's and the liars'."""
@@ -164,11 +170,11 @@ class Mesh:
         for process in doomed.values():
             process.wait()
 
-    def start_load(self, label: str, scale: float, *options: object) -> None:
+    def start_load(self, label: str, scale: float, *options: object, epochs: int = 100_000) -> None:
         self.spawn(
             *(label, self.program, "load", "--mesh", self.folder / "mesh.json"),
             *("--workload", "quarry", "--scale", scale, "--seed", self.seed),
-            *("--epochs", 100_000, "--out", self.folder / label, *options),
+            *("--epochs", epochs, "--out", self.folder / label, *options),
         )
 
     def start_observer(self, server: int, *options: object) -> None:

@@ -58,6 +58,7 @@ class Record:
     observed: list[Exchange] = field(default_factory=list)  # those with the observers
     phases: list[Phase] = field(default_factory=list)
     exits: list[str] = field(default_factory=list)  # processes that ended unasked
+    audit: Json = None  # with `--growth`, the status and the report of `tidemark audit` on the load
 
     def save(self, path: Path) -> None:
         path.write_bytes(gzip.compress(json.dumps(vars(self)).encode(), 1))

@@ -203,7 +203,7 @@ def gaps_are_empty(facts: Facts) -> Evidence:
         header = facts.header(epoch)
         if not header["digests"] and (header["entries"]["count"] or header["results"]["count"]):
             yield f"epoch {epoch} is a gap with contents"
-        if 0 < len(header["digests"]) < facts.genesis.quorum:
+        if 0 < len(header["digests"]) < facts.genesis.era_of(epoch).quorum:
             yield f"epoch {epoch} was made from the digests of only {header['digests']}"
 
 
