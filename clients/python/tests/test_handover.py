@@ -91,5 +91,7 @@ def test_a_client_follows_a_change_of_committee(tmp_path: Path, processes: ExitS
         Genesis.read(mesh / "genesis.json").verify_receipt(receipts[-1])
 
     # A reader that starts now passes through the handover as it follows the batches.
-    batches = Client.open(mesh / "mesh.json").follow(0)
+    reader = Client.open(mesh / "mesh.json")
+    batches = reader.follow(0)
     assert [next(batches).epoch for _ in range(first + 1)] == [*range(first + 1)]
+    assert urls["validators"][0] not in reader.validators

@@ -86,7 +86,7 @@ class AsyncClient:
     ) -> None:
         self.genesis = genesis
         self._founders = list(dict.fromkeys(url.rstrip("/") for url in validators))
-        self._names = {url.rstrip("/"): name for url, name in (names or {}).items()}
+        self.names = {url.rstrip("/"): name for url, name in (names or {}).items()}
         self._rosters: dict[int, Roster] = {}
         self.anchor = anchor.rstrip("/")
         self._http = Http(genesis)
@@ -100,7 +100,7 @@ class AsyncClient:
     def _roster(self, at_least: int = 0) -> Roster:
         number = max(at_least, self.genesis.era_at(self.genesis.current_epoch()).number)
         if number not in self._rosters:
-            self._rosters[number] = Roster(self.genesis.eras[number], self._founders, self._names)
+            self._rosters[number] = Roster(self.genesis.eras[number], self._founders, self.names)
         return self._rosters[number]
 
     @classmethod

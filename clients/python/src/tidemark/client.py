@@ -20,22 +20,33 @@ T = TypeVar("T")
 class Client:
     """A blocking client of one network, which threads may share.
 
-    It asks the first of `validators` first.
+    Its arguments are those of `AsyncClient`.
     """
 
-    def __init__(self, genesis: Genesis, validators: list[str], anchor: str) -> None:
-        self._inner = AsyncClient(genesis, validators, anchor)
-        self.genesis, self.validators, self.anchor = genesis, self._inner.validators, anchor
+    def __init__(
+        self,
+        genesis: Genesis,
+        validators: list[str],
+        anchor: str,
+        names: Mapping[str, str] | None = None,
+    ) -> None:
+        self._inner = AsyncClient(genesis, validators, anchor, names)
+        self.genesis, self.anchor = genesis, anchor
         self._loop = asyncio.new_event_loop()
         thread = threading.Thread(target=_serve, args=[self._loop, self._inner], daemon=True)
         thread.start()
         self._stop = weakref.finalize(self, _stop, self._loop, thread)
 
+    @property
+    def validators(self) -> list[str]:
+        """The URLs of the present committee's validators, as far as this client knows."""
+        return self._inner.validators
+
     @classmethod
     def open(cls, path: str | Path) -> Self:
         """Reads a `mesh.json`, and prefers a random validator to spread the load."""
         described = AsyncClient.open(path)
-        return cls(described.genesis, described.validators, described.anchor)
+        return cls(described.genesis, described.validators, described.anchor, described.names)
 
     @classmethod
     def connect(cls, url: str, network: bytes | str) -> Self:
@@ -43,7 +54,7 @@ class Client:
         # The calling thread may be running an event loop already, as a notebook's does.
         with ThreadPoolExecutor(1) as thread:
             described = thread.submit(asyncio.run, AsyncClient.connect(url, network)).result()
-        return cls(described.genesis, described.validators, described.anchor)
+        return cls(described.genesis, described.validators, described.anchor, described.names)
 
     def close(self) -> None:
         """Closes its connections. That also happens when it is no longer referred to."""
