@@ -258,3 +258,9 @@ What was wrong, how it was found, and what changed.
 - **A dishonest registrar could exhaust every validator's memory for good** (by reading, never released), at about 2.5 GB an hour, even with
   amendments that were never applied. Each kind now has 512 MiB, and more only when the committee names a new registrar. A liar could also pad a
   fetched amendment to 1 MB with signatures, which its hash does not cover.
+- **A registry amendment was lost if the whole committee was being replaced** (the second checker, never released). The old committee could no longer
+  apply it, and nobody gave it to the new one. The client now hands it in again whenever another committee takes office.
+- **After a lost disk or a missed handover, a validator refused every amendment as `recovering`, for good** (the second checker, never released). It
+  never fetched the committee's amendment, which voting does not need. It now fetches whatever a header names and it lacks.
+- **A process with no seat called an old batch the latest while it caught up** (the second checker, never released), and told clients that it was not in the
+  committee before it could know. It is now `behind` while two batches or more are overdue.

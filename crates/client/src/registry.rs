@@ -144,7 +144,7 @@ impl Client {
         let amendment = &signed.amendment;
         let mut schedule = self.latest_schedule().await?;
         let mut batches = self.follow(schedule.open[0].epoch);
-        let (kind, mut handed) = (amendment.kind(), false);
+        let (kind, mut handed_to) = (amendment.kind(), None);
         loop {
             let applies = |editions: Editions| editions.of(kind).number >= amendment.number;
             if let Some(terms) = schedule.open.iter().find(|terms| applies(terms.editions)) {
@@ -161,8 +161,13 @@ impl Client {
                     AmendmentError::Expired(amendment.expires).into(),
                 ));
             }
-            if !std::mem::replace(&mut handed, true) {
-                self.hand_in(signed).await?;
+            // A committee that hands over does not pass on the amendments that it has not applied.
+            let era = self.roster().era.number();
+            if handed_to.replace(era) != Some(era) {
+                match self.hand_in(signed).await {
+                    Err(_) if self.roster().era.number() != era => continue,
+                    outcome => outcome?,
+                }
             }
             schedule = batches.next().await?.batch.header.schedule;
         }

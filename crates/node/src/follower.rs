@@ -266,23 +266,26 @@ async fn fill_gaps(handle: &Handle, log: &Server, mut validators: Validators) ->
     }
 }
 
-/// Fetches the amendments that the batches name. In a committee of newcomers, no peer would have
-/// them.
+/// Fetches the amendments that the batches name and the library lacks.
+///
+/// A seat asks its peers too, but in a committee of newcomers no peer has them. Nor does a seat ask
+/// for the committee's amendments, since headers tell it the council. The API needs those as well.
 async fn follow_amendments(handle: &Handle, mut validators: Validators) -> Error {
+    let mut held = handle.history.genesis().editions();
     loop {
         sleep(POLL).await;
-        let (genesis, latest) = (handle.history.genesis(), handle.history.latest().pop());
-        // A seat that has every batch is still behind for as long as it lacks an amendment.
-        let is_in_need = handle.report.wants_batches() || handle.state() == State::Behind;
-        let Some(latest) = latest.filter(|_| is_in_need) else {
+        let Some(latest) = handle.history.latest().pop() else {
             continue;
         };
-        let editions = latest.header().schedule.newest().editions;
-        if let Err(missing) = handle.library().log().path(genesis.editions(), editions)
-            && let Some(server) = validators.any(&genesis)
-        {
-            let found = server.amendments(missing).await.into_iter().flatten();
-            found.for_each(|signed| handle.inbox.news(ShellInput::Amendment(signed)));
+        let named = latest.header().schedule.newest().editions;
+        match handle.library().log().path(held, named) {
+            Ok(_) => held = named,
+            Err(missing) => {
+                if let Some(server) = validators.any(&handle.history.genesis()) {
+                    let found = server.amendments(missing).await.into_iter().flatten();
+                    found.for_each(|signed| handle.inbox.news(ShellInput::Amendment(signed)));
+                }
+            }
         }
     }
 }

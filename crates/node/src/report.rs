@@ -289,6 +289,8 @@ impl Report {
                 (status.open, status.peers) = (Vec::new(), Vec::new());
                 if process.has_forgotten {
                     State::Recovering
+                } else if process.is_overdue {
+                    State::Behind
                 } else {
                     State::Observing
                 }

@@ -114,6 +114,8 @@ impl Apply {
                 Some(key) => {
                     let signed = amendment.clone().sign(&membership, [key]);
                     if let Some(folder) = &self.save {
+                        std::fs::create_dir_all(folder)
+                            .with_context(|| format!("cannot create {}", folder.display()))?;
                         write_json(
                             &folder.join(format!("registry-{number}-{hash}.json")),
                             &signed,

@@ -15,8 +15,8 @@ use std::mem;
 use std::sync::Arc;
 
 use tidemark_types::{
-    Claim, Epoch, Era, Evidence, FinalBatch, Genesis, RefusalCode, SecretKey, SignedAmendment,
-    SignedHeader,
+    Claim, Epoch, Era, Evidence, FinalBatch, Genesis, Refusal, RefusalCode, SecretKey,
+    SignedAmendment, SignedHeader,
 };
 
 use self::records::SeatRecords;
@@ -86,6 +86,9 @@ pub struct ProcessStatus {
     pub next_epoch: Epoch,
     /// Whether no seat can be relied on for that epoch's batch, so that the shell must fetch it.
     pub wants_batches: bool,
+    /// Whether, by the clock, more than one batch is due that is not here. A process with no seat
+    /// has no peers to tell it that it is behind.
+    pub is_overdue: bool,
     /// Whether a seat in the next era would have to sit out, because the disk was lost.
     pub has_forgotten: bool,
     /// A seat that it cannot take, and why.
@@ -161,7 +164,7 @@ impl<M: Machine> Seats<M> {
             .last_key_value()
             .filter(|(era, _)| !self.is_over(**era))
         else {
-            let answers = vec![Err(RefusalCode::HandedOver.into()); request.submissions.len()];
+            let answers = vec![Err(self.refusal_without_seat(now)); request.submissions.len()];
             return self.replies.push(Reply {
                 ticket: request.ticket,
                 answers,
@@ -292,6 +295,7 @@ impl<M: Machine> Seats<M> {
         };
         ProcessStatus {
             wants_batches: !seat.as_ref().is_some_and(is_reliable),
+            is_overdue: self.is_overdue(now),
             has_forgotten: self
                 .seat_records
                 .has_forgotten(genesis, self.ledger.schedule().agreements),
@@ -309,6 +313,24 @@ impl<M: Machine> Seats<M> {
     /// The newest evidence against each validator of its seats' eras that has forked.
     pub fn evidence(&self) -> Vec<Evidence> {
         self.seats.values().flat_map(Machine::evidence).collect()
+    }
+
+    fn is_overdue(&self, now: Now) -> bool {
+        self.genesis().epoch_at(now.unix_ms) > self.ledger.next_epoch().next()
+    }
+
+    /// What a client is told when no seat can take its request.
+    fn refusal_without_seat(&self, now: Now) -> Refusal {
+        let (genesis, key) = (self.genesis(), self.setup.key.public());
+        let is_member = |era: &Era| era.membership.validator_with(&key).is_some();
+        // A process that is behind may have joined in a handover that it has yet to hear of.
+        let may_have_joined =
+            self.is_overdue(now) && !genesis.eras().iter().any(|era| is_member(era));
+        if may_have_joined || is_member(genesis.newest()) {
+            RefusalCode::Recovering.retry_after(2 * self.setup.tuning.heartbeat_ms)
+        } else {
+            RefusalCode::HandedOver.into()
+        }
     }
 
     fn write(&mut self, era: u64, record: Record) {

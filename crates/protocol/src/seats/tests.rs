@@ -2,7 +2,7 @@ use tidemark_types::{Change, Membership, Schedule};
 
 use super::*;
 use crate::Validator;
-use crate::fixtures::{Network, no_signatures};
+use crate::fixtures::{Network, claim, no_signatures};
 use crate::reduce::gap;
 
 /// In a committee of newcomers no peer has the amendments, and the shell fetches several at a time.
@@ -48,4 +48,42 @@ fn a_seat_takes_every_amendment_that_the_shell_has_fetched_for_it() {
 
     let mut jobs = seats.step(now).into_iter().flat_map(|(_, step)| step.jobs);
     assert!(jobs.any(|job| format!("{job:?}") == "apply 2 amendments"));
+}
+
+#[test]
+fn a_process_without_a_seat_says_that_it_has_none_only_once_it_has_caught_up() {
+    let network = Network::new();
+    let setup = ProcessSetup {
+        genesis: Arc::new(network.genesis.clone()),
+        key: SecretKey::from_seed([99; 32]),
+        shares: Vec::new(),
+        version: VERSION,
+        nonce: 0,
+        workers: 1,
+        tuning: Tuning::default(),
+    };
+    let make: MakeSeat<Validator> = Box::new(Validator::new);
+    let mut seats = Seats::new(setup, Vec::new(), Vec::new(), make);
+    let now = Now {
+        unix_ms: network.genesis.start_ms(Epoch(3)),
+        steady_ms: 0,
+    };
+    let submission = claim(0, 3, 0).sign(&network.genesis, &network.validators[0]);
+    let answers = network.batches(3).into_iter().map(|batch| {
+        let request = Request {
+            ticket: crate::Ticket(0),
+            submissions: vec![submission],
+            sole: false,
+        };
+        seats.submit(now, request);
+        let refusal = seats.replies.pop().unwrap().answers.remove(0).unwrap_err();
+        let is_overdue = seats.status(now).is_overdue;
+        seats.hear(now, ShellInput::Batch(Arc::new(batch)));
+        (refusal.code, is_overdue)
+    });
+    let (behind, caught_up) = (
+        (RefusalCode::Recovering, true),
+        (RefusalCode::HandedOver, false),
+    );
+    assert_eq!(Vec::from_iter(answers), [behind, behind, caught_up]);
 }

@@ -65,7 +65,10 @@ pub async fn check(
         State::Recovering if status.validator.is_none() => {
             bail!("a newcomer needs a data folder on which `tidemark init` has been run")
         }
-        State::Starting | State::Recovering | State::Behind | State::NoQuorum => {
+        // A newcomer is `behind` whenever the mesh is slow, so only its last epoch counts.
+        State::Starting | State::Recovering | State::Behind | State::NoQuorum
+            if status.validator.is_some() =>
+        {
             bail!("your validator is not ready: see `tidemark status`")
         }
         _ => ensure!(

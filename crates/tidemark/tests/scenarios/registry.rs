@@ -455,3 +455,53 @@ async fn the_registry_outlives_its_whole_committee_and_its_registrar() {
     }
     clear_away(mesh);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_amendment_that_is_handed_to_a_leaving_committee_reaches_the_next() {
+    let (mesh, _) = start_with("registry-leaving", 0, (4..8).collect()).await;
+    let (client, nodes) = (
+        mesh.client().unwrap(),
+        Vec::from_iter((0..8).map(Node::Validator)),
+    );
+    let register = async {
+        while client.anchor().handovers(0).await.unwrap().is_empty() {
+            sleep(Duration::from_millis(50)).await;
+        }
+        apply(&mesh, "project near open").await
+    };
+    let (handed_over, in_force) =
+        tokio::join!(mesh.amend(&nodes[..4], &nodes[4..], |_| {}), register);
+    handed_over.unwrap();
+    client.refresh().await;
+    let window = client.genesis().limits().window;
+    assert!(in_force[0] <= client.eras().newest().first_epoch.plus(window + 1));
+    clear_away(mesh);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_loses_its_disk_after_a_handover_gets_the_committees_amendment_back() {
+    let (mesh, _) = start("registry-refetch", 0).await;
+    mesh.amend(&[], &[], |council| council.limits.bar_epochs += 1)
+        .await
+        .unwrap();
+    let (client, node) = (mesh.client().unwrap(), Node::Validator(0));
+    mesh.kill(&[node]);
+    mesh.disk(node).wipe().unwrap();
+    mesh.launch(node).unwrap();
+    mesh.until_ready(node, PATIENCE).await.unwrap();
+
+    let (membership, key) = (
+        client.membership().await.unwrap(),
+        read_key(&mesh.network.registrar_key()).unwrap(),
+    );
+    let change = Change::Registry(RegistryChange::default());
+    let signed = membership
+        .draft(change, client.current_epoch().plus(25))
+        .sign(&membership, [&key]);
+    client
+        .validator(ValidatorId(0))
+        .hand_in(&signed)
+        .await
+        .unwrap();
+    clear_away(mesh);
+}

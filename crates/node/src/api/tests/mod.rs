@@ -119,6 +119,7 @@ impl Fixture {
             next_epoch: seat.next_epoch,
             seat: Some((0, seat)),
             wants_batches: false,
+            is_overdue: false,
             has_forgotten: false,
             obstacle: None,
         };
