@@ -43,7 +43,7 @@ def planted(bug: dict[str, Any]) -> dict[str, str]:
     texts: dict[str, str] = {}
     for edit in [bug, *bug.get("also", [])]:
         file = edit["file"]
-        pattern = r"\s*".join(map(re.escape, edit["right"].split()))
+        pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", edit["right"])))
         text = texts.get(file) or (ROOT / file).read_text()
         texts[file], count = re.subn(pattern, edit["wrong"].replace("\\", r"\\"), text)
         if count != 1:
