@@ -1,18 +1,26 @@
-//! How an amendment gets from one validator's API into the terms of an epoch.
+//! Spreads amendments among the validators, and puts them in force.
 //!
-//! 1. A validator is handed an amendment. A worker judges it against the newest membership. If it is
-//!    valid, the validator writes it down, and it becomes the one of its kind that is *pending* here.
-//! 2. Each validator announces what is pending with it, as a [`Proposal`]. A peer that has nothing of
-//!    that kind pending fetches the amendment, and does the same.
-//! 3. Once a quorum have announced it, a validator puts the proposal in its digests.
-//! 4. A batch [adopts](crate::proposal::adopted) a proposal that f + 1 of its digests make, for the epoch that it opens.
+//! An *amendment* is a signed change to the *membership*. There are two kinds: one changes the
+//! registry of submitters and projects, and the other changes the committee. A membership is
+//! identified by its *editions*, the number and hash of the last amendment of each kind. A batch's
+//! header names the editions for each open epoch, so all validators switch at the same epoch.
 //!
-//! So no agreement ever waits for an amendment's bytes, and the reduction never reads them. One of
-//! the f + 1 is honest, so the amendment is valid, and f + 1 honest validators have it on disk. The
-//! exception is the committee's, which is small: it travels in the digests, and its council in the header.
+//! 1. Someone hands an amendment to a validator's API. A worker *judges* it, that is, checks it
+//!    against the newest membership. If it is valid, the validator writes it to disk, and it
+//!    becomes *pending* there. Only one amendment of each kind is pending at a time.
+//! 2. Each validator announces its pending amendments, each as a [`Proposal`]. A peer that has
+//!    nothing of that kind pending fetches the amendment, judges it and announces it too.
+//! 3. Once a quorum have announced an amendment, a validator puts the proposal in its digests.
+//! 4. If f + 1 of a batch's digests make the same proposal, the batch
+//!    [adopts](crate::proposal::adopted) it for the epoch that the batch opens.
 //!
-//! A validator may find that a final header names amendments that it lacks. It then fetches them
-//! by hash, and meanwhile does not open the epochs in which they are in force.
+//! One of those f + 1 digests is honest, so the amendment is valid, and at least f + 1 honest
+//! validators have it on disk. So no agreement ever has to wait for an amendment's contents, and
+//! computing the batch needs only its hash. The exception is an amendment to the committee, which
+//! is small: it travels in the digests, and the new council goes in the batch's header.
+//!
+//! A validator may find that a final header names amendments that it lacks. It then fetches them by
+//! hash, and until it has them it does not open the epochs in which they are in force.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,6 +41,7 @@ use crate::{Fault, Mark, Message, Record};
 /// How many valid proposals are remembered. Only a dishonest registrar signs so many with one number.
 const MOST_JUDGED: usize = 1024;
 
+/// A valid amendment that waits to be adopted. `after` is the membership that it would make.
 struct PendingAmendment {
     proposal: Proposal,
     expires: Epoch,
@@ -42,20 +51,21 @@ struct PendingAmendment {
 pub(crate) struct Amendments {
     /// Every amendment that was ever valid here, or that a final header names.
     log: AmendmentLog,
-    /// The newest membership of an open epoch that has been worked out.
+    /// The membership of the latest open epoch for which it has been computed.
     newest: Arc<Membership>,
-    /// What must be fetched before the next can be.
+    /// The amendments that must be fetched before the next membership can be computed.
     missing: Option<MissingAmendments>,
-    /// Whether a worker is working the next out.
+    /// Whether a worker is computing the next membership.
     applying: bool,
     /// The amendments that may follow `newest`: the first valid one of each kind, until it expires.
     pending: BTreeMap<AmendmentKind, PendingAmendment>,
-    /// The proposals from `newest` that have been found valid. None is fetched twice.
+    /// The proposals that follow `newest` and have been found valid, so we do not fetch them again.
     judged: BTreeSet<Proposal>,
     /// What each peer has lately announced, and when.
     announced: BTreeMap<ValidatorId, (u64, Vec<Proposal>)>,
     fetcher: Fetcher<Hash>,
-    /// Whether the log may have an amendment that should be pending, and is not.
+    /// Whether `log` must be searched for amendments that can follow `newest`, as at a start or
+    /// after `newest` has changed.
     unexamined: bool,
 }
 
@@ -74,7 +84,8 @@ impl Amendments {
         }
     }
 
-    /// The registry for the next epoch to be opened. If that is not known yet, this starts on it.
+    /// The registry for the next epoch to be opened. If it is not known yet, this starts to fetch
+    /// or compute it, and returns `None`.
     pub fn registry_for(&mut self, cx: &mut Context, terms: &Terms) -> Option<Arc<Registry>> {
         let wanted = terms.editions;
         if let Some(pending) = self.pending.values().find(|it| it.proposal.to == wanted) {
@@ -97,7 +108,8 @@ impl Amendments {
 
     pub fn on_applied(&mut self, cx: &mut Context, membership: Arc<Membership>) {
         self.applying = false;
-        // A pending amendment may have got as far meanwhile, and later epochs may have gone further.
+        // While the worker ran, we may have reached this membership through a pending amendment, or
+        // a later one.
         if membership.editions() > self.newest.editions() {
             self.move_to(cx, membership);
         }
@@ -110,7 +122,8 @@ impl Amendments {
         self.judged.clear();
     }
 
-    /// Takes an amendment from the shell: one that is missing, or one to be proposed.
+    /// Takes an amendment that did not come from a peer. It is either one that we are missing, or a
+    /// new one to judge and propose.
     pub fn on_handed(&mut self, cx: &mut Context, signed: Arc<SignedAmendment>) {
         if self
             .missing
@@ -123,7 +136,8 @@ impl Amendments {
         }
     }
 
-    /// Takes an amendment that a final header names. They may come in any order, and before the header.
+    /// Takes an amendment that a final header names. Such amendments may arrive in any order, and
+    /// even before the header.
     pub fn on_named(&mut self, signed: Arc<SignedAmendment>) {
         if self.log.get(&signed.amendment.hash()).is_none() {
             self.log.insert(signed);
@@ -135,6 +149,7 @@ impl Amendments {
         self.announced.insert(from, (cx.now, proposals));
     }
 
+    /// Answers a peer that asks for amendments, if that peer's allowance of our work permits.
     pub fn on_ask(
         &self,
         cx: &mut Context,
@@ -142,7 +157,8 @@ impl Amendments {
         from: ValidatorId,
         ask: MissingAmendments,
     ) {
-        // The answer's size is known only once it has been put together, which is work as well.
+        // The peer is charged twice: a fixed amount for putting the answer together, and then by
+        // its size, which is known only afterwards.
         if peers.charge(cx, from, Cost::Submissions(64)) {
             let answer = self.log.answer(ask);
             if !answer.is_empty() && peers.charge(cx, from, Cost::of_sending(&answer)) {
@@ -151,7 +167,7 @@ impl Amendments {
         }
     }
 
-    /// Takes a peer's answer to our asking for the amendment with this hash.
+    /// Takes a peer's answer to our request for the amendment with this hash.
     pub fn on_answer(
         &mut self,
         cx: &mut Context,
@@ -197,7 +213,8 @@ impl Amendments {
         }));
     }
 
-    /// Takes a worker's verdict. No batch before `first_open` is left to apply the amendment.
+    /// Takes a worker's verdict on an amendment. `first_open` is the first epoch that has no batch
+    /// yet, so an amendment that expires before it can no longer be adopted.
     pub fn on_judged(&mut self, cx: &mut Context, judged: Judged, first_open: Epoch) {
         let Judged(
             UnjudgedAmendment {
@@ -222,7 +239,8 @@ impl Amendments {
         let (kind, expires) = (signed.amendment.kind(), signed.amendment.expires);
         let room = self.newest.check_room_in(&self.log, &signed.amendment);
         if proposal.from != self.newest.editions() {
-            // It may still follow, if it was an amendment of the other kind that came between.
+            // The membership changed while the worker ran. If the change was of the other kind,
+            // this amendment may still be valid, so we judge it again.
             if signed.amendment.follows() == self.newest.editions().of(kind) {
                 self.judge(cx, None, signed);
             }
@@ -314,7 +332,7 @@ impl Amendments {
         }
     }
 
-    /// The amendment that we propose, if it is the committee's.
+    /// The amendment behind a proposal, if it changes the committee. Our digest must then carry it.
     pub fn handover(&self, proposal: Proposal) -> Option<Arc<Amendment>> {
         let (kind, missing) = proposal.amendment();
         let signed = self
@@ -324,7 +342,8 @@ impl Amendments {
         Some(Arc::new(signed.amendment.clone()))
     }
 
-    /// What our digest for an epoch should propose: an amendment that a quorum hold, the committee's first.
+    /// What our digest for an epoch should propose: a pending amendment that a quorum have
+    /// announced. An amendment to the committee goes before one to the registry.
     pub fn proposal(&self, cx: &Context, epoch: Epoch) -> Option<Proposal> {
         let holders = |proposal| -> ValidatorSet {
             let announcing = self

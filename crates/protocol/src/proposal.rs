@@ -15,7 +15,7 @@ use tidemark_types::{
     ValidatorId,
 };
 
-/// One validator's word that it holds a valid amendment, which leads from one membership to
+/// A validator's statement that it holds a valid amendment, which leads from one membership to
 /// another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
@@ -44,8 +44,8 @@ impl Proposal {
     }
 }
 
-/// The editions of the epoch that a batch opens, given those of the last and its digests'
-/// proposals.
+/// The editions for the epoch that a batch opens. `last` are those of the epoch opened before it.
+/// They change only if f + 1 of the batch's digests make the same proposal, starting from `last`.
 pub(crate) fn adopted(
     committee: Committee,
     last: Editions,
@@ -55,7 +55,8 @@ pub(crate) fn adopted(
     for proposal in proposals.filter(|proposal| proposal.from == last) {
         *votes.entry(proposal.to).or_default() += 1;
     }
-    // Editions sort by the committee's first, so its amendment goes before the registrar's.
+    // Editions are compared by the committee's edition first. So taking the greatest prefers an
+    // amendment to the committee over one to the registry.
     votes
         .into_iter()
         .rfind(|(_, votes)| *votes > committee.faults())
@@ -74,7 +75,8 @@ pub(crate) struct UnjudgedAmendment {
 pub(crate) struct Judged(pub UnjudgedAmendment, pub Option<Arc<Membership>>);
 
 impl UnjudgedAmendment {
-    /// The expiry is left for later. An honest peer may send an amendment that has just expired.
+    /// Checks everything but the expiry, which the caller checks. An honest peer may send an
+    /// amendment that has just expired, and must not be blamed for it.
     pub fn judge(self) -> Judged {
         let after = self.base.judge(&self.signed, Epoch(0)).ok().map(Arc::new);
         Judged(self, after)

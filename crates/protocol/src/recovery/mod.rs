@@ -1,14 +1,29 @@
-//! A validator cannot tell by itself that its disk is old, so its peers remember for it.
+//! Decides, at each start, when a validator may safely take part again.
 //!
-//! Everything that it sends carries its signed [`Position`], and each peer keeps the latest. At
-//! every start it goes through these [stages](RecoveryStage) before it packs, acks, votes or answers a client:
+//! A validator must never contradict what it has already signed, and it relies on its disk to
+//! remember that. But the disk may have been wiped, damaged or restored from an old backup, and a
+//! validator cannot tell by itself that its disk is old. So its peers remember for it. Everything
+//! that it sends carries its signed [`Position`], a counter of how far its write-ahead log has got,
+//! and each peer keeps the latest (`witness.rs`).
 //!
-//! 1. **Recalling.** It asks a quorum for its position, and for their highest final batch.
-//! 2. **Announcing.** It writes a new incarnation, and waits until a quorum has stored that.
-//! 3. **Running**, once it has caught up. If its disk was empty, or behind a position that a peer
-//!    shows, it has [forgotten](DiskTrust::Forgotten): it first sits out every epoch that it can have touched.
+//! At every start, a validator goes through these [stages](RecoveryStage) before it packs, acks,
+//! votes or answers a client:
 //!
-//! No clock is involved. Epochs are counted in agreements, because gaps are never voted in.
+//! 1. **Recalling.** It asks a quorum what position they remember for it, and for their latest
+//!    final batch.
+//! 2. **Announcing.** It writes a new *incarnation*, which is the part of its position that counts
+//!    starts, and waits until a quorum has stored that.
+//! 3. **Running.** It catches up with the others, and then serves. But if its disk was empty, or a
+//!    peer has shown a later position than the disk's, it has [forgotten](DiskTrust::Forgotten)
+//!    what it promised. It then first *sits out*: it takes no part until every epoch that it can
+//!    have acted in is over.
+//!
+//! None of this depends on a clock. Progress is measured in *agreements*, the number of batches
+//! that the validators have agreed on. That differs from the number of epochs, because nobody votes
+//! in the epochs that an outage skips.
+//!
+//! A *rescue* is the operators' manual restart from the anchor log, after more than f validators
+//! have lost their disks at once.
 
 mod stages;
 #[cfg(test)]
@@ -26,8 +41,9 @@ use crate::message::{Message, Recalled};
 use crate::position::{Archived, Position, RestartState, SignedPosition};
 use crate::record::Record;
 
-/// A validator with a sound disk that has missed more agreements than this skips them, and fills them
-/// in later. One that has missed fewer fetches them in order, so that its archive never has a gap.
+/// A validator with an intact disk that has missed more agreements than this skips ahead, and
+/// fetches the missed batches later. One that has missed fewer fetches them in order, so that its
+/// archive never has a hole.
 const MOST_MISSED: u64 = 100;
 
 pub(crate) struct Recovery {
@@ -36,13 +52,16 @@ pub(crate) struct Recovery {
     goal: CatchUpGoal,
     restart_state: RestartState,
     signed: Option<SignedPosition>,
-    /// Goes with our questions, and changes whenever earlier answers must stop counting.
+    /// Sent with our questions, and repeated in the answers. It changes whenever earlier answers
+    /// must stop counting.
     nonce: u64,
-    /// The disk's position at this start, or the latest that a peer has shown beyond it.
+    /// The position that was on the disk at this start, or the latest one beyond it that a peer has
+    /// shown.
     found: Position,
     /// The highest incarnation that we have used, as far as anyone has shown.
     highest_incarnation: u64,
-    /// The peers that have answered in this run, and will have shown anything that they remember.
+    /// The peers that have answered since this start. We keep asking the others even when running,
+    /// since any of them may remember a later position.
     answered: ValidatorSet,
 }
 
@@ -53,7 +72,8 @@ enum DiskTrust {
     Intact,
     /// The disk was empty, old or damaged, so the validator may have said things that it cannot recall.
     Forgotten,
-    /// An operator has ordered it to take the disk as current, whatever peers remember.
+    /// After a rescue: an operator has told it to treat the disk as current, whatever peers
+    /// remember.
     Rescued,
 }
 
@@ -70,19 +90,22 @@ impl DiskTrust {
 /// How far the ledger must get before the validator serves.
 #[derive(Default)]
 struct CatchUpGoal {
-    /// The agreements in the highest final batch that anyone has shown.
+    /// The number of agreements in the latest final batch that any peer has shown.
     agreements: u64,
     /// The epoch of that batch.
     epoch: Epoch,
-    /// The first epoch that is not final at f + 1 answerers.
+    /// Every epoch before this one is final at f + 1 of the peers that answered, and so at an
+    /// honest one.
     next_epoch: Epoch,
 }
 
 impl CatchUpGoal {
     fn is_reached_by(&self, ledger: &Ledger, is_just_rescued: bool) -> bool {
-        // Only its signers' word says that the highest batch shown can be had. The one before it can.
+        // A faulty peer may show a signed header whose batch no honest validator holds as final
+        // yet. But its honest signers do hold the batch before it, so we only require that one.
         let is_near_highest = ledger.schedule().agreements + 1 >= self.agreements;
-        // A liar may show a batch that a rescue replaced, and nobody else has the one before that.
+        // A faulty peer may also show a batch that a rescue replaced. Nobody else has the batch
+        // before that one, so we must not wait for it.
         let may_be_replaced = is_just_rescued || ledger.next_epoch() > self.epoch;
         ledger.is_whole()
             && (is_near_highest || may_be_replaced)
@@ -91,7 +114,7 @@ impl CatchUpGoal {
 }
 
 impl Recovery {
-    /// `restart_state` is the last in the write-ahead log, if it has any.
+    /// Begins a start. `restart_state` is the last one in the write-ahead log, if the log has any.
     pub fn new(
         cx: &Context,
         ledger: &Ledger,
@@ -134,39 +157,43 @@ impl Recovery {
         }
     }
 
-    /// Whether the start is over, so that batches may be written.
+    /// Whether recalling and announcing are over, so that batches may be written.
     pub fn has_started(&self) -> bool {
         matches!(self.stage, RecoveryStage::Running)
     }
 
-    /// Whether it has forgotten something, and has yet to sit out all the epochs that it may concern.
+    /// Whether the validator has forgotten something, and has not yet finished sitting out.
     pub fn has_forgotten(&self, ledger: &Ledger) -> bool {
         let is_sitting_out = ledger.schedule().agreements < self.restart_state.sit_out;
         is_sitting_out || self.disk_trust == DiskTrust::Forgotten && !self.has_started()
     }
 
-    /// Whether it should get to the present first, and fetch what it has missed afterwards.
+    /// Whether the validator should skip to the latest batches, and fetch the older ones
+    /// afterwards.
     pub fn is_far_behind(&self, ledger: &Ledger) -> bool {
         self.has_forgotten(ledger)
             || ledger.schedule().agreements + MOST_MISSED < self.goal.agreements
     }
 
-    /// How many agreements there were at the last rescue, or none if there has been no rescue.
+    /// How many agreements there were at the last rescue, or zero if there has been no rescue.
     pub fn rescued_at(&self, cx: &Context) -> u64 {
         self.restart_state
             .silent
             .saturating_sub(beyond_reach(cx, 0))
     }
 
-    /// Whether the next batch may be for an epoch that was final before the last rescue, too.
+    /// Whether the next batch may be for an epoch that already had a final batch before the last
+    /// rescue. Two signed batches may exist for such an epoch, so signatures alone cannot be
+    /// trusted.
     ///
     /// The first agreement after a rescue opens an epoch that has not ended yet, so the rescue
-    /// replaced no batch of it. That epoch is agreed `window` agreements later.
+    /// replaced no batch of that epoch. It is agreed `window` agreements later.
     pub fn is_just_rescued(&self, ledger: &Ledger) -> bool {
         ledger.schedule().agreements < self.restart_state.silent
     }
 
-    /// The first epoch in which our lane may have parcels.
+    /// The first epoch in which our lane may have parcels. After a rescue it stays empty for a
+    /// while, because new parcels could conflict with ones that we signed and lost.
     pub fn silent_before(&self, ledger: &Ledger) -> Epoch {
         let schedule = ledger.schedule();
         let silent = self
@@ -179,7 +206,7 @@ impl Recovery {
             .map_or(Epoch(u64::MAX), |terms| terms.epoch)
     }
 
-    /// Asks those of `peers` whose answer we still need.
+    /// Asks `peers` what they remember of us, leaving out those whose answer we already have.
     pub fn ask(&self, cx: &mut Context, peers: ValidatorSet) {
         let done = match &self.stage {
             RecoveryStage::Recalling(recalling) => recalling.answered(),
@@ -189,6 +216,7 @@ impl Recovery {
         cx.multicast(peers - done, Message::Recall(self.nonce));
     }
 
+    /// Checks and counts a peer's answer, and moves on to the next stage if it completes a quorum.
     pub fn on_recalled(
         &mut self,
         cx: &mut Context,
@@ -215,7 +243,8 @@ impl Recovery {
         shown
             .clone()
             .for_each(|shown| self.compare(cx, ledger, shown.position));
-        // A position that it showed may just have sent us back to the start, with a new nonce.
+        // A peer that has itself forgotten does not count toward the quorum. Nor does this answer
+        // count if a position in it has just sent us back to recalling, with a new nonce.
         if answer.forgotten || answer.nonce != self.nonce {
             return;
         }
@@ -253,7 +282,8 @@ impl Recovery {
         }
     }
 
-    /// Weighs a position that we once signed against the disk as we found it.
+    /// Compares a position that a peer remembers for us with the one on our disk at the start. If
+    /// the peer's is later, and is not from this run, the disk is old.
     fn compare(&mut self, cx: &mut Context, ledger: &Ledger, shown: Position) {
         let recalling = matches!(self.stage, RecoveryStage::Recalling(_));
         let current = self.restart_state.position.incarnation;
@@ -266,20 +296,23 @@ impl Recovery {
         if news {
             self.disk_trust = DiskTrust::Forgotten;
         }
-        // A late witness sends us back to the start, since we need the highest final batch as of now.
+        // If we learn this after recalling has ended, we must recall again. How long to sit out
+        // depends on the latest final batch as of now.
         if !recalling && (news || shown.incarnation > current) {
             self.nonce = self.nonce.wrapping_add(1);
             self.stage = RecoveryStage::Recalling(Recalling::default());
-            // Our position has already passed the witness's, so only the disk can tell a later start.
+            // Our new position may already be past the one that this peer showed, so no peer could
+            // tell us again after another restart. We write to disk now that we have forgotten.
             self.bind(cx, ledger);
         }
     }
 
-    /// Ends the recalling: decides how long to sit out, and writes a new incarnation.
+    /// Ends the recalling stage: decides how long to sit out, and writes a new incarnation.
     fn incarnate(&mut self, cx: &mut Context, ledger: &Ledger) {
         if self.disk_trust == DiskTrust::Forgotten {
             cx.mark(Mark::Forgot);
-            // Our committee need not know of the batches that the one before it signed.
+            // Our committee may not know of the batches that the previous committee signed, so we
+            // count from the start of our era at the least.
             let reported = self.goal.agreements.max(cx.genesis.era().agreements_before);
             self.restart_state.sit_out =
                 beyond_reach(cx, reported.max(ledger.schedule().agreements));
@@ -294,7 +327,8 @@ impl Recovery {
         self.ask(cx, cx.peers());
     }
 
-    /// Moves the position past everything written in this step.
+    /// Advances our position, signs it and writes it down. This is called in every step that writes
+    /// something that commits us, so a disk that lacks that step also has an earlier position.
     pub fn bind(&mut self, cx: &mut Context, ledger: &Ledger) {
         self.restart_state.position.step += 1;
         self.restart_state.archived = match (self.disk_trust, &self.stage) {
@@ -315,8 +349,9 @@ impl Recovery {
     }
 }
 
-/// A count of agreements past every epoch that a validator can have touched, given the highest that
-/// a quorum reports. It may have held one final batch more than they do, and acted in the window after that.
+/// The number of agreements after which every epoch that a validator can have acted in is over,
+/// given the highest number that a quorum reports. The validator may have held one more final batch
+/// than they report, and may have acted in the `window` epochs that were open after it.
 fn beyond_reach(cx: &Context, agreements: u64) -> u64 {
     agreements + u64::from(cx.limits().window) + 1
 }

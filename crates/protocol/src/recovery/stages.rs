@@ -1,4 +1,6 @@
-//! The stages of a start. Each one keeps only its own tally, and says when that is complete.
+//! The stages that a validator goes through at each start, as described in `mod.rs`.
+//!
+//! Each stage counts its own answers from peers, and says when it has a quorum.
 
 use std::collections::BTreeMap;
 
@@ -24,8 +26,9 @@ impl Recalling {
         self.answers.keys().copied().collect()
     }
 
-    /// Counts an answer. Once this validator and those who have answered are a quorum, it gives the
-    /// epoch that f + 1 of them have reached, which liars alone cannot raise.
+    /// Counts an answer. Once this validator and those that have answered make a quorum, it returns
+    /// the highest epoch that f + 1 of the answers have reached. Faulty validators alone cannot
+    /// raise that.
     pub fn count(&mut self, committee: Committee, peer: ValidatorId, next: Epoch) -> Option<Epoch> {
         self.answers.insert(peer, next);
         (self.answers.len() + 1 >= committee.quorum()).then(|| {

@@ -1,4 +1,7 @@
-//! The other half of recovery: remembering how far each peer has got, in case its disk forgets.
+//! The part that a validator plays in its peers' recovery.
+//!
+//! It remembers the latest position that each peer has sent. When that peer restarts and asks, the
+//! answer tells it whether its disk is old.
 
 use std::collections::BTreeMap;
 
@@ -11,8 +14,10 @@ use crate::record::Record;
 /// The positions that we remember for our peers.
 #[derive(Default)]
 pub(crate) struct Witness {
-    /// Each peer's last position in its incarnation before last, and in its last.
+    /// For each peer, the last position that we saw in its previous incarnation, and the last in
+    /// its latest incarnation.
     positions: BTreeMap<ValidatorId, [Option<SignedPosition>; 2]>,
+    /// The peers whose latest position is not on our disk yet.
     unwritten: ValidatorSet,
 }
 
@@ -32,8 +37,9 @@ impl Witness {
         self.positions.get(&peer).copied().unwrap_or_default()
     }
 
-    /// Writes the positions that have moved. They ride on syncs that are needed anyway, so that
-    /// whatever we do because of a peer's message is never on disk without that message's position.
+    /// Writes the positions that have changed. They are added to a sync that is needed anyway. So
+    /// whenever something that we did because of a peer's message is on disk, that message's
+    /// position is too.
     pub fn write_moved(&mut self, cx: &mut Context) {
         for peer in std::mem::take(&mut self.unwritten).iter() {
             self.of(peer)[1]
@@ -42,6 +48,8 @@ impl Witness {
         }
     }
 
+    /// Writes every position again, so that older records of them can be pruned from the
+    /// write-ahead log.
     pub fn write_all(&mut self, cx: &mut Context) {
         self.unwritten = ValidatorSet::EMPTY;
         for (peer, positions) in &self.positions {

@@ -1,4 +1,8 @@
-//! The rules of the count: which claims a batch lists, how it marks them, and which hash wins.
+//! Counts an epoch's claims: decides which ones the batch lists, how it marks each, and which hash
+//! wins for each project.
+//!
+//! A hash wins if more than half of the project's submitters claim it. A claim for an earlier epoch
+//! is listed as late, unless a batch has listed it already, and changes no result.
 
 use tidemark_types::{Entries, EntriesBuilder, Entry, Listing, ProjectResult, Totals};
 
@@ -13,8 +17,8 @@ pub(super) struct Contents {
     pub totals: Totals,
 }
 
-/// The contents of the batch that follows the ledger. No parcel carries a claim from a later epoch
-/// than its own, so each claim is either on time or late.
+/// The contents of the batch that comes after those in the ledger. No parcel carries a claim for a
+/// later epoch than its own, so each claim is either on time or late.
 pub(super) fn count(claims: &SortedClaims, ledger: &Ledger) -> Contents {
     let mut entries = EntriesBuilder::with_capacity(claims.len());
     let (mut results, mut totals) = (Vec::new(), Totals::default());
@@ -48,8 +52,8 @@ pub(super) fn count(claims: &SortedClaims, ledger: &Ledger) -> Contents {
     }
 }
 
-/// Lists a project's claims that are on time, and gives its result. A submitter that claims several
-/// hashes counts as one submitter, and backs none of them.
+/// Lists one project's on-time claims, and returns its result. A submitter that claims several
+/// hashes counts once among the submitters, and backs none of the hashes.
 fn tally(group: ClaimGroup, list: &mut impl FnMut(Entry)) -> ProjectResult {
     let (mut backing, mut submitters) = (vec![0; group.hashes.len()], 0);
     for votes in group.votes.chunk_by(|a, b| a.submitter == b.submitter) {

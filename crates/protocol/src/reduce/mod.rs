@@ -1,4 +1,13 @@
-//! The reduction: a batch is a pure function of the agreed digests, their parcels and the batches before it.
+//! Computes an epoch's batch from the digests that the validators agreed on. We call this
+//! *reducing*.
+//!
+//! The batch is a pure function of those digests, the parcels that they list and the batches before
+//! it. So every honest validator computes the same bytes, and their signatures on it add up to a
+//! quorum.
+//!
+//! `sorted.rs` sorts the parcels' claims and drops duplicates, and `presort.rs` does most of that
+//! ahead of time. `count.rs` turns the sorted claims into entries and results. This file builds the
+//! header, whose *schedule* says which epochs are open next and which lanes are barred in them.
 
 mod count;
 mod presort;
@@ -27,15 +36,18 @@ use crate::subset::Order;
 pub(crate) struct Reduction {
     pub ledger: Ledger,
     pub digests: Vec<Arc<SignedDigest>>,
-    /// The union of what the digests list. One honest digest may be all that lists a receipted parcel.
+    /// Every parcel that any of the digests lists. We take the union because a parcel that has a
+    /// receipt may be listed by only one of them.
     pub parcels: Vec<Authentic>,
+    /// The order of the validators for the next epoch.
     pub order: Order,
     /// Claims that were sorted beforehand. They save time, and never change the batch.
     pub presorted: Arc<SortedClaims>,
 }
 
 impl Reduction {
-    /// The batch, and whether the parcels include both sides of a fork.
+    /// Computes the batch. It also says whether the parcels show a fork: two different parcels for
+    /// the same height of one lane.
     pub fn run(self, genesis: &Genesis) -> (Batch, bool) {
         let contents = count(&self.presorted.exactly(&self.parcels), &self.ledger);
         let forks = self.forks();
@@ -52,7 +64,7 @@ impl Reduction {
         (batch, !forks.is_empty())
     }
 
-    /// The council of the era that this batch announces, if it announces one.
+    /// The new council, if this batch applies an amendment that changes the committee.
     fn handover(&self, after: &Schedule) -> Option<Arc<Council>> {
         let edition = after.newest().editions.committee;
         if edition == self.ledger.schedule().newest().editions.committee {
@@ -72,6 +84,7 @@ impl Reduction {
         }
     }
 
+    /// Evidence for each pair of parcels that have the same lane and height.
     fn forks(&self) -> Vec<Evidence> {
         let mut places = BTreeMap::new();
         let clashes = self.parcels.iter().filter_map(|parcel| {
@@ -84,12 +97,15 @@ impl Reduction {
         clashes.collect()
     }
 
-    /// Closes this epoch and opens one more.
+    /// The schedule for the header. It drops this epoch from the open ones, opens a new one, and
+    /// bars the lanes that have forked.
     fn schedule(&self, genesis: &Genesis, forks: &[Evidence]) -> Schedule {
         let before = self.ledger.schedule();
         let digests = || self.digests.iter().map(|signed| &signed.digest);
 
-        // The (f+1)-th highest clock lies between two honest ones. Epochs jumped over are gaps.
+        // Each digest says which epoch its owner's clock shows. The (f + 1)-th highest lies between
+        // two honest clocks. If it is ahead, as after an outage, the epochs in between are skipped
+        // as gaps.
         let mut clocks: Vec<_> = digests().map(|digest| digest.clock).collect();
         clocks.sort_unstable_by(|a, b| b.cmp(a));
         let after_last = before.newest().epoch.next();
@@ -105,7 +121,9 @@ impl Reduction {
             .chain(digests().flat_map(|digest| &digest.evidence))
         {
             let until = evidence.bar_until(genesis.limits());
-            // A liar can sign two headers for any epoch, and its bar would be in every header until then.
+            // Evidence about an epoch that has not been opened is ignored. A faulty validator can
+            // sign two parcels for any future epoch, and its bar would then stay in every header
+            // until that epoch.
             if evidence.epoch() < after_last
                 && bars
                     .get(&evidence.lane())
@@ -119,7 +137,8 @@ impl Reduction {
 
         let proposals = digests().filter_map(|digest| digest.proposal);
         let editions = adopted(genesis.committee(), before.newest().editions, proposals);
-        // The next era numbers its lanes afresh.
+        // A new committee numbers its validators afresh, so the old bars would name the wrong
+        // lanes.
         if editions.committee != genesis.editions().committee {
             bars.clear();
         }
@@ -149,8 +168,8 @@ impl Reduction {
     }
 }
 
-/// The empty batch for an epoch that was jumped over. No honest validator acked anything in it,
-/// so no receipt names it, and there is nothing to agree on.
+/// The empty batch for a *gap*: an epoch that was skipped, and never opened. No honest validator
+/// acked anything in it, so no receipt names it, and there is nothing to agree on.
 pub(crate) fn gap(epoch: Epoch, previous: Hash, schedule: Schedule) -> Batch {
     assemble(
         epoch,

@@ -1,8 +1,10 @@
-//! Sorting an epoch's claims while it is still open, so that little is left to do once it is agreed.
+//! Sorts an epoch's claims while the epoch is still open, so that little work is left after the
+//! cutoff.
 //!
-//! A parcel under a certificate is certain to be in the batch. Such parcels are merged into the
-//! epoch's [`SortedClaims`] by one job at a time. Nothing depends on this but speed: the reduction
-//! merges in whatever is missing, and starts afresh if anything was sorted that does not belong.
+//! A parcel that is certified, because a quorum have acked it or a later parcel of its lane, is
+//! certain to be in the batch. Such parcels are merged into the epoch's [`SortedClaims`] on a
+//! worker thread, one job at a time. This affects only speed. The reduction merges in whatever is
+//! missing, and starts afresh if anything was sorted that is not in the batch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,14 +15,15 @@ use super::sorted::SortedClaims;
 use crate::check::Authentic;
 use crate::lane::Lane;
 
-/// A merge copies all that is sorted already. So it waits until it would add an eighth, which keeps
-/// an epoch's copying to nine times its size, and leaves at most a ninth of it unsorted.
+/// A merge copies everything that is sorted already, so we start one only when it would add more
+/// than an eighth. That keeps an epoch's total copying to nine times its size, and leaves at most a
+/// ninth of it unsorted.
 const LEAST_GROWTH: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Presorter {
     sorted: Arc<SortedClaims>,
-    /// How far each lane has been handed to a merge.
+    /// For each lane, the height below which its parcels have been given to a merge.
     taken: BTreeMap<ValidatorId, Height>,
     is_merging: bool,
 }

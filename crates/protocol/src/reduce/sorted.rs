@@ -1,8 +1,10 @@
-//! Claims in the order in which a batch lists them, kept so that more can be merged in cheaply.
+//! Holds claims in the order in which a batch lists them, in a form that is cheap to merge more
+//! into.
 //!
-//! The claims about one project in one epoch form a *group*. A group holds each of its hashes once,
-//! and a claim is then a *vote* of eight bytes. All groups share three arrays, so a merge reads and
-//! writes memory from front to back, and mostly just copies it.
+//! The claims about one project in one epoch form a *group*. A group stores each distinct hash
+//! once. A claim then takes only eight bytes, its submitter and the index of its hash, and the code
+//! calls it a *vote*. All groups share three arrays, so a merge reads and writes memory from front
+//! to back, and mostly just copies it.
 
 use std::ops::Range;
 
@@ -29,7 +31,7 @@ struct GroupSpan {
     votes: Range<usize>,
 }
 
-/// What a group is about. Groups are in this order.
+/// The project and epoch of a group. Groups are sorted by this key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct GroupKey {
     pub project: ProjectId,
@@ -42,15 +44,16 @@ pub(super) struct ClaimGroup<'a> {
     pub subject: GroupKey,
     /// Each hash that somebody claims, in ascending order. Usually there are two or three.
     pub hashes: &'a [Hash],
-    /// In ascending order, with no repeats.
+    /// The claims, in ascending order and with no repeats.
     pub votes: &'a [GroupedClaim],
 }
 
-/// A claim within its group. Votes sort as their claims do, because the group's hashes are sorted.
+/// A claim, without what its group already says. These sort in the same order as whole claims,
+/// because the group's hashes are sorted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct GroupedClaim {
     pub submitter: SubmitterId,
-    /// A place among the group's hashes.
+    /// An index into the group's hashes.
     pub hash: u32,
 }
 
@@ -74,7 +77,7 @@ impl SortedClaims {
         )
     }
 
-    /// The claims of exactly these parcels. What is sorted here already is used, unless some of it
+    /// The claims of exactly these parcels. It reuses what is sorted already, unless some of that
     /// came from a parcel that is not among them.
     pub fn exactly(&self, parcels: &[Authentic]) -> Self {
         let wanted: HashSet<_> = parcels.iter().map(Authentic::hash).collect();
@@ -122,7 +125,8 @@ impl SortedClaims {
         merged
     }
 
-    /// Appends a group, with some more claims on its subject merged in. Those are in order.
+    /// Appends the group `old` with `claims` merged into it. They must be sorted, and belong to
+    /// that group.
     fn push_group(&mut self, old: ClaimGroup, claims: &[Claim]) {
         let (first_hash, first_vote) = (self.hashes.len(), self.votes.len());
         let mut unknown: Vec<_> = claims
@@ -135,7 +139,8 @@ impl SortedClaims {
         self.hashes.extend(old.hashes.iter().chain(&unknown));
         let hashes = &mut self.hashes[first_hash..];
 
-        // New hashes move the old ones along, but never past each other, so old votes stay in order.
+        // Inserting hashes changes the indexes of the old ones, but not their order. So the old
+        // votes must be renumbered, and stay sorted.
         let renumbered: Vec<_>;
         let mut old_votes = old.votes;
         if !unknown.is_empty() {

@@ -1,9 +1,14 @@
-//! One process through the eras. `docs/committee.md` has the design and its proofs.
+//! Keeps one process running while the committee of validators changes.
 //!
-//! Each era is a mesh of its own, with its own numbering of validators. A process has a *seat* in
-//! each era whose committee has its key, and runs one whole [`Machine`] for each seat. That is one
-//! at most times, two around a handover, and none for a newcomer or a leaver. Seats share the disk
-//! and the final batches, and know nothing else of each other.
+//! The epochs that have one committee are an *era*, and the batch that announces the next committee
+//! is a *handover*. Each era is a separate mesh, with its own numbering of validators. A process
+//! has a *seat* in each era whose committee includes its key, and runs one whole [`Machine`] for
+//! each seat. Usually it has one seat. Around a handover it may have two, and before it joins or
+//! after it leaves it has none, and only observes.
+//!
+//! The seats share the disk and the final batches, and know nothing else of each other. The
+//! *shell*, which is the code that does the real input and output, drives them all through
+//! [`Seats`]. `docs/committee.md` has the design and its proofs.
 
 mod records;
 mod relay;
@@ -37,7 +42,7 @@ pub struct ProcessSetup {
     pub genesis: Arc<Genesis>,
     /// The operator's key.
     pub key: SecretKey,
-    /// The operator's shares of coins, of any eras.
+    /// The operator's secret shares of coin keys, for any eras. Each seat finds its own among them.
     pub shares: Vec<Vec<u8>>,
     /// The newest version of the protocol that it speaks.
     pub version: u32,
@@ -45,21 +50,23 @@ pub struct ProcessSetup {
     pub nonce: u64,
     /// How many jobs the shell can run at once.
     pub workers: usize,
-    /// Its waits.
+    /// Its timeouts and other waits.
     pub tuning: Tuning,
 }
 
 /// Builds one seat's machine, from the last batches and that seat's records.
 pub type MakeSeat<M> = Box<dyn FnMut(Setup, Vec<Arc<FinalBatch>>, Vec<Record>) -> M + Send>;
 
-/// What the shell has found out by itself, and not from a seat's peers.
+/// Something that the shell has fetched or read by itself, rather than received from a seat's
+/// peers.
 #[derive(Debug)]
 pub enum ShellInput {
     /// A handover that has been verified, and is on the disk.
     Handover(Arc<SignedHeader>),
-    /// A batch that has been verified. It is taken if it is the next.
+    /// A batch that has been verified. It is ignored unless it is the next one.
     Batch(Arc<FinalBatch>),
-    /// A recent batch that has been verified, to go on from without those before it.
+    /// A recent batch that has been verified. The process skips ahead to it, without the batches
+    /// before it.
     Skip(Arc<FinalBatch>),
     /// An amendment that a final header names.
     Amendment(Arc<SignedAmendment>),
@@ -67,7 +74,7 @@ pub enum ShellInput {
     Shares(Vec<Vec<u8>>),
 }
 
-/// Why a process does not take a seat that is its own.
+/// Why a process cannot take its seat in a committee that includes its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is the documentation")]
 pub enum SeatObstacle {
@@ -77,14 +84,14 @@ pub enum SeatObstacle {
     Version(u32),
 }
 
-/// How a process stands.
+/// The state of a process, across all its seats.
 #[derive(Clone, Debug)]
 pub struct ProcessStatus {
-    /// The seat that will act next and its era, unless the process only observes.
+    /// The era and status of the seat that will act next, or `None` if the process only observes.
     pub seat: Option<(u64, MachineStatus)>,
     /// The first epoch that is not final here.
     pub next_epoch: Epoch,
-    /// Whether no seat can be relied on for that epoch's batch, so that the shell must fetch it.
+    /// Whether the shell must fetch that epoch's batch, because no seat can be relied on to get it.
     pub wants_batches: bool,
     /// Whether, by the clock, more than one batch is due that is not here. A process with no seat
     /// has no peers to tell it that it is behind.
@@ -105,13 +112,14 @@ pub struct Seats<M> {
     seat_records: SeatRecords,
     ledger: Ledger,
     relay: Relay,
-    /// The batches and replies that no seat has made, for the next step.
+    /// The writes and replies that the next step will hand out.
     writes: Writes,
     replies: Vec<Reply>,
 }
 
 impl<M: Machine> Seats<M> {
-    /// Restores a process from its disk: the archive's last `late_window` batches, and the whole write-ahead log.
+    /// Restores a process from its disk. `recent` is the archive's last `late_window` batches, and
+    /// `records` is the whole write-ahead log.
     pub fn new(
         setup: ProcessSetup,
         recent: Vec<Arc<FinalBatch>>,
@@ -150,14 +158,16 @@ impl<M: Machine> Seats<M> {
         self.seats.iter_mut().map(|(era, machine)| (*era, machine))
     }
 
-    /// Takes in a packet, a connection or a finished job of one era. It is dropped if that seat is gone.
+    /// Gives an input, such as a packet or a finished job, to the seat in one era. The input is
+    /// dropped if that seat is gone.
     pub fn handle(&mut self, now: Now, era: u64, input: Input) {
         if let Some(seat) = self.seats.get_mut(&era) {
             seat.handle(now, input);
         }
     }
 
-    /// Takes in a client's request. It gets exactly one reply, from whichever seats can serve it.
+    /// Takes in a client's request, which gets exactly one reply. Around a handover it goes to the
+    /// old seat for as long as the clock is still in the old era, and otherwise to the new seat.
     pub fn submit(&mut self, now: Now, request: Request) {
         let Some((&newest, _)) = self
             .seats
@@ -225,8 +235,9 @@ impl<M: Machine> Seats<M> {
         self.take_seats();
     }
 
-    /// Steps every seat. Gives at least one step, each with its era, to be carried out in order.
-    /// The first has all the writes, so that none of the output leaves before them.
+    /// Steps every seat, and returns the steps with their eras, to be carried out in order. There
+    /// is always at least one. All the writes are moved into the first, so that no seat's output is
+    /// sent before they are synced.
     pub fn step(&mut self, now: Now) -> Vec<(u64, Step)> {
         let mut steps = Vec::new();
         let mut has_news = false;
@@ -257,7 +268,9 @@ impl<M: Machine> Seats<M> {
             self.take_seats();
         }
 
-        // A seat that prunes writes its own lasting records afresh, but not those of another.
+        // Before it prunes the write-ahead log, a seat writes again the records that it still
+        // needs. It does not do that for another seat, so we prune only when the newest era's seat
+        // is the only one.
         let newest = self.genesis().newest().number();
         if !steps.iter().map(|(era, _)| *era).eq([newest]) {
             self.writes.prune_below = None;
@@ -277,18 +290,21 @@ impl<M: Machine> Seats<M> {
         *writes = mem::take(&mut self.writes);
         output.replies.append(&mut self.replies);
         if has_news && self.seats.keys().any(|era| *era > 0) {
-            // Another seat has just been given something, or has just been taken.
+            // A seat has just been given an input, or has just been created, so it needs a step
+            // soon.
             first.wake_at = first.wake_at.min(now.steady_ms + 1);
         }
         steps
     }
 
-    /// How the process stands. As with [`Machine::status`], show nobody before the last step is synced.
+    /// The state of the process. As with [`Machine::status`], it must not be shown to anyone until
+    /// the last step is synced.
     pub fn status(&self, now: Now) -> ProcessStatus {
         let (genesis, next_epoch) = (self.genesis(), self.ledger.next_epoch());
         let acting = self.seats.iter().find(|(era, _)| !self.is_over(**era));
         let seat = acting.map(|(era, seat)| (*era, seat.status(now)));
-        // An old committee may have ended its era and gone, while we were away.
+        // An old committee may have finished its era and shut down while we were away. So we rely
+        // on a seat in an old era only while it can reach a quorum.
         let is_reliable = |(era, status): &(u64, MachineStatus)| {
             *era == genesis.at(next_epoch).number()
                 && (status.quorum || *era == genesis.newest().number())
@@ -310,7 +326,8 @@ impl<M: Machine> Seats<M> {
         self.seats.values().any(|seat| seat.holds(claim))
     }
 
-    /// The newest evidence against each validator of its seats' eras that has forked.
+    /// The newest evidence against each validator that has forked, in the eras where we have a
+    /// seat.
     pub fn evidence(&self) -> Vec<Evidence> {
         self.seats.values().flat_map(Machine::evidence).collect()
     }
@@ -338,7 +355,8 @@ impl<M: Machine> Seats<M> {
         self.writes.records.push(record.in_era(era));
     }
 
-    /// Writes those of the batches that are new, gives them to every seat, and says whether there were any.
+    /// Writes the batches that are new, and gives them to every seat. It returns whether any were
+    /// new.
     fn finalize(&mut self, now: Now, mut batches: Vec<Arc<FinalBatch>>) -> bool {
         batches.retain(|batch| batch.epoch() >= self.ledger.next_epoch());
         if batches.is_empty() {
@@ -355,6 +373,7 @@ impl<M: Machine> Seats<M> {
         true
     }
 
+    /// If the header is a handover that we did not know of, adds its era and tells every seat.
     fn learn(&mut self, now: Now, header: &SignedHeader) {
         if self.genesis().is_news(header)
             && Arc::make_mut(&mut self.setup.genesis)
@@ -371,7 +390,8 @@ impl<M: Machine> Seats<M> {
         }
     }
 
-    /// Lets out the replies that are whole, and says whether the new seat was given the rest of any.
+    /// Leaves the complete replies in `output`. If the old seat refused part of a request because
+    /// its era is ending, that part goes to the new seat. It returns whether that happened.
     fn relay_replies(&mut self, now: Now, output: &mut Output) -> bool {
         let mut relayed = false;
         for reply in mem::take(&mut output.replies) {
@@ -391,20 +411,23 @@ impl<M: Machine> Seats<M> {
         self.genesis().at(self.ledger.next_epoch()).number() > era
     }
 
-    /// The first era whose committee may still be needed. A batch of a later committee shows that a
-    /// quorum of that one holds all that came before, and so does a later committee's handover.
+    /// The oldest era whose committee may still be needed. A committee is no longer needed once a
+    /// later one has signed a batch, because a quorum of the later one then holds everything before
+    /// that batch. A handover that a later committee has signed is such a batch.
     fn oldest_at_work(&self) -> u64 {
         let genesis = self.genesis();
         let last_signers = genesis.at(self.ledger.next_epoch().minus(1)).number();
         last_signers.max(genesis.newest().number().saturating_sub(1))
     }
 
+    /// Drops the seats that are no longer needed, once they have answered their waiting clients.
     fn leave_seats(&mut self, now: Now) {
         let oldest = self.oldest_at_work();
         self.seats
             .retain(|era, seat| *era >= oldest || seat.status(now).waiting > 0);
     }
 
+    /// Starts a machine for each era that is still needed, has our key, and has no machine yet.
     fn take_seats(&mut self) {
         let (genesis, oldest) = (self.genesis().clone(), self.oldest_at_work());
         self.seat_records.drop_records_before(oldest);

@@ -1,5 +1,10 @@
-//! Which of the write-ahead log's records belong to which seat, and whether a seat that has none is new or
-//! has forgotten. `docs/committee.md` proves the rule.
+//! Divides the records of the write-ahead log among the seats of a process.
+//!
+//! A seat with no records may be *new*, and may then vote at once. Or its records may have been
+//! lost with the disk, in which case it has *forgotten*, and must first sit out. It counts as new
+//! only if the last seat that has records was *whole* at the handover that ended its era: it had
+//! forgotten nothing, or was due to have finished sitting out. `docs/committee.md` proves this
+//! rule.
 
 use std::collections::BTreeMap;
 
@@ -9,11 +14,12 @@ use crate::{Archived, Record, RestartState};
 
 #[derive(Default)]
 pub(super) struct SeatRecords {
-    /// By era, the records of the seats that have not been taken since the start.
+    /// By era, the records of the seats that have not been started since this process started.
     untaken: BTreeMap<u64, Vec<Record>>,
-    /// By era, the last standing that was written. `init` writes one for era 0, whoever runs it.
+    /// By era, the last restart state that was written. `tidemark init` writes one for era 0, even
+    /// for a process that has no seat in that era.
     restart_states: BTreeMap<u64, RestartState>,
-    /// Every seat starts with all of these.
+    /// The amendments on disk. They belong to no era, so every seat starts with all of them.
     amendments: AmendmentLog,
 }
 
@@ -44,7 +50,8 @@ impl SeatRecords {
         self.untaken.retain(|of, _| *of >= era);
     }
 
-    /// The records that a seat starts from. A new seat's begin as `init` would have begun them.
+    /// The records that a seat starts from. A new seat gets the record that `tidemark init` writes,
+    /// so that it does not take itself for one that has lost its disk.
     pub fn take_records(&mut self, genesis: &Genesis, era: u64) -> Vec<Record> {
         let is_new = !self.restart_states.contains_key(&era) && self.never_acted_in(genesis, era);
         let mark = is_new.then(Record::first_start);
@@ -56,24 +63,27 @@ impl SeatRecords {
             .collect()
     }
 
-    /// Whether a seat would count as forgotten, if a batch with this many agreements announced it.
+    /// Whether a seat in the next era would count as forgotten, if the handover to that era came at
+    /// this number of agreements.
     pub fn has_forgotten(&self, genesis: &Genesis, agreements: u64) -> bool {
         let last = self.restart_states.last_key_value();
         !last.is_some_and(|(era, last)| was_whole(last, handover_of(genesis, *era, agreements)))
     }
 
-    /// Whether the last seat of which anything is known was whole when its era was handed over.
+    /// Whether we can be sure that this process never acted in `era`: the last earlier seat that
+    /// has records was whole at its handover.
     fn never_acted_in(&self, genesis: &Genesis, era: u64) -> bool {
         let last = self.restart_states.range(..era).next_back();
         last.is_some_and(|(era, last)| was_whole(last, handover_of(genesis, *era, 0)))
     }
 }
 
+/// Whether a seat had forgotten nothing, or was due to finish sitting out by this many agreements.
 fn was_whole(restart_state: &RestartState, agreements: u64) -> bool {
     restart_state.archived != Archived::Forgotten && restart_state.sit_out <= agreements
 }
 
-/// How many agreements there were when an era was handed over, or `otherwise` if it has not been.
+/// The number of agreements at the handover that ends an era, or `otherwise` if there is none yet.
 fn handover_of(genesis: &Genesis, era: u64, otherwise: u64) -> u64 {
     let handover = genesis.handovers_after(era).next();
     handover.map_or(otherwise, |signed| signed.header.schedule.agreements)
@@ -111,7 +121,8 @@ mod tests {
         genesis
     }
 
-    /// Whether a seat in each era would start with a standing, and so would not count as forgotten.
+    /// Whether a seat in each era would start with a restart state, and so would not count as
+    /// forgotten.
     fn starts_whole(wal: &[(u64, RestartState)]) -> [bool; 3] {
         let wal = wal
             .iter()

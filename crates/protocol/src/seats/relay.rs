@@ -1,5 +1,8 @@
-//! Passes to the new seat the submissions that came too late for the old era's last epoch, so that
-//! their client gets one reply, and no refusal.
+//! Hides a change of committee from clients.
+//!
+//! A submission may reach the old seat too late for its era's last epoch, and the old seat then
+//! refuses it as `handed_over`. The relay passes such submissions to the new seat, and merges the
+//! two seats' answers. The client gets one reply, without that refusal.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +16,7 @@ type SubmissionAnswer = Result<Receipt, Refusal>;
 pub(super) struct Relay {
     /// The requests that the old seat has yet to answer.
     at_old_seat: BTreeMap<Ticket, Request>,
-    /// The old seat's answers to the requests of which the new seat has the rest.
+    /// The old seat's answers to the requests of which some submissions are now with the new seat.
     at_new_seat: BTreeMap<Ticket, Vec<SubmissionAnswer>>,
 }
 

@@ -1,31 +1,43 @@
-//! Binary agreement (Mostéfaoui, Moumen and Raynal, with the later fix).
+//! Binary agreement: the validators decide one bit, which here says whether to accept one pick.
 //!
-//! Every honest validator decides the same bit, which some honest validator admitted, however the
-//! network delays messages. In each round:
+//! This is the algorithm of Mostéfaoui, Moumen and Raynal, with its later fix, and the messages
+//! have the literature's names. However the network delays messages, every honest validator decides
+//! the same bit, and it is one that some honest validator was allowed to vote for.
 //!
-//! 1. Send BVAL(estimate). Relay a value on f+1 BVALs, also in rounds already left. A value with a
-//!    quorum of BVALs is *accepted*: it is an honest estimate, and everyone will come to accept it.
-//! 2. Send one AUX with the first accepted value. Wait for a quorum of AUXs with accepted values.
-//!    The *view* is {v} if a quorum agree on v, and otherwise {0,1}. Quorums overlap, so {0} and
-//!    {1} are never both seen in one round.
-//! 3. Two rounds in three have fixed coins, which cost nothing. In the third send CONF(view) with a
-//!    share of the coin, and take the view anew from a quorum of CONFs within the accepted values.
-//!    The coin needs a quorum of shares, and the CONFs that came with them settle which {v} can
-//!    still be seen. So that is settled before anyone knows the coin.
-//! 4. With view {v}, keep v, and decide it if the coin is v. Otherwise take the coin. So whoever
-//!    decides v knows that all leave the round with v, and a real coin unites them half the time.
-//! 5. On deciding send DONE and go on, since others may need our votes. f+1 DONEs decide, and a
-//!    quorum of them stops the instance.
-//! 6. Enter no more rounds after the second in which the view was the coin. The first such round
-//!    united everyone, so all who finish the second decide, and need nothing more from us.
+//! The algorithm runs in rounds. A validator enters each round with an *estimate*, the bit that it
+//! now prefers. Each round has a *coin*, a bit that is the same for everyone. In two rounds out of
+//! three the coin is *fixed* in advance. In the third it is *real*: random, and unknown until a
+//! quorum have sent their shares of it (`coin.rs`). In each round:
 //!
-//! Step 1 is left out wherever its work is already done. In round 0 we cast AUX for a value that the
-//! caller *admits*. It promises that if one honest validator admits 1, all will; 0 needs no reason,
-//! and always counts. And a fixed coin's value, if accepted in its round, stays accepted in the
-//! next, since nobody can have decided against it (Crain). So only the estimate that goes against a
-//! fixed coin needs BVALs.
+//! 1. Send BVAL(estimate). If f + 1 validators send BVAL for a value, send it too, even for a round
+//!    that you have left. A value with a quorum of BVALs is *accepted*: it is an honest validator's
+//!    estimate, and every honest validator will come to accept it.
+//! 2. Send one AUX, for the first value that you accept. Wait for a quorum of AUXs for accepted
+//!    values. Your *view* is {v} if a quorum sent v, and otherwise {0,1}. Any two quorums share an
+//!    honest validator, so the views {0} and {1} never both occur in one round.
+//! 3. If the round has a real coin, send CONF(view) with your share of the coin. Wait for a quorum
+//!    of CONFs that hold only accepted values, and take your view from those instead. By the time
+//!    that a quorum of shares reveals the coin, the CONFs sent with them have settled which view
+//!    {v} is still possible. So an attacker cannot steer the views after it learns the coin.
+//! 4. If your view is {v}, your next estimate is v, and you decide v if the coin is v too. If your
+//!    view is {0,1}, your next estimate is the coin. So when anyone decides v, everyone leaves the
+//!    round with the estimate v. A real coin makes all estimates equal at least half the time.
+//! 5. When you decide, send DONE, but keep voting, since others may need your votes. Decide on
+//!    f + 1 DONEs too. A quorum of DONEs stops the agreement.
+//! 6. You *win* a round if your view is just its coin. Enter no more rounds after your second win.
+//!    The first win made all estimates equal, so everyone who finishes the round of the second
+//!    decides, and needs no later votes from you.
 //!
-//! Our own votes are counted with the others'. They are all that a restart has to bring back.
+//! Step 1 is skipped in two cases, where its work is already done:
+//!
+//! - In round 0, we send AUX at once for a value that the caller *admits*, that is, allows. The
+//!   caller promises that if one honest validator admits 1, then all will. Others' votes for 0 need
+//!   no justification, and always count.
+//! - If the value of a fixed coin is accepted in its round, it is *carried*: it stays accepted in
+//!   the next round, since nobody can have decided the other value (this is due to Crain). So BVALs
+//!   are needed only for an estimate that differs from the last fixed coin.
+//!
+//! Our own votes are counted with everyone else's. They are all that a restart has to restore.
 
 use std::mem;
 
@@ -37,16 +49,18 @@ use super::coin::{Coin, CoinShares};
 use super::tally::Tally;
 use crate::{Fault, Mark};
 
-/// Votes further ahead of our round than this are dropped; their senders will repeat them.
+/// Votes for a round that is further ahead of ours than this are dropped, which bounds our memory.
+/// Their senders will repeat them.
 pub(super) const ROUNDS_AHEAD: usize = 4;
 
 /// One binary agreement, as one validator sees it.
 pub(super) struct Agreement {
     coin: Coin,
+    /// Whether the caller has allowed us to vote for 0, and for 1, in round 0.
     admitted: [bool; 2],
     /// The last round in which we have voted.
     round: Round,
-    /// Whether our view has been the coin in some round, since we last started.
+    /// Whether we have won a round (step 6) since this process started.
     has_won_a_round: bool,
     /// Whether we have finished the last round that we will play.
     is_resting: bool,
@@ -64,10 +78,10 @@ struct Votes {
     toss: CoinShares,
 }
 
-/// What we take from a round.
+/// The result of a round for this validator.
 struct RoundEnd {
     estimate: bool,
-    /// Whether our view was the coin alone, which decides.
+    /// Whether our view was just the coin's value, in which case we decide that value.
     is_win: bool,
 }
 
@@ -109,10 +123,12 @@ impl Agreement {
         self.done.reaching(committee.quorum())
     }
 
-    /// A value that will be decided if a quorum, liars included, lean to it.
+    /// The value that we *lean* to, if any. A validator leans to a value by sending AUX for it in
+    /// the first round that has it as its fixed coin: round 0 for 1, and round 1 for 0.
     ///
-    /// We lean to a value by casting AUX for it in the first round whose coin it is. A quorum of
-    /// those leaves no way to a view without it, so everyone ends that round with it.
+    /// If a quorum lean to a value, even counting faulty validators, it will be decided. Every view
+    /// in that round must then include it, so everyone leaves the round with it as their estimate.
+    /// This is what makes it safe to sign a batch before the decision.
     pub fn leaning(&self, me: ValidatorId) -> Option<bool> {
         let leans_in = |round: Round| {
             let auxs = &self.rounds.get(usize::from(round))?.auxs;
@@ -158,11 +174,12 @@ impl Agreement {
 
     /// Takes every step that the votes so far allow.
     pub fn advance(&mut self, writer: &mut BallotWriter) {
-        // Step 5.
+        // Step 5: f + 1 DONEs include an honest one.
         if let Some(value) = self.done.reaching(writer.committee.faults() + 1) {
             self.decide(value, writer);
         }
-        // Step 4, in hindsight: one liar's AUX can spoil our view, but it can't delay a decision.
+        // Step 4, for any round so far. One faulty AUX can turn our view into {0,1}, but a quorum
+        // of AUXs for a fixed coin still decides, even if it is completed after we left that round.
         let quorum = writer.committee.quorum();
         let is_won = |(votes, round): (&Votes, Round)| {
             fixed_coin(round).filter(|coin| votes.auxs.backers(View::Only(*coin)).len() >= quorum)
@@ -180,7 +197,7 @@ impl Agreement {
             };
             if is_win {
                 self.decide(estimate, writer);
-                // Step 6.
+                // Step 6: stop after the second win.
                 self.is_resting = mem::replace(&mut self.has_won_a_round, true);
             }
             let next = self.round + 1;
@@ -196,7 +213,8 @@ impl Agreement {
         }
     }
 
-    /// Step 1. A validator still in an old round may lack only our BVAL to accept a value.
+    /// Step 1: repeats each BVAL that f + 1 validators have sent, in past rounds too. A validator
+    /// that is still in an old round may need just our BVAL to accept a value.
     fn relay(&mut self, writer: &mut BallotWriter) {
         for round in 1..=self.round {
             for value in [false, true] {
@@ -211,7 +229,7 @@ impl Agreement {
         }
     }
 
-    /// Steps 2 to 4: how the current round ends, once it has.
+    /// Steps 2 to 4: sends our votes for the current round, and returns its result once it has one.
     fn play_round(&mut self, writer: &mut BallotWriter) -> Option<RoundEnd> {
         let (round, me, quorum) = (self.round, writer.me, writer.committee.quorum());
         let accepted = [false, true].map(|value| self.is_accepted(round, value, quorum));
@@ -230,7 +248,8 @@ impl Agreement {
             self.say(Vote::Coin(round, self.coin.share(round)), writer);
         }
         let view = view_of(&self.votes(round).confs, accepted, quorum)?;
-        // Checking a coin takes milliseconds, and this one could only tell us what we know.
+        // We have decided already, so the coin would change nothing, and checking it takes
+        // milliseconds.
         if let (View::Only(estimate), Some(_)) = (view, self.decision) {
             return Some(RoundEnd {
                 estimate,
@@ -241,11 +260,12 @@ impl Agreement {
         Some(RoundEnd::new(view, self.coin.reveal(round, toss, writer)?))
     }
 
-    /// The value for our AUX, if it was not settled on entering the round.
+    /// The value for our AUX in this round, if we did not send one on entering it.
     fn choice(&self, accepted: [bool; 2], committee: Committee) -> Option<bool> {
         let votes = &self.rounds[usize::from(self.round)];
-        // A value that is merely carried over must not sway us before it is someone honest's
-        // estimate, or a late delivery could split validators who had all come to agree.
+        // We do not vote for a carried value until we know that it is an honest validator's
+        // estimate. Otherwise a pick that is delivered late could split validators that already
+        // agree.
         let sways = |value: bool| match self.round {
             0 => self.admitted[usize::from(value)],
             _ => {
@@ -259,6 +279,7 @@ impl Agreement {
             .find(|value| accepted[usize::from(*value)] && sways(*value))
     }
 
+    /// Whether AUXs and CONFs for this value count in this round.
     fn is_accepted(&self, round: Round, value: bool, quorum: usize) -> bool {
         let Some(before) = round.checked_sub(1) else {
             return !value || self.admitted[1];
@@ -267,7 +288,7 @@ impl Agreement {
             || (fixed_coin(before) == Some(value) && self.is_accepted(before, value, quorum))
     }
 
-    /// Decides a value that the agreement is sure to come to.
+    /// Decides a value and sends DONE. The caller must be sure that the agreement will decide it.
     pub fn decide(&mut self, value: bool, writer: &mut BallotWriter) {
         if self.decision.is_none() {
             self.say(Vote::Done(value), writer);
@@ -284,7 +305,7 @@ impl Agreement {
     }
 }
 
-/// What a quorum of `votes` come to, counting only those within the `accepted` values.
+/// The view that `votes` give, once a quorum of them hold only `accepted` values.
 fn view_of(votes: &Tally<View>, accepted: [bool; 2], quorum: usize) -> Option<View> {
     let counts = |(view, _): &(View, ValidatorSet)| match view {
         View::Only(value) => accepted[usize::from(*value)],

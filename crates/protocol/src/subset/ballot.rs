@@ -1,4 +1,8 @@
-//! What validators tell each other while they choose a subset, and what they keep of it on disk.
+//! The messages that validators exchange while they choose a subset, and the records that they
+//! write to disk about it.
+//!
+//! All the messages travel in one type, the [`Ballot`]. `broadcast.rs` explains ECHO, NEVER and
+//! READY, and `agreement.rs` explains the votes.
 
 use std::collections::BTreeMap;
 
@@ -8,15 +12,16 @@ use tidemark_types::{
     ValidatorSet,
 };
 
-/// A validator sends its own pick, and passes on the favourite's and the winner's.
+/// The most picks in one ballot: the sender's own, the favourite's and the winner's.
 pub(super) const MOST_PICKS: usize = 3;
 
-/// A proposal for the subset: a quorum or more of digests, by owner.
+/// One validator's proposal for the subset: the hashes of a quorum or more of digests, each under
+/// the validator that signed it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pick(pub BTreeMap<ValidatorId, Hash>);
 
 impl Pick {
-    /// What echoes call it.
+    /// The hash by which ECHO and READY messages name this pick.
     pub fn hash(&self) -> Hash {
         Hash::tagged("tidemark/v1/pick", self)
     }
@@ -29,28 +34,28 @@ impl Pick {
     }
 }
 
-/// Any number of one validator's messages about one epoch, filed by whose pick they concern.
-/// Hearing one twice changes nothing.
+/// Any number of one validator's messages about one epoch's subset. Each is listed under the owner
+/// of the pick that it concerns. Receiving a message twice changes nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ballot {
     /// The sender's own pick, and those that it passes on: the favourite's and the winner's.
     pub picks: BTreeMap<ValidatorId, Pick>,
-    /// ECHO: "I hold this pick in full, and will echo no other of theirs."
+    /// ECHO: "I hold this pick and all its digests, and will echo no other pick of this owner's."
     pub echoes: BTreeMap<ValidatorId, Hash>,
-    /// NEVER: "I have echoed no pick of theirs, and never will."
+    /// NEVER: "I have echoed no pick of these owners', and never will."
     pub nevers: ValidatorSet,
-    /// READY: "No other pick of theirs can be delivered."
+    /// READY: "No other pick of this owner's can be delivered."
     pub readies: BTreeMap<ValidatorId, Hash>,
-    /// The sender's echo of the favourite, signed.
+    /// The sender's signed ECHO of the favourite's pick.
     pub endorsement: Option<Endorsement>,
-    /// A quorum of those.
+    /// A quorum of signed ECHOs, which delivers the favourite's pick.
     pub endorsed: Option<Endorsed>,
-    /// Each vote, with all the binary agreements in which it is cast.
+    /// Each vote, with the owners of all the picks in whose agreements the sender casts it.
     pub votes: BTreeMap<Vote, ValidatorSet>,
 }
 
 impl Ballot {
-    /// Adds `vote` in the agreement about `subject`.
+    /// Adds `vote` to the agreement on the pick that `subject` owns.
     pub fn cast(&mut self, subject: ValidatorId, vote: Vote) {
         self.votes.entry(vote).or_default().insert(subject);
     }
@@ -64,25 +69,26 @@ impl Ballot {
         let by_owner = size_of::<u32>() + size * (size_of::<ValidatorId>() + size_of::<Hash>());
         let hashes = MOST_PICKS * (size_of::<ValidatorId>() + by_owner) + 2 * by_owner;
         let vote = 2 + size_of::<Round>() + size_of::<ValidatorSet>();
-        // A round has two BVALs, two AUXs and perhaps three CONFs, each listing its agreements. The two
-        // DONEs fit in the room that round 0 does not use.
+        // A round can have two different BVALs and two AUXs, and three CONFs if its coin is real.
+        // Each comes with a set of agreements. Round 0 has no BVALs, which leaves room for the two
+        // DONEs.
         let votes = usize::from(ROUNDS) * 4 * vote + REAL_COINS * 3 * vote;
         let shares = REAL_COINS * size * (vote + size_of::<CoinShare>());
         FRAMING + hashes + size * size_of::<Signature>() + votes + shares
     }
 
-    /// An upper estimate of the microseconds that receiving this ballot can cost the voting
-    /// thread.
+    /// An upper estimate of how many microseconds the voting thread may spend on this ballot.
     ///
-    /// Coin shares are only filed, and one check is charged for all of them. Each coin that we need
-    /// is checked once, whoever sends what. A bad share costs a quorum of checks more, but its
-    /// sender is then blamed, and cannot do it again in that epoch.
+    /// A coin share is only stored when it arrives, so one check is charged for all the shares in a
+    /// ballot. Each coin that we need is checked once, however many shares arrive. A bad share
+    /// costs a quorum of further checks, but its sender is then blamed, and cannot cause that again
+    /// in the same epoch.
     pub fn cost_us(&self) -> u64 {
         const STEP_US: usize = 30;
         const SIGNATURE_US: usize = 50;
         const BATCHED_SIGNATURE_US: usize = 20;
         const COIN_CHECK_US: usize = 5000;
-        /// Hashes and votes are only filed, at least this many in a microsecond.
+        /// Hashes and votes only have to be stored. At least this many are stored in a microsecond.
         const FILED_PER_US: usize = 4;
 
         let has_shares = self.votes.keys().any(|vote| matches!(vote, Vote::Coin(..)));
@@ -103,8 +109,9 @@ impl Ballot {
         (self != Self::default()).then_some(self)
     }
 
-    /// Whether it has the shape of an honest ballot: a few picks that are large enough, votes that
-    /// their rounds allow, and no name of anyone who does not exist.
+    /// Whether an honest validator could have sent a ballot of this shape. It must have few picks,
+    /// each with a quorum of digests; only votes that their rounds allow; and no validator that is
+    /// not in the committee.
     pub(super) fn is_well_formed(&self, committee: Committee) -> bool {
         let picked = self.picks.values().flat_map(|pick| pick.0.keys());
         let owners = self
@@ -155,7 +162,7 @@ pub struct Endorsement {
     pub owner: ValidatorId,
     /// The hash of its pick.
     pub pick: Hash,
-    /// The sender's signature on the epoch and those two.
+    /// The sender's signature on the epoch, the owner and the pick's hash.
     pub signature: Signature,
 }
 
@@ -195,21 +202,23 @@ pub(super) fn endorsed_hash(epoch: Epoch, owner: ValidatorId, pick: Hash) -> Has
 /// A round of one binary agreement, from 0.
 pub type Round = u16;
 
-/// The most real coins that an agreement tosses. Each ends it with even chances at least, even if
-/// liars control the network.
+/// The most real coins that one agreement uses. Each settles the agreement with a probability of at
+/// least one half, even if an attacker controls the network.
 const REAL_COINS: usize = 56;
 
-/// The most rounds that an agreement plays, which is what bounds a ballot.
+/// The most rounds in one agreement. This limit is what bounds the size of a ballot.
 pub(super) const ROUNDS: Round = 3 * REAL_COINS as Round + 2;
 
-/// The coins go 1, 0, real, over and over. A fixed coin costs nothing, and lets validators who are
-/// united decide without waiting for luck. Liars who know it can keep them apart, but only until
-/// a real one.
+/// A round's coin if it is fixed, or `None` if it is real. The pattern is 1, 0, real, repeated.
+///
+/// A fixed coin costs nothing to compute, and lets validators that already agree decide without
+/// waiting for luck. An attacker who knows the coin can keep them split, but only until a real one.
 pub(super) fn fixed_coin(round: Round) -> Option<bool> {
     [Some(true), Some(false), None][usize::from(round % 3)]
 }
 
-/// One validator's signature share on a coin's name: a compressed point, not yet checked.
+/// One validator's share of a real coin: a partial signature, as a compressed curve point. It has
+/// not been checked.
 pub type CoinShare = [u8; 48];
 
 /// A message of one binary agreement.
@@ -249,20 +258,21 @@ impl Vote {
     }
 }
 
-/// The values that a quorum's votes in one round came to.
+/// Which values a validator saw in a quorum of votes in one round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum View {
-    /// The whole quorum agreed.
+    /// A whole quorum voted for this value.
     Only(bool),
-    /// It was split.
+    /// The votes were split between the two values.
     Both,
 }
 
-/// A write-ahead log record. All else that a subset knows, its peers will tell it again.
+/// What a subset writes to the write-ahead log. It needs to keep only what it has said itself,
+/// because after a restart its peers repeat the rest.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Note {
     /// This validator sent the ballot, or was about to.
     Said(Box<Ballot>),
-    /// It echoed this owner's pick, and so must be able to show it.
+    /// This validator echoed this owner's pick, and so must be able to send it to others.
     Echoed(ValidatorId, Pick),
 }

@@ -1,11 +1,14 @@
-//! What the parts of a subset have to say, gathered until the next step hands it out.
+//! Collects what the parts of a subset want to send and to write to disk.
+//!
+//! The broadcasts and agreements of all the picks add to one ballot, so that a step sends each peer
+//! a single message.
 
 use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 
 use super::ballot::{Ballot, Note};
 use crate::Mark;
 
-/// Who we are, and what we will say at the next step.
+/// This validator's identity, and the output that the next step will hand out.
 pub(super) struct BallotWriter {
     pub me: ValidatorId,
     pub committee: Committee,

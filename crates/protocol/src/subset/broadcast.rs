@@ -1,16 +1,21 @@
-//! Bracha's reliable broadcast, of a hash, with a way to give up on it.
+//! Reliable broadcast: makes sure that all honest validators get the same pick from an owner, or
+//! that none of them gets any.
 //!
-//! An owner who lies can show different things to different validators, or show some of them
-//! nothing. Two all-to-all steps take that power away:
+//! A lying owner can send different picks to different validators, or send nothing to some.
+//! Bracha's algorithm prevents any harm from that with two all-to-all messages, ECHO and READY. We
+//! add a third, NEVER, to give up on an owner that seems to be absent.
 //!
-//! 1. ECHO the first thing of the owner's that you hold in full, or else say NEVER.
-//! 2. Send READY on a quorum of ECHOs. Two quorums share an honest validator, who echoes once, so
-//!    all honest READYs name the same hash, and after a quorum of NEVERs there are none.
-//! 3. Send READY on f+1 READYs too, since one of those is honest.
-//! 4. Deliver on a quorum of READYs. At least f+1 of them are honest, so every honest validator
-//!    takes step 3, and delivers as well.
+//! 1. Send ECHO for the owner's pick once you hold all its digests, or else send NEVER. Send only
+//!    one of these.
+//! 2. Send READY when a quorum have echoed one pick. Two quorums share an honest validator, which
+//!    echoes only once. So all honest READYs name the same pick, and after a quorum of NEVERs there
+//!    are none.
+//! 3. Also send READY when f + 1 others have sent it, since one of those is honest.
+//! 4. *Deliver* the pick, that is, take it as the owner's, when a quorum have sent READY. At least
+//!    f + 1 of them are honest, so every honest validator takes step 3, and delivers too.
 //!
-//! Only the hash travels. What it stands for is with the f+1 or more honest validators who echoed.
+//! These messages carry only the pick's hash. The pick itself can be had from the honest validators
+//! that echoed it, of which there are at least f + 1.
 
 use tidemark_types::{Committee, Hash, ValidatorId};
 
@@ -21,14 +26,15 @@ use crate::Mark;
 /// One owner's broadcast, as one validator sees it.
 #[derive(Default)]
 pub(super) struct Broadcast {
-    /// `None` is NEVER.
+    /// Each validator's ECHO, or `None` for its NEVER.
     pub echoes: Tally<Option<Hash>>,
     pub readies: Tally<Hash>,
     delivered: Option<Hash>,
 }
 
 impl Broadcast {
-    /// Step 1. Says whether this is our first word, and so is to be sent.
+    /// Step 1: counts our own ECHO or NEVER. It returns false if we have sent one already, in which
+    /// case this one must not be sent.
     pub fn echo(&mut self, hash: Option<Hash>, me: ValidatorId) -> bool {
         !self.echoes.has(me) && self.echoes.add(me, hash).is_ok()
     }
@@ -40,7 +46,8 @@ impl Broadcast {
             .0
     }
 
-    /// A hash that f+1 have echoed, so that someone honest had it from the owner.
+    /// A pick that f + 1 validators have echoed. One of them is honest, so the owner really sent
+    /// it.
     pub fn vouched(&self, committee: Committee) -> Option<Hash> {
         let backed = self
             .echoes
@@ -49,7 +56,7 @@ impl Broadcast {
         backed.filter_map(|(hash, _)| hash).next()
     }
 
-    /// Steps 2 to 4.
+    /// Steps 2 to 4: sends READY and delivers, as soon as the counts allow.
     pub fn advance(&mut self, owner: ValidatorId, writer: &mut BallotWriter) {
         let committee = writer.committee;
         if !self.readies.has(writer.me) {
@@ -70,7 +77,8 @@ impl Broadcast {
             .or_else(|| self.readies.reaching(committee.quorum()));
     }
 
-    /// Delivers on proof of a quorum of ECHOs. The caller must pass that proof on to everyone.
+    /// Delivers a pick that a quorum have echoed with signatures. The caller must forward those
+    /// signatures to everyone.
     pub fn deliver(&mut self, hash: Hash) {
         self.delivered = Some(hash);
     }
@@ -79,7 +87,8 @@ impl Broadcast {
         self.delivered
     }
 
-    /// Whether no honest validator has delivered anything, or ever will.
+    /// Whether a quorum have sent NEVER, so that no honest validator has delivered a pick of this
+    /// owner's, or ever will.
     pub fn is_dead(&self, committee: Committee) -> bool {
         self.echoes.backers(None).len() >= committee.quorum()
     }

@@ -1,4 +1,8 @@
-//! One validator's pick on its way to a verdict: shown, echoed, delivered, voted on.
+//! Follows one validator's pick from its arrival to the decision on it.
+//!
+//! The owner sends us its pick. We fetch any of its digests that we lack, and echo it. The reliable
+//! broadcast then delivers it, and the binary agreement decides whether to accept it. This module
+//! connects those stages.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +16,8 @@ use super::coin::Coin;
 use super::picks::Picks;
 use crate::Mark;
 
-/// The digests that we hold in full, with their owners.
+/// The digests that we hold together with all their parcels, each with the validator that signed
+/// it.
 pub(super) type Offered = BTreeSet<(ValidatorId, Hash)>;
 
 /// All that we know of one owner's pick.
@@ -23,11 +28,12 @@ pub(super) struct Candidate {
     shown: Option<Shown>,
 }
 
-/// The pick that the owner showed us or, failing that, the one that the others back.
+/// The pick that we are working with: the one that its owner sent us, unless other validators'
+/// messages have made us switch to another.
 struct Shown {
     pick: Pick,
     hash: Hash,
-    /// Its digests that had not been offered at the last step.
+    /// The pick's digests that we did not hold at the last step.
     missing: Vec<(ValidatorId, Hash)>,
 }
 
@@ -48,8 +54,9 @@ impl Candidate {
         }
     }
 
-    /// Turns to the pick that was delivered or, until we have echoed one, to a pick that f+1 others
-    /// have echoed. So an owner gains little by showing its pick to only a few.
+    /// Switches to the pick that was delivered. Until we have echoed a pick, it also switches to
+    /// one that f + 1 others have echoed. So an owner gains little by sending its pick to only a
+    /// few.
     pub fn follow_others(&mut self, picks: &Picks, writer: &BallotWriter) {
         let is_free = self.broadcast.echoed_by(writer.me).is_none();
         let vouched = || self.broadcast.vouched(writer.committee).filter(|_| is_free);
@@ -69,7 +76,7 @@ impl Candidate {
         });
     }
 
-    /// The pick, if every digest in it has been offered.
+    /// The pick, if we hold every digest in it.
     pub fn held(&self) -> Option<&Pick> {
         self.shown
             .as_ref()
@@ -77,7 +84,7 @@ impl Candidate {
             .map(|shown| &shown.pick)
     }
 
-    /// The delivered pick, if we have seen more of it than its hash.
+    /// The delivered pick, if we have the pick itself and not just its hash.
     pub fn delivered(&self) -> Option<&Pick> {
         let shown = self.shown.as_ref()?;
         (self.broadcast.delivered() == Some(shown.hash)).then_some(&shown.pick)
@@ -89,7 +96,8 @@ impl Candidate {
         (self.broadcast.echoed_by(voter) == Some(shown.hash)).then_some(&shown.pick)
     }
 
-    /// The digests that we lack of a pick that may yet win, each with those who claim to hold it.
+    /// The pick's digests that we lack, each with the validators that claim to hold it. There are
+    /// none once the pick has been voted down.
     pub fn wanted(&self) -> impl Iterator<Item = (Hash, ValidatorSet)> {
         let running = self
             .shown
@@ -105,7 +113,8 @@ impl Candidate {
         })
     }
 
-    /// An echo promises that the pick and all it lists can be had from us, even after a restart.
+    /// Echoes the pick if we hold all its digests. An echo promises that we can supply the pick and
+    /// all that it lists, even after a restart, so the pick is written to disk too.
     pub fn echo_if_held(&mut self, offered: &Offered, writer: &mut BallotWriter) {
         let Some(shown) = &mut self.shown else { return };
         shown.missing.retain(|digest| !offered.contains(digest));
@@ -117,7 +126,8 @@ impl Candidate {
         }
     }
 
-    /// A pick whose digests we are still fetching is spared: a split vote is slower than the wait.
+    /// Sends NEVER if the pick has not arrived. If it has, and we are still fetching its digests,
+    /// we wait instead, because a split vote would take longer than the fetch.
     pub fn give_up_if_absent(&mut self, writer: &mut BallotWriter) {
         if self.shown.is_none() && self.broadcast.echo(None, writer.me) {
             writer.ballot.nevers.insert(self.owner);
@@ -129,7 +139,7 @@ impl Candidate {
         if self.broadcast.delivered().is_some() {
             self.agreement.admit(true);
         } else if self.broadcast.is_dead(writer.committee) && self.agreement.decision().is_none() {
-            // Nobody will ever admit 1, so the agreement can only come to 0.
+            // No honest validator will ever vote for 1, so the agreement can only decide 0.
             self.agreement.decide(false, writer);
             writer.marks.push(Mark::PickAbandoned);
         }

@@ -1,10 +1,14 @@
-//! The common coin: a random bit that all see alike, and that nobody knows too soon.
+//! The common coin: a random bit that is the same for all validators, and that nobody can predict.
 //!
-//! No deterministic protocol can agree against a hostile network (Fischer, Lynch and Paterson).
-//! The way out is a threshold BLS signature on the coin's name. Any quorum of shares combine to
-//! the same signature, and fewer tell nothing about it, so the bit is unknown until f+1 honest
-//! validators show their shares. The name holds the genesis, epoch, agreement and round, so no coin
-//! is ever used twice.
+//! No deterministic protocol can be sure to reach agreement if an attacker controls the network's
+//! delays (Fischer, Lynch and Paterson), so binary agreement needs randomness. We get it from a
+//! threshold BLS signature. Each validator holds a share of one secret key, and uses it to sign the
+//! coin's *name*. Any quorum of these partial signatures combine to the same full signature, and
+//! fewer reveal nothing about it. The coin is one bit of that signature's hash, so it stays unknown
+//! until at least f + 1 honest validators have sent their shares.
+//!
+//! The name consists of the genesis, the epoch, the agreement and the round, so no coin is used
+//! twice.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -51,7 +55,8 @@ pub enum CoinKeyError {
 }
 
 impl CoinKey {
-    /// Checks `share` against the public sharing in the council.
+    /// Checks that `share` is the secret share that the membership's public coin key lists for
+    /// `me`.
     pub fn new(
         membership: &Membership,
         me: ValidatorId,
@@ -99,7 +104,7 @@ impl CoinKey {
     }
 }
 
-/// The coins of one binary agreement, one a round.
+/// The coins of one binary agreement, one for each round. `subject` owns the pick being voted on.
 pub(super) struct Coin {
     pub key: Arc<CoinKey>,
     pub epoch: Epoch,
@@ -114,9 +119,9 @@ impl Coin {
 
     /// The coin of `round`, if `toss` has enough good shares.
     ///
-    /// Checking one share costs as much as checking their combination, so shares are checked
-    /// singly only once a combination has failed, and then never twice. Whoever sent a bad one
-    /// joins the writer's forgers, whose shares spoil no later combination.
+    /// Checking one share costs as much as checking the combined signature. So we combine first,
+    /// and check shares one by one only if that fails, and then each only once. The sender of a bad
+    /// share is added to `writer.forgers`, and its shares are left out from then on.
     pub fn reveal(
         &self,
         round: Round,
@@ -167,7 +172,7 @@ impl Coin {
     }
 }
 
-/// The shares of one coin that have come in: each sender's first.
+/// The shares of one coin that have arrived. Only the first from each sender is kept.
 #[derive(Default)]
 pub(super) struct CoinShares {
     senders: ValidatorSet,

@@ -1,8 +1,10 @@
-//! Signed echoes, which deliver the favourite's pick a step early.
+//! Delivers the favourite's pick one message delay early, with *endorsements*: signed ECHOs.
 //!
-//! Bracha needs READY because a quorum of ECHOs can't be shown to anyone else: the liars among them
-//! may have told only us. A quorum of *signed* echoes can. So we deliver on it and pass it on.
-//! Doing that for every pick would cost each validator n² signature checks, hence only for one.
+//! Reliable broadcast needs its READY step because a quorum of plain ECHOs proves nothing to anyone
+//! else: the faulty validators among them may have echoed only to us. A quorum of signed ECHOs is a
+//! proof that anyone can check. So we deliver the pick as soon as we have one, and forward the
+//! proof. Doing this for every pick would cost each validator n² signature checks, so it is done
+//! only for the favourite's.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +17,8 @@ use super::ballot::{Ballot, Endorsed, Endorsement, endorsed_hash};
 use super::ballot_writer::BallotWriter;
 use crate::Fault;
 
-/// One epoch's endorsements: each sender's first, until a quorum of them match.
+/// Collects one epoch's endorsements, the first from each sender, until a quorum name the same
+/// pick.
 pub(super) struct Endorsements {
     genesis: Arc<Genesis>,
     epoch: Epoch,
@@ -45,7 +48,7 @@ impl Endorsements {
         self.endorsed.as_ref()
     }
 
-    /// Signs our echo of the favourite's pick, unless we have.
+    /// Signs our ECHO of the favourite's pick, unless we have done so or a quorum already has.
     pub fn endorse(&mut self, owner: ValidatorId, pick: Hash, writer: &mut BallotWriter) {
         if self.is_waiting_for(writer.me) {
             let endorsement = Endorsement::sign(&self.genesis, &self.key, self.epoch, owner, pick);
@@ -54,7 +57,8 @@ impl Endorsements {
         }
     }
 
-    /// Checks and counts what a ballot has of either kind, if we still need it.
+    /// Checks and counts a ballot's own endorsement and its quorum of endorsements, if we still
+    /// need them.
     pub fn hear(&mut self, from: ValidatorId, ballot: &Ballot) -> Result<(), Fault> {
         if self.forgers.contains(from) {
             return Err(Fault::BadEndorsement);

@@ -1,22 +1,34 @@
-//! The common subset: which digests, a quorum or more, make up an epoch's batch.
+//! Agrees on which digests make up an epoch's batch. Papers call this an asynchronous common
+//! subset.
 //!
-//! Everyone proposes, and the first proposal to be agreed, in an order fixed by the previous
-//! batch, wins. `docs/subset.md` has the proofs.
+//! At the cutoff each validator sends a *digest*: a signed list of the parcels that it holds.
+//! Faulty validators may send none, or send different ones to different peers, so no two validators
+//! need have received the same digests. They must still all choose the same set, with digests from
+//! at least a quorum (n − f of the n validators, where at most f are faulty).
 //!
-//! 1. Holding a quorum of digests, send their hashes as your **pick**.
-//! 2. Picks go by reliable broadcast: echo one when you hold all its digests. Echoes of the
-//!    **favourite**, who is first in the order, are signed, which delivers its pick a step sooner.
-//! 3. Each pick has a binary agreement. Vote 1 on delivering the pick, or else 0 once any of the
-//!    agreements has decided 1. So they can't all decide 0.
-//! 4. Having delivered f+1 picks, promise NEVER to echo those that have not even arrived. A quorum
-//!    of NEVERs decides 0 at once, so the absent cost no round of voting.
+//! Every validator proposes a set, and the validators vote yes (1) or no (0) on each proposal. The
+//! previous batch ranks the validators in an *order*, and the first proposal in that order to get a
+//! yes wins. `docs/subset.md` has the proofs. Comments in this file refer to these steps:
+//!
+//! 1. When you hold a quorum of digests, send their hashes to everyone. This is your **pick**, and
+//!    you are its *owner*.
+//! 2. Picks spread by reliable broadcast (`broadcast.rs`). Send ECHO for a pick when you hold all
+//!    its digests. A pick is *delivered* once it is certain that every honest validator will get
+//!    that same pick from its owner. The first validator in the order is the **favourite**. Echoes
+//!    of its pick are signed, which delivers that pick one message delay sooner (`endorsement.rs`).
+//! 3. Each pick has its own binary agreement (`agreement.rs`). Vote 1 when the pick is delivered.
+//!    Vote 0 only after some other agreement has decided 1, so that they cannot all decide 0.
+//! 4. When f + 1 picks have been delivered, send NEVER for each pick that has not arrived at all.
+//!    This promises never to echo it. A quorum of NEVERs decides 0 at once, so a crashed validator
+//!    costs no round of voting.
 //! 5. The subset is the first pick in the order whose agreement decides 1.
-//! 6. A vote that would decide the favourite's agreement, if a quorum cast it, may be sent with a
-//!    signature on the batch that would follow. A quorum of such signatures is then the decision.
+//! 6. Some votes in the favourite's agreement would decide it if a quorum cast them. With such a
+//!    vote, a validator already signs the batch that would result. A quorum of these signatures is
+//!    then both the decision and the final batch.
 //!
-//! With a sound favourite that is three steps from digests to a final batch: pick, echo, sign.
-//! The other picks are its understudies. A clock can put off a vote against a pick, in steps 3
-//! and 4, and can do nothing else.
+//! With an honest, reachable favourite, it takes three message delays to get from digests to a
+//! final batch: pick, echo, sign. The other picks matter only if the favourite's pick loses. A
+//! timer can postpone a vote against a pick, in steps 3 and 4. Nothing else here depends on time.
 
 mod agreement;
 mod ballot;
@@ -50,16 +62,16 @@ use crate::{Fault, Mark};
 /// One validator's part in choosing one epoch's subset.
 pub struct Subset {
     writer: BallotWriter,
-    /// Everything that we have sent.
+    /// Everything that we have sent in this epoch, merged into one ballot.
     said: Ballot,
     offered: Offered,
     picks: Picks,
-    /// By owner.
+    /// The state of each validator's pick, indexed by that validator.
     candidates: Vec<Candidate>,
     endorsements: Endorsements,
-    /// Empty until the previous batch is final.
+    /// The validators, with the favourite first. It is empty until the previous batch is final.
     order: Vec<ValidatorId>,
-    /// Those against whose picks we cast no vote yet.
+    /// The validators whose picks we are still waiting for, and so do not vote against yet.
     awaited: ValidatorSet,
     /// Whether anything has come in since the last step.
     has_news: bool,
@@ -69,21 +81,26 @@ pub struct Subset {
 #[derive(Debug, Default)]
 #[must_use]
 pub struct SubsetStep {
-    /// To be synced before the ballot leaves, or any signature on an outcome.
+    /// Records for the write-ahead log. They must be synced before the ballot is sent, and before
+    /// any signature on the resulting batch is sent.
     pub notes: Vec<Note>,
-    /// For every peer.
+    /// What to send to every peer.
     pub ballot: Option<Ballot>,
-    /// The rare paths taken.
+    /// The rare code paths that this step took, for tests to count.
     pub marks: Vec<Mark>,
-    /// Faults in earlier ballots that came to light only now: coin shares are checked when needed.
+    /// Faults in ballots that were received earlier. A coin share is checked only when its coin is
+    /// needed, so a bad one is found late.
     pub faults: Vec<(ValidatorId, Fault)>,
 }
 
-/// How long after closing our lane we wait for the picks of the peers that we can reach, given
-/// our round trip to the nearest quorum. It is time enough for an honest pick to be delivered
-/// with no help from liars, even if it lists something of theirs that everyone must fetch.
+/// How long after closing our lane we wait for reachable peers' picks, before we vote against them.
+/// `distance_ms` is our round trip to the nearest quorum.
+///
+/// The wait is long enough for an honest pick to be delivered with no help from faulty validators,
+/// even if it lists a digest or parcel of theirs that everyone must first fetch.
 pub fn patience_ms(distance_ms: u64) -> u64 {
-    // A longer wait would save more badly placed favourites, and give as much time to lying ones.
+    // A longer wait would help a distant honest favourite, but a lying one could stall that long
+    // too.
     const MOST_MS: u64 = 1300;
     distance_ms
         .saturating_mul(7)
@@ -115,7 +132,8 @@ impl Subset {
         }
     }
 
-    /// Replays a note after a restart. All notes come in order, before any other call.
+    /// Replays a note from the write-ahead log after a restart. The caller must replay all notes in
+    /// order, before it makes any other call.
     pub fn restore(&mut self, note: Note) {
         match note {
             Note::Echoed(owner, pick) => self.candidates[owner.index()].keep(pick),
@@ -127,8 +145,9 @@ impl Subset {
         }
     }
 
-    /// Gives the order in the previous batch's header, which must be final. Agreement goes on
-    /// without it, but has no favourite, and its outcome can't be read.
+    /// Sets the order of the validators, from the header of the previous batch, which must be
+    /// final. Voting can start before this is called, but there is no favourite or winner until
+    /// then.
     pub fn rank(&mut self, order: &[ValidatorId]) {
         if self.order.is_empty() {
             self.order = order.to_vec();
@@ -141,20 +160,22 @@ impl Subset {
         self.order.first().copied()
     }
 
-    /// Puts off voting against these validators' picks, until a later call leaves them out. The
-    /// caller names the peers that it can reach until [`patience_ms`] after its lane closed, and
-    /// nobody from then on. Liars can hurry other picks along, but they can't hurry a clock.
+    /// Postpones voting against these validators' picks, until a later call leaves them out.
+    ///
+    /// The caller names the peers that it can reach until [`patience_ms`] after its lane closed,
+    /// and nobody from then on. Without this wait, faulty validators could get an honest favourite
+    /// voted out by helping the other picks to finish first.
     pub fn wait_for(&mut self, owners: ValidatorSet) {
         self.has_news |= mem::replace(&mut self.awaited, owners) != owners;
     }
 
-    /// Says that we hold this signed digest and every parcel that it lists, and that they will be
-    /// on disk before the next step's ballot leaves.
+    /// Tells the subset that we hold this signed digest and every parcel that it lists. The caller
+    /// promises that they will be on disk before the next step's ballot is sent.
     pub fn offer(&mut self, owner: ValidatorId, digest: Hash) {
         self.has_news |= self.offered.insert((owner, digest));
     }
 
-    /// Takes in a peer's ballot, up to the first fault in it.
+    /// Counts a peer's ballot. If it finds a fault, it ignores the rest of the ballot.
     pub fn receive(&mut self, from: ValidatorId, ballot: Ballot) -> Result<(), Fault> {
         if from == self.writer.me || !self.writer.committee.contains(from) {
             return Err(Fault::MalformedBallot);
@@ -196,13 +217,14 @@ impl Subset {
         }
     }
 
-    /// All that we ever said. Sending it now and then makes up for any loss, and any restart.
+    /// One ballot with everything that we have said in this epoch. The caller sends it
+    /// periodically, which makes up for lost messages and for peers that have restarted.
     pub fn repeat(&self) -> Option<Ballot> {
         self.said.clone().unless_empty()
     }
 
-    /// The digests to fetch and offer, each with the peers who claim to hold it: those that we
-    /// lacked, at the last step, of the picks still in the running.
+    /// The digests that the caller should fetch and then offer, each with the peers that claim to
+    /// hold it. They are those that we lacked at the last step, from picks that can still win.
     pub fn wanted(&self) -> BTreeMap<Hash, ValidatorSet> {
         let mut wanted = BTreeMap::<_, ValidatorSet>::new();
         for (digest, holders) in self.candidates.iter().flat_map(Candidate::wanted) {
@@ -212,10 +234,11 @@ impl Subset {
         wanted
     }
 
-    /// The subset whose batch we may sign, as of the last step. All its digests have been offered.
+    /// The subset whose batch we may sign, as of the last step. We hold all its digests.
     ///
-    /// By step 6 it may change, between two values at most, and then both batches are to be
-    /// signed. Only the agreed one can gather a quorum.
+    /// Because step 6 signs before the agreement has decided, the answer may change. It takes at
+    /// most two values, and the caller must sign both batches. Only the batch that the agreement
+    /// decides on can gather a quorum of signatures.
     pub fn outcome(&self) -> Option<ChosenSubset> {
         let (place, winner) = self.winner()?;
         let pick = winner.delivered().and(winner.held())?;
@@ -226,9 +249,9 @@ impl Subset {
         })
     }
 
-    /// The favourite's pick, as soon as we hold it in full. It nearly always becomes the outcome
-    /// a step later, so work on its batch may begin. That batch must not be signed until
-    /// [`outcome`](Self::outcome) returns the same.
+    /// The favourite's pick, as soon as we hold all its digests. It nearly always wins one message
+    /// delay later, so the caller may start to compute its batch. That batch must not be signed
+    /// until [`outcome`](Self::outcome) returns the same subset.
     pub fn likely_outcome(&self) -> Option<ChosenSubset> {
         let pick = self.candidates[self.favourite()?.index()].held()?;
         Some(ChosenSubset {
@@ -237,8 +260,9 @@ impl Subset {
         })
     }
 
-    /// What our next digest should say of this epoch, now that its batch is final. `lag_ms` is the
-    /// time since our lane closed, and `distance_ms` our round trip to the nearest quorum.
+    /// The timings of this epoch to report in our next digest, now that its batch is final. Later
+    /// favourites are chosen by them. `lag_ms` is the time since our lane closed, and `distance_ms`
+    /// is our round trip to the nearest quorum.
     pub fn hint(&self, lag_ms: u64, distance_ms: u64) -> Hint {
         let [lag_ms, distance_ms] =
             [lag_ms, distance_ms].map(|ms| u32::try_from(ms).unwrap_or(u32::MAX));
@@ -249,6 +273,7 @@ impl Subset {
         }
     }
 
+    /// Counts everything in a ballot: a peer's, or one of our own that is replayed after a restart.
     fn count(&mut self, from: ValidatorId, ballot: &Ballot) -> Result<(), Fault> {
         self.has_news = true;
         let committee = self.writer.committee;
@@ -297,7 +322,7 @@ impl Subset {
         Ok(())
     }
 
-    /// Step 1.
+    /// Step 1: makes our own pick, once we hold a quorum of digests.
     fn pick(&mut self) {
         let me = self.writer.me;
         if self.said.picks.contains_key(&me) {
@@ -310,7 +335,7 @@ impl Subset {
         }
     }
 
-    /// Step 2.
+    /// Step 2: advances the reliable broadcast of every pick.
     fn broadcast(&mut self) {
         let writer = &mut self.writer;
         for candidate in &mut self.candidates {
@@ -329,7 +354,8 @@ impl Subset {
             self.candidates[endorsed.owner.index()]
                 .broadcast
                 .deliver(endorsed.pick);
-            // Liars may have shown their signatures only to us, and what we deliver, all must.
+            // Faulty validators may have sent their signatures only to us. Everyone must deliver
+            // what we deliver, so we pass the proof on.
             if self.said.endorsed.is_none() {
                 writer.ballot.endorsed = Some(endorsed.clone());
             }
@@ -341,7 +367,9 @@ impl Subset {
         }
     }
 
-    /// Step 4. Any f+1 picks include an honest one, so liars can't run down this timer by being quick.
+    /// Step 4: sends NEVER for the picks that have not arrived. It waits for f + 1 delivered picks
+    /// because those include an honest one, so faulty validators cannot trigger it early just by
+    /// being quick.
     fn give_up_on_the_absent(&mut self) {
         let delivered = self.those(|it| it.broadcast.delivered().is_some());
         if delivered.len() > self.writer.committee.faults() {
@@ -351,7 +379,7 @@ impl Subset {
         }
     }
 
-    /// Step 3.
+    /// Step 3: advances the binary agreements, and allows a vote for 0 once any has decided 1.
     fn vote(&mut self) {
         let running = self.running();
         running
@@ -369,8 +397,9 @@ impl Subset {
         }
     }
 
-    /// All but those behind a sure winner. They can't matter, and liars would have us toss coins
-    /// for them.
+    /// The owners whose agreements still matter: all but those that come after a certain winner in
+    /// the order. Faulty validators could otherwise make us compute coins for those, which is
+    /// expensive.
     fn running(&self) -> ValidatorSet {
         let committee = self.writer.committee;
         let sure = self.those(|it| it.agreement.stopped_at(committee) == Some(true));
@@ -382,7 +411,8 @@ impl Subset {
         committee.everyone() - moot.copied().collect()
     }
 
-    /// Steps 5 and 6: who wins, and from which seat in the order.
+    /// Steps 5 and 6: the winning pick, and its owner's place in the order. For the favourite
+    /// alone, the value that we lean to stands in until its agreement decides.
     fn winner(&self) -> Option<(usize, &Candidate)> {
         for (place, owner) in self.order.iter().enumerate() {
             let candidate = &self.candidates[owner.index()];
@@ -399,8 +429,8 @@ impl Subset {
         None
     }
 
-    /// A liar may show its pick to no more than f+1 honest validators. So we pass on the winner's
-    /// pick, and the favourite's as soon as we echo it.
+    /// Forwards the winning pick, and the favourite's pick as soon as we echo it. A lying owner may
+    /// have shown its pick to only some honest validators, and the rest need it too.
     fn pass_on_picks(&mut self) {
         let me = self.writer.me;
         let favourite = self
@@ -422,6 +452,7 @@ impl Subset {
         }
     }
 
+    /// The owners of the picks that meet a condition.
     fn those(&self, are: impl Fn(&Candidate) -> bool) -> ValidatorSet {
         self.candidates
             .iter()

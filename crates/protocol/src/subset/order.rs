@@ -1,34 +1,40 @@
-//! Whose picks are preferred next time.
+//! Ranks the validators for the next epoch, which decides whose pick is preferred.
 //!
-//! The order decides only how soon an epoch ends, never whether it ends or ends safely. Each
-//! validator has a **handicap**, which is the lag of its slowest recent epoch as the favourite. The
-//! order is sorted by handicap. So a liar can keep the first seat only by being as fast as the best
-//! honest validator is when the liars do their worst against it.
+//! The first in the order is the *favourite*, and an epoch is quickest when the favourite is honest
+//! and well connected. The order affects only how soon an epoch ends. It never affects whether the
+//! epoch ends, or ends safely.
 //!
-//! A validator with no slow epoch is [`UNTRIED`] until it has served a fair one. It is then
-//! [`PROVEN`], and keeps the seat for as long as its epochs stay fair. The digests of one epoch report
-//! on the epoch before, so that verdict comes one batch late. Meanwhile the seat goes to a stand-in.
+//! Each validator has a **handicap**: the lag, in milliseconds, of the slowest recent epoch in
+//! which it was the favourite. The order is sorted by handicap, lowest first. So a faulty validator
+//! can stay the favourite only by being as fast as the best honest validator is under attack.
+//!
+//! An epoch is *fair* if its lag is no more than the network's round trips explain. A validator
+//! with no slow epoch is [`UNTRIED`] until it has been the favourite in a fair one. It is then
+//! [`PROVEN`], and stays the favourite for as long as its epochs are fair. The digests of one epoch
+//! report the lag of the epoch before, so a favourite is judged one batch late. While an untried
+//! favourite waits to be judged, another validator stands in for it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{Committee, Hash, Schedule, ValidatorId, ValidatorSet};
 
-/// The greatest handicap. It falls by a millisecond an epoch, so anything is forgiven in the end.
+/// The greatest handicap. A handicap falls by one millisecond each epoch, so none lasts for ever.
 const MOST_HANDICAP_MS: u32 = 3000;
-/// The handicap of a validator of which nothing is known, or whose slow epochs are forgiven.
+/// The handicap of a validator that has not been judged, or whose handicap has worn off.
 const UNTRIED: u32 = 1;
 /// The handicap of a favourite whose epochs have been fair. The genesis's favourite starts with it.
 const PROVEN: u32 = 0;
 
-/// A subset, and how it was chosen.
+/// The digests that were chosen for a batch, and the validators whose picks were passed over.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChosenSubset {
-    /// A quorum or more, sorted by owner.
+    /// The owner and hash of each digest, sorted by owner. There are at least a quorum of them.
     pub digests: Vec<(ValidatorId, Hash)>,
     /// Those ahead of the winner in the order, whose picks lost.
     pub skipped: ValidatorSet,
 }
 
-/// What a digest's owner saw of the last epoch that it finished. The default says nothing.
+/// The timings that a validator reports in its digest, about the last epoch that it finished. The
+/// default value reports nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hint {
     /// That epoch's favourite.
@@ -58,10 +64,12 @@ impl From<&Schedule> for Order {
 }
 
 impl ChosenSubset {
-    /// The order for this batch's header, given the last one and the hint in each agreed digest.
+    /// The order for this batch's header, given the previous order and the hint in each agreed
+    /// digest.
     ///
-    /// Every figure that is taken from the hints lies between two honest ones. So liars alone can
-    /// neither accuse a validator nor excuse one, and nobody moves forward unless others fall back.
+    /// Each figure that we take from several hints is the (f + 1)-th highest or lowest, so it lies
+    /// between two honest validators' figures. Faulty validators alone can therefore make a
+    /// favourite look neither slow nor fast. No validator moves forward unless others fall back.
     pub fn next_order(&self, previous: Order, hints: &[Hint], committee: Committee) -> Order {
         let Order {
             mut validators,
@@ -71,8 +79,9 @@ impl ChosenSubset {
         let distances_ms = sorted(hints.iter().map(|hint| hint.distance_ms));
         let fair_lag_ms = fair_lag_ms(distances_ms[committee.faults()]);
 
-        // We take the favourite's word for its own distance, since it can only harm itself by it. It
-        // is compared with the (f+1)-th greatest, which liars cannot lower by claiming to be near.
+        // A favourite that is far from the others is demoted. We believe the distance that it
+        // reports, since overstating it harms only itself. We compare it with the (f + 1)-th
+        // greatest distance, which faulty validators cannot lower by claiming to be near.
         let usual_ms = distances_ms[distances_ms.len() - 1 - committee.faults()];
         let owners = self.digests.iter().map(|(owner, _)| *owner);
         let is_remote = (owners.clone().zip(hints))
@@ -91,12 +100,15 @@ impl ChosenSubset {
             *handicap_ms = handicap_ms.saturating_sub(1).max(earned_ms);
         }
 
-        // Among equals, those whose digests came too late for this subset would be poor favourites.
+        // Among equal handicaps, validators whose digests came too late for this subset go last,
+        // since they would make slow favourites.
         let prompt: ValidatorSet = owners.collect();
         let handicap_ms = |validator: &ValidatorId| handicaps_ms[validator.index()];
         validators.sort_by_key(|it| (handicap_ms(it), !prompt.contains(*it)));
 
-        // The best stand-in is one that is known to be only a little slow. Failing that, we try the next.
+        // An untried favourite steps aside until it is judged. The best stand-in is one that is
+        // known to be only a little slow. If there is none, the next untried validator gets its
+        // turn.
         if validators[0] == favourite && handicap_ms(&favourite) == UNTRIED {
             let passable = UNTRIED + 1..=fair_lag_ms.saturating_mul(3) / 2;
             let is_passable =
@@ -116,8 +128,9 @@ impl ChosenSubset {
     }
 }
 
-/// The lag that needs no excuse. An epoch takes five one-way trips (close, digest, pick, echo and
-/// sign), and the rest is for the grace, the disks and the reduction.
+/// The longest lag that counts as fair, for a round trip of `distance_ms`. An epoch takes five
+/// one-way trips (close, digest, pick, echo and sign). The constant allows for the wait for slow
+/// lanes, for the disks and for computing the batch.
 pub(super) fn fair_lag_ms(distance_ms: u32) -> u32 {
     (distance_ms.saturating_mul(5) / 2).saturating_add(250)
 }
@@ -127,7 +140,8 @@ fn is_far_beyond(distance_ms: u32, usual_ms: u32) -> bool {
     usual_ms > 0 && distance_ms.saturating_sub(usual_ms) > usual_ms / 8 + 10
 }
 
-/// The greatest lag that f+1 hints lay at this validator's door, if so many name it.
+/// The (f + 1)-th greatest lag among the hints that name this validator as the favourite, if that
+/// many do.
 fn reported_lag_ms(validator: ValidatorId, hints: &[Hint], committee: Committee) -> Option<u32> {
     let about = hints
         .iter()

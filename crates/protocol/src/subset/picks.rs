@@ -1,7 +1,8 @@
-//! The picks that peers have sent us, their own and those that they pass on.
+//! Stores the picks that peers have sent us: their own, and those that they forward.
 //!
-//! A pick that is passed on may arrive before the votes that give us a reason to want it. It is
-//! kept until then, because its sender will not send it again for more than a second.
+//! Votes name a pick only by its hash, and the pick is looked up here. A forwarded pick may arrive
+//! before the votes that give us a reason to want it. We keep it, because its sender will not send
+//! it again for more than a second.
 
 use std::collections::BTreeMap;
 
@@ -9,8 +10,8 @@ use tidemark_types::{Hash, ValidatorId};
 
 use super::ballot::{MOST_PICKS, Pick};
 
-/// An honest validator sends one pick more than a ballot can hold, if it echoes one pick of the
-/// favourite's and another is delivered.
+/// How many picks we keep from one sender. Over an epoch, an honest validator may send one more
+/// than fits in a ballot: it may echo one pick from a lying favourite, and then deliver another.
 const MOST_FROM_EACH: usize = MOST_PICKS + 1;
 
 /// Picks by their hashes, a few from each sender.

@@ -1,4 +1,4 @@
-//! Counting a kind of message that each validator may send only once.
+//! Counts one kind of message that each validator may send only once, such as its ECHO for a pick.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,8 @@ use tidemark_types::{ValidatorId, ValidatorSet};
 
 use crate::Fault;
 
-/// Who said what. Only a sender's first word counts, so it never holds more than n entries.
+/// Which validators back which value. Only a sender's first message counts, so faulty validators
+/// cannot make it hold more than one entry each.
 pub(super) struct Tally<T> {
     voters: ValidatorSet,
     backers: BTreeMap<T, ValidatorSet>,
@@ -22,7 +23,7 @@ impl<T> Default for Tally<T> {
 }
 
 impl<T: Copy + Ord> Tally<T> {
-    /// Counts `from` for `value`. A repeat is harmless, and a change of mind is a fault.
+    /// Counts `from` as backing `value`. Repeating a value is harmless, and changing it is a fault.
     pub fn add(&mut self, from: ValidatorId, value: T) -> Result<(), Fault> {
         if self.voters.insert(from) {
             self.backers.entry(value).or_default().insert(from);

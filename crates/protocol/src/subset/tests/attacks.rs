@@ -1,5 +1,6 @@
-//! Attacks on one binary agreement, too exact for a random scheduler to find, played one message at a time among four
-//! validators, of whom the last lies.
+//! Attacks on one binary agreement that need more exact timing than a random scheduler would find.
+//!
+//! Each is played one message at a time among four validators, of which the last is faulty.
 
 use tidemark_types::{Epoch, ValidatorId};
 

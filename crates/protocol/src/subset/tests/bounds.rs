@@ -1,4 +1,5 @@
-//! Liars can't make a subset's messages, records or work grow without end.
+//! Tests that faulty validators cannot make a subset's messages, records or work grow without
+//! limit.
 
 use std::collections::{BTreeMap, VecDeque};
 

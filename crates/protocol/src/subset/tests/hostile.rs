@@ -1,4 +1,5 @@
-//! Seeded runs with everything wrong at once. A failure names its epoch, which is its seed.
+//! Random runs that combine lying validators, restarts and a hostile network. A failure names its
+//! epoch, which is also the seed that reproduces it.
 
 use std::ops::Range;
 

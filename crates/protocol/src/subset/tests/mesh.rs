@@ -1,5 +1,7 @@
-//! One epoch's subsets on a simulated network, with just enough validator around each: it sends
-//! its digest, fetches what is wanted, repeats itself, restarts, and signs the outcome.
+//! Runs one epoch's subsets on a simulated network.
+//!
+//! Each subset is wrapped in a minimal validator, which sends its digest, fetches the digests that
+//! the subset wants, repeats its ballots, restarts, and signs the outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;

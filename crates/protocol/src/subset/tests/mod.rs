@@ -1,4 +1,4 @@
-//! The subset alone, with no lanes or batches around it.
+//! Tests of the subset by itself, with no lanes or batches around it.
 
 mod attacks;
 mod bounds;

@@ -21,7 +21,7 @@ const REHEARSALS: usize = 60;
 enum Strategy {
     /// It makes the epoch as slow as it can.
     Burn,
-    /// It is as slow as it can be without losing its seat.
+    /// It is as slow as it can be while staying the favourite.
     Squat,
 }
 

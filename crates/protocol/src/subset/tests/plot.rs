@@ -1,5 +1,7 @@
-//! Liars who act as one to slow an epoch down. They hear each message the moment that it is sent,
-//! and their own arrive whenever they like. They never sign a batch, answer a fetch or share a coin.
+//! Faulty validators that work together to slow an epoch down.
+//!
+//! They hear each message the moment that it is sent, and choose when their own messages arrive.
+//! They never sign a batch, answer a fetch or send a coin share.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
