@@ -132,8 +132,7 @@ impl Subset {
         }
     }
 
-    /// Replays a note from the write-ahead log after a restart. The caller must replay all notes in
-    /// order, before it makes any other call.
+    /// Replays a note after a restart. All notes come in order, before any other call.
     pub fn restore(&mut self, note: Note) {
         match note {
             Note::Echoed(owner, pick) => self.candidates[owner.index()].keep(pick),
