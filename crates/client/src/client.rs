@@ -1,3 +1,6 @@
+//! The [`Client`] type: its connections, its options, and its cache of verified signatures. Its
+//! methods for submitting and reading are in the other modules.
+
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -12,7 +15,8 @@ use tidemark_types::{
 use crate::roster::KnownEras;
 use crate::{Directory, EraRoster, Error, Server};
 
-/// Several seconds' worth of the parcels of a busy mesh.
+/// How many verified sets of signatures to cache. That covers several seconds of a busy mesh's
+/// parcels.
 const REMEMBERED_QUORUMS: usize = 16_384;
 
 /// How a [`Client`] behaves.
@@ -20,7 +24,8 @@ const REMEMBERED_QUORUMS: usize = 16_384;
 pub struct Options {
     /// How long to keep trying for a receipt.
     pub patience: Duration,
-    /// How many connections to use in turn with each server. One carries thousands of requests.
+    /// How many connections to open to each server, which are used in rotation. One connection can
+    /// carry many requests at once.
     pub connections: NonZeroUsize,
 }
 
@@ -33,16 +38,17 @@ impl Default for Options {
     }
 }
 
-/// A way to reach one mesh. Clones share their connections, which are opened when first needed.
+/// A client of one network. Clones share their connections, which are opened when first needed.
 #[derive(Clone)]
 pub struct Client {
     genesis: Arc<Genesis>,
     pub(crate) options: Options,
     pub(crate) known: Arc<KnownEras>,
-    /// By era, as far as they have been needed.
+    /// The validators of each era, indexed by era. They are built when first needed.
     pub(crate) rosters: Arc<Mutex<Vec<Arc<EraRoster>>>>,
     anchor: Server,
-    /// Hashes of signed headers, signatures included, that have been verified.
+    /// The hashes of the signed headers and jam proofs that have been verified. Each hash covers
+    /// the signatures too.
     verified: Arc<Cache<Hash, ()>>,
 }
 
@@ -115,7 +121,8 @@ impl Client {
         })
     }
 
-    /// A client with connections of its own, which need not verify again what this one has.
+    /// A new client that has its own connections, but shares this one's known eras and its cache of
+    /// verified signatures.
     pub fn sibling(&self, directory: &Directory) -> Result<Self, Error> {
         Self::remembering(
             self.known.clone(),
@@ -125,7 +132,8 @@ impl Client {
         )
     }
 
-    /// The genesis that it was given. [`eras`](Self::eras) has what it has learned since.
+    /// The genesis that the client was created with. [`eras`](Self::eras) also has the committees
+    /// that it has learned of since.
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.genesis
     }
@@ -141,12 +149,13 @@ impl Client {
         roster.server(roster.successor(founder)).clone()
     }
 
-    /// The anchor log, to ask directly.
+    /// The anchor log's server, for asking it directly.
     pub fn anchor(&self) -> &Server {
         &self.anchor
     }
 
-    /// Verifies a receipt. All of a parcel's receipts share their acks, which are checked once.
+    /// Verifies a receipt. All the receipts from one parcel share their acks, so those are verified
+    /// only once.
     pub(crate) async fn verify(&self, receipt: &Receipt) -> Result<(), Invalid> {
         receipt.verify_inclusion()?;
         let key = match receipt {
@@ -158,7 +167,8 @@ impl Client {
             .await
     }
 
-    /// The validators that are overloaded, if a reply's header proves that a quorum of them are now.
+    /// Verifies the jam proof in a reply's header. If it is valid and recent, returns the quorum of
+    /// validators that signed that they are overloaded.
     pub(crate) async fn jammed(&self, genesis: &Genesis, header: &[u8]) -> Option<ValidatorSet> {
         let proof = JamProof::from_header(header)
             .ok()
@@ -171,7 +181,8 @@ impl Client {
         Some(proof.signatures.signers)
     }
 
-    /// Verifies the signatures on a batch's header, unless these very ones have been verified.
+    /// Verifies the signatures on a batch's header, unless the same header and signatures are in
+    /// the cache.
     pub(crate) async fn verify_header(&self, batch: &SignedHeader) -> Result<(), Invalid> {
         let key = Hash::tagged("listed", batch);
         self.verified
@@ -180,7 +191,7 @@ impl Client {
     }
 }
 
-/// This machine's clock, in the milliseconds that a genesis counts.
+/// This machine's wall clock, in milliseconds since the Unix epoch.
 pub fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH
         .elapsed()

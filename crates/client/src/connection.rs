@@ -15,10 +15,11 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
 use tower_service::Service;
 
-/// How long a connection, or a read, may show no sign of life.
+/// How long a connection attempt, a keep-alive ping or a read may go unanswered.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
-/// A server with this many requests unanswered is hung or swamped. More would wait in a queue
-/// without bound, and add to the swamp long after their senders had gone elsewhere.
+/// The most unanswered requests on one connection. A server that has this many is hung or
+/// overloaded. Further requests fail at once, because otherwise they would queue without bound, and
+/// add to the overload long after their senders had gone elsewhere.
 const MAX_UNANSWERED: usize = 1024;
 
 type SendError = Box<dyn std::error::Error + Send + Sync>;
@@ -28,7 +29,8 @@ static CONNECTOR: LazyLock<HttpsConnector<HttpConnector>> = LazyLock::new(|| {
     let mut tcp = HttpConnector::new();
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
-    // The built-in roots need no files. An operator with a private authority names it the usual way.
+    // By default the built-in root certificates are used, which need no files. To trust a private
+    // authority, set `SSL_CERT_FILE`.
     let (builder, provider) = (
         HttpsConnectorBuilder::new,
         rustls::crypto::aws_lc_rs::default_provider,
@@ -53,7 +55,7 @@ impl Connection {
         }
     }
 
-    /// Sends a request, and waits for the head of its reply.
+    /// Sends a request, and waits for the status and headers of its reply.
     pub async fn request(
         &self,
         request: Request<Full<Bytes>>,
@@ -64,9 +66,9 @@ impl Connection {
             .map_err(|_| "too many requests await its answer")?;
         let (sender, was_open) = self.sender(request.uri(), None).await?;
         match send(&sender, request.clone()).await {
-            // A machine that lost power closed nothing, and resets each old connection at its next
-            // use. That says nothing of the server that runs there now, and any request may be
-            // repeated.
+            // Retry once on a new connection. A machine that lost power never closed its old
+            // connections, and resets each at its next use, even though the server is running
+            // again. Every request in our API is safe to repeat.
             Err(_) if was_open => {
                 let (fresh, _) = self.sender(request.uri(), Some(&sender)).await?;
                 send(&fresh, request).await
@@ -75,7 +77,8 @@ impl Connection {
         }
     }
 
-    /// A way to send other than the one that has `failed`, and whether it was open already.
+    /// Returns the open connection, or opens a new one if there is none or it is the one that
+    /// `failed`. The flag says whether the connection was already open.
     async fn sender(
         &self,
         uri: &Uri,
@@ -86,7 +89,8 @@ impl Connection {
         if let Some(sender) = &*open {
             return Ok((sender.clone(), true));
         }
-        // Boxed, or every request's future would have room for a TLS handshake.
+        // The future is boxed, or else every request's future would be large enough for a TLS
+        // handshake.
         let sender = timeout(TIMEOUT, Box::pin(connect(uri))).await??;
         Ok((open.insert(Arc::new(sender)).clone(), false))
     }

@@ -1,3 +1,5 @@
+//! Reads and writes `mesh.json`, the file that tells a client where a network's servers are.
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -19,7 +21,7 @@ pub struct Directory {
     pub anchor: String,
 }
 
-/// A `mesh.json` as it is written.
+/// The format of `mesh.json` on disk.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct MeshFile {
@@ -39,7 +41,8 @@ enum Urls {
 }
 
 impl Directory {
-    /// Reads a `mesh.json`, which gives the validators' URLs by name or in the order of the genesis.
+    /// Reads a `mesh.json`, which gives the validators' URLs by name or in the order of the
+    /// genesis.
     pub fn load(path: &Path) -> Result<Self, Error> {
         let json = fs::read(path).map_err(|error| unusable(path, error))?;
         let MeshFile {

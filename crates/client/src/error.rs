@@ -1,3 +1,6 @@
+//! The client's errors: [`Failure`] for a submission that got no receipt, and [`Error`](enum@Error)
+//! for everything else.
+
 use std::path::PathBuf;
 
 use tidemark_types::api::Problem;
@@ -32,7 +35,8 @@ pub enum Error {
     Rival(Epoch),
 }
 
-/// Why a submission got no receipt. It means "not promised", never "not included".
+/// Why a submission got no receipt. A failure means only that nothing is promised: a batch may
+/// still list the submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
     /// The reason that most validators gave.

@@ -1,9 +1,9 @@
-//! What a submitter remembers between requests: where to start, how long to wait, and how many
-//! retries it can afford.
+//! What a submitter remembers between requests: which validator to ask first, how long to wait
+//! before asking another, and how many retries it can afford.
 //!
 //! Up to f validators may lie, so one rule holds throughout. **It takes f + 1 validators to make a
-//! submitter more patient, and one receipt to make it less so.** Any f + 1 include an honest one,
-//! and a receipt cannot be faked.
+//! submitter wait longer, and one receipt to make it wait less.** That is safe because any f + 1
+//! include an honest validator, and a receipt cannot be forged.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,14 +17,16 @@ use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 /// How long a receipt may take in a healthy mesh: about two round trips to a quorum across the
 /// world. A validator that takes longer is *overdue*.
 pub(crate) const PROMPT: Duration = Duration::from_millis(700);
-/// What one retry costs, where each receipt earns 1. So these retries are at most a tenth of the
-/// requests that succeed.
+/// What one retry costs from the budget, to which each receipt adds 1. So in the long run there is
+/// at most one retry for every ten receipts.
 const RETRY_PRICE: u8 = 10;
-/// Five retries, whose pauses outlast the default patience.
+/// The budget holds five retries. Their pauses add up to more than the default patience.
 const FULL_BUDGET: u8 = 5 * RETRY_PRICE;
-/// For how many good requests a submitter stays slow to hedge, after the whole mesh was in trouble.
+/// After the whole mesh was in trouble, a submitter keeps waiting longer before it asks a second
+/// validator, until this many requests have been served promptly.
 const CONVALESCENCE: u8 = 4;
-/// After this many failures in a row, a validator is left alone for 8 to 16 requests at a time.
+/// The cap on the count of consecutive failures. At the cap, the preferred validator is avoided for
+/// 8 to 16 requests at a time.
 const MOST_STRIKES: u8 = 4;
 
 /// What one submitter has learned of the validators. Keep it from one request to the next.
@@ -36,7 +38,7 @@ pub struct Suspects(pub(crate) Arc<Mutex<Experience>>);
 pub(crate) enum ServiceQuality {
     /// It gave a receipt within [`PROMPT`].
     Prompt,
-    /// It gave a receipt, but later.
+    /// It gave a receipt, but took longer than that.
     Overdue,
     Busy,
     /// It was down or silent, lied, or refused for another reason.
@@ -45,24 +47,26 @@ pub(crate) enum ServiceQuality {
 
 #[derive(Debug)]
 pub(crate) struct Experience {
-    /// The era whose validators the numbers below are of.
+    /// The era that the validator indexes below refer to.
     era: u64,
-    /// The validators that were overdue lately, and how long each took at the least.
+    /// The validators that were overdue lately, each with a lower bound on how long it took.
     slow: BTreeMap<ValidatorId, Duration>,
-    /// Up to f + 1 validators that lately said `busy` or were overdue. Each request that is
-    /// served promptly at the first try takes one off the list.
+    /// Up to f + 1 validators that lately said `busy` or were overdue. Each request that is served
+    /// promptly at the first try removes one from the set.
     strained: ValidatorSet,
-    /// The whole mesh was in trouble, and this many more such requests will show that it is not.
+    /// How many more prompt requests it takes to believe that the mesh has recovered. It is zero
+    /// while the mesh is healthy.
     convalescence: u8,
     /// What is left to spend on retries, at [`RETRY_PRICE`] each.
     budget: u8,
-    /// How many times in a row the caller's preferred validator has let this submitter down.
+    /// How many times in a row the caller's preferred validator has been busy, overdue or failed.
     strikes: u8,
-    /// How many more requests are to start somewhere else because of that.
+    /// How many more requests will start at another validator because of that.
     requests_away: u8,
-    /// Whether it was left because it gave no receipt at all.
+    /// Whether the preferred validator is being avoided because it gave no receipt at all, and not
+    /// only because it was slow or busy.
     left_for_failing: bool,
-    /// The validator that last gave a prompt receipt in its place.
+    /// The validator that last gave a prompt receipt instead of the preferred one.
     substitute: Option<ValidatorId>,
     rng: SmallRng,
 }
@@ -89,7 +93,8 @@ impl Experience {
         }
     }
 
-    /// Forgets all but the budget if this era is a later one, since it numbers its validators afresh.
+    /// On entering a later era, forgets everything except the retry budget, because each era
+    /// numbers its validators afresh.
     pub fn enter_era(&mut self, era: u64) {
         if era > self.era {
             *self = Self {
@@ -106,8 +111,9 @@ impl Experience {
         let away = self.requests_away > 0;
         self.requests_away = self.requests_away.saturating_sub(1);
         let elsewhere = if self.mesh_is_strained(committee) {
-            // Nearness hardly matters now. Starting at random spreads the load, and keeps a liar
-            // from pretending that the trouble goes on after it has ended.
+            // When the whole mesh is overloaded, it hardly matters which validator is nearest.
+            // Starting at random spreads the load, and keeps a lying `home` from pretending that
+            // the overload continues after it has ended.
             self.draw(committee.everyone())
         } else if away {
             self.choose(others)
@@ -117,8 +123,9 @@ impl Experience {
         elsewhere.unwrap_or(home)
     }
 
-    /// One of these validators: the substitute if possible, or else any that has been no trouble.
-    /// The draw spreads a failed validator's clients over all the others.
+    /// Chooses one of `candidates`: the substitute if possible, or else a random one, preferring
+    /// those that have not been busy or overdue. The random choice spreads a failed validator's
+    /// clients over all the others.
     pub fn choose(&mut self, candidates: ValidatorSet) -> Option<ValidatorId> {
         let untroubled = candidates - self.strained;
         let substitute = self
@@ -131,14 +138,16 @@ impl Experience {
 
     /// How long to wait for a validator before asking another as well.
     pub fn hedge(&self, committee: Committee) -> Duration {
-        // In an overload the validators queue what they admit, and a copy would only add to that.
+        // An overloaded validator queues the submissions that it admits, so asking a second one
+        // early would only add to the load.
         let usual = self
             .pace(committee)
             .or((self.convalescence > 0).then_some(PROMPT));
         usual.map_or(PROMPT, |usual| 2 * usual)
     }
 
-    /// Whether the caller's preferred validator is likely to fail again, and is not worth waiting for.
+    /// Whether the caller's preferred validator is likely to fail again, and is not worth waiting
+    /// for.
     pub fn doubts_home(&self) -> bool {
         self.left_for_failing && self.strikes > 0
     }
@@ -161,7 +170,7 @@ impl Experience {
         pause.mul_f32(self.rng.random_range(0.5..1.5))
     }
 
-    /// Notes that a validator kept this submitter waiting for at least so long.
+    /// Records that a validator kept this submitter waiting for at least `wait`.
     pub fn note_wait(&mut self, committee: Committee, validator: ValidatorId, wait: Duration) {
         if wait > PROMPT {
             self.slow.insert(validator, wait);
@@ -181,8 +190,9 @@ impl Experience {
         }
     }
 
-    /// Notes that f + 1 validators have let this submitter down. Its preferred validator did no
-    /// worse than the others, and is the best place to be once the trouble is over.
+    /// Records that f + 1 validators have been busy, overdue or failed. The preferred validator
+    /// then did no worse than the others, so its failures are forgotten, and the submitter returns
+    /// to it once the trouble is over.
     pub fn note_trouble_everywhere(&mut self) {
         (self.convalescence, self.strikes, self.requests_away) = (CONVALESCENCE, 0, 0);
     }
@@ -191,7 +201,8 @@ impl Experience {
     pub fn note_receipt(&mut self, committee: Committee, validator: ValidatorId, wait: Duration) {
         self.budget = FULL_BUDGET.min(self.budget + 1);
 
-        // The mesh has just shown that it is no slower than this.
+        // This receipt shows that the mesh can answer within `wait`, so no recorded wait may be
+        // longer.
         self.slow.retain(|_, slow| {
             *slow = wait.min(*slow);
             *slow > PROMPT
@@ -208,8 +219,9 @@ impl Experience {
         }
     }
 
-    /// Notes how the caller's preferred validator did, in a request that began there.
-    /// If it did badly, a few requests start elsewhere, twice as many each time.
+    /// Records how the caller's preferred validator did, in a request that began there. If it did
+    /// badly, the next few requests start elsewhere, and their number doubles with each consecutive
+    /// failure.
     pub fn note_home(&mut self, service: ServiceQuality) {
         let others_are_no_better = match service {
             ServiceQuality::Prompt => return (self.strikes, self.requests_away) = (0, 0),
@@ -220,10 +232,11 @@ impl Experience {
         self.left_for_failing = service == ServiceQuality::Failed && !others_are_no_better;
         let again = self.strikes > 1;
         self.requests_away = if others_are_no_better {
-            // One request elsewhere is enough to find out whether that is still so.
+            // One request elsewhere is enough to find out whether the others are still no better.
             again.into()
         } else if service == ServiceQuality::Overdue && !again {
-            // One late receipt is no reason to leave: a missed cutoff is enough to cause it.
+            // One slow receipt is no reason to leave, since a submission that just misses a cutoff
+            // is always slow.
             0
         } else {
             let fewest = 1 << (self.strikes - 1);
@@ -236,8 +249,8 @@ impl Experience {
         self.substitute = Some(validator);
     }
 
-    /// If the mesh is slow, how long a receipt takes. That is the longest wait that f + 1
-    /// validators have each caused, so at least one honest validator was as slow.
+    /// If f + 1 validators have been slow, the longest wait that f + 1 of them have each caused. At
+    /// least one honest validator was that slow.
     fn pace(&self, committee: Committee) -> Option<Duration> {
         let rank = self.slow.len().checked_sub(committee.faults() + 1)?;
         let mut waits: Vec<_> = self.slow.values().copied().collect();

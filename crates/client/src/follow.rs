@@ -1,8 +1,8 @@
-//! Following batches in order, skipping none, whichever servers come and go.
+//! Follows the batches in order, skipping none, even as servers fail and return.
 //!
-//! A follower reads one server's stream. When a batch is overdue it opens more streams beside that
-//! one, and stays with the first to deliver. So a server that withholds batches, or drips them out,
-//! costs one short wait and loses its reader.
+//! A follower reads one server's stream. When a batch is overdue it opens streams to more servers,
+//! and keeps the first that delivers. So a server that withholds batches, or sends them slowly,
+//! delays the follower once and is then dropped.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,11 +24,12 @@ const OVERDUE: Duration = Duration::from_secs(2);
 pub struct Follower {
     client: Client,
     servers: Vec<Server>,
-    /// The era whose validators those are.
+    /// The era of the validators in `servers`.
     era: u64,
-    /// The server that gave the last batch, as its place in `servers`, and its stream.
+    /// The index in `servers` of the server that gave the last batch, and its open stream.
     current: Option<(usize, BatchStream)>,
-    /// The wait for the next batch. It is kept here, so that a cancelled call loses nothing.
+    /// The requests in progress for the next batch. They are kept here, so that a cancelled call
+    /// loses nothing.
     race: Option<Race>,
     next: Epoch,
     previous: Option<Hash>,
@@ -37,7 +38,7 @@ pub struct Follower {
 /// The servers that are being asked for one batch.
 struct Race {
     reading: FuturesUnordered<BoxFuture<'static, (usize, Result<Delivery, Error>)>>,
-    /// The others, in the order in which they will be asked.
+    /// The servers that are not being asked yet, in the order in which they will be.
     idle: VecDeque<usize>,
     failures: usize,
     widen_at: Instant,
@@ -115,7 +116,7 @@ impl Follower {
                 widen_at: Instant::now() + until_overdue.max(HEDGE),
             }
         });
-        // The anchor log and f + 1 validators, of which one is honest.
+        // That is the anchor log and f + 1 validators, of which at least one is honest.
         let enough = client.roster().committee().faults() + 2;
         loop {
             let more = match timeout_at(race.widen_at, race.reading.next()).await {
@@ -123,7 +124,8 @@ impl Follower {
                 Ok(Some((server, Err(error)))) => {
                     race.idle.push_back(server);
                     race.failures += 1;
-                    // Once every server has had its chance, the timer alone gives them another.
+                    // A failed server is replaced at once until there have been as many failures as
+                    // servers. After that, only the timer starts new attempts.
                     let replace = race.failures < servers.len();
                     if !replace && race.reading.is_empty() {
                         return Err(error);

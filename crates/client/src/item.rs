@@ -1,4 +1,5 @@
-//! When the answers about one submission are enough to stop asking.
+//! Tracks the answers about one submission, and decides when there is no point in asking more
+//! validators.
 
 use std::time::Duration;
 
@@ -9,15 +10,16 @@ use tidemark_types::{
 
 use crate::{Failure, unix_ms};
 
-/// One submission, and what has been said of it so far.
+/// One submission, and the receipts and refusals that it has had so far.
 pub(crate) struct Item<'a> {
     pub submission: &'a Submission,
-    /// The key that should have signed it, if the caller has said.
+    /// The key that should have signed the submission, if the caller supplied it.
     key: Option<PublicKey>,
     /// The receipt with the earliest deadline.
     receipt: Option<Receipt>,
     refusals: Vec<Refusal>,
-    /// Those that say nothing better is to be had. Any f of them may be lying.
+    /// The validators whose answer was final: a receipt, perhaps a late one, or a refusal with no
+    /// retry time. Any f of them may be lying, so it takes f + 1 to stop asking.
     naysayers: ValidatorSet,
     pub settled: bool,
 }
@@ -78,7 +80,8 @@ impl<'a> Item<'a> {
         self.receipt.is_none() && self.refusals.is_empty()
     }
 
-    /// Forgets what one committee has said, unless it gave a receipt, so that the next can be asked.
+    /// Prepares to ask the next committee, by forgetting the last one's refusals. A submission that
+    /// has a receipt is not sent again.
     pub fn start_again(&mut self) {
         if self.receipt.is_some() {
             self.settled = true;
@@ -93,9 +96,9 @@ impl<'a> Item<'a> {
         self.settled |= self.naysayers.len() > genesis.committee().faults();
     }
 
-    /// Whether our own key or clock shows a refusal to be right, so that nobody else need be asked. A
-    /// client that has fallen behind would otherwise ask f + 1 times, and fall further. The genesis's
-    /// registry shows nothing, since an amendment may have changed it.
+    /// Whether our own key or clock confirms a refusal, so that no other validator need be asked.
+    /// Otherwise a client that has fallen behind would ask f + 1 times, and fall further behind.
+    /// The genesis's registry cannot confirm one, because an amendment may have changed it.
     fn deserves(&self, genesis: &Genesis, code: RefusalCode) -> bool {
         let Submission { claim, signature } = self.submission;
         match code {
@@ -107,7 +110,8 @@ impl<'a> Item<'a> {
         }
     }
 
-    /// If the receipt in hand is a late one, how long there still is to get one that is not.
+    /// If the best receipt so far allows the submission to be listed as late, the time left before
+    /// the cutoff in which to get a better one.
     pub fn time_to_do_better(&self, genesis: &Genesis) -> Option<Duration> {
         let epoch = self.submission.claim.epoch;
         self.receipt
@@ -128,8 +132,8 @@ impl<'a> Item<'a> {
     }
 }
 
-/// The reason that was given most often, with the soonest of its retry times. The caller may sleep
-/// for that long, so it is cut to one epoch, in case only liars gave it.
+/// The refusal that was given most often, with the shortest of its retry times. The caller may
+/// sleep for that long and only liars may have given it, so the time is capped at one epoch.
 fn commonest(genesis: &Genesis, refusals: &[Refusal]) -> Option<Refusal> {
     let given = |code| refusals.iter().filter(move |refusal| refusal.code == code);
     let reason = *refusals

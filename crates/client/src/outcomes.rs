@@ -1,4 +1,5 @@
-//! Waiting for what became of submissions.
+//! Waits until batches are final, and gets proof of what became of each submission, through
+//! `/v1/outcomes`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,21 +14,24 @@ use tokio::time::timeout;
 use crate::{Client, Error, Server, unix_ms};
 
 /// How long after the cutoff a validator may stay silent before the next is asked as well. Each
-/// client draws between this and twice this, because when a batch is late, it is late for all.
+/// client chooses a random time between this and twice this, because a late batch is late for every
+/// client, and they should not all ask again at once.
 const HEDGE: Duration = Duration::from_secs(2);
-/// A validator answers within 30 s, with or without the batch. This leaves time for the journey.
+/// How long to wait for one reply. A validator answers within 30 s, with or without the batch, and
+/// the rest is for the network.
 const LONGEST_WAIT: Duration = Duration::from_secs(40);
-/// How long before the cutoff a validator may be asked, so that most of its wait is left after it.
+/// How long before the cutoff a validator may be asked at the earliest, so that enough of its 30 s
+/// wait falls after the cutoff.
 const EARLIEST: Duration = Duration::from_secs(15);
 
 impl Client {
-    /// Waits until the fate of each submission is settled, and gives those fates, all proved. None is
-    /// `Pending` or `Unknown`.
+    /// Waits until the fate of each submission is settled, verifies the proofs, and returns the
+    /// fates. None is `Pending` or `Unknown`.
     ///
     /// Call it as soon as the submissions are sent. It asks `first`, which answers the moment that
     /// the batch is final, and it asks others if that one fails, lies or stays silent. A late
-    /// submission is settled an epoch after the rest, and an absent one after the late window. It
-    /// fails once every validator has failed to give a batch, and may then be called again.
+    /// submission is settled only by a later batch, and an absent one only after the late window.
+    /// The call fails if no validator gives a valid answer, and may then be repeated.
     pub async fn outcomes(&self, claims: &[Claim], first: ValidatorId) -> Result<Vec<Fate>, Error> {
         self.outcomes_from(claims, &self.validator(first)).await
     }
@@ -46,7 +50,8 @@ impl Client {
         Ok(claims.iter().map(|claim| fates[claim]).collect())
     }
 
-    /// Waits for one batch after another, until none of these claims of one epoch is left.
+    /// Waits for one batch after another, until all these claims are settled. They must name the
+    /// same epoch.
     async fn settle(
         &self,
         claims: &[Claim],
@@ -72,7 +77,7 @@ impl Client {
         Ok(settled)
     }
 
-    /// The first answer that reaches the batch of `wait_for`, and who gave it.
+    /// The first answer whose proofs include the batch of `wait_for`, and the server that gave it.
     async fn proved_by_any(
         &self,
         claims: &[Claim],
@@ -98,7 +103,8 @@ impl Client {
             match timeout(until_cutoff() + hedge, asking.next()).await {
                 Ok(Some(Ok(answer))) => return Ok(answer),
                 Ok(Some(Err(error))) if others.is_empty() && asking.is_empty() => {
-                    // If they have all been replaced, the next call will know.
+                    // Every validator failed, perhaps because the committee has changed. Ask the
+                    // anchor log, so that the next call uses the new one.
                     self.has_moved_on_from(self.roster().era.number()).await;
                     return Err(error);
                 }
@@ -109,7 +115,7 @@ impl Client {
         }
     }
 
-    /// One validator's answer, if its proofs hold and reach the batch of `wait_for`.
+    /// One validator's answer, if its proofs verify and include the batch of `wait_for`.
     async fn proved_by(
         &self,
         validator: &Server,

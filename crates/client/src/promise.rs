@@ -1,4 +1,4 @@
-//! Whether a receipt's promise was kept, judged with no trust in any validator.
+//! Checks whether a receipt's promise was kept, without trusting any validator.
 
 use serde::Serialize;
 use tidemark_types::{Epoch, Fate, FateProof, Receipt};
@@ -13,17 +13,17 @@ pub enum Verdict {
     Kept {
         /// That batch's epoch.
         epoch: Epoch,
-        /// How it lists it.
+        /// What became of the submission in that batch.
         fate: Fate,
-        /// The anchor log has that batch. If the log cannot be reached this is false, and the
-        /// verdict rests on the quorum's signatures alone.
+        /// Whether the anchor log has that batch. It is false if the log could not be reached, and
+        /// the verdict then rests on the quorum's signatures alone.
         anchored: bool,
     },
-    /// The batches that would tell are not all anchored yet.
+    /// It is too early to tell: the batches up to the deadline are not all anchored yet.
     Pending,
     /// Every batch up to the deadline is final, and none lists the submission.
     Broken {
-        /// With the receipt, these prove it to anyone.
+        /// Proofs of absence. Together with the receipt, they prove the broken promise to anyone.
         proofs: Vec<FateProof>,
     },
 }
@@ -32,7 +32,8 @@ impl Client {
     /// Verifies a receipt, fetches proofs from any validator, and checks them against the anchor
     /// log's headers if it can be reached.
     pub async fn check_promise(&self, receipt: &Receipt) -> Result<Verdict, Error> {
-        // The receipt may come from elsewhere, and from an era of which this client has yet to hear.
+        // The receipt may have been saved by another client, and be signed by a committee that this
+        // one does not know yet.
         if self.verify(receipt).await.is_err() {
             self.refresh().await;
             self.verify(receipt).await?;
@@ -66,7 +67,8 @@ impl Client {
         Ok(verdict)
     }
 
-    /// The verdict that one validator's proofs support, and the first few, which suffice for it.
+    /// The verdict that one validator's proofs support, with as many of the proofs as it needs.
+    /// Returns `None` if they do not settle the question.
     fn conclude(
         &self,
         receipt: &Receipt,

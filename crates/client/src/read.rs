@@ -1,4 +1,5 @@
-//! Reading from whichever server can prove its answer.
+//! Reads batches, results and fates. Each read asks one server after another, until one gives an
+//! answer that verifies.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{Client, Error, Server};
 
-/// How long servers may keep a reader waiting before as many more are asked as well.
+/// How long a read waits before it doubles the number of servers that it is asking.
 pub(crate) const HEDGE: Duration = Duration::from_millis(500);
 
 impl Client {
@@ -27,8 +28,8 @@ impl Client {
         .await
     }
 
-    /// The anchor log's latest batch or, if it can't say, a validator's. Signatures prove that a
-    /// batch is final, but nothing can prove that it is the latest.
+    /// The anchor log's latest batch, or a validator's if the log does not answer. Signatures prove
+    /// that a batch is final, but nothing can prove that it is the latest.
     pub async fn latest(&self) -> Result<Option<BatchReply>, Error> {
         self.first_answer(self.all_servers(), |server| async move {
             let reply: Option<BatchReply> = server.get_final("batches/latest").await?;
@@ -60,7 +61,7 @@ impl Client {
         .await
     }
 
-    /// What became of a submission, with the proofs. Only `Pending` comes without one.
+    /// What became of a submission, with the proofs. Only `Pending` comes without proof.
     pub async fn fate(&self, claim: &Claim) -> Result<FateReply, Error> {
         let settled = self.ask_validators(|server| async move {
             let reply = self.fate_at(&server, claim).await?;
@@ -74,7 +75,7 @@ impl Client {
         }))
     }
 
-    /// One validator's answer, if its proofs bear it out. "Unknown" is no answer.
+    /// One validator's answer, if its proofs support it. `Unknown` is treated as an error.
     pub(crate) async fn fate_at(&self, server: &Server, claim: &Claim) -> Result<FateReply, Error> {
         let Claim {
             project,
@@ -100,14 +101,16 @@ impl Client {
             return Err(Invalid::Coverage.into());
         }
         reply.verify(&self.eras())?;
-        // A stream names the newest era only as it begins.
+        // A stream names the newest era only when it begins, so later handovers must be learned
+        // from the batches themselves.
         self.known.follow(&reply.batch)?;
         Ok(reply)
     }
 
-    /// Asks servers until one has the answer. One that fails is replaced at once, and silence
-    /// doubles the number being asked, at times that no answer can put off. "Not yet" can't be
-    /// proved, so it is believed only from f + 1, or when nobody is left to ask.
+    /// Asks servers until one has the answer. A server that fails is replaced at once, and the
+    /// number being asked doubles at fixed times, which no answer can delay. A server cannot prove
+    /// that it has no answer yet, so that is believed only from f + 1, or when nobody is left to
+    /// ask.
     pub(crate) async fn first_answer<T, F: Future<Output = Result<Option<T>, Error>>>(
         &self,
         servers: Vec<Server>,
@@ -131,7 +134,8 @@ impl Client {
         last_error.filter(|_| not_yet == 0).map_or(Ok(None), Err)
     }
 
-    /// The [first answer](Self::first_answer) of a validator. If there is none, they may all have been replaced.
+    /// The [first answer](Self::first_answer) from any validator. If all of them fail and the
+    /// committee turns out to have changed, the new one is asked.
     pub(crate) async fn ask_validators<T, F: Future<Output = Result<Option<T>, Error>>>(
         &self,
         ask: impl Fn(Server) -> F,

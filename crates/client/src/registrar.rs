@@ -23,7 +23,8 @@ use tidemark_types::{
     SignedAmendment, SubmitterId, encode,
 };
 
-/// What one amendment's records may take. The rest is for its other fields and its signature.
+/// The most bytes that one amendment's records may take. The remainder of the size limit is for its
+/// other fields and its signature.
 const RECORD_BYTES: usize = SignedAmendment::MOST_BYTES - 1024;
 
 /// A line of the registrar's file that cannot be carried out.
@@ -36,8 +37,8 @@ pub struct OrderError {
     pub reason: String,
 }
 
-/// The changes that carry out a file of orders, each small enough for one amendment. They must be
-/// applied in this order. If any line is bad, there are none.
+/// Turns a file of orders into registry changes, each small enough for one amendment. They must be
+/// applied in the order returned. If any line is invalid, the whole file is rejected.
 pub fn plan_changes(before: &Registry, orders: &str) -> Result<Vec<RegistryChange>, OrderError> {
     let mut plan = RegistryPlan {
         registry: before.clone(),
@@ -87,7 +88,7 @@ pub fn plan_changes(before: &Registry, orders: &str) -> Result<Vec<RegistryChang
 #[derive(Default)]
 struct Changes {
     all: Vec<RegistryChange>,
-    /// How many more bytes the last has room for.
+    /// How many more bytes fit in the last change.
     room: usize,
 }
 

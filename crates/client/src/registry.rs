@@ -1,4 +1,5 @@
-//! Reading the registry, and having amendments applied.
+//! Looks up projects and submitters, rebuilds the membership from amendments, and submits new
+//! amendments.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,8 +22,8 @@ use crate::{Client, Error, Server};
 const RETRY: Duration = Duration::from_millis(250);
 
 impl Client {
-    /// The number of the project with this name. A number is taken as it is. The answer never
-    /// changes, so keep it.
+    /// The number of the project with this name. A number is returned unchecked. The answer never
+    /// changes, so the caller may cache it.
     pub async fn project(&self, name_or_number: &str) -> Result<ProjectId, Error> {
         let founding = self
             .genesis()
@@ -55,15 +56,18 @@ impl Client {
         agreed.await?.ok_or(Error::Unregistered(*key))
     }
 
-    /// The number that f + 1 validators give for a record, so that an honest one does. It is
-    /// `unknown` if a quorum say so, or f + 1 when nobody is left to answer: some may be behind.
+    /// Asks every validator for a record, and returns the number that f + 1 of them give, since one
+    /// of those is honest. Returns `None` if a quorum answer with the code `unknown`, or if f + 1
+    /// do and nobody is left to answer. Fewer denials are not enough, because some validators may
+    /// be behind.
     async fn agreed<R: DeserializeOwned, N: Copy + Ord>(
         &self,
         route: &str,
         unknown: RefusalCode,
         number: fn(R) -> N,
     ) -> Result<Option<N>, Error> {
-        // The validators that this client knows of may all have left.
+        // Learn the present committee first, since every validator that this client knows may have
+        // left.
         self.refresh().await;
         let (committee, validators) = (self.roster().committee(), self.shuffled_validators());
         let mut asking: FuturesUnordered<_> =
@@ -94,8 +98,8 @@ impl Client {
         }
     }
 
-    /// The whole membership after the latest batch. It is built from the genesis and every amendment
-    /// that the batch's header commits to, so no server is trusted.
+    /// The whole membership after the latest batch. It is built from the genesis and every
+    /// amendment that the batch's header commits to, so no server is trusted.
     pub async fn membership(&self) -> Result<Membership, Error> {
         let (genesis, editions) = (
             self.genesis(),
@@ -112,7 +116,8 @@ impl Client {
         Ok(latest.unwrap_or_else(|| Schedule::at_genesis(self.genesis())))
     }
 
-    /// The membership with the editions of a final header, from an earlier one.
+    /// Fetches and applies the amendments that lead from an earlier membership to `to`, which must
+    /// be the editions of a final header.
     async fn advance(&self, from: &Membership, to: Editions) -> Result<Membership, Error> {
         let mut log = AmendmentLog::default();
         loop {
@@ -127,7 +132,7 @@ impl Client {
         }
     }
 
-    /// Some of these amendments, last first, from whichever server has them.
+    /// Fetches some of the missing amendments, newest first, from any server that has them.
     pub async fn amendments(
         &self,
         missing: MissingAmendments,
@@ -138,8 +143,8 @@ impl Client {
             .ok_or(Invalid::Coverage.into())
     }
 
-    /// Hands an amendment to the mesh, and waits for the batch that applies it. Gives an epoch from
-    /// which it is in force: the first, unless an earlier call had it applied.
+    /// Submits an amendment, and waits for the batch that applies it. Returns the first epoch in
+    /// which it is in force, or possibly a later one if it had been applied before this call.
     pub async fn amend(&self, signed: &SignedAmendment) -> Result<Epoch, Error> {
         let amendment = &signed.amendment;
         let mut schedule = self.latest_schedule().await?;
@@ -173,8 +178,8 @@ impl Client {
         }
     }
 
-    /// Has f + 1 validators store an amendment, so that an honest one passes it on. A refusal is
-    /// believed once f + 1 have given one.
+    /// Sends an amendment until f + 1 validators have stored it, so that an honest one passes it
+    /// on. Fails if f + 1 refuse it for good.
     async fn hand_in(&self, signed: &SignedAmendment) -> Result<(), Error> {
         let enough = self.roster().committee().faults() + 1;
         let give_up_at = Instant::now() + self.options.patience;
@@ -188,7 +193,8 @@ impl Client {
                     Err(Error::Problem(problem)) if problem.is(RequestCode::Replayed) => {
                         stored += 1
                     }
-                    // A validator that says `out_of_order` may lack only the newest batch.
+                    // `out_of_order` is not a final refusal, since that validator may only lack the
+                    // newest batch.
                     Err(Error::Problem(problem))
                         if problem.retry_after_ms.is_none()
                             && !problem.is(RequestCode::OutOfOrder) =>

@@ -1,8 +1,8 @@
-//! Who the validators are by now, and where to find them.
+//! Tracks who the validators are as the committee changes, and where to find them.
 //!
-//! Every reply names the newest era that its server knows. If that is news, the handovers are fetched
-//! from the same server before the reply is looked at. So whatever a server sends can be verified, and
-//! a client usually knows the next committee several epochs before it is needed.
+//! Every reply names the newest era that its server knows. If the client does not know that era, it
+//! fetches the handovers from the same server before it reads the reply. So it can verify whatever
+//! a server sends, and it usually knows the next committee several epochs in advance.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +14,8 @@ use tokio::time::timeout;
 
 use crate::{Client, Error, Server};
 
-/// How long a client that nobody has answered waits for the anchor log to say that the committee has changed.
+/// When no validator answers, how long the client waits for the anchor log to say whether the
+/// committee has changed.
 const QUICK_LOOK: Duration = Duration::from_secs(2);
 
 /// The genesis, with the eras that have been learned so far.
@@ -29,7 +30,7 @@ impl KnownEras {
         self.0.read().clone()
     }
 
-    /// Learns the era that a header from anywhere announces, if it announces the next.
+    /// If `signed` is the next handover, verifies it and adds the era that it announces.
     pub fn follow(&self, signed: &SignedHeader) -> Result<(), Invalid> {
         if self.genesis().is_news(signed) {
             signed.verify(&self.genesis())?;
@@ -43,9 +44,9 @@ impl KnownEras {
 pub struct EraRoster {
     /// The era.
     pub era: Arc<Era>,
-    /// By validator.
+    /// Each validator's server, indexed by validator.
     servers: Vec<Server>,
-    /// For each validator of the genesis, the one that has its place now.
+    /// For each validator of the genesis, the validator that holds its place in this era.
     places: Vec<ValidatorId>,
 }
 
@@ -79,14 +80,16 @@ impl EraRoster {
         &self.servers[validator.index()]
     }
 
-    /// Who has the place of a validator of the genesis: itself, or else whoever joined when it left.
-    /// Any other number stands for some validator too.
+    /// The validator that holds the place of `founder`, a validator of the genesis. That is the
+    /// founder itself, or else one that joined when it left. An index that was not in the genesis
+    /// maps to an arbitrary validator.
     pub fn successor(&self, founder: ValidatorId) -> ValidatorId {
         let any = ValidatorId(founder.0 % self.servers.len() as u8);
         self.places.get(founder.index()).copied().unwrap_or(any)
     }
 
-    /// The roster of the next era. A validator keeps its server, unless the council gives a new URL.
+    /// The roster of the next era. A validator keeps its server, unless the council gives a new
+    /// URL.
     fn next(&self, era: &Arc<Era>, connect: impl Fn(&str) -> Result<Server, Error>) -> Self {
         let (old, new) = (self.era.membership.council(), era.membership.council());
         let known: BTreeMap<_, _> = self
@@ -125,7 +128,8 @@ impl EraRoster {
 }
 
 impl Client {
-    /// The genesis with every era that this client has learned of. Everything is verified against it.
+    /// The genesis with every era that this client has learned of. Everything is verified against
+    /// it.
     pub fn eras(&self) -> Arc<Genesis> {
         self.known.genesis()
     }
@@ -152,7 +156,7 @@ impl Client {
         rosters[era as usize].clone()
     }
 
-    /// Whether another committee than this era's is in office, now that the anchor log has been asked.
+    /// Whether a later era than `era` has begun. If none is known, this first asks the anchor log.
     pub(crate) async fn has_moved_on_from(&self, era: u64) -> bool {
         if self.roster().era.number() == era {
             let _ = timeout(QUICK_LOOK, self.anchor().handovers(era)).await;
@@ -160,8 +164,8 @@ impl Client {
         self.roster().era.number() > era
     }
 
-    /// Learns of changes to the committee, from the anchor log or else from a validator. A client that
-    /// is in touch with the mesh does so by itself. If nobody answers, it stays as it is.
+    /// Learns of changes to the committee, from the anchor log or else from a validator. A client
+    /// that is making requests learns of them by itself. If nobody answers, nothing changes.
     pub async fn refresh(&self) {
         let newest = self.eras().newest().number();
         let ask = |server: Server| async move { server.handovers(newest).await.map(Some) };

@@ -1,4 +1,7 @@
-//! HTTP/2 to one validator or anchor log. Nothing here is verified.
+//! The raw HTTP/2 requests to one validator or to the anchor log.
+//!
+//! Replies are bounded in size and in time, but are not verified here. The methods of `Client` do
+//! that.
 
 use std::fmt::Display;
 use std::num::NonZeroUsize;
@@ -26,21 +29,23 @@ use crate::Error;
 use crate::connection::{Connection, TIMEOUT};
 use crate::roster::KnownEras;
 
-/// Bounds what a hostile server can make us hold. Only a whole batch can honestly be larger.
+/// The largest reply that is read, which bounds the memory that a hostile server can make us use.
+/// Only a whole batch can legitimately be larger.
 const MAX_REPLY_BYTES: usize = 64 << 20;
-/// More than the largest header takes as JSON, or a reply that lists handovers. A validator reads
-/// these on the thread that serves its peers.
+/// The limit on a reply with one header or a list of handovers, as JSON. It is kept low because a
+/// validator parses these on the thread that serves its peers.
 const MAX_HEADERS_BYTES: usize = 8 * MAX_HANDOVERS_BYTES;
-/// The same for a reply that lists amendments.
+/// The limit on a reply that lists amendments.
 const MAX_AMENDMENTS_BYTES: usize = 16 * SignedAmendment::MOST_BYTES;
-/// How long a server that has named an era, and has not shown it, is left unasked. A liar could
-/// otherwise have us fetch and parse megabytes with every receipt.
+/// How long to stop asking a server for handovers after it named a new era and did not prove it.
+/// Otherwise a liar could make us fetch and parse megabytes with every receipt.
 const ERA_DISBELIEF: Duration = Duration::from_secs(20);
-/// Bounds a reply to a submit, for each submission in it. A receipt with 100 signatures fits twice.
+/// The limit on a reply to submissions, for each submission in it. That is twice the size of a
+/// receipt with 100 signatures.
 const MAX_RECEIPT_BYTES: usize = 64 << 10;
-/// Bounds a failed request's reply, which is a code and a sentence.
+/// The limit on an error reply, which holds only a code and a sentence.
 const MAX_PROBLEM_BYTES: usize = 16 << 10;
-/// How slowly a whole batch may come.
+/// The slowest rate at which a whole batch may arrive before the download times out.
 const LEAST_BYTES_A_SECOND: usize = 2 << 20;
 
 /// One validator or anchor log. What it says is passed on **unverified**.
@@ -52,17 +57,18 @@ struct ServerInner {
     submissions: Uri,
     connections: Vec<Connection>,
     turn: AtomicUsize,
-    /// What its client knows of the eras, if it belongs to one.
+    /// The eras that the owning client knows. `None` for a server that is used without a client.
     known: Option<Arc<KnownEras>>,
-    /// Held while its handovers are fetched, so that a thousand replies cause one request. It has the
-    /// time of the last such request, unless that one taught us something.
+    /// A lock that is held while this server's handovers are fetched, so that a thousand replies
+    /// cause only one request. The value is the time of the last such request, if it revealed no
+    /// new era.
     learning: Mutex<Option<Instant>>,
 }
 
 /// A validator's reply to submissions.
 pub(crate) struct Submitted {
     pub body: Result<Bytes, Error>,
-    /// What it offers as proof that the whole mesh is overloaded.
+    /// The header with the validator's proof that the whole mesh is overloaded, still unverified.
     pub jam: Option<HeaderValue>,
 }
 
@@ -118,13 +124,14 @@ impl Server {
         self.get_json("status").await
     }
 
-    /// The first few headers that announced the eras after this one.
+    /// The first few handovers after the era `after`.
     pub async fn handovers(&self, after: u64) -> Result<Vec<SignedHeader>, Error> {
         self.get_within(&format!("handovers?after={after}"), MAX_HEADERS_BYTES)
             .await
     }
 
-    /// Offers the anchor log consecutive batches, or none, and learns which it needs next.
+    /// Offers the anchor log consecutive batches, and returns the epoch that it needs next. The
+    /// list may be empty.
     pub async fn offer(&self, offers: &[Offer]) -> Result<Epoch, Error> {
         let mut request = self.get_request("batches")?;
         *request.method_mut() = Method::POST;
@@ -132,7 +139,8 @@ impl Server {
         Ok(parse::<AnchorReply>(&self.fetch(request).await?)?.next)
     }
 
-    /// Offers the anchor log amendments, last first, or none, and learns which it still lacks.
+    /// Offers the anchor log amendments, newest first, and returns those that it still lacks. The
+    /// list may be empty.
     pub async fn offer_amendments(
         &self,
         offers: &[Arc<SignedAmendment>],
@@ -143,12 +151,13 @@ impl Server {
         )
     }
 
-    /// Has a validator store an amendment, and pass it on.
+    /// Sends an amendment to a validator, which stores it and passes it on.
     pub async fn hand_in(&self, signed: &SignedAmendment) -> Result<(), Error> {
         self.post("amendments", encode(signed)).await.map(drop)
     }
 
-    /// Some of these amendments, last first. Their hashes are checked, though not their signatures.
+    /// Some of the missing amendments, newest first. Their hashes are checked, but not their
+    /// signatures.
     pub async fn amendments(
         &self,
         missing: MissingAmendments,
@@ -188,7 +197,8 @@ impl Server {
         self.get(&format!("batches/{epoch}/binary")).await
     }
 
-    /// The same for a batch whose header has been verified, and so may vouch for any size.
+    /// Fetches a whole batch whose header has been verified. The size limit comes from that header,
+    /// so the batch may be larger than any other reply.
     pub async fn bytes_of(&self, batch: &SignedHeader) -> Result<Bytes, Error> {
         let request = self.get_request(&format!("batches/{}/binary", batch.header.epoch))?;
         let (body, limit) = (
@@ -201,7 +211,7 @@ impl Server {
         Ok(body.map_err(|error| self.failed(&*error))?.to_bytes())
     }
 
-    /// Its batches from an epoch on, each as soon as it is final here.
+    /// Opens a stream of this server's batches from an epoch on, each as soon as it is final there.
     pub async fn stream(&self, from: Epoch) -> Result<BatchStream, Error> {
         let request = self.get_request(&format!("stream?from={from}"))?;
         let body = self.in_time(self.exchange(request)).await??;
@@ -213,7 +223,7 @@ impl Server {
         })
     }
 
-    /// Posts a `SubmitRequest` of so many submissions. The caller decides how long to wait.
+    /// Posts an encoded `SubmitRequest` with `count` submissions. It has no timeout of its own.
     pub(crate) async fn submit(&self, body: Bytes, count: usize) -> Submitted {
         let mut request = Request::new(Full::new(body));
         *request.method_mut() = Method::POST;
@@ -238,7 +248,7 @@ impl Server {
 
     /// Posts an `OutcomesRequest` in the binary encoding, and waits this long for the reply.
     pub(crate) async fn outcomes(&self, body: Bytes, patience: Duration) -> Result<Bytes, Error> {
-        /// More than 64 claims take, with proofs from every batch of the longest late window.
+        /// This is more than the proofs for 64 claims take, even with the longest late window.
         const MAX_PROOF_BYTES: usize = 4 << 20;
         let mut request = self.get_request("outcomes")?;
         (*request.method_mut(), *request.body_mut()) = (Method::POST, Full::new(body));
@@ -304,7 +314,8 @@ impl Server {
         self.body_of(self.send(request).await?).await
     }
 
-    /// The same for a reply that has begun. If it names a new era, that is learned first.
+    /// The body of a successful response, or else its problem as an error. If the response names an
+    /// unknown era, the handovers are fetched first.
     async fn body_of(&self, response: Response<Incoming>) -> Result<Incoming, Error> {
         let named = response
             .headers()
@@ -313,7 +324,8 @@ impl Server {
         if let Some((era, known)) = named.zip(self.0.known.as_ref())
             && known.genesis().newest().number() < era
         {
-            // If this fails, so will the verifying of whatever needs that era.
+            // The error can be ignored: anything that needs the new era will then fail
+            // verification.
             let _ = Box::pin(self.in_time(self.learn_up_to(era, known))).await;
         }
         let status = response.status();
@@ -337,7 +349,8 @@ impl Server {
             .map_err(|error| self.failed(&*error))
     }
 
-    /// Fetches and verifies this server's handovers, for as long as they lead on toward an era.
+    /// Fetches and verifies this server's handovers, until `era` is known or a reply brings no
+    /// progress.
     async fn learn_up_to(&self, era: u64, known: &KnownEras) -> Result<(), Error> {
         let mut asked_in_vain = self.0.learning.lock().await;
         loop {
@@ -348,7 +361,8 @@ impl Server {
             let reply = self
                 .send(self.get_request(&format!("handovers?after={newest}"))?)
                 .await?;
-            // An honest server may be too busy, and its next reply should have it asked again.
+            // This does not count against the server. An honest one may be busy, and should be
+            // asked again after its next reply.
             if !reply.status().is_success() {
                 return Err(self.unreachable(reply.status()));
             }
@@ -372,7 +386,8 @@ impl Server {
             .map_err(|_| self.unreachable("it timed out"))
     }
 
-    /// The innermost cause is the one that says "connection refused".
+    /// Reports the innermost cause of an error, which is the useful one, such as "connection
+    /// refused".
     fn failed(&self, error: &dyn std::error::Error) -> Error {
         error
             .source()

@@ -1,4 +1,5 @@
-//! Getting receipts: encodes the requests that [`failover`] sends, and judges the answers.
+//! Gets receipts for submissions. This module encodes the requests and verifies the answers, and
+//! [`failover`] decides which validator to ask and when.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,9 +20,10 @@ use crate::{Client, EraRoster, Error, Failure, Suspects};
 impl Client {
     /// Gets a verified receipt for each submission, or the reason why not.
     ///
-    /// `first` names the validator of the genesis to prefer, or its successor, which is asked first unless it has lately let this
-    /// submitter down. If it names several they are all asked at once, which costs the mesh more.
-    /// Most callers want [`Submitter::submit`](crate::Submitter::submit).
+    /// `first` names the validator to prefer, by its index in the genesis. That validator, or its
+    /// successor, is asked first unless it has lately failed this submitter. If `first` names
+    /// several they are all asked at once, which costs the mesh more. Most callers want
+    /// [`Submitter::submit`](crate::Submitter::submit).
     pub async fn submit(
         &self,
         submissions: &[Submission],
@@ -31,8 +33,8 @@ impl Client {
         self.submit_as(None, submissions, first, suspects).await
     }
 
-    /// The same, for a caller that knows which key signs for a submitter. If a validator says that
-    /// a signature is bad and that key agrees, no other validator is asked.
+    /// Like [`submit`](Self::submit), for a caller that knows a submitter's key. If a validator
+    /// says that a signature is bad and the key confirms that, no other validator is asked.
     pub async fn submit_as(
         &self,
         signer: Option<(SubmitterId, PublicKey)>,
@@ -45,7 +47,7 @@ impl Client {
         self.submit_to(signer, submissions, &first, suspects).await
     }
 
-    /// The same, for a caller that says whom to prefer in each committee.
+    /// Like `submit_as`, with a function that chooses the preferred validators in each committee.
     pub(crate) async fn submit_to(
         &self,
         signer: Option<(SubmitterId, PublicKey)>,
@@ -59,7 +61,8 @@ impl Client {
         join_all(requests).await.into_iter().flatten().collect()
     }
 
-    /// Asks the committee in office, and then the next if that one has handed over or is gone.
+    /// Submits as many submissions as fit in one request to the present committee. It tries the
+    /// next committee if this one has handed over or no longer answers.
     async fn submit_some(
         &self,
         signer: Option<(SubmitterId, PublicKey)>,
@@ -87,7 +90,8 @@ impl Client {
 
             items = errand.items;
             let is_handed_over = items.iter().any(Item::is_handed_over);
-            // A few liars may go on refusing long after the rest of their committee has gone.
+            // Some refusals do not prove that the committee is still there: a few liars may keep
+            // answering long after the rest have left.
             let may_be_gone = items.iter().any(Item::is_unanswered)
                 || errand.unheard.len() > committee.faults()
                     && !items.iter().all(Item::has_receipt);
@@ -106,28 +110,28 @@ impl Client {
     }
 }
 
-/// As many submissions as fit in one request, on their way to receipts.
+/// The state of one request for receipts, while it is sent to one validator after another.
 struct Submitting<'a> {
     client: &'a Client,
     roster: Arc<EraRoster>,
-    /// It dereferences to the roster's era.
+    /// The genesis, set to dereference to the roster's era.
     genesis: Genesis,
     items: Vec<Item<'a>>,
     /// The last request that was sent. It is encoded once, however many validators it goes to.
     request: Option<PartialRequest>,
-    /// Those that were asked, and have given no sound reply.
+    /// The validators that were asked, and have given no valid reply.
     unheard: ValidatorSet,
 }
 
 struct PartialRequest {
-    /// Which of the items it holds.
+    /// The indexes of the items that this request holds.
     places: Arc<[usize]>,
     sole: bool,
     body: Bytes,
 }
 
 struct PartialReply {
-    /// Which of the items it is about.
+    /// The indexes of the items that this reply answers.
     places: Arc<[usize]>,
     submitted: Submitted,
 }

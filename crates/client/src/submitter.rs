@@ -1,3 +1,6 @@
+//! [`Submitter`], the usual way to use the client: it signs and submits with one key, and remembers
+//! which validators have served it well.
+
 use tidemark_types::{
     Claim, Epoch, Fate, Hash, ProjectId, Receipt, SecretKey, Submission, SubmitterId, ValidatorId,
     ValidatorSet,
@@ -12,18 +15,20 @@ pub struct Submitter {
     key: SecretKey,
     /// The validator of the genesis that the caller prefers, if any.
     preferred: Option<ValidatorId>,
-    /// A random number, which otherwise picks one from each committee, however large.
+    /// A random number that chooses the first validator in a committee of any size, if the caller
+    /// prefers none.
     lot: u32,
     suspects: Suspects,
 }
 
 impl Client {
-    /// The submitter with this key. It tries a validator drawn at random first.
+    /// Looks up the submitter with this key. It prefers a validator that is chosen at random.
     pub async fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
         Ok(self.numbered_submitter(self.submitter_number(&key.public()).await?, key))
     }
 
-    /// The same for a submitter that knows its number already.
+    /// Like [`submitter`](Self::submitter), without the lookup, for a caller that knows the
+    /// submitter's number.
     pub fn numbered_submitter(&self, id: SubmitterId, key: SecretKey) -> Submitter {
         let (preferred, lot) = (None, rand::random());
         Submitter {
@@ -43,7 +48,7 @@ impl Submitter {
         self.id
     }
 
-    /// Tries this validator first, for one that is known to be near.
+    /// Makes the submitter try this validator first, for example because it is the nearest.
     #[must_use]
     pub fn preferring(self, first: ValidatorId) -> Self {
         Self {
@@ -52,7 +57,7 @@ impl Submitter {
         }
     }
 
-    /// The validator of a committee that it tries first.
+    /// The validator of this committee that the submitter tries first.
     pub fn home_in(&self, roster: &EraRoster) -> ValidatorId {
         let drawn = ValidatorId((self.lot % roster.committee().size() as u32) as u8);
         self.preferred

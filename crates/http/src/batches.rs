@@ -1,4 +1,5 @@
-//! The routes that a validator and the anchor log answer alike.
+//! The routes for reading the genesis, batches and results. Validators, observers and the anchor
+//! log all serve them, each from its own [`BatchSource`].
 
 use std::sync::{Arc, OnceLock};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -18,7 +19,7 @@ use utoipa_axum::routes;
 use crate::cache::Cache;
 use crate::{Account, Json, Library, Path, Pool, Query, Result, eras, stream};
 
-/// The least that a client is told to wait for a batch.
+/// The shortest retry time that a client is given for a batch that is not final yet.
 const POLL_MS: u64 = 250;
 
 /// Where a service keeps its final batches.
@@ -32,18 +33,20 @@ pub trait BatchSource: Send + Sync + 'static {
     /// The genesis, with every era that the service knows by now.
     fn eras(&self) -> Arc<Genesis>;
 
-    /// The epoch after the last batch on the disk. It moves the moment that another is there.
+    /// A channel with the epoch after the last batch on disk. It changes as soon as another batch
+    /// is stored.
     fn next(&self) -> watch::Receiver<Epoch>;
 
     /// The header and results of a batch before [`next`](Self::next). It may block.
     fn outline(&self, epoch: Epoch) -> Result<Offer>;
 
-    /// Fails, saying why, if this epoch is before [`next`](Self::next) and its batch is not here.
+    /// Fails if this epoch is before [`next`](Self::next) but the service does not have its batch.
     fn require_kept(&self, _: Epoch) -> Result<()> {
         Ok(())
     }
 
-    /// Fails if the service may lack batches that it once reported, or that its peers have.
+    /// Fails if the service may be behind: it may lack batches that it once reported, or that its
+    /// peers have. It must then not claim that a batch does not exist yet.
     fn vouch(&self) -> Result<()>;
 }
 
@@ -79,15 +82,15 @@ impl PartialSchema for EpochOrLatest {
 
 impl ToSchema for EpochOrLatest {}
 
-/// Reads batches for clients, within bounds.
+/// Serves batches to clients, with a bound on the threads that they can occupy.
 pub struct BatchReader {
     pub(crate) source: Box<dyn BatchSource>,
-    /// The schedule that the batches before an epoch leave.
+    /// A cache of the newest batch's schedule, with the epoch after that batch.
     pub(crate) schedule: Mutex<(Epoch, Arc<Schedule>)>,
-    /// For whatever reads the disk at a client's whim.
+    /// The threads for any disk read that a client asks for.
     pub pool: Pool,
-    /// Everyone wants the newest batch at once, and their wait is the lag. So it is written once,
-    /// on a thread that other reads cannot occupy.
+    /// The newest batch's JSON. Every reader wants it at once, and their wait adds to the lag. So
+    /// it is serialised only once, in a pool that other reads cannot occupy.
     newest: Cache<(Epoch, bool), Json>,
     newest_pool: Pool,
     genesis: OnceLock<Json>,
@@ -116,7 +119,7 @@ impl BatchReader {
         self.pool.run(account, move || read(&this))
     }
 
-    /// Follows the first epoch that has no batch here.
+    /// A channel with the epoch after this server's last batch.
     pub fn next(&self) -> watch::Receiver<Epoch> {
         self.source.next()
     }
@@ -145,7 +148,8 @@ impl BatchReader {
             .into())
     }
 
-    /// The epoch that a path names. It fails like [`require`](Self::require) if its batch is not here.
+    /// The epoch that a path names. It fails like [`require`](Self::require) if its batch is not
+    /// here.
     pub fn find(&self, named: EpochOrLatest) -> Result<Epoch> {
         let epoch = match named {
             EpochOrLatest::Epoch(epoch) => epoch,

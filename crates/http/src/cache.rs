@@ -6,7 +6,8 @@ use tokio::sync::OnceCell;
 
 use crate::Result;
 
-/// The last few values asked for. Those who ask for one at the same time share the work of making it.
+/// The last few values asked for. Those who ask for one at the same time share the work of making
+/// it.
 pub(crate) struct Cache<K, V> {
     capacity: usize,
     slots: Mutex<VecDeque<(K, Arc<OnceCell<V>>)>>,

@@ -1,10 +1,12 @@
-//! Who is connected and what they make us hold, and whom to drop when there is too much of either.
+//! Tracks the open connections and the memory that each uses, and closes some when there are too
+//! many or they use too much.
 //!
 //! Everything that a client can make the server hold is charged to its connection: the connection
 //! itself, each request, each body and each reply. All charges come out of one budget.
 //!
-//! A cap that turns newcomers away lets whoever came first lock everyone out. So a newcomer is
-//! always let in, and room is made by dropping those who have held the most for the longest.
+//! A limit that refused new connections would let whoever came first lock everyone out. So a new
+//! connection is always accepted, and room is made by evicting those that have held the most memory
+//! for the longest.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
@@ -19,8 +21,8 @@ use tokio::time::Instant;
 
 use crate::footprint::Footprint;
 
-/// When a limit is passed, this fraction of it is freed at once, so that the cost of ranking every
-/// connection is spread over many newcomers.
+/// When a limit is passed, 1/`SWEEP` of it is freed at once, so that the cost of ranking every
+/// connection is spread over many new ones.
 const SWEEP: usize = 16;
 
 /// Every open connection, and the memory held for them.
@@ -29,11 +31,11 @@ pub(crate) struct ConnectionTable {
     max_held_bytes: usize,
     started: Instant,
     open: Mutex<HashMap<u64, Arc<OpenConnection>>>,
-    /// What is held for open connections.
+    /// The bytes charged to open connections.
     held_bytes: AtomicUsize,
-    /// What is held for connections that were dropped, until their tasks have noticed.
+    /// The bytes charged to evicted connections whose tasks have not yet freed them.
     lingering_bytes: AtomicUsize,
-    /// The addresses that held much of the memory when it was last short.
+    /// The addresses that held much of the memory when the budget was last exceeded.
     crowding: Mutex<HashSet<IpAddr>>,
 }
 
@@ -50,7 +52,7 @@ impl ConnectionTable {
         })
     }
 
-    /// Lets a connection in, at the expense of others if need be.
+    /// Accepts a connection, evicting others if the table is full.
     pub fn admit(self: &Arc<Self>, address: IpAddr) -> ConnectionSlot {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let now = Instant::now();
@@ -100,9 +102,11 @@ impl ConnectionTable {
     }
 }
 
-/// Drops connections until `wanted` is freed. `weigh` gives a connection's share of what is short,
-/// and its burden. The address with the largest share pays first, its greatest burdens first.
-/// Gives the addresses that paid, and any other whose share alone was as much as is wanted.
+/// Evicts connections until `wanted` units of a resource are freed.
+///
+/// `weigh` returns how many units a connection uses, and its burden. The address that uses the most
+/// loses its connections first, in order of burden. Returns the addresses that lost one, and any
+/// other that by itself uses at least `wanted`.
 fn evict(
     open: &mut HashMap<u64, Arc<OpenConnection>>,
     mut wanted: usize,
@@ -133,7 +137,8 @@ fn evict(
     crowding
 }
 
-/// Whoever has one IPv6 address has its whole /64, so those count as one address.
+/// The address that a client is counted under. Whoever has one IPv6 address usually has its whole
+/// /64, so those count as one.
 fn owner_of(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
@@ -141,7 +146,7 @@ fn owner_of(address: IpAddr) -> IpAddr {
     }
 }
 
-/// A connection's place in the table, given up when dropped.
+/// A connection's entry in the table. Dropping it removes the entry.
 pub(crate) struct ConnectionSlot(pub Arc<OpenConnection>);
 
 impl Drop for ConnectionSlot {
@@ -167,7 +172,7 @@ struct ConnectionState {
     footprint: Footprint,
     /// The sum of its charges.
     charged: usize,
-    /// The sum of each charge times the moment that it began, from which their ages follow.
+    /// The sum over its charges of bytes times start time, from which `burden` computes their ages.
     charged_since: u128,
     closed: bool,
 }
@@ -177,8 +182,9 @@ impl ConnectionState {
         self.footprint.bytes() + self.charged
     }
 
-    /// Each byte that it holds, times the microseconds for which it has held it. A prompt client's
-    /// charges last a moment, so it weighs little however much passes through it.
+    /// The connection's rank for eviction: each byte that it holds, times the microseconds for
+    /// which it has held it. A prompt client's charges are brief, so its burden is small however
+    /// much it sends and receives.
     fn burden(&self, now: Instant, now_micros: u128) -> u128 {
         let charges = (self.charged as u128 * now_micros).saturating_sub(self.charged_since);
         charges + self.footprint.burden(now)
@@ -194,12 +200,14 @@ impl OpenConnection {
             bytes: 0,
             since,
         };
-        // A batch can be larger than the whole budget, and must still be readable by one at a time.
+        // A batch can be larger than the whole budget. Capping the charge lets one client at a time
+        // still read it.
         charge.add(bytes.min(self.clients.max_held_bytes / 4 * 3));
         charge
     }
 
-    /// Notes something that the connection did, and charges for what that may have cost.
+    /// Records something that the connection did, and charges it for the memory that this may have
+    /// cost.
     pub fn update_footprint<T>(&self, change: impl FnOnce(&mut Footprint) -> T) -> T {
         self.update(|state| change(&mut state.footprint))
     }
@@ -209,9 +217,11 @@ impl OpenConnection {
         self.state.lock().footprint.progress()
     }
 
-    /// Whether more may be read from it. While dropped connections still hold what puts the server
-    /// over its budget, a flood is not read, or it could come faster than it is forgotten. Others
-    /// get a margin, since the flood would take any room before they could.
+    /// Whether the server may read more from this connection.
+    ///
+    /// Evicted connections take a moment to free their memory. Until the total is back within the
+    /// budget, the addresses that caused the excess are not read, or they could fill memory faster
+    /// than it is freed. Other addresses get a small margin, and submitters are always read.
     pub fn may_be_read(&self) -> bool {
         let ConnectionTable {
             held_bytes,
@@ -227,12 +237,13 @@ impl OpenConnection {
             || (excess < max_held_bytes / SWEEP && !crowding.lock().contains(&self.address))
     }
 
-    /// Resolves once this connection must be dropped to make room.
+    /// Resolves when this connection has been evicted and must close.
     pub async fn evicted(&self) {
         self.eviction.notified().await;
     }
 
-    /// Every change to what a connection holds goes through here, which keeps the totals true.
+    /// Applies a change to the connection's state. Every change to its memory must go through here,
+    /// so that the table's totals stay correct.
     fn update<T>(&self, change: impl FnOnce(&mut ConnectionState) -> T) -> T {
         let mut state = self.state.lock();
         let before = state.bytes();
@@ -265,7 +276,7 @@ impl OpenConnection {
     }
 }
 
-/// Memory held for a client.
+/// Memory that is charged to a connection until this value is dropped.
 pub(crate) struct Charge {
     client: Arc<OpenConnection>,
     bytes: usize,
@@ -273,7 +284,7 @@ pub(crate) struct Charge {
 }
 
 impl Charge {
-    /// Charges for more, as if it had been held from the start.
+    /// Adds to the charge. The new bytes count as held since the charge began.
     pub fn add(&mut self, bytes: usize) {
         self.bytes += bytes;
         self.client.update(|state| {

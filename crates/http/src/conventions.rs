@@ -1,9 +1,9 @@
-//! What every route under `/v1` does for its callers, whichever service it belongs to.
+//! Middleware that applies to every route under `/v1`, in every service.
 //!
-//! - A query parameter that the route does not declare is refused, so that a typo is not taken for
-//!   a filter that worked.
-//! - A script on any web page may read the reply to a `GET`. No route needs a login, so there is
-//!   nothing for such a page to steal.
+//! - A query parameter that the route does not declare is refused, so that a typo is not mistaken
+//!   for a filter that worked.
+//! - A script on any web page may read the reply to a `GET` (CORS). No route needs a login, so
+//!   there is nothing for such a page to steal.
 //! - A large reply to a `GET` is compressed, if the client accepts that.
 
 use std::collections::HashMap;
@@ -29,7 +29,7 @@ use utoipa::openapi::OpenApi;
 
 use crate::{Error, RETRY_MS, Result};
 
-/// A reply that is smaller than this takes only a few packets as it is.
+/// Smaller replies are not compressed, since they take only a few packets anyway.
 const WORTH_COMPRESSING: u64 = 16 << 10;
 
 pub(crate) struct Conventions {
@@ -83,9 +83,10 @@ impl Conventions {
         Err(Problem::new(RefusalCode::Malformed, advice).into())
     }
 
-    /// Compresses a large reply. If the compressor is taken the reply goes out as it is, because
-    /// replies that waited for it would hold memory that no client is charged for. For the same
-    /// reason a stream is never compressed: each would keep a compressor's memory for ever.
+    /// Compresses a large reply. If the compressor is in use, the reply is sent uncompressed,
+    /// because replies that waited for it would hold memory that no client is charged for. For the
+    /// same reason a stream is never compressed: it would hold a compressor's memory for as long as
+    /// it lasts.
     async fn compress(&self, response: Response) -> Result<Response> {
         let is_json = response
             .headers()
@@ -114,7 +115,7 @@ impl Conventions {
         // Work is cancelled only when the process is stopping.
         let stopping = |_| Error::from(BusyReason::QueueFull.retry_after(RETRY_MS));
         let mut compressed = spawn_blocking(gzip).await.map_err(stopping)?;
-        // A reply is charged by its length, so it must not hold more.
+        // A reply is charged by its length, so its buffer must have no spare capacity.
         compressed.shrink_to_fit();
         head.headers
             .insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));

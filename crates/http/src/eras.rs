@@ -1,4 +1,5 @@
-//! How a reader learns that the committee has changed.
+//! Tells readers that the committee has changed, through the `Tidemark-Era` header and the
+//! `/v1/handovers` route.
 
 use std::sync::Arc;
 
@@ -22,7 +23,8 @@ pub(crate) struct KnownEraQuery {
 
 /// The headers that changed the committee, oldest first, and about twenty at most.
 ///
-/// Each is signed by the committee that the one before it names, and the first by that of the genesis.
+/// Each is signed by the committee that the one before it names, and the first by that of the
+/// genesis.
 #[utoipa::path(get, path = "/v1/handovers", params(KnownEraQuery), responses(
     (status = 200, description = "The headers.", body = Vec<SignedHeader>),
     (status = "default", description = "`busy`.", body = Problem),
@@ -46,7 +48,7 @@ pub(crate) async fn handovers(
     reader.pool.run(&account, write).await
 }
 
-/// Has every reply name the newest era that is known here, once there is more than one.
+/// Adds a header with the newest known era to every reply, unless that is era 0.
 pub fn name_the_era(router: Router, reader: Arc<BatchReader>) -> Router {
     let name = async |State(reader): State<Arc<BatchReader>>, mut response: Response| {
         let era = reader.eras().newest().number();

@@ -1,4 +1,4 @@
-//! One request and its answer, with the memory of both charged to the client.
+//! Handles one request and its response, and charges the memory of both to the client's connection.
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -24,23 +24,26 @@ use crate::{Error, ServerLimits};
 
 /// Roughly what a request costs besides its head and its body: its task, and its stream's state.
 const OVERHEAD_BYTES: usize = 2048;
-/// What a map of headers takes for each that it has room for.
+/// The memory that a header map takes for each entry of its capacity.
 const HEADER_BYTES: usize = 112;
-/// Answers go out in pieces of this size, each of which counts as progress.
+/// Responses are sent in pieces of this size, each of which counts as progress.
 const PIECE_BYTES: usize = 64 * 1024;
-/// How much of a body that is too large is read before the refusal, and the longest pause in it.
+/// How much of an oversized body is read and discarded before the refusal is sent. The next
+/// constant is the longest pause allowed in it.
 const MOST_DISCARDED_BYTES: u64 = 64 << 20;
 const DISCARD_PATIENCE: Duration = Duration::from_secs(1);
 
-/// A request that is open, from its first header until the last of its answer is handed over.
+/// A request in progress, from its first header until the last of its response has been handed to
+/// the connection.
 pub(crate) struct Exchange {
     client: Arc<OpenConnection>,
-    /// For the request, and then for what is left of it while the answer goes out.
+    /// The charge for the request. While the response is sent, only the fixed overhead remains.
     charge: Charge,
 }
 
 impl Exchange {
-    /// Charges for a request at once, since many may be read before the first one's task runs.
+    /// Charges for a request as soon as its headers are read, since many requests may be read
+    /// before the first one's task runs.
     pub fn open(client: Arc<OpenConnection>, request: &Request<Incoming>) -> Self {
         client.update_footprint(Footprint::request_began);
         let (headers, uri) = (request.headers(), request.uri());
@@ -66,7 +69,8 @@ impl Exchange {
         limits: &ServerLimits,
         backlog: &Backlog,
     ) -> Response<ResponseBody> {
-        // Boxed, so that a request that waits long in its handler keeps none of this.
+        // The future is boxed, so that its memory is freed before the handler runs, which may take
+        // long.
         let reading = Box::pin(self.read(*request, limits, backlog));
         let response = match reading.await {
             Ok(request) => {
@@ -92,7 +96,8 @@ impl Exchange {
             if let Ok(body) = timeout(limits.request_timeout, &mut collecting).await {
                 return Ok(Box::new(Request::from_parts(head, Body::from(body?))));
             }
-            // While the server is behind with reading, the delay is not the client's.
+            // The timeout applies only if the socket is empty. If the server has put off reading
+            // it, the delay is not the client's fault.
             if !backlog.is_unread() {
                 let advice = "The body took too long to arrive; send it again.";
                 return Err(Problem::new(RequestCode::TooSlow, advice));
@@ -100,7 +105,8 @@ impl Exchange {
         }
     }
 
-    /// A client that `asks_first` sends its body only once the server has begun to read it.
+    /// Reads the body, up to `limit` bytes. `asks_first` means that the client sent `Expect`, so it
+    /// sends its body only once the server begins to read.
     async fn collect(
         &mut self,
         mut body: Incoming,
@@ -155,7 +161,8 @@ impl Drop for Exchange {
 /// A response's body on its way to the client.
 pub(crate) struct ResponseBody {
     body: Body,
-    /// For a body that is already made. It may not be asked for until the client has room.
+    /// The charge for a body that is already in memory, until it is first polled. That may not
+    /// happen until the client has room to receive it.
     unread: Option<Charge>,
     unsent: Bytes,
     exchange: Exchange,
@@ -205,14 +212,16 @@ impl HttpBody for ResponseBody {
             };
             let bytes = frame.into_data().unwrap_or_default();
             this.unread = None;
-            // The stream's state lasts until these bytes are sent, which may be after this answer ends.
+            // The stream's state lasts until these bytes are sent, which may be after this answer
+            // ends.
             let charge = client.charge(bytes.len() + OVERHEAD_BYTES);
             this.unsent = Bytes::from_owner(Charged {
                 bytes,
                 _charge: charge,
             });
             if !this.body.is_end_stream() {
-                // A follower that keeps up must not look like the oldest holder of memory.
+                // Renew the charge, so that a long stream whose reader keeps up does not look like
+                // old memory and get evicted.
                 *overhead = client.charge(OVERHEAD_BYTES);
             }
         }

@@ -1,30 +1,36 @@
-//! What a connection itself costs in memory, apart from its requests and replies.
+//! Estimates the memory that a connection itself uses, apart from its requests and replies.
 //!
-//! That memory is inside the HTTP library, where we cannot count it. It starts small, and what a
-//! client sends can make it grow for as long as the connection lasts: buffers stretch to fit the
-//! largest frame, a few bytes of compressed headers unfold into many, remembered headers keep alive
-//! the buffers that they arrived in, and tables keep room for the most requests ever open at once.
+//! That memory is inside the HTTP library, where we cannot count it. It starts small, but a client
+//! can make it grow for as long as the connection lasts:
 //!
-//! So a connection is charged the worst that its bytes could have done. Each receipt that it earns
-//! excuses the bytes that an honest submitter sends for one, which keeps submitters cheap.
+//! - buffers grow to fit the largest frame;
+//! - a few bytes of compressed headers expand into many;
+//! - cached headers keep alive the buffers that they arrived in;
+//! - tables keep room for the most requests that were ever open at once.
+//!
+//! So a connection is charged the most that its received bytes could have cost. Each receipt that
+//! it earns *excuses* as many bytes as an honest submitter sends for one, so submitters are charged
+//! little.
 
 use tokio::time::Instant;
 
-/// What an HTTP/2 connection that has made a few small requests allocates. It touches only two thirds
-/// of that, but when connections come and go the rest was touched by an earlier one. HTTP/1 costs less.
+/// What an HTTP/2 connection allocates after a few small requests. It touches only two thirds of
+/// that, but when connections come and go, an earlier one has touched the rest. HTTP/1 costs less.
 const BASE_BYTES: usize = 30 << 10;
-/// How much one byte from the client can unfold into, and how far all its buffers can stretch.
+/// How many bytes of memory one received byte can expand into. The next constant caps the total
+/// growth of the buffers.
 const UNFOLDING: usize = 64;
 const MOST_STRETCH_BYTES: usize = 64 << 10;
-/// The most buffers that remembered headers can keep alive: 128 of 16 KiB.
+/// The most memory that cached headers can keep alive: 128 buffers of 16 KiB.
 const MOST_KEPT_BYTES: usize = 2 << 20;
-/// What the tables keep for each request that was ever open at the same time as the others.
+/// The memory that the library's tables keep for each request, at the peak number of concurrent
+/// requests.
 const SLOT_BYTES: usize = 1 << 10;
-/// How many such requests the base cost covers.
+/// How many concurrent requests the base charge covers.
 const BASE_SLOTS: usize = 4;
 /// What an honest submitter sends for one receipt, including its later question about the outcome.
 const EXCUSED_BYTES: i64 = 1 << 10;
-/// How much may be excused in advance.
+/// How many excused bytes a connection can save up for later.
 const MOST_EXCUSED_BYTES: i64 = 2 << 10;
 
 pub(crate) struct Footprint {
@@ -35,7 +41,7 @@ pub(crate) struct Footprint {
     open_requests: usize,
     most_requests: usize,
     progress: Option<Instant>,
-    /// When it last earned a receipt, or else when it connected.
+    /// When the connection last earned a receipt, or else when it was opened.
     useful: Instant,
 }
 
@@ -73,8 +79,8 @@ impl Footprint {
         self.open_requests = self.open_requests.saturating_sub(1);
     }
 
-    /// Notes that a request arrived or that part of an answer was taken. Stray bytes don't count,
-    /// or a client could hold a connection by dripping them.
+    /// Records that a request arrived or that the client took part of a response. Other bytes do
+    /// not count, or a client could keep a connection open by sending one byte at a time.
     pub fn made_progress(&mut self) {
         self.progress = Some(Instant::now());
     }
@@ -83,7 +89,7 @@ impl Footprint {
         self.progress
     }
 
-    /// Whether receipts excuse all that it has sent.
+    /// Whether the connection's receipts excuse all the bytes that it has sent.
     pub fn is_submitter(&self) -> bool {
         self.unexcused < 0
     }
@@ -96,8 +102,8 @@ impl Footprint {
         }
     }
 
-    /// Its bytes, times the microseconds for which nothing has justified them. Any progress
-    /// justifies the connection, but only receipts justify what it has grown by.
+    /// The footprint's part of the rank for eviction, in bytes times microseconds. The base cost
+    /// counts from the last progress of any kind. The growth counts from the last receipt.
     pub fn burden(&self, now: Instant) -> u128 {
         self.base() as u128 * self.idle_micros(now)
             + self.growth() as u128 * (now - self.useful).as_micros()

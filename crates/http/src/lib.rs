@@ -1,9 +1,9 @@
-//! What the validator's and the anchor log's HTTP servers share.
+//! The HTTP server that validators, observers and the anchor log share.
 //!
-//! [`serve`] faces strangers, and bounds what each can make it hold; a [`Ration`] bounds the work
-//! that they can waste. [`batch_routes`] are the routes that both services have, over any [`BatchSource`]
-//! of batches. [`finish`] adds the OpenAPI description, which is generated from the same declarations
-//! that route the requests.
+//! [`serve`] accepts connections from untrusted clients, and bounds the memory that they can use. A
+//! [`Ration`] bounds the work that they can waste. [`batch_routes`] are the routes that every
+//! service has, over any [`BatchSource`]. [`finish`] adds the OpenAPI description, which is
+//! generated from the same declarations that route the requests.
 
 mod batches;
 mod cache;

@@ -1,4 +1,5 @@
-//! A server's amendments, on disk for ever, and the membership that they make.
+//! A server's store of amendments. They are kept on disk for ever, and the current membership is
+//! computed from them.
 
 use std::sync::Arc;
 
@@ -9,18 +10,19 @@ use tidemark_types::{
 };
 use tokio::sync::watch;
 
-/// The amendments in a data folder. They are kept apart from the batches, so that the membership can
-/// be rebuilt whichever batches the folder has.
+/// The amendments in a data folder. They are kept apart from the batches, so that the membership
+/// can be rebuilt whichever batches the folder has.
 pub struct Library {
     archive: Mutex<Archive>,
-    /// What is synced, and so may be shown.
+    /// The amendments that are synced to disk, and so may be served.
     log: watch::Sender<AmendmentLog>,
     /// The newest membership that anyone has asked for.
     newest: Mutex<Arc<Membership>>,
 }
 
 impl Library {
-    /// Reads every amendment. One that is damaged is left out, and so is fetched again like any that is missing.
+    /// Reads every amendment. One that is damaged is left out, and so is fetched again like any
+    /// that is missing.
     pub fn open(folder: &Folder, founding: &Membership) -> Result<Self, Error> {
         let (archive, mut log) = (
             Archive::open(folder, "amendments")?,
@@ -46,7 +48,7 @@ impl Library {
         })
     }
 
-    /// Syncs the amendments that are new here, and only then shows them. It blocks.
+    /// Writes and syncs the amendments that are new, and only then makes them visible. It blocks.
     pub fn add(
         &self,
         amendments: impl IntoIterator<Item = Arc<SignedAmendment>>,
@@ -68,12 +70,13 @@ impl Library {
         self.log.borrow().clone()
     }
 
-    /// Follows [`log`](Self::log).
+    /// A channel that follows [`log`](Self::log).
     pub fn watch(&self) -> watch::Receiver<AmendmentLog> {
         self.log.subscribe()
     }
 
-    /// The membership with the editions of a final header, or a later one. It blocks.
+    /// The membership at the editions of a final header, or a later membership if one has been
+    /// computed already. It blocks.
     pub fn membership(&self, editions: Editions) -> Result<Arc<Membership>, MissingAmendments> {
         let mut newest = self.newest.lock();
         let path = self.log().path(newest.editions(), editions)?;

@@ -1,12 +1,12 @@
-//! A fair line for work that readers ask for.
+//! A fair queue for the work that readers ask for.
 //!
-//! A request waits three times, each in order of arrival: behind its own connection's requests,
-//! behind its own address's connections, and then behind the other addresses. So however many
-//! requests a connection makes, and however many connections an address opens, the others wait for
-//! only one turn of theirs.
+//! A request passes three first-come, first-served queues: one for its connection, one for its
+//! address, and one for all addresses. So however many requests a connection makes, and however
+//! many connections an address opens, it delays the others by only one turn.
 //!
-//! The addresses that have several requests in the line also wait behind each other first. A reader
-//! that asks for one thing at a time thus waits for one turn of theirs in all, and not one of each.
+//! Addresses that have several requests waiting also pass through a shared queue before the last
+//! one. So a reader that asks for one thing at a time waits for one turn of all those addresses
+//! together, and not for one turn of each.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -24,7 +24,7 @@ use crate::{Account, RETRY_MS, Result};
 /// How long a request may wait for its turn.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// Lets only so much work go on at once. The unit of work is the caller's choice.
+/// Limits how much work runs at once, and shares it fairly. The caller chooses the unit of work.
 pub struct Line {
     width: u32,
     connections: Arc<Queues<u64>>,
@@ -33,7 +33,7 @@ pub struct Line {
     everyone: Arc<Semaphore>,
 }
 
-/// Leave to do some work, which the next in line gets when this is dropped.
+/// A permit to do some work. Dropping it lets the next request in the queue go ahead.
 pub struct Turn {
     _everyone: OwnedSemaphorePermit,
     _busy_addresses: Option<OwnedSemaphorePermit>,
@@ -42,7 +42,7 @@ pub struct Turn {
 }
 
 impl Line {
-    /// A line that lets this much work go on at once.
+    /// A queue that lets `width` units of work run at once.
     pub fn new(width: u32) -> Self {
         let [busy_addresses, everyone] = [(); 2].map(|()| Arc::new(Semaphore::new(width as usize)));
         let (connections, addresses) = Default::default();
@@ -55,7 +55,7 @@ impl Line {
         }
     }
 
-    /// Waits for a turn to do this much work, or refuses as busy if that is long in coming.
+    /// Waits for a permit for this much work. Refuses as `busy` if the wait is too long.
     pub async fn wait(&self, account: &Account, work: u32) -> Result<Turn> {
         let (client, work) = (&account.client, work.clamp(1, self.width));
         let turn = async {
@@ -88,7 +88,7 @@ async fn acquire(queue: &Arc<Semaphore>, work: u32) -> OwnedSemaphorePermit {
         .expect("a line is never closed")
 }
 
-/// A queue for each key that has requests, and how many it has.
+/// A queue for each key that has requests, with the number of those requests.
 struct Queues<K>(Mutex<HashMap<K, (Arc<Semaphore>, usize)>>);
 
 impl<K> Default for Queues<K> {
@@ -117,7 +117,7 @@ impl<K: Copy + Eq + Hash> Queues<K> {
     }
 }
 
-/// A place in one key's queue. The queue is forgotten with its last place.
+/// A place in one key's queue. The queue is removed when its last place is dropped.
 struct QueuePlace<K: Copy + Eq + Hash> {
     queues: Arc<Queues<K>>,
     key: K,
@@ -148,8 +148,8 @@ mod tests {
         turns_behind_after(1, flooder).await
     }
 
-    /// How many turns pass before one more client from address 1 has its own, if it comes when so
-    /// many of 300 requests have had theirs.
+    /// How many turns a new client from address 1 waits, if it arrives after `turns` of a flood of
+    /// 300 requests have been served.
     async fn turns_behind_after(turns: u32, flooder: impl Fn() -> Account) -> u128 {
         let (line, mut flood) = (Arc::new(Line::new(1)), JoinSet::new());
         for _ in 0..300 {
@@ -188,7 +188,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn many_busy_addresses_cost_a_quiet_one_a_single_turn_between_them() {
         let one_of_ten = || Account::stranger([10, 0, 1, (unique() % 10) as u8].into());
-        // The first request of each came alone, so nothing showed yet that its address is busy.
+        // The first request of each address found its queue empty, so the address did not count as
+        // busy yet.
         assert!(turns_behind_after(20, one_of_ten).await <= 1);
     }
 

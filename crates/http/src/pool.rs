@@ -1,10 +1,13 @@
+//! Runs blocking work, such as disk reads, on a bounded number of threads that clients share
+//! fairly.
+
 use tidemark_types::BusyReason;
 use tokio::task::spawn_blocking;
 
 use crate::{Account, Line, RETRY_MS, Result};
 
-/// What a request holds while it waits here, beyond what every request is charged: the state of its
-/// handler and of the layers around that, and its places in the line.
+/// The extra memory that a request holds while it waits for the pool: the state of its handler and
+/// middleware, and its places in the queues.
 const WAITING_BYTES: usize = 2048;
 
 /// A few threads for work that reads the disk or takes a while, so that it never holds up receipts.
@@ -16,7 +19,7 @@ impl Pool {
         Self(Line::new(threads))
     }
 
-    /// Does a client's work in its turn, or refuses as busy if that is long in coming.
+    /// Runs a client's work when its turn comes. Refuses as `busy` if the wait is too long.
     pub async fn run<T: Send + 'static>(
         &self,
         account: &Account,
@@ -24,7 +27,8 @@ impl Pool {
     ) -> Result<T> {
         let _charge = account.client.charge(WAITING_BYTES);
         let turn = self.0.wait(account, 1).await?;
-        // The turn goes with the work, which carries on even if its client hangs up.
+        // The permit moves into the task, because the work carries on even if the client
+        // disconnects.
         let done = spawn_blocking(move || (work(), turn).0).await;
         // Work is cancelled only when the process is stopping.
         done.map_err(|_| BusyReason::QueueFull.retry_after(RETRY_MS))?

@@ -1,13 +1,14 @@
-//! Bounds the work that clients can waste, without slowing those who waste none.
+//! Limits the work that clients can waste, on forged or replayed submissions for example, without
+//! slowing the clients that waste none.
 //!
-//! Whether a request was worth its work is known only once the work is done. So each leaves a
-//! deposit, which comes back unless the work was wasted. Useful work earns a connection credit, and
-//! one with credit pays its own deposits and never waits. The rest borrow from one common fund,
-//! which refills at the rate that the server can afford to waste. When that runs dry they stand in
-//! line, the least overdrawn first.
+//! The server learns whether a request was useful only after doing the work. So each request pays a
+//! deposit, which is returned unless the work was wasted. Useful work earns a connection credit,
+//! and a connection with credit pays its own deposits and never waits. The others borrow from one
+//! common fund, a token bucket that refills at the rate that the server can afford to waste. When
+//! the fund is empty they queue, and the least overdrawn connection goes first.
 //!
-//! Addresses only break ties in the line. So having many wins an attacker no more work, and sharing
-//! one with it costs a connection in credit nothing.
+//! Addresses only break ties in that queue. So an attacker gains no work by having many addresses,
+//! and a connection with credit loses nothing by sharing an address with an attacker.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
@@ -22,21 +23,23 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::RETRY_MS;
 use crate::clients::{ConnectionTable, OpenConnection};
 
-/// The most that the fund holds, and so the most that strangers can start at one blow.
+/// The fund's capacity, which is the largest burst of work that connections without credit can
+/// start.
 const FUND: i64 = 4096;
 /// The most credit that a connection can save up.
 const MAX_CREDIT: i64 = 16_384;
-/// Deeper debts are forgiven. Connections that a proxy shares with an attacker all sink this far,
-/// and then small requests go first.
+/// The most that a connection can owe. Connections that a proxy shares with an attacker all reach
+/// this limit, and among those the smaller requests go first.
 const MAX_DEBT: i64 = 1024;
-/// Sizes up to this rank alike, or a flood of the very smallest would outrank every honest request.
+/// Requests up to this size rank equally. Otherwise a flood of the smallest possible requests would
+/// outrank every honest one.
 const SMALL: i64 = 8;
-/// How long a request may stand in line. A flood is slowed by waiting for its refusals, too.
+/// How long a request may queue before it is refused. The wait also slows down a flood.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// How often the head of the line looks at the fund.
+/// How often the first request in the queue checks whether the fund has refilled.
 const GLANCE: Duration = Duration::from_millis(2);
 
-/// One connection's standing. Every request carries its connection's as an extension.
+/// One connection's credit. Every request carries its connection's account as an extension.
 #[derive(Clone)]
 pub struct Account {
     pub(crate) client: Arc<OpenConnection>,
@@ -60,12 +63,13 @@ impl Account {
         }
     }
 
-    /// Whether this request may have waited so long in its socket that its sender has turned elsewhere.
+    /// Whether this request may have waited so long in its socket that its sender has asked another
+    /// validator.
     pub fn is_stale(&self) -> bool {
         self.stale
     }
 
-    /// The account of a connection that no server has seen, for tests.
+    /// An account for a connection that belongs to no server, for tests.
     pub fn stranger(address: IpAddr) -> Self {
         Self::new(
             ConnectionTable::new(1, usize::MAX / 2)
@@ -80,11 +84,12 @@ impl Account {
 struct AccountState {
     /// Useful work, less wasted work.
     credit: i64,
-    /// The deposits of requests in line or at work.
+    /// The total deposits of the connection's requests that are queued or running.
     pledged: i64,
 }
 
-/// A server's common fund, and the line for it. The unit of work is the caller's choice.
+/// A server's common fund, and the queue for borrowing from it. The caller chooses the unit of
+/// work.
 pub struct Ration {
     per_second: u32,
     fund: Mutex<Fund>,
@@ -95,7 +100,7 @@ struct Fund {
     refilled: Instant,
     arrivals: u64,
     line: BTreeMap<Rank, Arc<Notify>>,
-    /// How many in the line are from each address.
+    /// How many queued requests come from each address.
     waiting_by_address: HashMap<IpAddr, u32>,
 }
 
@@ -103,13 +108,13 @@ struct Fund {
 struct Rank {
     overdraft: i64,
     size: i64,
-    /// The order of magnitude of its address's crowd, when it came.
+    /// The base-2 logarithm of how many requests its address had in the queue when it arrived.
     same_address: u32,
     arrival: u64,
 }
 
-/// Leave to do a request's work. Dropped unsettled, all of it counts as wasted: a client cannot
-/// escape the cost by hanging up.
+/// A permit to do a request's work. If it is dropped without being settled, all the work counts as
+/// wasted, so a client cannot escape the cost by disconnecting.
 pub struct Deposit<'a> {
     ration: &'a Ration,
     account: &'a Account,
@@ -120,7 +125,7 @@ pub struct Deposit<'a> {
 }
 
 impl Ration {
-    /// Lets all clients together waste this much each second.
+    /// A ration that lets all clients together waste this much each second.
     pub fn new(per_second: u32) -> Self {
         let (balance, refilled) = (FUND as f64, Instant::now());
         let fund = Fund {
@@ -136,7 +141,8 @@ impl Ration {
         }
     }
 
-    /// Takes a deposit for work of this size, in its turn, or refuses as busy if that is long in coming.
+    /// Takes a deposit for work of this size, queueing for the fund if the connection lacks credit.
+    /// Refuses as `busy` if the wait is too long.
     pub async fn admit<'a>(
         &'a self,
         account: &'a Account,
@@ -181,7 +187,8 @@ impl Ration {
         }
     }
 
-    /// Whether the fund has paid for this request, if it is at the head of the line.
+    /// Tries to pay this request's deposit from the fund, and returns whether there was enough.
+    /// Returns `None` if the request is not first in the queue.
     fn lend(&self, rank: Rank, size: i64) -> Option<bool> {
         let mut fund = self.fund.lock();
         fund.line.keys().next().filter(|&&head| head == rank)?;
@@ -196,7 +203,7 @@ impl Ration {
     }
 }
 
-/// A place in the line, given up when dropped.
+/// A place in the queue, which is given up when dropped.
 struct RationPlace<'a> {
     ration: &'a Ration,
     address: IpAddr,
@@ -204,7 +211,7 @@ struct RationPlace<'a> {
 }
 
 impl<'a> RationPlace<'a> {
-    /// The place, and the call that comes when it reaches the head.
+    /// Joins the queue. Returns the place, and a notification for when it becomes the first.
     fn join(ration: &'a Ration, address: IpAddr, overdraft: i64, size: i64) -> (Self, Arc<Notify>) {
         let mut fund = ration.fund.lock();
         fund.arrivals += 1;
@@ -247,9 +254,10 @@ impl Drop for RationPlace<'_> {
 }
 
 impl Deposit<'_> {
-    /// Says how many of a request's `items` were useful, and how many wasted by the client's fault.
+    /// Records how many of a request's `items` were useful, and how many were wasted through the
+    /// client's fault.
     pub fn settle(mut self, items: usize, useful: usize, wasted: usize) {
-        // A request costs by its size or by its items, whichever is more.
+        // A request costs its deposit or its number of items, whichever is more.
         let items = items.max(1) as i64;
         self.wasted = wasted as i64 * self.size.max(items) / items;
         self.useful = useful as i64;

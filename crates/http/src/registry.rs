@@ -53,7 +53,8 @@ impl BatchReader {
         account: &Account,
         project: String,
     ) -> Result<ProjectId> {
-        // Numbers and names never change, so most readers need no turn on the pool.
+        // Numbers and names never change, so a project in the genesis can be looked up without
+        // waiting for the pool.
         if let Some(founding) = self.source.genesis().registry().find_project(&project) {
             return Ok(founding.project);
         }
@@ -144,7 +145,7 @@ async fn submitter(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct AmendmentsQuery {
-    /// Give the amendments before it too, as far back as the one after this number.
+    /// Also return the earlier amendments in the chain whose numbers are greater than this.
     after: Option<u64>,
 }
 

@@ -46,13 +46,14 @@ impl IntoResponse for Error {
 
 /// The problem with input that does not parse.
 pub fn malformed(why: impl Display) -> Problem {
-    // Parsers quote their input, which must not come back at any length.
+    // A parser's error may quote its input, so the message is truncated.
     let why = why.to_string();
     let advice = format!("This is malformed ({why:.200}); compare it with /openapi.json.");
     Problem::new(RefusalCode::Malformed, advice)
 }
 
-/// A reply that is already written, so that a large one can be written off the runtime's threads.
+/// A reply that is already serialised, so that a large one can be prepared outside the async
+/// runtime's threads.
 #[derive(Clone)]
 pub struct Json(pub(crate) Bytes);
 
@@ -61,7 +62,7 @@ impl Json {
     pub fn of(value: &impl Serialize) -> Self {
         let mut line = serde_json::to_vec(value).expect("our types have a JSON form");
         line.push(b'\n');
-        // A reply is charged by its length, so it must not hold more.
+        // A reply is charged by its length, so its buffer must have no spare capacity.
         line.shrink_to_fit();
         Self(line.into())
     }
@@ -77,7 +78,8 @@ impl IntoResponse for Json {
     }
 }
 
-/// How a request's body is written, and so how to write the reply. A problem is always JSON.
+/// The encoding of a request's body, which is also used for the reply. An error reply is always
+/// JSON.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
     /// JSON, unless the request says otherwise.

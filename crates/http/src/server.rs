@@ -1,4 +1,4 @@
-//! Accepts connections, speaks HTTP/1.1 or HTTP/2 on each, and closes those that go nowhere.
+//! Accepts connections, serves HTTP/1.1 or HTTP/2 on each, and closes those that make no progress.
 
 use std::convert::Infallible;
 use std::io;
@@ -25,30 +25,32 @@ use crate::turns::{Backlog, Turns, has_hung_up};
 
 /// The most that a request's line and headers may take.
 const MAX_HEAD_BYTES: u32 = 16 * 1024;
-/// The same in HTTP/2, where one byte can stand for a whole header and so cost a hundred.
+/// The limit on headers in HTTP/2. It is lower, because there one compressed byte can stand for a
+/// whole header, and cost a hundred bytes of memory.
 const MAX_HTTP2_HEAD_BYTES: u32 = 8 * 1024;
 /// Requests at once on an HTTP/2 connection. Many submitters may share one.
 const MAX_STREAMS: u32 = 4096;
-/// A crowd is let in this many at a time, so that those inside get their turns meanwhile.
+/// After accepting this many connections, the server pauses to serve those that it already has.
 const NEWCOMERS_IN_TURN: u64 = 8;
-/// How long answers under way get to finish when their connection is closed.
+/// How long responses in progress may take to finish when their connection is being closed.
 const PARTING: Duration = Duration::from_secs(1);
 
-/// What clients may cost a server.
+/// The limits on the resources that clients may use.
 #[derive(Clone, Copy, Debug)]
 pub struct ServerLimits {
-    /// Open connections. Lowered to fit the process's limit on open files.
+    /// The most open connections. It is lowered if the process's limit on open files requires that.
     pub connections: usize,
-    /// One request's body.
+    /// The largest body of one request.
     pub body_bytes: usize,
-    /// The memory for all connections, requests not yet answered and answers not yet sent, together.
-    /// The process may grow by up to twice this, since freed memory cannot always be reused at once.
+    /// The memory for all connections, requests not yet answered and answers not yet sent,
+    /// together. The process may grow by up to twice this, since freed memory cannot always be
+    /// reused at once.
     pub held_bytes: usize,
-    /// How much of one connection is read before the others have their turns.
+    /// How many bytes are read from one connection before the others get their turns.
     pub turn_bytes: usize,
-    /// For a new connection's first headers, and again for any request's body.
+    /// The time allowed for a new connection's first headers, and also for any request's body.
     pub request_timeout: Duration,
-    /// For a connection that neither asks anything nor takes its answers.
+    /// How long a connection may go without sending a request or reading a response.
     pub idle_timeout: Duration,
 }
 
@@ -65,7 +67,8 @@ impl Default for ServerLimits {
     }
 }
 
-/// Listens with a backlog deep enough for every client to call at once, as they do after a restart.
+/// Listens with a backlog that is deep enough for every client to connect at once, as they do after
+/// a restart.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() {
         TcpSocket::new_v4()
@@ -134,7 +137,8 @@ pub async fn serve(
     while connections.join_next().await.is_some() {}
 }
 
-/// Raises the limit on open files as far as is allowed, and keeps a quarter for peers and disks.
+/// Raises the limit on open files as far as is allowed, and returns three quarters of it. The rest
+/// is left for peers and for files on disk.
 fn room_for_sockets() -> usize {
     const USUAL_LIMIT: u64 = 1024;
     let files = rlimit::increase_nofile_limit(1 << 20).unwrap_or(USUAL_LIMIT);
@@ -152,7 +156,8 @@ struct ConnectionServer {
 
 impl ConnectionServer {
     async fn converse(self: Arc<Self>, socket: TcpStream, seat: ConnectionSlot) {
-        // HTTP's state is large, and a client that has said nothing needs none of it.
+        // Wait for the first byte before allocating the HTTP state, which is large, so that a
+        // silent connection costs little.
         let mut byte = [0];
         let spoke = tokio::select! {
             first = timeout(self.limits.request_timeout, socket.peek(&mut byte)) => {
@@ -214,8 +219,8 @@ impl ConnectionServer {
             .await;
     }
 
-    /// Resolves once the client has gone too long without progress. This one rule covers dripped
-    /// headers, silence and unread answers, in both versions of HTTP.
+    /// Resolves once the client has gone too long without progress. This one rule covers headers
+    /// that are sent very slowly, silence and unread responses, in both versions of HTTP.
     async fn stalled(&self, client: &OpenConnection) {
         sleep_until(client.connected + self.limits.request_timeout).await;
         while let Some(progress) = client.progress()

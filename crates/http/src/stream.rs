@@ -1,5 +1,5 @@
-//! A stream of batches. Each follower has only a cursor into the archive, so one that falls behind
-//! costs no memory and skips nothing.
+//! The `/v1/stream` route. The server keeps only a cursor into the archive for each reader, so a
+//! reader that falls behind uses no extra memory and misses no batch.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -19,9 +19,10 @@ use utoipa::{IntoParams, ToSchema};
 use crate::batches::BatchQuery;
 use crate::{Account, BatchReader, Query, Result};
 
-/// The longest silence, so that both ends can tell a quiet stream from a dead one.
+/// The time after which an idle stream gets an empty line, so that both ends can tell a quiet
+/// stream from a dead one.
 const HEARTBEAT: Duration = Duration::from_secs(5);
-/// A follower that is behind gets about this much for each turn at the disk.
+/// About how much a reader that is behind is sent for each of its turns in the pool.
 const CHUNK_BYTES: usize = 256 * 1024;
 
 #[derive(Deserialize, IntoParams)]
@@ -31,7 +32,8 @@ pub(crate) struct StreamQuery {
     from: Option<Epoch>,
     /// The last epoch to send, after which the stream ends. By default it never ends.
     to: Option<Epoch>,
-    /// Send only this project's result from each batch, with its proof. Give its name or its number.
+    /// Send only this project's result from each batch, with its proof. Give its name or its
+    /// number.
     project: Option<String>,
 }
 
@@ -49,8 +51,8 @@ enum StreamLine {
 
 /// Every batch from one epoch on, in order, each as soon as it is on this server's disk.
 ///
-/// One JSON object a line, and an empty line after 5 s of silence. If the stream ends early, ask again
-/// from the epoch after the last whole line.
+/// Each line is one JSON object, and an empty line is sent after 5 s of silence. If the stream ends
+/// early, ask again from the epoch after the last whole line.
 #[utoipa::path(get, path = "/v1/stream", params(StreamQuery, BatchQuery), responses(
     (status = 200, description = "Batches, or one project's results.", body = StreamLine, content_type = "application/x-ndjson"),
     (status = "default", description = "`malformed`, `unknown_project`, `not_kept` or `recovering`.", body = Problem),
@@ -118,7 +120,7 @@ impl StreamCursor {
         let Ok(end) = timeout(HEARTBEAT, arrival).await else {
             return Ok(None);
         };
-        // The source has gone only if the process is stopping.
+        // The channel closes only when the process is stopping.
         let end = end.map_err(|_| Problem::from(RefusalCode::Recovering))?;
 
         let lines;

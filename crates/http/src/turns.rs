@@ -1,8 +1,9 @@
-//! Connections with much to say take turns to be read, and the rest go ahead of them.
+//! Reads busy connections in turns, a few kilobytes at a time, so that quiet ones are served first.
 //!
-//! Left alone, HTTP/2 reads all that a connection has sent and starts a task for each request. When
-//! requests come faster than they can even be refused, everyone then waits behind those tasks. Read
-//! only as there is time, a flood waits in its own sockets, and is gone with its connections.
+//! By default, HTTP/2 reads all that a connection has sent and starts a task for each request. If
+//! requests come faster than they can even be refused, every client then waits behind those tasks.
+//! We read only as fast as tasks are started. So a flood waits in its own sockets, and disappears
+//! when its connections close.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -21,23 +22,24 @@ use tokio::time::Instant;
 use crate::ServerLimits;
 use crate::clients::OpenConnection;
 
-/// How many requests may wait for their tasks to start before backlogged connections are left unread.
+/// How many requests may wait for their tasks to start before backlogged connections are left
+/// unread.
 const MOST_UNSTARTED: usize = 256;
-/// How long a connection must have had more to read before its requests count as stale.
+/// How long a connection must have had unread data before its requests count as stale.
 const STALE_AFTER: Duration = Duration::from_secs(1);
 
-/// What a connection's socket and its requests tell each other.
+/// The state that is shared between a connection's socket and its requests.
 #[derive(Default)]
 pub(crate) struct Backlog {
-    /// Since when there has always been more to read.
+    /// The time since which the socket has continuously had more to read.
     since: Mutex<Option<Instant>>,
     /// Whether a request has begun in this turn.
     asked: AtomicBool,
 }
 
 impl Backlog {
-    /// Notes a request, and says whether it may have waited so long to be read that its sender has
-    /// turned elsewhere.
+    /// Records that a request has begun, and returns whether it may have waited so long to be read
+    /// that its sender has asked another validator.
     pub fn is_stale_request(&self) -> bool {
         self.asked.store(true, Ordering::Relaxed);
         self.since
@@ -56,19 +58,21 @@ impl Backlog {
     }
 }
 
-/// The line of connections that have used up a turn. Each stands in it at most once.
+/// The queue of connections that have used up a turn. Each is in it at most once.
 pub(crate) struct Turns {
     line: mpsc::Sender<oneshot::Sender<()>>,
     bytes: usize,
-    /// Each request that has been read holds a copy of this until its task first runs.
+    /// Each request that has been read holds a clone of this until its task first runs, so the
+    /// reference count is the number of unstarted requests.
     unstarted: Arc<()>,
 }
 
 impl Turns {
-    /// Starts a task that calls one connection each time that the server has caught up.
+    /// Starts the task that gives the next queued connection a turn whenever the server has caught
+    /// up.
     pub fn start(limits: &ServerLimits) -> Self {
-        // A connection that has closed keeps its place until it is called, so there is room for
-        // as many again as can be open.
+        // A closed connection stays in the queue until its turn comes, so the queue has room for
+        // twice as many as can be open.
         let (line, mut waiting) = mpsc::channel::<oneshot::Sender<()>>(2 * limits.connections);
         let unstarted = Arc::new(());
         let requests = Arc::downgrade(&unstarted);
@@ -96,8 +100,9 @@ impl Turns {
         catch_up(&Arc::downgrade(&self.unstarted)).await;
     }
 
-    /// A newcomer that has sent a whole turn's bytes already begins by standing in line. Otherwise a
-    /// crowd of those would each have a free turn, and keep the rest from even being accepted.
+    /// Wraps a new socket so that it is read in turns. If it already has a whole turn's bytes
+    /// waiting, it starts in the queue. Otherwise a flood of such connections would each get a free
+    /// turn, and keep other clients from even being accepted.
     pub async fn pace(
         &self,
         socket: TcpStream,
@@ -121,8 +126,8 @@ impl Turns {
     }
 }
 
-/// Yielding once is not enough: a runtime with several threads comes back after some tens of tasks,
-/// and one turn can start hundreds.
+/// Yields until few requests wait to be started. Yielding once is not enough: a runtime with
+/// several threads returns after some tens of tasks, and one turn can start hundreds.
 async fn catch_up(unstarted: &Weak<()>) {
     tokio::task::yield_now().await;
     while unstarted.strong_count() > MOST_UNSTARTED {
@@ -130,8 +135,9 @@ async fn catch_up(unstarted: &Weak<()>) {
     }
 }
 
-/// Whether the client has closed its end, though some of what it sent may be unread. Nobody is
-/// waiting for the answers to that, and working through it would keep the living waiting.
+/// Whether the client has closed its end, even if some of what it sent is unread. Nobody is waiting
+/// for the answers to those requests, and serving them would delay clients that are still
+/// connected.
 pub(crate) fn has_hung_up(socket: &TcpStream) -> bool {
     let readiness = socket.ready(Interest::READABLE).now_or_never();
     matches!(readiness, Some(Ok(ready)) if ready.is_read_closed())
@@ -142,16 +148,16 @@ pub(crate) struct Paced {
     socket: TcpStream,
     client: Arc<OpenConnection>,
     backlog: Arc<Backlog>,
-    /// Whether the client is not taking what is written. It is then not read either, since each
-    /// request would add an answer to those that wait.
+    /// Whether the client has stopped reading its responses. The server then stops reading its
+    /// requests, since each would add another response to those that are waiting.
     write_blocked: bool,
     line: mpsc::Sender<oneshot::Sender<()>>,
     turn_bytes: usize,
-    /// What remains of this turn.
+    /// How many bytes may still be read in this turn.
     left: usize,
     /// Whether reading has paused since this turn was used up.
     paused: bool,
-    /// The call for the next, while it stands in line.
+    /// While the connection is queued, the signal that its next turn has come.
     call: Option<oneshot::Receiver<()>>,
 }
 
@@ -180,12 +186,14 @@ impl AsyncRead for Paced {
         }
         if !client.may_be_read() {
             backlog.set(true);
-            // The tasks that will free the memory are ready to run, so this is only a matter of order.
+            // The tasks that will free the memory are ready to run, so it is enough to yield to
+            // them.
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
         if *left == 0 {
-            // Requests are what cost, so one long body need not stand in line again and again.
+            // The cost is in starting requests. So a turn that started none, as in the middle of a
+            // long body, is followed by another without queueing.
             if call.is_none() && backlog.asked.swap(false, Ordering::Relaxed) {
                 let (send, called) = oneshot::channel();
                 line.try_send(send)
@@ -223,7 +231,8 @@ impl AsyncRead for Paced {
 impl Paced {
     fn note_write<T>(&mut self, context: &Context<'_>, outcome: Poll<T>) -> Poll<T> {
         if std::mem::replace(&mut self.write_blocked, outcome.is_pending()) && outcome.is_ready() {
-            // A read may have been put off, with nothing else to wake it.
+            // A read may have been put off while the write was blocked, and nothing else would wake
+            // it.
             context.waker().wake_by_ref();
         }
         outcome

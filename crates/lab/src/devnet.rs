@@ -36,7 +36,8 @@ pub struct Args {
     /// The length of an epoch, in milliseconds.
     #[arg(long, value_name = "MS", default_value_t = 12_000)]
     epoch_ms: u64,
-    /// How many submissions a second to send; 0 for none [default: 10000, or fewer on a small machine].
+    /// How many submissions a second to send; 0 for none [default: 10000, or fewer on a small
+    /// machine].
     #[arg(long, value_name = "RATE")]
     load: Option<u32>,
     /// The folder for the keys, the data and the logs. Those of an earlier devnet in it are

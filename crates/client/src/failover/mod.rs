@@ -1,16 +1,17 @@
-//! Whom to ask for a receipt, and when.
+//! Failover: which validators to ask for a receipt, and when.
 //!
-//! Any f + 1 validators include an honest one, so a request may ask that many **for free**. One
-//! that fails or refuses is replaced at once. If they are silent instead, a second is asked when
-//! the first is overdue (a *hedge*), and all the rest when the second is. A submitter that goes
-//! back to a validator that has failed it asks the second at once, so finding out costs it no time.
+//! Any f + 1 validators include an honest one, so a request may ask that many **for free**, without
+//! using the retry budget. If one fails or refuses, another is asked at once. If the first is
+//! silent until it is overdue, a second is asked as well (a *hedge*), and when that one is overdue
+//! too, so are the rest of the f + 1. When a submitter returns to a validator that failed it
+//! before, it asks the second one immediately, so that the trial costs it no time.
 //!
-//! Once f + 1 have failed, or have lately said `busy`, the trouble is the whole mesh's, and asking
-//! more adds to it. Each further **retry** waits for a pause that doubles, and is paid for from the
-//! submitter's budget. A submitter that has spent its budget gives up, so that no backlog of old
-//! requests is waiting for the mesh when it recovers.
+//! Once f + 1 have failed, or have lately said `busy`, the whole mesh is in trouble, and more
+//! requests make it worse. So each further **retry** waits for a pause that doubles, and is paid
+//! for from the submitter's budget. A submitter that has spent its budget gives up, so that no
+//! backlog of old requests is waiting for the mesh when it recovers.
 //!
-//! A `busy` that comes with proof that a quorum are overloaded ends the request at once.
+//! A `busy` that comes with proof that a quorum is overloaded ends the request at once.
 //!
 //! [`Experience`] holds what a submitter carries from one request to the next.
 
@@ -30,40 +31,45 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::experience::{Experience, PROMPT, ServiceQuality};
 
-/// The second validator's share of the first one's time. All f + 1 have then been asked by 1.3 s,
-/// which leaves two round trips across the world before 2 s.
+/// How long the second validator is waited for, as a fraction of the wait for the first. All f + 1
+/// have then been asked by 1.3 s, which leaves two round trips across the world before 2 s.
 const SECOND_HEDGE: f32 = 6.0 / 7.0;
-/// How long requests that lost a race may run on. Servers take many cancellations for an attack,
-/// and the losers' times tell whether the whole mesh is slow.
+/// How long the requests to other validators may run on after one has answered. They are not
+/// cancelled at once, because servers treat many cancellations as an attack, and because their
+/// times show whether the whole mesh is slow.
 const LINGER: Duration = Duration::from_secs(3);
 
-/// Something that any validator can do for us. The tests put a model of the mesh in its place.
+/// A request that any validator can serve. In production it is a list of submissions, and the tests
+/// implement it with a model of the mesh.
 pub(crate) trait Errand {
     type Reply: Send + 'static;
 
-    /// Sends what is still to be done. The future borrows nothing, so that it can be left to
-    /// linger. `sole` is false if others are being asked at the same moment by the caller's wish.
+    /// Sends the unfinished part of the request to one validator. The future borrows nothing, so
+    /// that it can outlive the request. `sole` is false if the caller chose to ask several
+    /// validators at once.
     fn ask(&mut self, validator: ValidatorId, sole: bool) -> BoxFuture<'static, Self::Reply>;
 
     /// Checks a reply, and keeps what is good in it.
     async fn take(&mut self, validator: ValidatorId, reply: Self::Reply) -> ReplySummary;
 
-    /// How long it may be left before this is asked again. Zero means that it is done.
+    /// How much longer it is worth asking validators, after which this is called again. Zero means
+    /// that the request is done.
     fn time_wanted(&mut self) -> Duration;
 }
 
-/// What one reply amounts to. The default is a validator that is down, or that lied.
+/// A summary of one validator's reply. The default value stands for a validator that is down, or
+/// that lied.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct ReplySummary {
     /// It holds a verified receipt.
     pub receipt: bool,
     /// It refuses something as `busy`.
     pub busy: bool,
-    /// With that, it proves that these validators, a quorum, are overloaded.
+    /// The `busy` came with proof that these validators, a quorum, are overloaded.
     pub jammed: Option<ValidatorSet>,
     /// It refuses something because its epoch has not begun.
     pub too_early: bool,
-    /// The soonest of its refusals' retry times.
+    /// The shortest retry time in its refusals.
     pub retry_after: Duration,
 }
 
@@ -123,7 +129,8 @@ pub(crate) async fn run<E: Errand>(
         tokio::spawn(timeout(LINGER, async move {
             while let Some((validator, _, wait)) = attempts.next().await {
                 experience.lock().note_wait(committee, validator, wait);
-                // It has only lost a race, so the next request gives it a fair chance.
+                // The preferred validator answered promptly and was only beaten by another, so the
+                // next request starts there without asking a second at once.
                 if Some(validator) == doubted && wait <= PROMPT {
                     experience.lock().note_home(ServiceQuality::Prompt);
                 }
@@ -132,14 +139,16 @@ pub(crate) async fn run<E: Errand>(
     }
 }
 
-/// The decisions of one request. It is given the time, and does no I/O.
+/// The state machine that decides whom to ask next for one request. It is passed the time, and does
+/// no I/O, so that it can be tested alone.
 struct Failover {
     committee: Committee,
     /// The validator that the caller prefers, if it named exactly one.
     home: Option<ValidatorId>,
-    /// How it has done so far, if the request began there and the others have not all failed too.
+    /// How the preferred validator has done so far. `None` if the request did not begin there, or
+    /// if f + 1 validators have failed, which excuses it.
     service_at_home: Option<ServiceQuality>,
-    /// The request began there, although it failed last time.
+    /// The request began at the preferred validator, although that one failed last time.
     doubts_home: bool,
     started_at: Instant,
     hedge: Duration,
@@ -150,11 +159,13 @@ struct Failover {
     /// For each that has answered, when it may be asked again.
     not_before: BTreeMap<ValidatorId, Instant>,
     has_receipt: bool,
-    /// A `busy` came that the submitter believes.
+    /// A `busy` came while f + 1 validators were known to be busy or overdue, so every further
+    /// attempt is a paid retry.
     believes_busy: bool,
     /// The whole mesh is proved to be overloaded, so nobody else is to be asked.
     is_hopeless: bool,
-    /// The latest answer was that the epoch has not begun. Waiting for it is no retry.
+    /// The latest answer was that the epoch has not begun. Asking again after that does not use the
+    /// retry budget.
     too_early: bool,
     last_asked_at: Instant,
     /// The pause before the next retry. It is drawn when first needed.
@@ -199,7 +210,7 @@ impl Failover {
         }
     }
 
-    /// A validator to ask now, if any. Call it until there is none.
+    /// The next validator to ask now, if any. Call it repeatedly until it returns `None`.
     fn next(&mut self, experience: &mut Experience, now: Instant) -> Option<ValidatorId> {
         self.wake_at(experience).filter(|&at| at <= now)?;
         let fresh = self.committee.everyone() - self.asked;
@@ -227,7 +238,8 @@ impl Failover {
             return None;
         }
         if self.is_free() {
-            // This counts from the start, so that no answer can put it off.
+            // This time is counted from the start of the request, so that a liar cannot delay it by
+            // answering.
             let ask_the_rest_at = self.started_at + self.hedge + self.hedge.mul_f32(SECOND_HEDGE);
             return Some(match self.waiting[..] {
                 [] => self.started_at,
@@ -248,7 +260,8 @@ impl Failover {
         };
         let after_pause = self.last_asked_at + pause;
 
-        // A liar may name any retry time, but the soonest of f + 1 is no later than an honest one.
+        // A liar may name any retry time, but the earliest among f + 1 validators is no later than
+        // an honest validator's.
         let soonest = self
             .not_before
             .values()
@@ -315,7 +328,7 @@ impl Failover {
         }
     }
 
-    /// Tells the submitter's experience what the request as a whole has shown.
+    /// Records in the submitter's experience what the request as a whole has shown.
     fn finish(self, experience: &mut Experience, now: Instant) {
         for &(validator, asked_at) in &self.waiting {
             experience.note_wait(self.committee, validator, now - asked_at);
@@ -329,7 +342,7 @@ impl Failover {
         self.asked.len() <= self.committee.faults() && !self.believes_busy
     }
 
-    /// Those that have answered, and whose retry time has come.
+    /// The validators that have answered, and whose retry time has come.
     fn rested(&self, now: Instant) -> ValidatorSet {
         self.not_before
             .iter()

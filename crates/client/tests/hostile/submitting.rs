@@ -161,7 +161,8 @@ async fn a_reply_far_longer_than_any_honest_one_is_not_read() {
                 message: "a".repeat(1 << 20),
                 ..too_late
             };
-            // The same refusal in a sound binary reply, after thousands of parcels that nothing uses.
+            // The same refusal in a sound binary reply, after thousands of parcels that nothing
+            // uses.
             let sent = &asked.submit.submissions;
             let Receipt::Acked { parcel, .. } = network.receipts(sent, NOW).remove(0) else {
                 unreachable!()

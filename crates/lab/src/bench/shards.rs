@@ -18,7 +18,8 @@ use crate::mesh::{Mesh, Process};
 use crate::workload::Trace;
 
 /// A process may be limited to 20,000 sockets. A connection through a link takes three, and a
-/// submitter keeps a connection to each validator that it has lately had to ask. This allows for five.
+/// submitter keeps a connection to each validator that it has lately had to ask. This allows for
+/// five.
 const SUBMITTERS_PER_PROCESS: u32 = 1_250;
 /// Time for the processes to start and read the genesis, beyond what one load needs.
 const NOTICE: Duration = Duration::from_secs(3);

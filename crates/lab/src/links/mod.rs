@@ -42,7 +42,8 @@ impl Links {
         })
     }
 
-    /// Opens a TCP link, and returns the address at which `from` reaches `to`, who listens on `target`.
+    /// Opens a TCP link, and returns the address at which `from` reaches `to`, who listens on
+    /// `target`.
     pub fn route(&self, from: LinkEnd, to: LinkEnd, target: SocketAddr) -> io::Result<SocketAddr> {
         let shard = self.next_shard();
         let _inside = shard.runtime.enter();

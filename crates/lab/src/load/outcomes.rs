@@ -8,7 +8,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::record::{OutcomeWait, SendOutcome, Sent};
 
-/// A submitter gives up this many epochs after the last batch that could list its submissions was due.
+/// A submitter gives up this many epochs after the last batch that could list its submissions was
+/// due.
 const PATIENCE_EPOCHS: u32 = 3;
 /// How long it rests after every validator has failed it.
 const PAUSE: Duration = Duration::from_secs(1);

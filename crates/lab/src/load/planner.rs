@@ -11,7 +11,8 @@ use tokio::sync::mpsc;
 use super::Plan;
 use crate::workload::{Row, content_hash};
 
-/// A sender signs a whole slice at once, which must be too brief to hold up the answers that it awaits.
+/// A sender signs a whole slice at once, which must be too brief to hold up the answers that it
+/// awaits.
 pub(super) const SLICE_MS: u64 = 20;
 
 /// What one submitter sends at one moment, to one validator or to several at once.

@@ -126,7 +126,8 @@ impl<'a> LoadReader<'a> {
                 genesis = Genesis::clone(&self.client.eras());
             }
             let seen = Sighting::of(&genesis, &batch, at_ms);
-            // A handover that does not verify leaves the batches after it unsigned, for the audit to see.
+            // A handover that does not verify leaves the batches after it unsigned, for the audit
+            // to see.
             let _ = genesis.follow(&batch.batch);
             if self.keeps_notes() {
                 self.seen.lock().anchored.push(seen);

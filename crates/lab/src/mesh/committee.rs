@@ -44,7 +44,8 @@ impl Mesh {
         Ok(Node::Validator(index))
     }
 
-    /// Starts the newcomers, amends the council, and waits until the new committee has signed a batch.
+    /// Starts the newcomers, amends the council, and waits until the new committee has signed a
+    /// batch.
     pub async fn amend(
         &self,
         leavers: &[Node],
@@ -111,7 +112,8 @@ impl Mesh {
         }
     }
 
-    /// Gives each validator of a council its share of a new coin, and returns the coin's public key.
+    /// Gives each validator of a council its share of a new coin, and returns the coin's public
+    /// key.
     async fn hold_ceremony(&self, council: &Council) -> Result<Vec<u8>> {
         let keys = self.keys_of(council)?;
         let coin = spawn_blocking(move || tidemark_ceremony::in_memory(&keys)).await?;

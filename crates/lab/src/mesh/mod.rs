@@ -167,7 +167,8 @@ impl Mesh {
         Ok(())
     }
 
-    /// The start time for a genesis made now, such that `first` begins about when the mesh is ready.
+    /// The start time for a genesis made now, such that `first` begins about when the mesh is
+    /// ready.
     pub fn genesis_ms(spec: &Spec, first: Epoch) -> u64 {
         let keys_read = spec.validators as u64 * u64::from(spec.submitters);
         let ready_ms = unix_ms() + USUAL_START_MS + keys_read / KEYS_PER_MS;
@@ -256,7 +257,8 @@ impl Mesh {
         process.with_context(|| format!("can't start {node}"))
     }
 
-    /// Starts some other program, with a log of this name, that ends when the mesh does at the latest.
+    /// Starts some other program, with a log of this name, that ends when the mesh does at the
+    /// latest.
     pub(crate) fn run_beside(&self, name: &str, command: &mut Command) -> Result<Process> {
         self.tether
             .spawn(command, &self.log(name))

@@ -93,8 +93,9 @@ impl Network {
         Self::found_with(folder, spec, None, seed, start_ms)
     }
 
-    /// The same for a trace. If it is a built-in workload, each project is restricted to the submitters
-    /// that send for it and to the spare ones, and is named `project-0`, `project-1` and so on.
+    /// The same for a trace. If it is a built-in workload, each project is restricted to the
+    /// submitters that send for it and to the spare ones, and is named `project-0`, `project-1` and
+    /// so on.
     pub fn found_for(
         folder: &Path,
         trace: &Trace,
@@ -249,7 +250,8 @@ impl Network {
     }
 }
 
-/// The records that restrict every project, and the assignments of all submitters, the spare ones last.
+/// The records that restrict every project, and the assignments of all submitters, the spare ones
+/// last.
 fn restricted(spec: &Spec, workload: &Assignments) -> (Vec<Project>, Vec<Arc<[ProjectId]>>) {
     let all: Arc<[_]> = (0..spec.projects).map(ProjectId).collect();
     let describe = |&project| Project {

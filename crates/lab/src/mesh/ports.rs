@@ -5,7 +5,8 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
 use anyhow::{Context, Result};
 
-/// Below the ephemeral ports of any common system, so that no outgoing connection takes one of ours.
+/// Below the ephemeral ports of any common system, so that no outgoing connection takes one of
+/// ours.
 const FIRST: u16 = 10_100;
 const BLOCKS: u16 = 80;
 /// Room for the claim, the anchor log and two ports for each of 100 validators.

@@ -21,7 +21,8 @@ const REFILL: Duration = Duration::from_secs(30);
 const STRAGGLE: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(200);
 
-/// Adds the anchored batches, their entries and every validator's reports to the record in `folder`.
+/// Adds the anchored batches, their entries and every validator's reports to the record in
+/// `folder`.
 pub async fn collect(client: &Client, folder: &Path) -> Result<()> {
     let manifest = Manifest::open(&[folder.to_owned()], 0)?;
     ensure!(

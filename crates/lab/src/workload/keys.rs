@@ -4,7 +4,8 @@
 use rayon::prelude::*;
 use tidemark_types::{Epoch, Hash, ProjectId, PublicKey, SecretKey};
 
-/// The seed that the commands use unless told otherwise, so that one can load a mesh made by another.
+/// The seed that the commands use unless told otherwise, so that one can load a mesh made by
+/// another.
 pub const DEFAULT_SEED: u64 = 1;
 
 /// The key of the submitter at `index` in the registry. Anyone who knows the seed can sign for it.
