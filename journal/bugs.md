@@ -264,3 +264,5 @@ What was wrong, how it was found, and what changed.
   never fetched the committee's amendment, which voting does not need. It now fetches whatever a header names and it lacks.
 - **A process with no seat called an old batch the latest while it caught up** (the second checker, never released), and told clients that it was not in the
   committee before it could know. It is now `behind` while two batches or more are overdue.
+- **After a rescue, one liar could still split the mesh, with old endorsements** (a hostile review, never released). They delivered the favourite's old pick
+  to one validator, which signed the replaced batch, and so took it from the liar. Rescued epochs now use neither endorsements nor early signatures.

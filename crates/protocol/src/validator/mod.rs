@@ -173,7 +173,7 @@ impl Validator {
     fn open_epochs(&mut self) {
         self.unrestored
             .retain(|record| record.epoch() >= Some(self.ledger.next_epoch()));
-        let era = self.cx.era();
+        let (era, silent_before) = (self.cx.era(), self.recovery.silent_before(&self.ledger));
         for terms in self
             .ledger
             .schedule()
@@ -187,6 +187,9 @@ impl Validator {
                     return;
                 };
                 let open = place.insert(OpenEpoch::new(cx, *terms, registry, self.coin.clone()));
+                if terms.epoch < silent_before {
+                    open.subset.forgo_shortcuts();
+                }
                 let records = self
                     .unrestored
                     .extract_if(.., |it| it.epoch() == Some(terms.epoch));

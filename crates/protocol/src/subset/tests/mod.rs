@@ -8,6 +8,7 @@ mod mesh;
 mod patient;
 mod picks;
 mod plot;
+mod rescued;
 mod world;
 
 use std::num::NonZeroU32;
