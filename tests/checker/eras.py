@@ -58,11 +58,8 @@ class EraFacts(Facts):
 
     def edition(self, epoch: int) -> int:
         """The registry's, in an epoch. A gap is never open, and has that of the epoch before."""
-        return (
-            int(self.registry[epoch])
-            if epoch in self.registry
-            else epoch and self.edition(epoch - 1)
-        )
+        opened = max((each for each in self.registry if each <= epoch), default=None)
+        return 0 if opened is None else int(self.registry[opened])
 
     def quorums(self, phase: Phase, absent: list[int]) -> list[bool]:
         """For each committee that was at work at some time in a phase, whether it had a quorum."""

@@ -4,7 +4,7 @@ import asyncio
 import json
 import random
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Iterable, Iterator
 
 import bad_amendments
 from clients import Clients
@@ -191,10 +191,14 @@ class Growth(Scenes):
         amendment = json.loads(draft.read_text())["amendment"]
         await self.post(bad_amendments.of_the_committee(mesh, amendment, old, new, self.applied))
         async with mesh.change(f"hand over from {len(old)} to {len(new)}, {len(newcomers)} new"):
-            ordering = [asyncio.to_thread(mesh.order, orders)] if orders else []
-            submitting = asyncio.gather(asyncio.to_thread(mesh.submit, signers), *ordering)
-        self.applied.append((await asyncio.wait_for(submitting, RECOVERY * self.genesis.length))[0])
+            if orders:
+                self.readers.meanwhile(self.in_time(asyncio.to_thread(mesh.order, orders)))
+        self.applied.append(await self.in_time(asyncio.to_thread(mesh.submit, signers)))
         self.committee = new
+
+    async def in_time(self, command: Awaitable[Json]) -> Json:
+        """Ends the run if a command fails, or if its amendment is not applied."""
+        return await asyncio.wait_for(command, RECOVERY * self.genesis.length)
 
     async def await_new_era(self) -> None:
         """Step 6: waits until the first epoch of the newest era is anchored."""
