@@ -64,6 +64,23 @@ last 150 ms and had no certificate yet (`2412799`):
 begins. Counting the larger of the two mended that, and the runs above had it. But liars then earn a full share at once too, and
 `earned-glut` missed its receipt p99 over three epochs, so it was not kept. It changes nothing from the second epoch on.
 
+## The pause was costing every ordinary epoch
+
+We had reckoned that the pause costs `quarry` about 30 ms of lag. On a quiet machine it cost up to 90. One request in a hundred comes
+after its cutoff, and each of those began the pause again. Any desk with 35 submissions waiting took the whole pause, so some lane
+nearly always had bad luck. The pause now grows with the size of the rush. These are single runs of 3 to 23 epochs, with world round trips
+and AVX-512. Runs of `cutoff` this short understate the share counted, since a lane has half its share in the first epoch.
+
+| a millisecond of pause for every | `quarry`: median lag | counted | `cutoff`: median lag | counted |
+|---|---|---|---|---|
+| 1 waiting | 554 to 587 | 99.7% | 636 to 677 | 98.0 to 99.2% |
+| 50 | 502 | 99.3% | 619 | 96.6% |
+| **64** | 500 | 99.3 to 99.5% | | |
+| 200 | 495 | 99.1% | 604 | 97.2% |
+
+Three of these runs had a receipt p99 of about 350 where we expected 322, and we nearly blamed the change. Other work had been
+running on the machine, and without it the p99 was 322 again.
+
 ## Honest lanes that were taken for liars
 
 After a partition, the far side pulls what was packed during it. That looked like a glut, and cost the lane its share for

@@ -39,6 +39,9 @@ use crate::peers::Peers;
 
 /// The most submissions in one job, so that a burst is shared among the workers.
 const JOB_SUBMISSIONS: usize = 1024;
+/// At the cutoff, the desk waits one millisecond for more arrivals for every so many submissions
+/// that are waiting.
+const WAITING_PER_MS: u64 = 64;
 
 /// A client's submission that has no answer yet.
 #[derive(Clone, Copy)]
@@ -277,11 +280,11 @@ impl Desk {
     ///
     /// In a rush, many submissions that reached this machine in time are still in its sockets at
     /// the cutoff. So the lane closes at the first pause in arrivals. The pause that we wait for is
-    /// a small part of the round trip to a quorum, and next to nothing when few submissions are
-    /// waiting.
+    /// a small part of the round trip to a quorum. It is shorter still unless thousands are
+    /// waiting, or an ordinary epoch's stragglers would keep the lane open one after another.
     fn is_rushed(&self, cx: &mut Context, space: &DeskInputs, ended: Epoch) -> bool {
         let cutoff_ms = cx.genesis.cutoff_ms(ended);
-        let pause_ms = (space.peers.distance_ms() / 6).min(self.waiting() as u64);
+        let pause_ms = (space.peers.distance_ms() / 6).min(self.waiting() as u64 / WAITING_PER_MS);
         // The wait has a limit, since anyone can keep a rush going. The limit is halved if lanes
         // closed late in the last epoch, since they already delay the batch.
         let longest_ms = if space.closed_late.is_empty() {
