@@ -39,8 +39,9 @@ use crate::peers::Peers;
 
 /// The most submissions in one job, so that a burst is shared among the workers.
 const JOB_SUBMISSIONS: usize = 1024;
-/// At the cutoff, the desk waits one millisecond for more arrivals for every so many submissions
-/// that are waiting.
+/// At the cutoff, the desk waits this long for more arrivals, and one millisecond longer for every
+/// [`WAITING_PER_MS`] submissions that are waiting.
+const SHORTEST_PAUSE_MS: u64 = 4;
 const WAITING_PER_MS: u64 = 64;
 
 /// A client's submission that has no answer yet.
@@ -284,7 +285,8 @@ impl Desk {
     /// waiting, or an ordinary epoch's stragglers would keep the lane open one after another.
     fn is_rushed(&self, cx: &mut Context, space: &DeskInputs, ended: Epoch) -> bool {
         let cutoff_ms = cx.genesis.cutoff_ms(ended);
-        let pause_ms = (space.peers.distance_ms() / 6).min(self.waiting() as u64 / WAITING_PER_MS);
+        let pause_ms = SHORTEST_PAUSE_MS + self.waiting() as u64 / WAITING_PER_MS;
+        let pause_ms = pause_ms.min(space.peers.distance_ms() / 6);
         // The wait has a limit, since anyone can keep a rush going. The limit is halved if lanes
         // closed late in the last epoch, since they already delay the batch.
         let longest_ms = if space.closed_late.is_empty() {
