@@ -266,3 +266,6 @@ What was wrong, how it was found, and what changed.
   committee before it could know. It is now `behind` while two batches or more are overdue.
 - **After a rescue, one liar could still split the mesh, with old endorsements** (a hostile review, never released). They delivered the favourite's old pick
   to one validator, which signed the replaced batch, and so took it from the liar. Rescued epochs now use neither endorsements nor early signatures.
+- **A call that came during a flood of other calls was sometimes never answered** (`strangers_that_hold_every_slot_do_not_keep_a_peer_out` failed
+  in 2 runs of 24). The QUIC library's default connection IDs have 24 random bits, and it does not check that the one it hands out in a retry is
+  unused. Ours now have 64. A validator would only have called again.

@@ -12,6 +12,7 @@ use quinn::{
     AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig, RecvStream, SendStream,
     ServerConfig, TransportConfig,
 };
+use quinn_proto::RandomConnectionIdGenerator;
 use rustls::pki_types::CertificateDer;
 use socket2::SockRef;
 use tidemark_types::{Genesis, SecretKey, ValidatorId};
@@ -60,12 +61,11 @@ pub struct Session {
 pub(super) fn endpoint(socket: UdpSocket) -> io::Result<Endpoint> {
     let _ = SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER);
     let _ = SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER);
-    Endpoint::new(
-        EndpointConfig::default(),
-        None,
-        socket,
-        Arc::new(HalfSpeed::new()),
-    )
+    // The library's default connection IDs have only 24 random bits. Among a flood of callers, a
+    // new call could be given the ID of an open connection, and would then never be heard.
+    let mut config = EndpointConfig::default();
+    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(8)));
+    Endpoint::new(config, None, socket, Arc::new(HalfSpeed::new()))
 }
 
 /// Has an endpoint answer the calls for these ports' eras, and no others.
