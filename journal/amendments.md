@@ -53,6 +53,9 @@ One run with 25 validators on the same machine says nothing about growth. Other 
 any amendment was sent. No promise was broken. In that collapse 29 of 667,474 honest submissions ended as `over_quota`, probably because several
 epochs' late submissions met one lane's allowance.
 
+Later, on a quiet machine with AVX-512, all 25 validators grew the same way under `quarry` with world round trips (`01d4994`, one run). The worst lag
+in 23 epochs was 627 ms, everything was receipted with a p99 of 323 ms, and the largest process took 311 MB.
+
 ## What one key can add
 
 A key could add 64 entries through each of 25 lanes. Three cures were considered.
@@ -64,6 +67,9 @@ A key could add 64 entries through each of 25 lanes. Three cures were considered
 
 So the bound is on the average, and not on each epoch. A key with three projects can still add 200 entries in one epoch, and as many
 in the next if it is quicker than the batch. It is then refused for about as many epochs as it took allowances.
+
+We replayed `quarry` with open projects and no delays, while 300 of its keys each sent 64 submissions to every validator in every epoch (`b46cdc1`, one run of
+6 epochs). They got 480,000 entries into the first batch, 6,000 into the second, and none after that. The other submitters' receipt p99 was 65 ms, where it had been 1.5 s.
 
 ## How it is tested
 

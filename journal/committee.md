@@ -68,3 +68,8 @@ a second and with no delays on the links. Under a load average of 150 the same t
 - No amendment is applied between a handover and the new era's first batch, so a change to the registry may wait `window` epochs longer.
 - A validator that has slept through a handover finds the present committee only through the anchor log, or through the URLs in its `directory`.
 - Every release so far speaks version 1. The switch is tested with the same code under the number 2.
+
+## A handover under full load
+
+Under `quarry` with world round trips, on one machine, the `replace` action gave the 8 busiest validators' seats to new processes (`b46cdc1`, one run of 9 epochs).
+All 1,085,513 submissions were receipted, with a p99 of 319 ms. The worst lag was 705 ms, against a median of 571.

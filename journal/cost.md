@@ -167,3 +167,22 @@ Everything was receipted, and no promise was broken.
 | | `fef472e` | 9.0, 9.1, 12.2 | 760, 777, 1,007 | **434, 444, 694** |
 
 The last run's host was starved. **The receipt p99 with world round trips is about 60 ms worse than it was,** and we have not yet found out why.
+With AVX-512 it is about 320 ms, as it was, so the slower signature checks of that machine are a part of it.
+
+## Where the time goes at five times the load
+
+This is one epoch of `quarry --scale 5` with no delays, on a 32-core EPYC with AVX-512, at `46af45f`. The validators took about 15 cores, which is
+12 µs for each submission at each validator. The aim of 9 cores would be 7 µs.
+
+| cores | threads | mostly |
+|---|---|---|
+| 6.9 | workers | curve arithmetic (about 4), copying, Merkle trees, and looking each claim up in the registry |
+| 3.0 | network | QUIC, packing and unpacking parcels, and waking the driver |
+| 2.7 | driver | checking acks, and indexing every claim to find its copies |
+| 1.9 | API | 16,700 requests a second, with no function over 0.1 of a core |
+
+Outside the arithmetic nothing takes more than a twentieth. The largest item that we could remove is the registry's lookups, with a flat table in place of
+the persistent vector. We reckoned that at 3%, and did not build it. Reaching the aim would take a cut of 40% everywhere, or fewer than 11 checks of each signature.
+
+`tenfold` needs twice this, and its clients and links need 6 cores more, so it does not fit on one such machine. The load then runs seconds late,
+and the run measures the load as much as the mesh.
