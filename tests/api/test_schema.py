@@ -20,9 +20,9 @@ CHECKS = (
 
 def fuzz(url: str, folder: Path, parameters: dict[str, object], examples: int) -> None:
     config = folder / "schemathesis.toml"
-    config.write_text(
-        "[parameters]\n" + "".join(f'"path.{k}" = {json.dumps(v)}\n' for k, v in parameters.items())
-    )
+    hooks = json.dumps(str(Path(__file__).with_name("fuzz_hooks.py")))
+    paths = "".join(f'"path.{k}" = {json.dumps(v)}\n' for k, v in parameters.items())
+    config.write_text(f"hooks = {hooks}\n[parameters]\n{paths}")
     command = [sys.executable, "-m", "schemathesis.cli", "--config-file", str(config), "run"]
     # The stream never ends, so a fuzzer cannot read it. The anchor log's own tests do.
     options = ["--checks", CHECKS, "--max-examples", str(examples), "--exclude-path", "/v1/stream"]
