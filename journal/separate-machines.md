@@ -68,6 +68,60 @@ elsewhere, deliveries rose from 24 a submission to over 60, and no batch appeare
 had ended. Then it caught up by itself, and every receipt was honoured. Validators did refuse as `busy`,
 but only once hundreds of thousands of submissions were waiting at the busiest. [overload.md](overload.md) has the cure.
 
+At `01d4994`, with QUIC between validators, the highest rate that held was again 100,000, and 125,000 no longer did. At 250,000, 41% were
+receipted and batches kept coming, with a worst lag of 3,677. [performance.md](../docs/performance.md#the-highest-rate) has those runs.
+
+## Lossy links and overload, then and now
+
+[performance.md](../docs/performance.md#on-the-real-internet) describes these machines, and has the latest figures in full.
+Each figure here is from one run. The earlier runs were on other machines, so small differences mean little.
+
+| condition | worst lag, receipt p99 at `998e38b` or `1886f72` | at `46af45f` or `01d4994` |
+|---|---|---|
+| 0.5% loss | 616, 343 | 697, 353 |
+| 0.5% loss, and 8 killed | 1,395, 724 | 1,187, 739 |
+| 2% loss | 719, 411 | 802, 422 |
+| links of 50 Mbit/s | 760, 598 | 2,224, 999 |
+| slow syncs at the 8 busiest | 839, 1,091, with syncs of 150 ms | 1,119, 1,208, with syncs of 165 ms |
+| the 8 busiest frozen: worst lag, longest wait | 1,167, 1,959 | 1,266, 2,187 |
+| 2.9 s more: the first slow epoch with 99% receipted | the ninth | the fifth |
+| after a 60 s split | p99 520 to 910 for six epochs | p99 376 in the first whole epoch |
+
+| overload | on-time receipts at `1886f72`, as a share of the capacity; worst lag | at `46af45f` |
+|---|---|---|
+| capacity, with 0.4 of a core each | 35,000 a second | 17,500 |
+| 1.5 times | 65 to 83% for three epochs, then 102 to 121%; 4,421 | 89 to 132%; 3,653 |
+| 3 times | 22 to 81% for five epochs, then 104 to 115%; 7,120 | 66% for one epoch, then 92 to 118%; 4,950 |
+| 5 times | 9 to 63% for eight epochs, then 69 to 90%; 10,124 | 22 to 68% for six epochs, then 101 to 114%; 3,654 |
+
+- **Narrow links became worse** when we removed the gate's hold before each cutoff. [gate.md](gate.md) says why it had to go.
+- **The capacity halved, and we do not know how much of that is the code.** Machines differ by up to two times, and we did not run
+  the two commits side by side. The limit was enforced over periods of 10 ms. An average validator used 0.36 of a core under plain
+  `quarry`, and 1.15 at ten times the load, so most of 0.4 goes on costs that do not depend on the load.
+- **A held mesh is slow at its first loaded cutoff:** 1.9 to 3.0 s in every run. Twice that was enough to jam it for about 4 s, at only
+  0.7 times its capacity. We did not find out why.
+- **It matters which 8 are down, and whose turn it is.** At `d8094ff`, short runs had a worst lag of 1,735 with 8 killed. With 8 frozen
+  they had 1,901, and a longest wait of 3,275. There the agreement had to give up on a validator that had just vanished. In one run
+  at `1886f72` the 8 busiest never started: the receipt p99 was 1,424, and 99.85% were on time. In the latest run, the killed were
+  2, 3, 4, 8, 14, 15, 18 and 19.
+- **Slow syncs are hard to stage.** We slowed the disks by capping their operations a second. But once the write-ahead log reuses
+  its files, a sync takes about 3 operations and not 8. So our first run had syncs of 135 ms for two epochs and of 55 ms after that,
+  with a worst lag of 1,143 and a p99 of 695. The second run tightened the cap after two epochs, and is the one that we quote.
+
+## 40,000 connections
+
+Under `outcomes`, each submitter has its own connection and waits for its verified outcomes. One run of 8 epochs, at `01d4994`, had
+25 four-core machines, world round trips and large packets allowed. Everything was receipted, and no outcome was missed.
+
+| worst lag (aim) | receipt p99 | outcome p50, p99, max | largest RSS, read every 2 s | cores |
+|---|---|---|---|---|
+| 631 (700) | **513** (350) | 699, 2,413 (3,000), 4,391 | 469 MB (512) | 11.4 |
+
+We did not find why receipts miss their aim. No validator refused anything, and the busiest one's machine used at most 1.9 cores
+over any 2 s. An earlier try, with two-core validators and 1,500-byte packets, gave no result. The busiest validator's machine
+and its clients' machine were both nearly full, and the process that played its 10,000 clients ran out of its 20,000 sockets in
+the second epoch.
+
 ## Losing the eight busiest
 
 Under `quarry` with 10,440 connections, validators 0 to 7 were killed 100 ms before a cutoff and started
