@@ -140,6 +140,40 @@ limits it binds only in a lane's last 64 places, so it is no defence against tho
 In `pad` the liars sign nothing, so the batch needs the validator that is cut off until 950 ms after the cutoff. That also meant that nobody
 was ever behind, and the padded answers were never needed. The test now plays a second run, in which the victim does have to catch up.
 
+## The plans for 300 epochs
+
+At `6079e41`, each of these plans ran once for 300 epochs, and met every target: a median lag of 1,250 ms, a worst lag of 3,000 and a
+receipt p99 of 500. Every submission was on time, and none was refused. `bait` and `borrow-all` cost more to simulate, and we stopped
+them unfinished after 37 minutes.
+
+| plan | median lag | worst lag | receipt p99 |
+|---|---|---|---|
+| `earned-glut` | 963 ms | 2,029 ms | 332 ms |
+| `worst` | 1,131 ms | 1,889 ms | 388 ms |
+| `mix` | 679 ms | 1,841 ms | 380 ms |
+| `long-timeouts` | 1,110 ms | 1,618 ms | 343 ms |
+| `glut-for-few` | 961 ms | 1,586 ms | 301 ms |
+| `short-timeouts` | 606 ms | 1,586 ms | 376 ms |
+| `usurp` | 594 ms | 1,586 ms | 378 ms |
+| `worst-for-receipts` | 575 ms | 1,586 ms | 380 ms |
+| `stall` | 958 ms | 1,585 ms | 342 ms |
+| `early-close` | 589 ms | 1,584 ms | 376 ms |
+| `shy` | 478 ms | 678 ms | 378 ms |
+| `glut` | 627 ms | 634 ms | 300 ms |
+| `smuggle` | 627 ms | 634 ms | 299 ms |
+| `forge-endorsements` | 627 ms | 633 ms | 381 ms |
+| `silent` | 627 ms | 633 ms | 381 ms |
+| `trickle` | 582 ms | 598 ms | 300 ms |
+| `forge-answers` | 572 ms | 579 ms | 376 ms |
+| `pad` | 572 ms | 579 ms | 337 ms |
+| `spin` | 572 ms | 578 ms | 299 ms |
+| `withheld-acks` | 507 ms | 514 ms | 379 ms |
+| `starve` | 475 ms | 483 ms | 302 ms |
+| `swamp` | 473 ms | 482 ms | 302 ms |
+| `crowd` | 473 ms | 481 ms | 316 ms |
+| `idle-checkers` | 473 ms | 479 ms | 334 ms |
+| `turncoat-checkers` | 473 ms | 479 ms | 348 ms |
+
 ## Wrong guesses
 
 - **That the review's attacks would work as soon as they were ported.** `bait` did nothing three times: a validator

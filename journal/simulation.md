@@ -57,7 +57,8 @@ Of seeds 0 to 2,999, which every test run includes, this many reached each. The 
 
 ## A million seeds
 
-We ran seeds 0 to 999,999 five times: 500,000 at n = 4, 250,000 at 6, 249,000 at 7 and 1,000 at 25.
+The [latest run](#the-latest-million-31-seeds-fail) has failures that are still open. Before it, we ran seeds 0 to 999,999 five times:
+500,000 at n = 4, 250,000 at 6, 249,000 at 7 and 1,000 at 25.
 
 | commit | failed | why |
 |---|---|---|
@@ -78,6 +79,50 @@ and this many of its runs reached each path:
 | a late BVAL relay | 7,643 | repacking | 123,286 |
 | the favourite skipped | 416,391 | a gap | 107,675 |
 | a digest sealed alone | 377,958 | forgetting | 162,765 |
+
+## The latest million: 31 seeds fail
+
+We ran seeds 0 to 999,999 again at `6079e41`. By then the simulator also had costs, rescues, amendments and operators who keep
+few batches. **31 seeds failed, and none of these faults has been mended.** All concern progress, which is promise 5, or the audit
+itself. No run had rival batches, a broken receipt or a wrong result. The million made 32,683,283 receipts and 8,214,921 batches.
+
+With `--handovers`, 512,000 seeds ran and none failed: all from 0 to 423,999, and 88,000 of those up to 779,999. They made 859,581 handovers.
+
+Seeds shift when the protocol changes, so replay them at that commit:
+
+```
+git checkout 6079e41
+cargo run --release -p tidemark-sim -- --trace 86737 --validators 4
+```
+
+| what happens | seeds, with 4 validators unless a number follows in brackets |
+|---|---|
+| 1. after a long outage, the mesh stalls for good | 86737, 168748, 397205, 590082 (6), 614824, 988202 (6) |
+| the same, but it resumes after 17 to 27 s, where 12 are allowed | 296212, 815788, 854829, 894677 |
+| 2. after a rescue, one validator never catches up | 149945, 240013, 304492, 532584, 581825, 627103 (7), 741797, 908753, 940976 |
+| 3. receipts resume up to 0.9 s too late | 62995 (7), 265239 (7), 337857, 538733, 611336, 738677, 862945, 944880, 966417 |
+| 4. an amendment is never applied | 98392, 837089 |
+| 5. the audit misjudges a receipt | 127570 (6) |
+
+The causes below come from reading one or two traces of each kind. We grouped the other seeds by their scenarios and symptoms,
+and no fix has confirmed any of it.
+
+1. **A validator prunes a batch that its peers still need.** In seed 86737 the whole mesh is down for 11 epochs. When it returns,
+   validator 0 and the liar finish all the missed batches at once. Validator 0 keeps only a few batches, so it at once drops
+   batch 2, which the other two lack. They ask for it: validator 0 answers `NoBatches`, and the liar is no help. `CatchUp`
+   skips a batch only if f + 1 peers say that they lack it, so they ask for ever, and no quorum is left. This needs an outage
+   longer than an honest operator's `keep_epochs`, and a faulty validator. The simulator keeps 3 to 6 batches, and a real validator
+   at least 20, or all by default. A likely cure is to prune a batch only once a quorum is past it.
+2. **After a rescue, a batch can be neither taken nor skipped.** `CatchUp::drop_unconfirmed` takes such a batch only from f + 1
+   peers. In seed 149945, validator 3 misses batch 0. One honest peer sends it, the other has pruned it, and the faulty one never
+   answers. That is too few to take the batch, and too few to skip it. The rest of the mesh goes on. The cure for 1 would not be
+   enough, since a quorum is past that batch.
+3. **Not found.** All nine have a liar, and the same one of the simulator's sets of tiny limits (`limits: 13`). After the healing,
+   requests wait through a cutoff or two before they get receipts. Perhaps the lanes were used up during the storm.
+4. **Not found.** Seed 98392 has an outage of the whole mesh, and 837089 a rescue. Peers answer `NoBatches` in both, so they may
+   be cases of 1 and 2.
+5. **This one is the audit's fault.** A validator acks a submission and then loses power, in the same millisecond in which the
+   submission was first sent. The audit counts that whole millisecond as one without a quorum.
 
 ## Planted bugs
 
