@@ -99,3 +99,7 @@ an offence before the cutoff.
   Handing submissions to quieter lanes would cure that. We did not build it.
 - A trickle to one distant validator can make its lane close too late for its peers' grace. They then don't wait for that lane in the
   next epoch, so its last parcel may be late. `borrow-all` makes a few lanes late in this way, and no vote was lost there.
+- **`fanout` makes 135 deliveries a submission over 25 epochs** (`5244124`, with AVX-512), where it made 28 at `eee0d08`. So crowds are no longer
+  learned, or no longer waited for, on real processes. We had blamed the machine, and had looked only at runs too short to show it. The cause is not found.
+  Both the trials that a crowd must now pass and the rule that no late copy teaches one are newer than that commit.
+  Validators also gave 1.6 million `busy` refusals in that run, so look at `tidemark_busy_total` first.

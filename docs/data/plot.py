@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md from runs.csv. It needs only the standard library."""
+"""Draws the plot of docs/performance.md from runs.csv. It needs only the standard library."""
 
 import csv
 from pathlib import Path
@@ -8,14 +8,8 @@ HERE = Path(__file__).parent
 RUNS = list(csv.DictReader((HERE / "runs.csv").read_text().splitlines()))
 COLOURS = ["#0072b2", "#009e73", "#e69f00", "#d55e00", "#777777"]
 LEFT, RIGHT, TOP, BOTTOM = 60, 600, 45, 285
-EPOCH_S = 12
 
 Points = list[tuple[float, float]]
-
-
-def find(run: str, machines: str, commit: str) -> dict[str, str]:
-    key = (run, machines, commit)
-    return next(row for row in RUNS if (row["run"], row["machines"], row["commit"]) == key)
 
 
 def text(x: float, y: float, words: object, anchor: str = "start", colour: str = "#222") -> str:
@@ -53,24 +47,9 @@ def draw(
     (HERE.parent / "images" / f"{name}.svg").write_text(page, encoding="utf-8")
 
 
-def lags(*key: str) -> Points:
-    return list(enumerate(map(float, find(*key)["lag_by_epoch"].split()), start=1))
-
-
-def against_load(column: str) -> Points:
-    sweep = [
-        ("quarry", "622f395"),
-        ("rate30", "69d9aee"),
-        ("tenfold", "622f395"),
-        ("rate125", "69d9aee"),
-    ]
-    rows = [find(run, "separate", commit) for run, commit in sweep]
-    return [(int(r["sent"]) / int(r["epochs"]) / EPOCH_S / 1000, float(r[column])) for r in rows]
-
-
-def against_size() -> Points:
-    rows = [find("quarry", "separate", "622f395"), find("quarry-100", "separate", "2df5983")]
-    return [(int(r["validators"]), 1000 * float(r["cores"]) / int(r["validators"])) for r in rows]
+def lags(run: str) -> Points:
+    row = next(row for row in RUNS if row["run"] == run)
+    return list(enumerate(map(float, row["lag_by_epoch"].split()), start=1))
 
 
 draw(
@@ -78,33 +57,11 @@ draw(
     "Lag in ms: quarry, 25 validators on one machine, world round trips",
     "epoch",
     range(0, 26, 5),
-    range(0, 3001, 500),
+    range(0, 2001, 500),
     {
-        "all up": lags("rtt", "xeon", "c698298"),
-        "8 crashed": lags("rtt-8crashed", "xeon", "c698298"),
-        "8 slow": lags("rtt-8slow", "xeon", "c698298"),
-        "8 lying": lags("rtt-8lying", "xeon", "c698298"),
-        "baseline, 8 crashed": lags("rtt-8crashed", "epyc", "2faa0db"),
+        "all up": lags("quarry"),
+        "8 crashed": lags("crashed"),
+        "8 slow": lags("slow"),
+        "8 lying": lags("liars"),
     },
-)
-draw(
-    "waits-by-load",
-    "Waits in ms: 25 separate machines, world round trips",
-    "thousands of submissions a second",
-    range(0, 151, 25),
-    range(0, 1501, 250),
-    {
-        "receipt, median": against_load("receipt_p50"),
-        "receipt, p99": against_load("receipt_p99"),
-        "lag, median": against_load("lag_p50"),
-        "lag, worst": against_load("lag_max"),
-    },
-)
-draw(
-    "cost-by-validators",
-    "Processor time in ms a second: quarry, separate machines",
-    "validators",
-    range(0, 101, 25),
-    range(0, 401, 100),
-    {"the average validator": against_size()},
 )
