@@ -2,11 +2,40 @@
 //!
 //! The batch that applies a committee amendment is a *handover*. Its header carries the new council
 //! and is signed by the old committee, so the handovers form a chain of trust from the genesis to
-//! every later era.
+//! every later era. A [rescue](crate::Rescue) is a link in that chain too.
 
 use std::sync::Arc;
 
-use crate::{Epoch, Invalid, Membership, SignedHeader};
+use crate::{Epoch, Invalid, Membership, Restart, SignedHeader, SignedRescue, data};
+
+data! {
+    /// What ends one era and begins the next.
+    #[serde(untagged)]
+    pub enum Handover {
+        /// The header of a batch that applies an amendment of the council.
+        Batch(Arc<SignedHeader>),
+        /// A rescue that the anchor log has taken.
+        Rescue(Arc<SignedRescue>),
+    }
+
+    /// What a server knows of the chain. None of it has been verified.
+    #[derive(Default)]
+    pub struct News {
+        /// The handovers after the era that the asker knows, oldest first.
+        pub handovers: Vec<Handover>,
+        /// The server's last header, if it has any.
+        pub latest: Option<Arc<SignedHeader>>,
+    }
+}
+
+/// Who gave a list of handovers. That matters only for a rescue.
+#[derive(Clone, Copy, Debug)]
+pub enum Teller<'a> {
+    /// The anchor log, which decides whether a rescue happens.
+    Log,
+    /// Anyone else, with the last header that they have.
+    Other(Option<&'a SignedHeader>),
+}
 
 /// One era. It lasts until the next begins.
 #[derive(Debug)]
@@ -18,8 +47,10 @@ pub struct Era {
     pub first_epoch: Epoch,
     /// How many batches were agreed in earlier eras, not counting gaps.
     pub agreements_before: u64,
-    /// The header that announced it. Era 0 has none.
-    pub handover: Option<Arc<SignedHeader>>,
+    /// What announced it. Era 0 has none, and nor has the second of two that one rescue begins.
+    pub handover: Option<Handover>,
+    /// If a rescue began it, the state from which the mesh went on.
+    pub restart: Option<Arc<Restart>>,
 }
 
 impl Era {
@@ -29,10 +60,11 @@ impl Era {
             first_epoch: Epoch(0),
             agreements_before: 0,
             handover: None,
+            restart: None,
         }
     }
 
-    /// How many eras come before it.
+    /// Its number. A handover adds one to it, and a rescue [much more](crate::Rescue::STRIDE).
     pub fn number(&self) -> u64 {
         self.membership.editions().committee.number
     }
@@ -59,7 +91,8 @@ impl Era {
                 .ok_or(Invalid::Contents)?,
             first_epoch,
             agreements_before: header.schedule.agreements.saturating_add(still_open),
-            handover: Some(Arc::new(signed.clone())),
+            handover: Some(Handover::Batch(Arc::new(signed.clone()))),
+            restart: None,
         })
     }
 }

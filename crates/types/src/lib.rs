@@ -28,6 +28,7 @@ mod quorum;
 mod receipt;
 mod refusal;
 mod registry;
+mod rescue;
 mod signature;
 mod submission;
 
@@ -41,7 +42,7 @@ pub use batch::{
     Page, Paged, ProjectResult, RangeProof, Schedule, SignedHeader, Terms, Totals,
 };
 pub use council::{Contact, Council};
-pub use era::Era;
+pub use era::{Era, Handover, News, Teller};
 pub use fate::{Fate, FateProof};
 pub use genesis::{Charter, Genesis, GenesisError, Limits, Member};
 pub use hash::Hash;
@@ -54,6 +55,7 @@ pub use quorum::Quorum;
 pub use receipt::{AckedParcel, Receipt};
 pub use refusal::{BusyReason, Refusal, RefusalCode};
 pub use registry::{Access, Project, Registration, Registry, RegistryChange, RegistryError};
+pub use rescue::{Rescue, Restart, SignedRescue};
 pub use signature::{Arithmetic, Checks, Domain, PublicKey, SecretKey, Signature};
 pub use submission::{Claim, Submission};
 

@@ -246,6 +246,27 @@ impl Membership {
         })
     }
 
+    /// The same membership in the new era that a rescue begins.
+    pub(crate) fn renamed(&self, edition: Edition) -> Self {
+        Self {
+            editions: self.editions.with(AmendmentKind::Committee, edition),
+            ..self.clone()
+        }
+    }
+
+    /// This membership's registry, with the council of an [era](crate::Era).
+    #[must_use]
+    pub fn with_council_of(&self, era: &Self) -> Self {
+        Self {
+            editions: era
+                .editions
+                .with(AmendmentKind::Registry, self.editions.registry),
+            registry: self.registry.clone(),
+            room_used: self.room_used,
+            ..era.clone()
+        }
+    }
+
     /// The hash that a signature in this domain covers besides its payload. For a validator's
     /// signature it identifies the era. Otherwise a reader that knew only an earlier, smaller
     /// committee could mistake too few signatures for a quorum.

@@ -48,10 +48,8 @@ data! {
 impl AckedParcel {
     /// Checks the acks.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
-        self.acks.verify(
-            &genesis.at(self.header.epoch).membership,
-            self.header.hash(),
-        )
+        self.acks
+            .verify(genesis.lanes_of(self.header.epoch), self.header.hash())
     }
 }
 

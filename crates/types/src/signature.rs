@@ -52,12 +52,14 @@ pub enum Domain {
     Amendment,
     /// The hash of the time, in whole seconds, at which the signer was overloaded.
     Jam,
+    /// A rescue's hash.
+    Rescue,
 }
 
 impl Domain {
     /// Whether a signature in this domain stays valid when the committee changes.
     pub(crate) fn outlasts_eras(self) -> bool {
-        matches!(self, Self::Submission | Self::Amendment)
+        matches!(self, Self::Submission | Self::Amendment | Self::Rescue)
     }
 
     /// The tag that opens every message signed in this domain.
@@ -72,6 +74,7 @@ impl Domain {
             Self::Echo => "tidemark/v1/echo",
             Self::Amendment => "tidemark/v1/amendment",
             Self::Jam => "tidemark/v1/jam",
+            Self::Rescue => "tidemark/v1/rescue",
         }
     }
 }
@@ -212,6 +215,11 @@ impl Checks {
     /// Chooses the code that checks batches, so that a test can try both on one processor.
     pub fn using(self, arithmetic: Arithmetic) -> Self {
         Self { arithmetic, ..self }
+    }
+
+    /// Sets the era in which the signatures that are added from now on were made.
+    pub fn set_era(&mut self, membership: &Membership) {
+        self.era = membership.editions().committee.hash;
     }
 
     /// Adds one signature to check.

@@ -49,6 +49,9 @@ data! {
     pub struct Schedule {
         /// How many batches have been agreed so far, not counting gaps.
         pub agreements: u64,
+        /// The first of the batches from which the last agreed one was computed. Those who signed
+        /// that batch hold them all and keep them, so a validator that is behind may skip to here.
+        pub floor: Epoch,
         /// The open epochs, in order. An epoch that this list skips is a gap.
         pub open: Vec<Terms>,
         /// Every validator, in the order in which the next agreement prefers their proposals.
@@ -99,6 +102,7 @@ impl Schedule {
         };
         Self {
             agreements: 0,
+            floor: Epoch(0),
             open: (0..membership.limits().window).map(terms).collect(),
             order: membership.committee().members().collect(),
             handicaps_ms: vec![0; membership.committee().size()],
