@@ -140,6 +140,7 @@ pub(crate) fn run(genesis: &Genesis, tasks: Vec<Task>) -> Vec<Checked> {
 fn check(genesis: &Genesis, tasks: &[Task]) -> Result<(), Invalid> {
     let mut checks = Checks::new(genesis);
     for task in tasks {
+        checks.set_era(genesis.lanes_of(task.epoch));
         for Unchecked {
             parcel,
             signatures,

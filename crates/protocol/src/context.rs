@@ -9,14 +9,13 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use tidemark_types::{
-    Committee, Domain, Genesis, Limits, SecretKey, Signature, ValidatorId, ValidatorSet,
+    Committee, Domain, Epoch, Genesis, Limits, SecretKey, Signature, ValidatorId, ValidatorSet,
 };
 
 use crate::event::{Event, Fault, Mark};
 use crate::job::{Job, Work};
 use crate::machine::{Reply, Serve, Writes};
 use crate::message::Message;
-use crate::old_batch::OldBatch;
 use crate::record::Record;
 
 /// A validator's intervals and timeouts, in milliseconds. None of them affects safety, and
@@ -72,7 +71,6 @@ pub(crate) struct Effects {
     pub messages: Vec<(ValidatorSet, Message)>,
     pub replies: Vec<Reply>,
     pub serves: Vec<Serve>,
-    pub old_batches: Vec<Vec<OldBatch>>,
     pub jobs: Vec<Job>,
     pub events: Vec<Event>,
     /// The peers that have been blamed for a fault, and have yet to be muted for it.
@@ -88,6 +86,11 @@ impl Context {
     /// The number of the era in which this validator has its seat.
     pub fn era(&self) -> u64 {
         self.genesis.era().number()
+    }
+
+    /// Whether a rescue has reopened this epoch of our era.
+    pub fn is_reopened(&self, epoch: Epoch) -> bool {
+        self.genesis.lanes_of(epoch).editions().committee != self.genesis.editions().committee
     }
 
     pub fn limits(&self) -> Limits {

@@ -130,12 +130,12 @@ pub enum Mark {
     BadCoinShare,
     /// An empty batch was made for a gap.
     Gap,
-    /// A final batch was taken from a peer.
+    /// A final batch was taken from a peer or a server.
     CaughtUp,
     /// The validator skipped ahead to a recent batch, and left earlier ones missing from its
     /// archive.
     Skipped,
-    /// Old batches were fetched from a peer, in place of missing or damaged ones.
+    /// Old batches were fetched, in place of missing or damaged ones.
     Backfilled,
     /// The validator found that its disk was empty, old or damaged.
     Forgot,

@@ -1,6 +1,6 @@
 //! Chooses which peers to ask for something that is missing here.
 //!
-//! Parcels, digests and batches are all fetched in the same way. A *holder* is a peer that should
+//! Parcels, digests and amendments are all fetched in the same way. A *holder* is a peer that should
 //! have the thing, and a *suspect* is a peer that has recently [kept us waiting](crate::peers).
 //!
 //! 1. Ask one holder. If only suspects have been asked, ask a holder that is not a suspect as soon
@@ -20,8 +20,6 @@ use crate::peers::Peers;
 
 /// After this many timeouts in a row, the wait stops doubling.
 const MOST_DOUBLINGS: u32 = 2;
-/// The timeout for an [idle](Urgency::Idle) fetch is the usual one, doubled this many times.
-const IDLE_DOUBLINGS: u32 = 4;
 
 /// How urgent a fetch is. This decides how many holders are asked at once, at the risk of getting
 /// several copies.
@@ -33,9 +31,6 @@ pub(crate) enum Urgency {
     /// The thing is large, and can wait. Holders are asked in turn, and each timeout doubles the
     /// number that are asked at once, up to f + 1.
     Background,
-    /// Nothing is waiting, and the answer may fill our own link. One holder is asked at a time,
-    /// with a long timeout, since more copies would only slow each other down.
-    Idle,
 }
 
 pub(crate) struct Fetcher<K> {
@@ -52,7 +47,7 @@ struct Want {
     wave: ValidatorSet,
     /// The peer whose timeout ends the current wave, and when it was asked.
     pacer: Option<(ValidatorId, u64)>,
-    /// The peers that were asked in earlier waves, or that lack the thing. They are asked again
+    /// The peers that were asked in earlier waves. They are asked again
     /// only when no other holder is left.
     tried: ValidatorSet,
     timeouts: u32,
@@ -146,15 +141,6 @@ impl<K: Ord> Fetcher<K> {
         }
     }
 
-    /// Stops waiting for a holder that has answered that it lacks the thing. It does not become a
-    /// suspect.
-    pub fn pass_over(&mut self, key: &K, holder: ValidatorId) {
-        if let Some(want) = self.wants.get_mut(key) {
-            want.wave.remove(holder);
-            want.tried.insert(holder);
-        }
-    }
-
     /// Makes suspects of the peers that were asked after a timeout and never answered. If another
     /// holder delivered first, these peers never timed out, and each would otherwise cost us a
     /// timeout in a later fetch.
@@ -194,7 +180,6 @@ impl Want {
         let enough = cx.committee().faults() + 1;
         match urgency {
             Urgency::Urgent if self.timeouts > 0 => enough,
-            Urgency::Idle => 1,
             _ => 2usize.saturating_pow(self.timeouts).min(enough),
         }
     }
@@ -206,7 +191,6 @@ impl Want {
         let doublings = match urgency {
             Urgency::Urgent => self.timeouts.min(MOST_DOUBLINGS),
             Urgency::Background => self.timeouts.saturating_add(1).min(MOST_DOUBLINGS),
-            Urgency::Idle => IDLE_DOUBLINGS,
         };
         self.pacer.is_some_and(|(peer, asked_at)| {
             cx.due(asked_at + (peers.timeout_ms(cx, peer) << doublings))

@@ -148,12 +148,7 @@ impl Finality {
         true
     }
 
-    /// Whether we have signed the batch with this hash, and it is not final here yet.
-    pub fn has_signed(&self, hash: &Hash) -> bool {
-        self.drafts.contains_key(hash)
-    }
-
-    pub fn sign(&mut self, cx: &mut Context, batches: Vec<Batch>) {
+    fn sign(&mut self, cx: &mut Context, batches: Vec<Batch>) {
         let mut ours = Vec::new();
         for batch in batches {
             let hash = batch.header.hash();

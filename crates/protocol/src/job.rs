@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use tidemark_types::{
     Batch, Checks, Domain, Epoch, FinalBatch, Genesis, Invalid, Membership, PublicKey, Registry,
-    SignedAmendment, Submission, ValidatorId,
+    SignedAmendment, Submission,
 };
 
 use crate::check::{self, Checked, Task, Track};
-use crate::old_batch::OldBatch;
+use crate::follower::{OldBatch, Source};
 use crate::overspending::Overspending;
 use crate::proposal::{Judged, UnjudgedAmendment};
 use crate::reduce::{Merge, Reduction, SortedClaims};
@@ -29,8 +29,9 @@ pub(crate) enum Work {
     /// match the result to the job.
     CheckSubmissions(u64, Vec<(Submission, PublicKey)>),
     CheckParcels(Track, Vec<Task>),
-    CheckBatches(ValidatorId, Vec<Vec<u8>>),
-    CheckOldBatches(ValidatorId, Vec<Vec<u8>>),
+    /// Verifies a source's answer, which should be a run of batches from this epoch on.
+    CheckBatches(Source, Epoch, Vec<Vec<u8>>),
+    CheckOldBatches(Source, Epoch, Vec<Vec<u8>>),
     Presort(Epoch, Merge),
     Reduce(ChosenSubset, Box<Reduction>),
     JudgeAmendment(UnjudgedAmendment),
@@ -49,8 +50,8 @@ pub(crate) enum JobResult {
     /// Whether each submission is genuine.
     Submissions(u64, Vec<bool>),
     Parcels(Track, Vec<Checked>),
-    Batches(ValidatorId, Result<Vec<FinalBatch>, Invalid>),
-    OldBatches(ValidatorId, Result<Vec<OldBatch>, Invalid>),
+    Batches(Source, Epoch, Result<Vec<FinalBatch>, Invalid>),
+    OldBatches(Source, Epoch, Result<Vec<OldBatch>, Invalid>),
     Presorted(Epoch, Box<SortedClaims>),
     Reduced {
         outcome: ChosenSubset,
@@ -92,21 +93,12 @@ impl Job {
             Work::CheckParcels(track, tasks) => {
                 JobResult::Parcels(track, check::run(genesis, tasks))
             }
-            Work::CheckBatches(peer, batches) => {
-                // A handover among the batches says who signs those that follow it.
-                let mut genesis = Genesis::clone(genesis);
-                let check = |bytes: &Vec<u8>| {
-                    let batch = FinalBatch::from_untrusted(&genesis, bytes)?;
-                    genesis.follow_trusted(&batch.signed).and(Ok(batch))
-                };
-                JobResult::Batches(peer, batches.iter().map(check).collect())
+            Work::CheckBatches(from, first, run) => {
+                JobResult::Batches(from, first, check_run(genesis, first, &run).collect())
             }
-            Work::CheckOldBatches(peer, batches) => {
-                let check = |bytes: Vec<u8>| {
-                    let batch = FinalBatch::from_untrusted(genesis, &bytes)?;
-                    Ok(OldBatch::from(&batch))
-                };
-                JobResult::OldBatches(peer, batches.into_iter().map(check).collect())
+            Work::CheckOldBatches(from, first, run) => {
+                let run = check_run(genesis, first, &run).map(|it| Ok(OldBatch::from(&it?)));
+                JobResult::OldBatches(from, first, run.collect())
             }
             Work::Presort(epoch, merge) => JobResult::Presorted(epoch, Box::new(merge.run())),
             Work::Reduce(outcome, reduction) => {
@@ -130,6 +122,25 @@ impl Job {
     }
 }
 
+/// Decodes and verifies batches one at a time. They must form a chain that begins with this epoch.
+fn check_run(
+    genesis: &Genesis,
+    first: Epoch,
+    run: &[Vec<u8>],
+) -> impl Iterator<Item = Result<FinalBatch, Invalid>> {
+    let (mut genesis, mut epoch, mut previous) = (genesis.clone(), first, None);
+    run.iter().map(move |bytes| {
+        let batch = FinalBatch::from_untrusted(&genesis, bytes)?;
+        let header = batch.header();
+        if header.epoch != epoch || previous.is_some_and(|hash| hash != header.previous) {
+            return Err(Invalid::Coverage);
+        }
+        (epoch, previous) = (epoch.next(), Some(header.hash()));
+        // A handover among the batches says who signs those that follow it.
+        genesis.follow_trusted(&batch.signed).and(Ok(batch))
+    })
+}
+
 impl std::fmt::Debug for Job {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match &self.work {
@@ -137,8 +148,8 @@ impl std::fmt::Debug for Job {
                 write!(f, "check {} submissions", submissions.len())
             }
             Work::CheckParcels(_, tasks) => write!(f, "check {} sets of parcels", tasks.len()),
-            Work::CheckBatches(peer, batches) | Work::CheckOldBatches(peer, batches) => {
-                write!(f, "check {} batches from {peer}", batches.len())
+            Work::CheckBatches(from, _, run) | Work::CheckOldBatches(from, _, run) => {
+                write!(f, "check {} batches from {from:?}", run.len())
             }
             Work::Presort(epoch, _) => write!(f, "presort epoch {epoch}"),
             Work::Reduce(..) => write!(f, "reduce"),

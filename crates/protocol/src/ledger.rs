@@ -18,8 +18,9 @@ pub(crate) struct Ledger {
     next_epoch: Epoch,
     previous: Hash,
     schedule: Schedule,
-    /// How many agreements there were at the last rescue.
-    rescued_at: u64,
+    /// The first epoch after the last rescue, or 0. The entries of earlier batches may be lost, so
+    /// no later batch depends on them.
+    rescued_at: Epoch,
 }
 
 impl Ledger {
@@ -30,16 +31,30 @@ impl Ledger {
             next_epoch: Epoch(0),
             previous: genesis.hash(),
             schedule: Schedule::at_genesis(&genesis.eras()[0].membership),
-            rescued_at: 0,
+            rescued_at: Epoch(0),
         }
     }
 
-    pub fn note_rescue(&mut self, agreements: u64) {
-        self.rescued_at = agreements;
+    /// The ledger after an archive's last batches. A rescue says all that is needed to go on from
+    /// it, so if the archive ends sooner, the ledger begins there.
+    pub fn restore(genesis: &Genesis, recent: Vec<Arc<FinalBatch>>) -> Self {
+        let mut ledger = Self::new(genesis);
+        recent.into_iter().for_each(|batch| ledger.push(batch));
+        if let Some(restart) = genesis.last_restart() {
+            ledger.rescued_at = restart.epoch;
+            if ledger.next_epoch < restart.epoch {
+                ledger.recent.clear();
+            }
+            if ledger.next_epoch <= restart.epoch {
+                (ledger.next_epoch, ledger.previous) = (restart.epoch, restart.previous);
+                ledger.schedule = restart.schedule.clone();
+            }
+        }
+        ledger
     }
 
-    /// Appends the next batch. The batch may also be a later one, if the validator
-    /// [skips](crate::catch_up) ahead.
+    /// Appends the next batch. The batch may also be a later one, if the process
+    /// [skips](crate::follower) ahead.
     pub fn push(&mut self, batch: Arc<FinalBatch>) {
         if batch.epoch() != self.next_epoch {
             self.recent.clear();
@@ -53,17 +68,15 @@ impl Ledger {
         }
     }
 
-    /// Whether the validator may skip ahead to this batch. The batch must be later than the next
-    /// one, and must not come after a handover that we do not know of.
-    pub fn may_skip_to(&self, genesis: &Genesis, batch: &FinalBatch) -> bool {
-        batch.epoch() > self.next_epoch
-            && batch.header().schedule.newest().era() <= genesis.newest().number()
+    /// The first of the batches that the next reduction reads.
+    pub fn first_read(&self) -> Epoch {
+        self.next_epoch.minus(self.keep as u32).max(self.rescued_at)
     }
 
     /// Whether the ledger has all the batches that the next reduction reads. Just after a skip it
     /// does not.
     pub fn is_whole(&self) -> bool {
-        self.recent.len() as u64 == self.next_epoch.0.min(self.keep as u64)
+        self.first_read().plus(self.recent.len() as u32) >= self.next_epoch
     }
 
     /// The first epoch that is not final.
@@ -124,7 +137,7 @@ impl Ledger {
     /// validators must give the same answer.
     pub fn has_listed(&self, claim: &Claim) -> bool {
         self.listing(claim)
-            .is_some_and(|batch| batch.header().schedule.agreements > self.rescued_at)
+            .is_some_and(|batch| batch.epoch() >= self.rescued_at)
     }
 
     pub fn receipt_for(&self, claim: &Claim) -> Option<Receipt> {

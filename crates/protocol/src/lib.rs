@@ -26,12 +26,11 @@
 //! | `amendments`, `proposal` | spread changes of membership, propose them, and put them in force |
 //! | `peers`, `clock` | time, rate-limit and mute peers, and work out the time of day from them |
 //! | `fetch` | chooses which peers to ask for anything that is missing |
-//! | `evidence`, `catch_up`, `backfill`, `recovery` | handle forks, missed batches and lost disks |
+//! | `evidence`, `recovery` | handle forks and lost disks |
+//! | `follower` | decides which final batches to fetch, skip, keep and believe |
 //! | `seats` | runs one validator for each committee that has this process's key |
 
 mod amendments;
-mod backfill;
-mod catch_up;
 mod check;
 mod check_queue;
 mod clock;
@@ -45,12 +44,12 @@ mod fetch;
 mod finality;
 #[cfg(test)]
 mod fixtures;
+mod follower;
 mod job;
 mod lane;
 mod ledger;
 mod machine;
 mod message;
-mod old_batch;
 mod overspending;
 mod peers;
 mod position;
@@ -65,15 +64,15 @@ mod validator;
 pub use context::Tuning;
 pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};
+pub use follower::{HistorySetup, OldBatch, Query, Server};
 pub use job::{Done, Job};
 pub use machine::{
-    Disk, Envelope, Input, Machine, MachinePeerStatus, MachineStatus, Now, Output, Reply, Request,
-    Serve, Step, Ticket, Unsynced, Writes,
+    Disk, Envelope, Erasure, Input, Machine, MachinePeerStatus, MachineStatus, Now, Output, Reply,
+    Request, Serve, Step, Ticket, Unsynced, Writes,
 };
 pub use message::{
     Channel, Cursor, Echo, Heartbeat, Holding, Message, Packet, Ping, Pull, Push, Recalled,
 };
-pub use old_batch::OldBatch;
 pub use position::{Archived, Position, RestartState, SignedPosition};
 pub use proposal::Proposal;
 pub use record::Record;

@@ -11,11 +11,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_types::{
-    Claim, Epoch, Evidence, FinalBatch, Genesis, JamProof, Receipt, Refusal, SignedAmendment,
-    Submission, Terms, ValidatorId, ValidatorSet,
+    Claim, Epoch, Evidence, FinalBatch, Genesis, Handover, JamProof, Receipt, Refusal,
+    SignedAmendment, Submission, Terms, ValidatorId, ValidatorSet,
 };
 
-use crate::{Channel, Done, Event, Job, Message, OldBatch, Packet, Phase, Record};
+use crate::{Channel, Done, Event, Job, Message, OldBatch, Packet, Phase, Query, Record, Server};
 
 /// The state machine that a shell drives. It is a [`Validator`](crate::Validator) or, in tests, a
 /// Byzantine wrapper around one.
@@ -83,10 +83,11 @@ pub enum Input {
     Connected(ValidatorId),
     /// A client wants receipts. Every request gets exactly one [`Reply`].
     Submit(Request),
-    /// The shell wants the old batches that begin at each of these few epochs, because the archive
-    /// lacks them or cannot read them. An epoch stays wanted until the next such input, or until
-    /// its batch appears in [`Output::old_batches`].
-    WantOldBatches(Vec<Epoch>),
+    /// The process wants this peer's final batches, from this epoch on. It takes the answer out of
+    /// the peer's packets itself.
+    AskBatches(ValidatorId, Epoch),
+    /// This peer's answer did not verify.
+    BadHistory(ValidatorId),
     /// A client has posted an amendment. If the validator accepts it, it writes a
     /// [`Record::Amendment`].
     Amendment(Arc<SignedAmendment>),
@@ -162,7 +163,7 @@ impl Unsynced {
 
     /// Whether there is anything to sync.
     pub fn has_writes(&self) -> bool {
-        !self.writes.batches.is_empty() || !self.writes.records.is_empty()
+        !self.writes.has_only_records() || !self.writes.records.is_empty()
     }
 
     /// Takes out the replies that depend on no unsynced write, so that they need not wait for a
@@ -183,7 +184,7 @@ impl Unsynced {
     /// delay that step's output.
     #[must_use]
     pub fn absorb(&mut self, later: Self) -> Option<Self> {
-        let only_records = later.writes.batches.is_empty() && later.writes.prune_below.is_none();
+        let only_records = later.writes.has_only_records() && later.writes.prune_below.is_none();
         if !only_records || (later.has_writes() && !self.has_writes()) {
             return Some(later);
         }
@@ -192,8 +193,12 @@ impl Unsynced {
             replies,
             serves,
             old_batches,
+            queries,
+            introductions,
             muted,
         } = later.output;
+        self.output.queries.extend(queries);
+        self.output.introductions.extend(introductions);
         self.output.old_batches.extend(old_batches);
         self.output.muted.extend(muted);
         self.writes.records.extend(later.writes.records);
@@ -231,13 +236,15 @@ pub trait Disk {
     /// A failed write or sync.
     type Error;
 
-    /// Makes the writes durable: the batches first, and only then the records.
+    /// Makes the writes durable: each kind after the one before, as [`Writes`] lists them.
     fn sync(&mut self, writes: &Writes) -> Result<(), Self::Error>;
 }
 
 /// One step's writes.
 #[derive(Clone, Debug, Default)]
 pub struct Writes {
+    /// The handovers that have just been believed, in order. They are kept for ever.
+    pub handovers: Vec<Handover>,
     /// The next final batches for the archive, in order. If the validator has skipped some epochs,
     /// the archive is left without those. Once the batches are synced, they may be reported and
     /// anchored.
@@ -248,6 +255,31 @@ pub struct Writes {
     /// whose [`Record::epoch`] is `None` or below this epoch, unless the record [is
     /// permanent](Record::is_permanent).
     pub prune_below: Option<Epoch>,
+    /// What to change beside the validator's key, because eras have ended.
+    pub erasure: Option<Erasure>,
+}
+
+impl Writes {
+    fn has_only_records(&self) -> bool {
+        self.handovers.is_empty() && self.batches.is_empty() && self.erasure.is_none()
+    }
+}
+
+/// Ends a key's part in the eras that are over. It is stored with the key, and not in the data
+/// folder, so that it holds even if that folder is lost or restored from a backup.
+#[derive(Clone)]
+pub struct Erasure {
+    /// The number to give as [`ended_before`](crate::ProcessSetup::ended_before) from now on.
+    pub ended_before: u64,
+    /// The shares of coins that no era can need again, which are to be deleted.
+    pub shares: Vec<Vec<u8>>,
+}
+
+impl std::fmt::Debug for Erasure {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (era, shares) = (self.ended_before, self.shares.len());
+        write!(f, "end the eras before {era}, and delete {shares} shares")
+    }
 }
 
 /// The output of a step, which the shell delivers once the step is synced.
@@ -260,9 +292,15 @@ pub struct Output {
     pub replies: Vec<Reply>,
     /// Peers' requests for batches, which the shell answers from the archive.
     pub serves: Vec<Serve>,
-    /// Old batches to store in the archive. Each run is consecutive, and begins at an epoch that
-    /// [`Input::WantOldBatches`] asked for.
+    /// Old batches to store in the archive. Each run is consecutive, and lies in a range that
+    /// the shell has reported as [missing](crate::ShellInput::Missing), though it may have been
+    /// filled since.
     pub old_batches: Vec<Vec<OldBatch>>,
+    /// Questions to ask over HTTP. One may be repeated before it is answered.
+    pub queries: Vec<(Server, Query)>,
+    /// The peers that may not know of this era, since we do not hear them in it. The shell sends
+    /// each of them our [news](tidemark_types::News).
+    pub introductions: Vec<(u64, ValidatorId)>,
     /// The muted peers of each era. Their packets will be ignored, so the shell need not decode
     /// them.
     pub muted: BTreeMap<u64, ValidatorSet>,
@@ -303,7 +341,8 @@ impl Serve {
             .is_none_or(|(_, rest)| !Self::is_full(rest))
     }
 
-    pub(crate) fn is_full(batches: &[Vec<u8>]) -> bool {
+    /// Whether an answer has reached its size, so that no more batches are added.
+    pub fn is_full(batches: &[Vec<u8>]) -> bool {
         batches.iter().map(Vec::len).sum::<usize>() >= Self::BYTES
     }
 
@@ -353,6 +392,8 @@ pub struct MachineStatus {
     /// What it adds to its wall clock to match its peers'. This is zero unless the wall clock is
     /// badly wrong.
     pub clock_correction_ms: i64,
+    /// How long a quorum of its peers may take to answer, before that counts as slow.
+    pub patience_ms: u64,
     /// The open epochs.
     pub open: Vec<Terms>,
     /// How many clients' submissions await an answer.

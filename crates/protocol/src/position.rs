@@ -35,9 +35,6 @@ pub struct RestartState {
     pub archived: Archived,
     /// The validator takes no part until the chain has this many agreements.
     pub sit_out: u64,
-    /// After a rescue, the validator packs nothing in the epochs of the chain's first this many
-    /// agreements.
-    pub silent: u64,
 }
 
 /// What a validator's write-ahead log says that its archive must hold.

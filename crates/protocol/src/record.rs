@@ -27,17 +27,6 @@ pub enum Record {
     /// The validator's own state. One is written at the end of each step that commits the validator
     /// to anything. A write-ahead log that has none counts as an empty disk.
     RestartState(RestartState),
-    /// The operator's order to carry on, although more than f validators have lost their disks.
-    ///
-    /// *Every* operator appends this record, even one whose disk is intact. They do so with the
-    /// whole mesh stopped, once the archive has been brought up to the anchor log's head. The
-    /// validator then drops its digests and votes for the open epochs, takes its disk to be
-    /// current, and packs nothing in any epoch in which it might have packed before.
-    ///
-    /// A rescue weakens the promises. Receipts for those epochs are honoured only if their parcels
-    /// survive. A batch that was final but not yet anchored may be replaced. A submission that is
-    /// already listed may be listed once more, as late.
-    Rescued,
     /// An amendment that is valid, or that a final header names. It [is never
     /// pruned](Self::is_permanent).
     Amendment(Arc<SignedAmendment>),
@@ -46,8 +35,8 @@ pub enum Record {
 }
 
 impl Record {
-    /// The record that `tidemark init` writes. It is all that distinguishes a first start from a
-    /// lost disk.
+    /// The record that `tidemark init` writes, and that an operator who signs a rescue writes for
+    /// its eras. It is all that distinguishes a first start from a lost disk.
     pub fn first_start() -> Self {
         Self::RestartState(RestartState::default())
     }
@@ -97,7 +86,6 @@ impl Record {
             Self::Evidence(_)
             | Self::Witnessed(..)
             | Self::RestartState(_)
-            | Self::Rescued
             | Self::Amendment(_) => None,
         }
     }

@@ -88,8 +88,6 @@ pub(crate) struct DeskInputs<'a> {
     pub tails: &'a Tails,
     /// The lanes that closed late in the last epoch.
     pub closed_late: ValidatorSet,
-    /// After a rescue, our lane must stay empty in the open epochs before this one.
-    pub silent_before: Epoch,
 }
 
 #[derive(Default)]
@@ -450,19 +448,14 @@ fn is_doubtful(
 impl DeskInputs<'_> {
     /// The open epochs in which our lane can take more.
     fn packing(&self, cx: &Context) -> impl DoubleEndedIterator<Item = &OpenEpoch> {
-        self.epochs
-            .range(self.silent_before..)
-            .map(|(_, open)| open)
-            .filter(|it| it.is_packing(cx))
+        self.epochs.values().filter(|it| it.is_packing(cx))
     }
 
     /// The last epoch that has ended with our lane still open.
     fn ended(&self, cx: &mut Context) -> Option<Epoch> {
-        let open = self
-            .epochs
-            .range(self.silent_before..)
-            .map(|(_, open)| open);
-        open.rev()
+        self.epochs
+            .values()
+            .rev()
             .find(|open| open.is_packing(cx) && open.has_ended(cx))
             .map(|open| open.epoch)
     }

@@ -221,7 +221,10 @@ impl Desk {
         };
         // A copy is used only if its epoch is no later than that of a new parcel, so that the
         // receipt's deadline is no worse.
-        let copies = space.epochs.range(earliest..);
+        let copies = space
+            .epochs
+            .range(earliest..)
+            .filter(|(_, open)| !open.is_reopened);
         for (&epoch, open) in copies.take_while(|(epoch, _)| target.is_none_or(|it| **epoch <= it))
         {
             let serves = |place: &SubmissionPlace| {

@@ -69,8 +69,7 @@ impl Cutoff {
             return false;
         };
         if lanes.held.len() < cx.committee().quorum() {
-            // Seal after half an epoch in any case. Sealing early is always safe, and after a
-            // rescue a quorum of lanes may never close.
+            // Seal after half an epoch in any case. Sealing early is always safe.
             let alone = cx.due(closed_at + cx.epoch_ms() / 2);
             if alone {
                 cx.mark(Mark::SealedAlone);
@@ -90,6 +89,13 @@ impl Cutoff {
         (lanes.expected.is_subset(lanes.arrived) || cx.due(deadline))
             && (lanes.arrived.is_subset(lanes.judged)
                 || cx.due(deadline + GRACES_FOR_CHECKS * grace_ms))
+    }
+
+    /// Whether it is time to seal a reopened epoch. Its lanes may never close, so we wait a fixed
+    /// time, in which the other validators start and we pull the parcels that they have kept.
+    pub fn has_gathered(&self, cx: &mut Context) -> bool {
+        let wait_ms = cx.epoch_ms().max(2 * cx.tuning.silence_ms);
+        self.closed_at.is_some_and(|at| cx.due(at + wait_ms))
     }
 
     /// Records which lanes closed within the grace period. This includes lanes that we did not wait

@@ -37,6 +37,11 @@ impl OpenEpoch {
         let (own, theirs) = (&self.lanes[cx.me], &self.lanes[from]);
         match message {
             Message::Parcel(..) | Message::Pushed(_) | Message::AskAck(..) if shunned => {}
+            Message::Parcel(..)
+            | Message::Ack(..)
+            | Message::AskAck(..)
+            | Message::AskQuorum(..)
+                if self.is_reopened => {}
             Message::Parcel(parcel, _) if parcel.header().lane != from => {
                 return Err(Fault::InvalidParcel);
             }
@@ -219,7 +224,8 @@ impl OpenEpoch {
                 .accept(owner, self.spread.confirmed(cx, self.epoch, owner), tail);
             cx.mark(Mark::TailHeldBack);
         }
-        if owner != cx.me && !evidence.shunned(cx, self.epoch).contains(owner) {
+        if owner != cx.me && !self.is_reopened && !evidence.shunned(cx, self.epoch).contains(owner)
+        {
             let audited = self.intake.is_auditing(&self.lanes, owner);
             self.acker.ack_news(cx, owner, &self.lanes[owner], audited);
         }

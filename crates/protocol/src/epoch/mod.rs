@@ -1,6 +1,9 @@
 //! The state of one open epoch, from its first parcel until its batch is final. All of it is then
 //! dropped.
 //!
+//! An epoch that was open at a [rescue](tidemark_types::Rescue) is *reopened* in the rescue's era.
+//! Its lanes are then the parcels that survived, on whichever disks. Nobody packs or acks in it.
+//!
 //! [`OpenEpoch`] connects these parts, each of which owns its state:
 //!
 //! | part | what it does |
@@ -94,6 +97,7 @@ pub(crate) struct Lessons {
 
 pub(crate) struct OpenEpoch {
     pub epoch: Epoch,
+    pub is_reopened: bool,
     pub lanes: Lanes,
     outflow: Outflow,
     intake: Intake,
@@ -115,6 +119,7 @@ impl OpenEpoch {
         let epoch = terms.epoch;
         Self {
             epoch,
+            is_reopened: cx.is_reopened(epoch),
             lanes: Lanes::new(cx, terms, registry),
             outflow: Outflow::new(cx, epoch),
             intake: Intake::new(cx, epoch),
@@ -138,7 +143,7 @@ impl OpenEpoch {
                 let owner = parcel.header().lane;
                 self.lanes.restore(cx, Authentic::own(parcel));
                 self.acker.restore(owner, &self.lanes[owner]);
-                self.outflow.restore(self.packed(cx));
+                self.outflow.restore(self.lanes[cx.me].next_height());
             }
             Record::Digest(signed) => {
                 if signed.digest.owner == cx.me && !self.is_sealed() {
@@ -150,7 +155,6 @@ impl OpenEpoch {
             Record::Evidence(_)
             | Record::Witnessed(..)
             | Record::RestartState(_)
-            | Record::Rescued
             | Record::InEra(..)
             | Record::Amendment(_) => {}
         }
@@ -169,18 +173,7 @@ impl OpenEpoch {
 
     /// Whether our lane can take more in this epoch.
     pub fn is_packing(&self, cx: &Context) -> bool {
-        !self.lanes.closed().contains(cx.me) && !self.is_sealed()
-    }
-
-    /// The height below which we push our own lane. After a rescue we may hold more of the lane
-    /// than our digest lists: parcels that we packed on a disk that was since lost, and that we
-    /// have pulled because a peer's digest lists them.
-    fn packed(&self, cx: &Context) -> Height {
-        let listed = self
-            .acker
-            .sealed()
-            .map(|signed| signed.digest.height(cx.me));
-        listed.unwrap_or(self.lanes[cx.me].next_height())
+        !self.lanes.closed().contains(cx.me) && !self.is_sealed() && !self.is_reopened
     }
 
     /// How many submissions our next parcel may carry.
@@ -257,8 +250,11 @@ impl OpenEpoch {
 
     /// Pushes our new parcels to the peers, and queues the signature checks that their lanes need.
     pub fn carry(&mut self, cx: &mut Context, shared: &mut SharedByEpochs) {
-        let packed = self.packed(cx);
-        if packed > Height(0) {
+        let packed = self.lanes[cx.me].next_height();
+        if self.is_reopened {
+            let lanes = cx.committee().members();
+            lanes.for_each(|lane| self.lanes.accept(lane, Height(0), u64::MAX));
+        } else if packed > Height(0) {
             if self.certifier.checkers().is_empty() {
                 self.certifier.choose_checkers(cx, &shared.peers);
             }
@@ -282,7 +278,7 @@ impl OpenEpoch {
         // A closing parcel carries its lane's last certificate, so a closed lane is audited at
         // once. Once the grace period has begun, we stop waiting for the other lanes' certificates
         // too.
-        let is_late = self.cutoff.is_in_grace() || self.acker.is_sealing();
+        let is_late = self.is_reopened || self.cutoff.is_in_grace() || self.acker.is_sealing();
         let urgent = if is_late {
             cx.peers()
         } else {
@@ -292,17 +288,16 @@ impl OpenEpoch {
             .queue_audits(cx, &self.lanes, &mut shared.queue, urgent);
     }
 
-    /// Seals our digest if it is time to. `silent` means that our lane must stay empty after a
-    /// rescue. It then has no closing parcel, and counts as closed once the epoch ends.
+    /// Seals our digest if it is time to.
     pub fn seal_if_due(
         &mut self,
         cx: &mut Context,
         shared: &SharedByEpochs,
-        (ledger, lessons): (&Ledger, Lessons),
-        silent: bool,
+        ledger: &Ledger,
+        lessons: Lessons,
     ) {
         let (held, arrived) = (self.lanes.closed(), self.intake.closing(&self.lanes));
-        if self.is_packing(cx) && !(silent && self.has_ended(cx)) {
+        if self.is_packing(cx) || self.is_reopened && !self.has_ended(cx) {
             return;
         }
         self.cutoff.close(cx, self.epoch);
@@ -320,11 +315,13 @@ impl OpenEpoch {
             held,
             judged,
         };
-        if !self
-            .cutoff
-            .is_due(cx, &closings, shared.peers.distance_ms())
-            || !self.acker.prepare_to_seal(cx, &self.lanes)
-        {
+        let is_due = if self.is_reopened {
+            self.cutoff.has_gathered(cx)
+        } else {
+            self.cutoff
+                .is_due(cx, &closings, shared.peers.distance_ms())
+        };
+        if !is_due || !self.acker.prepare_to_seal(cx, &self.lanes) {
             return;
         }
         let lanes = cx.committee().members().map(|owner| &self.lanes[owner]);
@@ -419,6 +416,9 @@ impl OpenEpoch {
             peers, evidence, ..
         }: &mut SharedByEpochs,
     ) {
+        if self.is_reopened {
+            return self.repair.pull_survivors(cx, peers, &self.lanes);
+        }
         let own = &self.lanes[cx.me];
         if let Some(tip) = own.tip_below(own.next_height()) {
             self.certifier.choose_checkers(cx, peers);

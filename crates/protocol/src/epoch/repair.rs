@@ -180,6 +180,21 @@ impl Repair {
         }
     }
 
+    /// In a reopened epoch, pulls each lane from whoever holds more of it. Nobody pushes there, and a
+    /// single disk may have the only copy of a parcel that has a receipt.
+    pub fn pull_survivors(&mut self, cx: &mut Context, peers: &mut Peers, lanes: &Lanes) {
+        for lane in cx.committee().members() {
+            let held = Some(lanes[lane].next_height());
+            let reports = self.latest.iter();
+            let ahead = reports.filter(|(_, valid)| valid.get(lane.index()).copied() > held);
+            let holders = ahead.map(|(peer, _)| *peer).collect();
+            let ask = self
+                .fetcher
+                .want(cx, peers, (lane, None), holders, Urgency::Urgent);
+            self.ask(cx, &lanes[lane], (lane, None), ask);
+        }
+    }
+
     /// Pulls the tips of one lane that digests list and that we lack, each from its holders.
     pub fn pull_listed(
         &mut self,

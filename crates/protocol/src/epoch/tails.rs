@@ -124,7 +124,8 @@ impl Tails {
     }
 
     fn note_offence(&mut self, cx: &Context, epoch: Epoch, lane: ValidatorId) {
-        if epoch < self.excused_until {
+        // The lanes of a reopened epoch are always pulled.
+        if epoch < self.excused_until || cx.is_reopened(epoch) {
             return;
         }
         let record = &mut self.records[lane.index()];

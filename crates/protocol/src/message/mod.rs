@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{
-    Ack, Acks, Epoch, Hash, Height, MissingAmendments, Parcel, Signature, SignedAmendment,
+    Ack, Acks, Epoch, Hash, Height, MissingAmendments, News, Parcel, Signature, SignedAmendment,
     SignedHeader, ValidatorId,
 };
 
@@ -105,6 +105,9 @@ pub enum Message {
 
     /// Answers a request for batches: the sender's archive lacks this epoch, or cannot read it.
     NoBatches(Epoch),
+    /// Goes with the answer to a request for batches below the sender's floor, so that the receiver
+    /// can skip. It has the sender's latest header, and the handover that ends this era, if any.
+    News(Box<News>),
 }
 
 /// A resource that a peer's message makes us spend. It is charged to that peer's allowance.
@@ -157,6 +160,7 @@ impl Message {
             | Self::AskAmendments(_)
             | Self::Amendments(..)
             | Self::NoBatches(_)
+            | Self::News(_)
             | Self::Recall(_)
             | Self::Recalled(_) => None,
         }
@@ -190,7 +194,7 @@ impl Message {
             Self::Digest(_) | Self::AskAck(..) | Self::Pull(_) | Self::Pulled(..) => 200,
             Self::Parcel(..) | Self::AskQuorum(..) | Self::AskDigest(..) => 100,
             Self::Heartbeat(_) | Self::Ack(..) | Self::Pushed(_) | Self::Rewind(_) => 50,
-            Self::AskBatches(_) | Self::Batches(_) | Self::NoBatches(_) => 50,
+            Self::AskBatches(_) | Self::Batches(_) | Self::NoBatches(_) | Self::News(_) => 50,
         })
     }
 }

@@ -41,6 +41,8 @@ impl Message {
         let (window, signatures) = (limits.window as usize, SMALL + 64 * size);
         let parcel = 2 * SMALL + signatures;
         let submissions = limits.parcel_submissions as usize;
+        // A signed batch header, which may be any committee's handover.
+        let header = (4 + window + Committee::SIZES.end()) * SMALL + Council::MOST_BYTES;
         match start {
             // Heartbeat.
             [0, ..] => SMALL + window * (32 + 8 * size),
@@ -69,13 +71,14 @@ impl Message {
                     0
                 }
             }
-            // Recalled: two positions, and a signed batch header, which may be any committee's
-            // handover.
-            [17, ..] => (6 + window + Committee::SIZES.end()) * SMALL + Council::MOST_BYTES,
+            // Recalled: two positions and a header.
+            [17, ..] => 2 * SMALL + header,
             // Proposals: one of each kind.
             [18, ..] => 3 * SMALL,
             // Amendments.
             [20, ..] => SMALL + SignedAmendment::MOST_BYTES,
+            // News: a handover and the latest header.
+            [23, ..] => SMALL + 2 * header,
             _ => SMALL,
         }
     }
@@ -258,6 +261,10 @@ mod tests {
             Message::Amendments(hash, vec![amendment]),
             Message::Jammed(0, signature),
             Message::NoBatches(epoch),
+            Message::News(Box::new(News {
+                handovers: Vec::from_iter(recalled.latest.clone().map(Handover::Batch)),
+                latest: recalled.latest.clone(),
+            })),
             Message::Recall(0),
             Message::Recalled(Box::new(recalled)),
         ]

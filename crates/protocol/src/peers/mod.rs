@@ -260,18 +260,6 @@ impl Peers {
         self.select(cx, |last| last.next_epoch > epoch)
     }
 
-    /// The highest `next_epoch` that f + 1 peers have reached. At least one honest peer has
-    /// therefore reached it.
-    pub fn next_epoch_of_some_honest(&self, cx: &Context) -> Epoch {
-        let heard = cx.peers().iter().filter_map(|peer| self.fresh(cx, peer));
-        let mut epochs: Vec<_> = heard.map(|last| last.next_epoch).collect();
-        epochs.sort_unstable_by(|a, b| b.cmp(a));
-        epochs
-            .get(cx.committee().faults())
-            .copied()
-            .unwrap_or_default()
-    }
-
     /// The recent readings of the peers' wall clocks.
     pub fn clocks(&self, cx: &Context) -> Vec<Reading> {
         cx.peers()

@@ -21,9 +21,6 @@
 //! None of this depends on a clock. Progress is measured in *agreements*, the number of batches
 //! that the validators have agreed on. That differs from the number of epochs, because nobody votes
 //! in the epochs that an outage skips.
-//!
-//! A *rescue* is the operators' manual restart from the anchor log, after more than f validators
-//! have lost their disks at once.
 
 mod stages;
 #[cfg(test)]
@@ -40,11 +37,6 @@ use crate::ledger::Ledger;
 use crate::message::{Message, Recalled};
 use crate::position::{Archived, Position, RestartState, SignedPosition};
 use crate::record::Record;
-
-/// A validator with an intact disk that has missed more agreements than this skips ahead, and
-/// fetches the missed batches later. One that has missed fewer fetches them in order, so that its
-/// archive never has a hole.
-const MOST_MISSED: u64 = 100;
 
 pub(crate) struct Recovery {
     stage: RecoveryStage,
@@ -72,9 +64,6 @@ enum DiskTrust {
     Intact,
     /// The disk was empty, old or damaged, so the validator may have said things that it cannot recall.
     Forgotten,
-    /// After a rescue: an operator has told it to treat the disk as current, whatever peers
-    /// remember.
-    Rescued,
 }
 
 impl DiskTrust {
@@ -92,46 +81,25 @@ impl DiskTrust {
 struct CatchUpGoal {
     /// The number of agreements in the latest final batch that any peer has shown.
     agreements: u64,
-    /// The epoch of that batch.
-    epoch: Epoch,
     /// Every epoch before this one is final at f + 1 of the peers that answered, and so at an
     /// honest one.
     next_epoch: Epoch,
 }
 
 impl CatchUpGoal {
-    fn is_reached_by(&self, ledger: &Ledger, is_just_rescued: bool) -> bool {
+    fn is_reached_by(&self, ledger: &Ledger) -> bool {
         // A faulty peer may show a signed header whose batch no honest validator holds as final
         // yet. But its honest signers do hold the batch before it, so we only require that one.
         let is_near_highest = ledger.schedule().agreements + 1 >= self.agreements;
-        // A faulty peer may also show a batch that a rescue replaced. Nobody else has the batch
-        // before that one, so we must not wait for it.
-        let may_be_replaced = is_just_rescued || ledger.next_epoch() > self.epoch;
-        ledger.is_whole()
-            && (is_near_highest || may_be_replaced)
-            && ledger.next_epoch() >= self.next_epoch
+        ledger.is_whole() && is_near_highest && ledger.next_epoch() >= self.next_epoch
     }
 }
 
 impl Recovery {
     /// Begins a start. `restart_state` is the last one in the write-ahead log, if the log has any.
-    pub fn new(
-        cx: &Context,
-        ledger: &Ledger,
-        restart_state: Option<RestartState>,
-        rescued: bool,
-        nonce: u64,
-    ) -> Self {
-        let disk_trust = if rescued {
-            DiskTrust::Rescued
-        } else {
-            DiskTrust::of(restart_state, ledger)
-        };
-        let mut restart_state = restart_state.unwrap_or_default();
-        if rescued {
-            (restart_state.sit_out, restart_state.silent) =
-                (0, beyond_reach(cx, ledger.schedule().agreements));
-        }
+    pub fn new(ledger: &Ledger, restart_state: Option<RestartState>, nonce: u64) -> Self {
+        let disk_trust = DiskTrust::of(restart_state, ledger);
+        let restart_state = restart_state.unwrap_or_default();
         Self {
             stage: RecoveryStage::Recalling(Recalling::default()),
             disk_trust,
@@ -146,18 +114,15 @@ impl Recovery {
     }
 
     pub fn phase(&self, ledger: &Ledger) -> Phase {
-        let is_just_rescued = self.is_just_rescued(ledger);
         match self.stage {
             _ if self.has_forgotten(ledger) => Phase::Recovering,
             RecoveryStage::Recalling(_) | RecoveryStage::Announcing(_) => Phase::Starting,
-            RecoveryStage::Running if self.goal.is_reached_by(ledger, is_just_rescued) => {
-                Phase::Serving
-            }
+            RecoveryStage::Running if self.goal.is_reached_by(ledger) => Phase::Serving,
             RecoveryStage::Running => Phase::CatchingUp,
         }
     }
 
-    /// Whether recalling and announcing are over, so that batches may be written.
+    /// Whether recalling and announcing are over, so that our position may move.
     pub fn has_started(&self) -> bool {
         matches!(self.stage, RecoveryStage::Running)
     }
@@ -166,44 +131,6 @@ impl Recovery {
     pub fn has_forgotten(&self, ledger: &Ledger) -> bool {
         let is_sitting_out = ledger.schedule().agreements < self.restart_state.sit_out;
         is_sitting_out || self.disk_trust == DiskTrust::Forgotten && !self.has_started()
-    }
-
-    /// Whether the validator should skip to the latest batches, and fetch the older ones
-    /// afterwards.
-    pub fn is_far_behind(&self, ledger: &Ledger) -> bool {
-        self.has_forgotten(ledger)
-            || ledger.schedule().agreements + MOST_MISSED < self.goal.agreements
-    }
-
-    /// How many agreements there were at the last rescue, or zero if there has been no rescue.
-    pub fn rescued_at(&self, cx: &Context) -> u64 {
-        self.restart_state
-            .silent
-            .saturating_sub(beyond_reach(cx, 0))
-    }
-
-    /// Whether the next batch may be for an epoch that already had a final batch before the last
-    /// rescue. Two signed batches may exist for such an epoch, so signatures alone cannot be
-    /// trusted.
-    ///
-    /// The first agreement after a rescue opens an epoch that has not ended yet, so the rescue
-    /// replaced no batch of that epoch. It is agreed `window` agreements later.
-    pub fn is_just_rescued(&self, ledger: &Ledger) -> bool {
-        ledger.schedule().agreements < self.restart_state.silent
-    }
-
-    /// The first epoch in which our lane may have parcels. After a rescue it stays empty for a
-    /// while, because new parcels could conflict with ones that we signed and lost.
-    pub fn silent_before(&self, ledger: &Ledger) -> Epoch {
-        let schedule = ledger.schedule();
-        let silent = self
-            .restart_state
-            .silent
-            .saturating_sub(schedule.agreements);
-        schedule
-            .open
-            .get(silent as usize)
-            .map_or(Epoch(u64::MAX), |terms| terms.epoch)
     }
 
     /// Asks `peers` what they remember of us, leaving out those whose answer we already have.
@@ -260,9 +187,7 @@ impl Recovery {
                         Some(Err(_)) => return cx.blame(from, Fault::BadHistory),
                         _ => {}
                     }
-                    if agreements > self.goal.agreements {
-                        (self.goal.agreements, self.goal.epoch) = (agreements, latest.header.epoch);
-                    }
+                    self.goal.agreements = self.goal.agreements.max(agreements);
                     next_epoch = latest.header.epoch.next();
                 }
                 if let Some(reached) = recalling.count(cx.committee(), from, next_epoch) {
@@ -292,10 +217,8 @@ impl Recovery {
         }
         self.found = shown;
         self.highest_incarnation = self.highest_incarnation.max(shown.incarnation);
-        let news = self.disk_trust == DiskTrust::Intact;
-        if news {
-            self.disk_trust = DiskTrust::Forgotten;
-        }
+        let news =
+            std::mem::replace(&mut self.disk_trust, DiskTrust::Forgotten) == DiskTrust::Intact;
         // If we learn this after recalling has ended, we must recall again. How long to sit out
         // depends on the latest final batch as of now.
         if !recalling && (news || shown.incarnation > current) {

@@ -10,7 +10,7 @@ use tidemark_types::{Committee, Epoch, ValidatorId, ValidatorSet};
 pub(super) enum RecoveryStage {
     Recalling(Recalling),
     Announcing(Announcing),
-    /// The start is over, and batches may be written.
+    /// The start is over.
     Running,
 }
 

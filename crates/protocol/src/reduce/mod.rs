@@ -149,6 +149,7 @@ impl Reduction {
             .collect();
         Schedule {
             agreements: before.agreements + 1,
+            floor: self.ledger.first_read(),
             open: before.open[1..]
                 .iter()
                 .copied()

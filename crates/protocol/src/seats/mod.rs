@@ -1,4 +1,4 @@
-//! Keeps one process running while the committee of validators changes.
+//! A whole process: its copy of the chain, and its part in each committee.
 //!
 //! The epochs that have one committee are an *era*, and the batch that announces the next committee
 //! is a *handover*. Each era is a separate mesh, with its own numbering of validators. A process
@@ -6,112 +6,94 @@
 //! each seat. Usually it has one seat. Around a handover it may have two, and before it joins or
 //! after it leaves it has none, and only observes.
 //!
-//! The seats share the disk and the final batches, and know nothing else of each other. The
-//! *shell*, which is the code that does the real input and output, drives them all through
-//! [`Seats`]. `docs/committee.md` has the design and its proofs.
+//! The seats share the disk and the [follower](crate::follower)'s final batches, and know nothing
+//! else of each other. The *shell*, which is the code that does the real input and output, drives
+//! them all through [`Seats`]. `docs/committee.md` has the design and its proofs.
 
 mod records;
 mod relay;
+mod setup;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_types::{
-    Claim, Epoch, Era, Evidence, FinalBatch, Genesis, Refusal, RefusalCode, SecretKey,
-    SignedAmendment, SignedHeader,
+    Claim, Epoch, Era, Evidence, FinalBatch, Genesis, Handover, News, Refusal, RefusalCode,
+    SecretKey, SignedAmendment, ValidatorId, ValidatorSet,
 };
 
 use self::records::SeatRecords;
 use self::relay::{Relay, Relayed};
-use crate::ledger::Ledger;
-use crate::subset::CoinKey;
+pub use self::setup::{ProcessSetup, SeatObstacle, VERSION};
+use crate::follower::{Follower, Seating, Source};
+use crate::job::JobResult;
 use crate::{
-    Input, Machine, MachineStatus, Now, Output, Record, Reply, Request, Setup, Step, Tuning,
-    Unsynced, Writes,
+    Done, Erasure, Event, Input, Machine, MachineStatus, Message, Now, Output, Packet, Phase,
+    Record, Reply, Request, Server, Setup, Step, Unsynced, Writes,
 };
-
-/// The newest version of the protocol that this program speaks. It speaks every earlier one too.
-pub const VERSION: u32 = 1;
-
-/// What a process is given at each start.
-pub struct ProcessSetup {
-    /// The network, with every era that the disk knows of.
-    pub genesis: Arc<Genesis>,
-    /// The operator's key.
-    pub key: SecretKey,
-    /// The operator's secret shares of coin keys, for any eras. Each seat finds its own among them.
-    pub shares: Vec<Vec<u8>>,
-    /// The newest version of the protocol that it speaks.
-    pub version: u32,
-    /// A random number, new at every start.
-    pub nonce: u64,
-    /// How many jobs the shell can run at once.
-    pub workers: usize,
-    /// Its timeouts and other waits.
-    pub tuning: Tuning,
-}
 
 /// Builds one seat's machine, from the last batches and that seat's records.
 pub type MakeSeat<M> = Box<dyn FnMut(Setup, Vec<Arc<FinalBatch>>, Vec<Record>) -> M + Send>;
 
-/// Something that the shell has fetched or read by itself, rather than received from a seat's
-/// peers.
+/// Something that the shell has fetched or read, rather than received from a seat's peers. The shell
+/// verifies none of it.
 #[derive(Debug)]
 pub enum ShellInput {
-    /// A handover that has been verified, and is on the disk.
-    Handover(Arc<SignedHeader>),
-    /// A batch that has been verified. It is ignored unless it is the next one.
-    Batch(Arc<FinalBatch>),
-    /// A recent batch that has been verified. The process skips ahead to it, without the batches
-    /// before it.
-    Skip(Arc<FinalBatch>),
-    /// An amendment that a final header names.
-    Amendment(Arc<SignedAmendment>),
+    /// A server's answer to [`Query::News`](crate::Query::News). With no server, it is the news of a
+    /// caller that has [introduced](Output::introductions) itself.
+    News(Option<Server>, News),
+    /// A server's compact batches from this epoch on. There are none if it lacks that one, or failed.
+    Batches(Server, Epoch, Vec<Vec<u8>>),
+    /// A server's answer to [`Query::Amendments`](crate::Query::Amendments).
+    Amendments(Vec<Arc<SignedAmendment>>),
+    /// All the epochs before the archive's end that it lacks or cannot read, in order.
+    Missing(Vec<Range<u64>>),
     /// The operator's shares of coins, read afresh.
     Shares(Vec<Vec<u8>>),
-}
-
-/// Why a process cannot take its seat in a committee that includes its key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "each message is the documentation")]
-pub enum SeatObstacle {
-    #[error("it has no share of that committee's coin")]
-    Share,
-    #[error("that committee speaks version {0} of the protocol, which takes a newer program")]
-    Version(u32),
 }
 
 /// The state of a process, across all its seats.
 #[derive(Clone, Debug)]
 pub struct ProcessStatus {
-    /// The era and status of the seat that will act next, or `None` if the process only observes.
+    /// The era and status of the seat that acts now, or `None` if the process only observes.
     pub seat: Option<(u64, MachineStatus)>,
     /// The first epoch that is not final here.
     pub next_epoch: Epoch,
-    /// Whether the shell must fetch that epoch's batch, because no seat can be relied on to get it.
-    pub wants_batches: bool,
-    /// Whether, by the clock, more than one batch is due that is not here. A process with no seat
-    /// has no peers to tell it that it is behind.
-    pub is_overdue: bool,
+    /// Whether it is known to lack no more than the newest batch. This is for a process with no seat.
+    pub is_current: bool,
+    /// The validators of the newest era that it hears, as peers or as servers.
+    pub answered: ValidatorSet,
     /// Whether a seat in the next era would have to sit out, because the disk was lost.
     pub has_forgotten: bool,
     /// A seat that it cannot take, and why.
     pub obstacle: Option<(u64, SeatObstacle)>,
+    /// The archive may delete the batches before this epoch, and no others.
+    pub keep_from: Epoch,
+    /// Whether it has learned of a rescue. It then does nothing more, since it may hold batches and
+    /// eras that the rescue replaced. The shell must start it afresh, and at each start must cut the
+    /// archive where [`Genesis::replaced_from`] says.
+    pub must_restart: bool,
 }
 
 /// All the seats of one process.
 pub struct Seats<M> {
     setup: ProcessSetup,
     make: MakeSeat<M>,
+    follower: Follower,
     /// By era.
     seats: BTreeMap<u64, M>,
+    /// The peers that each seat has muted, by era.
+    muted: BTreeMap<u64, ValidatorSet>,
     obstacle: Option<(u64, SeatObstacle)>,
     seat_records: SeatRecords,
-    ledger: Ledger,
     relay: Relay,
+    /// The shares of the eras before this one have been listed for deletion.
+    erased_before: u64,
+    must_restart: bool,
     /// The writes and replies that the next step will hand out.
     writes: Writes,
     replies: Vec<Reply>,
@@ -126,16 +108,22 @@ impl<M: Machine> Seats<M> {
         records: Vec<Record>,
         make: MakeSeat<M>,
     ) -> Self {
-        let mut ledger = Ledger::new(&setup.genesis);
-        recent.into_iter().for_each(|batch| ledger.push(batch));
+        let mut seat_records = SeatRecords::new(records);
+        seat_records.pass_on_parcels(&setup.genesis);
+        let key = setup.key.as_ref().map(SecretKey::public);
+        let ended_before = setup.ended_before.max(seat_records.rescued_era());
+        let (genesis, history) = (setup.genesis.clone(), setup.history.clone());
         let mut seats = Self {
+            follower: Follower::new(genesis, recent, (key, ended_before), history, setup.tuning),
             setup,
             make,
             seats: BTreeMap::new(),
+            muted: BTreeMap::new(),
             obstacle: None,
-            seat_records: SeatRecords::new(records),
-            ledger,
+            seat_records,
             relay: Relay::default(),
+            erased_before: 0,
+            must_restart: false,
             writes: Writes::default(),
             replies: Vec::new(),
         };
@@ -145,7 +133,7 @@ impl<M: Machine> Seats<M> {
 
     /// The network, with every era that is known.
     pub fn genesis(&self) -> &Arc<Genesis> {
-        &self.setup.genesis
+        self.follower.genesis()
     }
 
     /// The eras in which it has a seat. The shell keeps links to the committee of each.
@@ -158,115 +146,202 @@ impl<M: Machine> Seats<M> {
         self.seats.iter_mut().map(|(era, machine)| (*era, machine))
     }
 
-    /// Gives an input, such as a packet or a finished job, to the seat in one era. The input is
+    /// Takes in an input, such as a packet or a finished job, for the seat in one era. The input is
     /// dropped if that seat is gone.
     pub fn handle(&mut self, now: Now, era: u64, input: Input) {
+        match input {
+            _ if self.must_restart => return,
+            Input::Done(Done(JobResult::Batches(from, first, run))) => {
+                self.follower.on_checked(from, first, run)
+            }
+            Input::Done(Done(JobResult::OldBatches(from, first, run))) => {
+                self.follower.on_old_checked(from, first, run)
+            }
+            Input::Packet(peer, mut packet) if self.seats.contains_key(&era) => {
+                self.take_history(now, (era, peer), &mut packet);
+                self.give(now, era, Input::Packet(peer, packet));
+            }
+            input => return self.give(now, era, input),
+        }
+        self.follow(now);
+    }
+
+    fn give(&mut self, now: Now, era: u64, input: Input) {
         if let Some(seat) = self.seats.get_mut(&era) {
             seat.handle(now, input);
         }
     }
 
-    /// Takes in a client's request, which gets exactly one reply. Around a handover it goes to the
-    /// old seat for as long as the clock is still in the old era, and otherwise to the new seat.
-    pub fn submit(&mut self, now: Now, request: Request) {
-        let Some((&newest, _)) = self
-            .seats
-            .last_key_value()
-            .filter(|(era, _)| !self.is_over(**era))
-        else {
-            let answers = vec![Err(self.refusal_without_seat(now)); request.submissions.len()];
-            return self.replies.push(Reply {
-                ticket: request.ticket,
-                answers,
-            });
-        };
-        let is_still_packing = |(era, seat): &(&u64, &M)| {
-            **era < newest
-                && !self.is_over(**era)
-                && self.genesis().at(seat.status(now).clock_epoch).number() <= **era
-        };
-        let era = self
-            .seats
-            .iter()
-            .find(is_still_packing)
-            .map_or(newest, |(era, _)| *era);
-        if era != newest {
-            self.relay.remember(&request);
+    /// Moves what a packet says about final batches to the follower.
+    fn take_history(&mut self, now: Now, (era, peer): (u64, ValidatorId), packet: &mut Packet) {
+        if self.muted.get(&era).is_some_and(|it| it.contains(peer)) {
+            return;
         }
-        self.handle(now, era, Input::Submit(request));
+        let (follower, from) = (&mut self.follower, || Source::Peer(era, peer));
+        for message in &mut packet.messages {
+            match message {
+                Message::Heartbeat(beat) => follower.on_heartbeat(now, from(), beat.next_epoch),
+                Message::News(news) => follower.on_news(now, Some(from()), news),
+                Message::NoBatches(epoch) => follower.on_batches(from(), *epoch, Vec::new()),
+                Message::Batches(run) => {
+                    if let Some(first) = run.first().and_then(|it| FinalBatch::epoch_of(it)) {
+                        follower.on_batches(from(), first, mem::take(run));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Takes in a client's request, which gets exactly one reply.
+    pub fn submit(&mut self, now: Now, request: Request) {
+        match self.seat_for(now, &request) {
+            Ok(era) => {
+                if self.eras().last() != Some(era) {
+                    self.relay.remember(&request);
+                }
+                self.give(now, era, Input::Submit(request));
+            }
+            Err(refusal) => self.replies.push(Reply {
+                ticket: request.ticket,
+                answers: vec![Err(refusal); request.submissions.len()],
+            }),
+        }
+    }
+
+    /// The era whose seat takes a request. Around a handover that is the old one, for as long as the
+    /// clock is still in it.
+    fn seat_for(&self, now: Now, request: &Request) -> Result<u64, Refusal> {
+        let mut at_work = self.eras().filter(|era| !self.is_over(*era));
+        let (Some(first), next) = (at_work.next(), at_work.next()) else {
+            return Err(self.refusal_without_seat(now));
+        };
+        // A newcomer could only list a vote for an earlier era's epoch as late, while that era's
+        // committee may still count it.
+        let first_epoch = self.era(first).first_epoch;
+        let is_earlier = request
+            .submissions
+            .iter()
+            .any(|it| it.claim.epoch < first_epoch);
+        if is_earlier && !self.has_begun(now, first) {
+            return Err(self.not_yet());
+        }
+        Ok(next.filter(|it| self.has_begun(now, *it)).unwrap_or(first))
     }
 
     /// Takes in an amendment from anywhere. Each seat judges it for itself.
     pub fn hand_in(&mut self, now: Now, signed: Arc<SignedAmendment>) {
-        self.seats
-            .values_mut()
-            .for_each(|seat| seat.handle(now, Input::Amendment(signed.clone())));
+        self.give_all(now, || Input::Amendment(signed.clone()));
     }
 
-    /// Takes in an input that concerns no era in particular. The newest seat gets it.
-    pub fn handle_newest(&mut self, now: Now, input: Input) {
-        if let Some(mut seat) = self.seats.last_entry() {
-            seat.get_mut().handle(now, input);
-        }
+    fn give_all(&mut self, now: Now, input: impl Fn() -> Input) {
+        let seats = self.seats.values_mut();
+        seats.for_each(|seat| seat.handle(now, input()));
     }
 
     /// Takes in something that the shell has found out.
-    pub fn hear(&mut self, now: Now, news: ShellInput) {
-        match news {
-            ShellInput::Handover(header) => self.learn(now, &header),
-            ShellInput::Batch(batch) => {
-                if batch.header().previous == self.ledger.previous() && !batch.is_hollow() {
-                    self.finalize(now, vec![batch]);
-                }
+    pub fn hear(&mut self, now: Now, input: ShellInput) {
+        match input {
+            _ if self.must_restart => return,
+            ShellInput::News(from, news) => {
+                self.follower.on_news(now, from.map(Source::Server), &news)
             }
-            ShellInput::Skip(batch) => {
-                if self.ledger.may_skip_to(self.genesis(), &batch) && !batch.is_hollow() {
-                    self.finalize(now, vec![batch]);
-                }
+            ShellInput::Batches(from, first, run) => {
+                self.follower.on_batches(Source::Server(from), first, run)
             }
-            ShellInput::Amendment(signed) => {
-                self.write(0, Record::Amendment(signed.clone()));
-                for seat in self.seats.values_mut() {
-                    seat.handle(now, Input::Applied(signed.clone()));
-                }
+            ShellInput::Amendments(answer) => self.on_amendments(now, answer),
+            ShellInput::Missing(missing) => self.follower.on_missing(missing),
+            ShellInput::Shares(shares) => {
+                (self.setup.shares, self.erased_before) = (shares, 0);
+                self.take_seats();
             }
-            ShellInput::Shares(shares) => self.setup.shares = shares,
         }
+        self.follow(now);
+    }
+
+    fn on_amendments(&mut self, now: Now, answer: Vec<Arc<SignedAmendment>>) {
+        let missing = self
+            .follower
+            .missing_amendments(&self.seat_records.amendments);
+        if missing.is_some_and(|missing| missing.are_met_by(&answer)) {
+            self.follower.on_amendments();
+            for signed in answer {
+                // Its signatures have not been checked, so it must not replace a copy that was judged.
+                if self
+                    .seat_records
+                    .amendments
+                    .get(&signed.amendment.hash())
+                    .is_none()
+                {
+                    self.write(0, Record::Amendment(signed.clone()));
+                    self.give_all(now, || Input::Applied(signed.clone()));
+                }
+            }
+        }
+    }
+
+    /// Writes the follower's new handovers and batches, and passes its findings to the seats. It
+    /// returns whether the chain has grown.
+    fn follow(&mut self, now: Now) -> bool {
+        for (era, peer) in mem::take(&mut self.follower.out.blamed) {
+            self.give(now, era, Input::BadHistory(peer));
+        }
+        for (era, peer, epoch) in mem::take(&mut self.follower.out.asks) {
+            self.give(now, era, Input::AskBatches(peer, epoch));
+        }
+        let handovers = mem::take(&mut self.follower.out.handovers);
+        let batches = mem::take(&mut self.follower.out.batches);
+        if handovers.is_empty() && batches.is_empty() {
+            return false;
+        }
+        if handovers.iter().any(|it| matches!(it, Handover::Rescue(_))) {
+            self.must_restart = true;
+            self.seats.clear();
+            self.writes.batches.clear();
+        }
+        for (era, seat) in &mut self.seats {
+            if !handovers.is_empty() {
+                let genesis = self.follower.genesis();
+                let era = genesis.numbered(*era).expect("only a rescue drops eras");
+                seat.handle(now, Input::Eras(Arc::new(genesis.in_era(era))));
+            }
+            seat.handle(now, Input::Final(batches.clone()));
+        }
+        self.writes.handovers.extend(handovers);
+        self.writes.batches.extend(batches);
         self.take_seats();
+        true
     }
 
     /// Steps every seat, and returns the steps with their eras, to be carried out in order. There
     /// is always at least one. All the writes are moved into the first, so that no seat's output is
     /// sent before they are synced.
     pub fn step(&mut self, now: Now) -> Vec<(u64, Step)> {
-        let mut steps = Vec::new();
-        let mut has_news = false;
+        if now.steady_ms >= self.follower.due_at() && !self.must_restart {
+            let seating = self.seating(now);
+            self.follower
+                .step(now, &seating, &self.seat_records.amendments);
+            self.follow(now);
+            self.erase();
+        }
+
+        let (mut steps, mut is_restless) = (Vec::new(), false);
         for era in Vec::from_iter(self.eras()) {
-            let mut step = self
-                .seats
-                .get_mut(&era)
-                .expect("it was just listed")
-                .step(now);
+            let seat = self.seats.get_mut(&era).expect("it was just listed");
+            let mut step = seat.step(now);
             let (writes, output) = step.unsynced.parts();
-            let Writes {
-                batches,
-                records,
-                prune_below,
-            } = mem::take(writes);
-            records
-                .into_iter()
-                .for_each(|record| self.write(era, record));
-            self.writes.prune_below = self.writes.prune_below.max(prune_below);
-            has_news |= self.finalize(now, batches);
-            has_news |= self.relay_replies(now, output);
+            let writes = mem::take(writes);
+            for record in writes.records {
+                self.write(era, record);
+            }
+            self.writes.prune_below = self.writes.prune_below.max(writes.prune_below);
+            self.follower.append(writes.batches);
+            self.muted.extend(&output.muted);
+            is_restless |= self.relay_replies(now, output);
+            is_restless |= self.follow(now) && self.seats.len() > 1;
             steps.push((era, step));
         }
-        if has_news || self.seats.len() > 1 || steps.iter().any(|(era, _)| self.is_over(*era)) {
-            self.leave_seats(now);
-        }
-        if has_news {
-            self.take_seats();
-        }
+        self.leave_seats(now);
 
         // Before it prunes the write-ahead log, a seat writes again the records that it still
         // needs. It does not do that for another seat, so we prune only when the newest era's seat
@@ -276,48 +351,76 @@ impl<M: Machine> Seats<M> {
             self.writes.prune_below = None;
         }
         if steps.is_empty() {
-            let unsynced = Unsynced::new(Writes::default(), Output::default());
-            let idle = Step {
-                jobs: Vec::new(),
-                events: Vec::new(),
-                wake_at: u64::MAX,
-                unsynced,
-            };
-            steps.push((newest, idle));
+            steps.push((newest, Step::idle()));
         }
-        let (_, first) = &mut steps[0];
-        let (writes, output) = first.unsynced.parts();
+        self.finish(now, &mut steps[0].1, is_restless);
+        steps
+    }
+
+    /// Adds to a step all that belongs to no seat. `is_restless` says that a seat has just been
+    /// given an input, or has just been made, and so needs a step soon.
+    fn finish(&mut self, now: Now, step: &mut Step, is_restless: bool) {
+        let found = mem::take(&mut self.follower.out);
+        step.jobs.extend(found.jobs);
+        step.events.extend(found.marks.into_iter().map(Event::Mark));
+        if !self.must_restart {
+            let due_at = if is_restless {
+                0
+            } else {
+                self.follower.due_at()
+            };
+            step.wake_at = step.wake_at.min(due_at.max(now.steady_ms + 1));
+        }
+        let (writes, output) = step.unsynced.parts();
         *writes = mem::take(&mut self.writes);
         output.replies.append(&mut self.replies);
-        if has_news && self.seats.keys().any(|era| *era > 0) {
-            // A seat has just been given an input, or has just been created, so it needs a step
-            // soon.
-            first.wake_at = first.wake_at.min(now.steady_ms + 1);
+        output.old_batches = found.old_batches;
+        output.queries = found.queries;
+        output.introductions = found.introductions;
+    }
+
+    fn seating(&self, now: Now) -> Seating {
+        let next_era = self.genesis().at(self.next_epoch()).number();
+        let mut seating = Seating {
+            peers: Vec::new(),
+            is_voting: false,
+            patience_ms: self.setup.tuning.silence_ms / 2,
+        };
+        for (era, seat) in &self.seats {
+            let status = seat.status(now);
+            let peers = status.peers.iter().map(|it| it.validator).collect();
+            seating.peers.push((*era, peers));
+            if status.quorum {
+                seating.patience_ms = status.patience_ms;
+                seating.is_voting |= *era == next_era && status.phase == Phase::Serving;
+            }
         }
-        steps
+        seating
     }
 
     /// The state of the process. As with [`Machine::status`], it must not be shown to anyone until
     /// the last step is synced.
     pub fn status(&self, now: Now) -> ProcessStatus {
-        let (genesis, next_epoch) = (self.genesis(), self.ledger.next_epoch());
-        let acting = self.seats.iter().find(|(era, _)| !self.is_over(**era));
-        let seat = acting.map(|(era, seat)| (*era, seat.status(now)));
-        // An old committee may have finished its era and shut down while we were away. So we rely
-        // on a seat in an old era only while it can reach a quorum.
-        let is_reliable = |(era, status): &(u64, MachineStatus)| {
-            *era == genesis.at(next_epoch).number()
-                && (status.quorum || *era == genesis.newest().number())
-        };
+        let at_work = self.seats.iter().filter(|(era, _)| !self.is_over(**era));
+        let mut statuses = at_work.map(|(era, seat)| (*era, seat.status(now)));
+        let mut seat = statuses.next().filter(|(era, _)| self.has_begun(now, *era));
+        // An operator may take down another validator once this one says that it votes. So it must
+        // not say so while its next seat has yet to sit out.
+        if let Some((_, status)) = &mut seat
+            && statuses.any(|(_, next)| next.phase == Phase::Recovering)
+        {
+            status.phase = Phase::Recovering;
+        }
+        let agreements = self.follower.ledger().schedule().agreements;
         ProcessStatus {
-            wants_batches: !seat.as_ref().is_some_and(is_reliable),
-            is_overdue: self.is_overdue(now),
-            has_forgotten: self
-                .seat_records
-                .has_forgotten(genesis, self.ledger.schedule().agreements),
-            obstacle: self.obstacle,
-            next_epoch,
             seat,
+            next_epoch: self.next_epoch(),
+            is_current: self.follower.is_current(now),
+            answered: self.follower.answered(now),
+            has_forgotten: self.seat_records.has_forgotten(self.genesis(), agreements),
+            obstacle: self.obstacle,
+            keep_from: self.follower.keep_from(),
+            must_restart: self.must_restart,
         }
     }
 
@@ -332,62 +435,50 @@ impl<M: Machine> Seats<M> {
         self.seats.values().flat_map(Machine::evidence).collect()
     }
 
-    fn is_overdue(&self, now: Now) -> bool {
-        self.genesis().epoch_at(now.unix_ms) > self.ledger.next_epoch().next()
+    fn next_epoch(&self) -> Epoch {
+        self.follower.ledger().next_epoch()
+    }
+
+    /// An era in which we have a seat.
+    fn era(&self, number: u64) -> &Era {
+        let era = self.genesis().numbered(number);
+        era.expect("a seat is taken only in a known era")
+    }
+
+    /// Whether an era in which we have a seat has begun, by the chain or by our oldest seat's clock.
+    fn has_begun(&self, now: Now, era: u64) -> bool {
+        let first_epoch = self.era(era).first_epoch;
+        let by_clock = |seat: &M| seat.status(now).clock_epoch >= first_epoch;
+        self.next_epoch() >= first_epoch || self.seats.values().next().is_some_and(by_clock)
+    }
+
+    /// Whether all of an era's epochs are final, here or elsewhere.
+    fn is_over(&self, era: u64) -> bool {
+        let next_era = self.genesis().at(self.next_epoch()).number();
+        era < next_era.max(self.follower.oldest_at_work())
     }
 
     /// What a client is told when no seat can take its request.
     fn refusal_without_seat(&self, now: Now) -> Refusal {
-        let (genesis, key) = (self.genesis(), self.setup.key.public());
-        let is_member = |era: &Era| era.membership.validator_with(&key).is_some();
+        let genesis = self.genesis();
+        let is_member = |era: &Era| self.setup.place_in(era).is_some();
         // A process that is behind may have joined in a handover that it has yet to hear of.
-        let may_have_joined =
-            self.is_overdue(now) && !genesis.eras().iter().any(|era| is_member(era));
+        let is_behind = genesis.epoch_at(now.unix_ms) > self.next_epoch().next();
+        let may_have_joined = is_behind && !genesis.eras().iter().any(|era| is_member(era));
         if may_have_joined || is_member(genesis.newest()) {
-            RefusalCode::Recovering.retry_after(2 * self.setup.tuning.heartbeat_ms)
+            self.not_yet()
         } else {
             RefusalCode::HandedOver.into()
         }
     }
 
+    fn not_yet(&self) -> Refusal {
+        RefusalCode::Recovering.retry_after(2 * self.setup.tuning.heartbeat_ms)
+    }
+
     fn write(&mut self, era: u64, record: Record) {
         self.seat_records.note(era, &record);
         self.writes.records.push(record.in_era(era));
-    }
-
-    /// Writes the batches that are new, and gives them to every seat. It returns whether any were
-    /// new.
-    fn finalize(&mut self, now: Now, mut batches: Vec<Arc<FinalBatch>>) -> bool {
-        batches.retain(|batch| batch.epoch() >= self.ledger.next_epoch());
-        if batches.is_empty() {
-            return false;
-        }
-        for batch in &batches {
-            self.learn(now, &batch.signed);
-            self.ledger.push(batch.clone());
-        }
-        self.seats
-            .values_mut()
-            .for_each(|seat| seat.handle(now, Input::Final(batches.clone())));
-        self.writes.batches.extend(batches);
-        true
-    }
-
-    /// If the header is a handover that we did not know of, adds its era and tells every seat.
-    fn learn(&mut self, now: Now, header: &SignedHeader) {
-        if self.genesis().is_news(header)
-            && Arc::make_mut(&mut self.setup.genesis)
-                .follow_trusted(header)
-                .is_ok()
-        {
-            let genesis = &self.setup.genesis;
-            for (era, seat) in &mut self.seats {
-                seat.handle(
-                    now,
-                    Input::Eras(Arc::new(genesis.in_era(era_of(genesis, *era)))),
-                );
-            }
-        }
     }
 
     /// Leaves the complete replies in `output`. If the old seat refused part of a request because
@@ -398,7 +489,8 @@ impl<M: Machine> Seats<M> {
             match self.relay.on_reply(reply) {
                 Relayed::ToClient(reply) => output.replies.push(reply),
                 Relayed::ToNewSeat(request) => {
-                    self.handle_newest(now, Input::Submit(request));
+                    let newest = self.eras().last().expect("a seat has just replied");
+                    self.give(now, newest, Input::Submit(request));
                     relayed = true;
                 }
             }
@@ -406,82 +498,67 @@ impl<M: Machine> Seats<M> {
         relayed
     }
 
-    /// Whether all of an era's epochs are final here.
-    fn is_over(&self, era: u64) -> bool {
-        self.genesis().at(self.ledger.next_epoch()).number() > era
-    }
-
-    /// The oldest era whose committee may still be needed. A committee is no longer needed once a
-    /// later one has signed a batch, because a quorum of the later one then holds everything before
-    /// that batch. A handover that a later committee has signed is such a batch.
-    fn oldest_at_work(&self) -> u64 {
-        let genesis = self.genesis();
-        let last_signers = genesis.at(self.ledger.next_epoch().minus(1)).number();
-        last_signers.max(genesis.newest().number().saturating_sub(1))
-    }
-
     /// Drops the seats that are no longer needed, once they have answered their waiting clients.
     fn leave_seats(&mut self, now: Now) {
-        let oldest = self.oldest_at_work();
+        let oldest = self.follower.oldest_at_work();
         self.seats
             .retain(|era, seat| *era >= oldest || seat.status(now).waiting > 0);
+        self.muted.retain(|era, _| self.seats.contains_key(era));
+    }
+
+    /// Ends our key's part in the eras that are over. A rescue may yet go back to an era that has
+    /// been handed over, so its share is kept until the anchor log is past it.
+    fn erase(&mut self) {
+        let ended_before = self.follower.oldest_at_work();
+        let erased_before = self.follower.oldest_in_anchor_log();
+        let mut shares = Vec::new();
+        if erased_before > mem::replace(&mut self.erased_before, erased_before) {
+            shares = self
+                .setup
+                .take_shares_before(self.follower.genesis(), erased_before);
+        }
+        let has_ended = self.setup.key.is_some() && ended_before > self.setup.ended_before;
+        if has_ended || !shares.is_empty() {
+            self.setup.ended_before = self.setup.ended_before.max(ended_before);
+            self.writes.erasure = Some(Erasure {
+                ended_before: self.setup.ended_before,
+                shares,
+            });
+        }
     }
 
     /// Starts a machine for each era that is still needed, has our key, and has no machine yet.
     fn take_seats(&mut self) {
-        let (genesis, oldest) = (self.genesis().clone(), self.oldest_at_work());
+        let genesis = self.genesis().clone();
+        let ended_before = self.setup.ended_before.max(self.seat_records.rescued_era());
+        let oldest = self.follower.oldest_at_work().max(ended_before);
         self.seat_records.drop_records_before(oldest);
         self.obstacle = None;
-        for era in &genesis.eras()[oldest as usize..] {
-            if !self.seats.contains_key(&era.number())
-                && let Some(setup) = self.setup_for(era).transpose()
-            {
-                match setup {
-                    Ok(setup) => {
-                        let records = self.seat_records.take_records(&genesis, era.number());
-                        let seat = (self.make)(setup, self.ledger.recent(), records);
-                        self.seats.insert(era.number(), seat);
-                    }
-                    Err(obstacle) => self.obstacle = Some((era.number(), obstacle)),
+        for era in genesis.eras().iter().filter(|era| era.number() >= oldest) {
+            if self.must_restart || self.seats.contains_key(&era.number()) {
+                continue;
+            }
+            match self.setup.for_seat(&genesis, era) {
+                Ok(Some(setup)) => {
+                    let records = self.seat_records.take_records(&genesis, era.number());
+                    let seat = (self.make)(setup, self.follower.ledger().recent(), records);
+                    self.seats.insert(era.number(), seat);
                 }
+                Ok(None) => {}
+                Err(obstacle) => self.obstacle = Some((era.number(), obstacle)),
             }
         }
     }
-
-    /// What our seat in an era is given, if the era's committee has our key.
-    fn setup_for(&self, era: &Era) -> Result<Option<Setup>, SeatObstacle> {
-        let ProcessSetup {
-            genesis,
-            key,
-            shares,
-            version,
-            nonce,
-            workers,
-            tuning,
-        } = &self.setup;
-        let Some(me) = era.membership.validator_with(&key.public()) else {
-            return Ok(None);
-        };
-        let spoken = era.membership.council().version;
-        if spoken > *version {
-            return Err(SeatObstacle::Version(spoken));
-        }
-        let genesis = Arc::new(genesis.in_era(era));
-        let coin = shares
-            .iter()
-            .find_map(|share| CoinKey::new(&genesis, me, share).ok());
-        Ok(Some(Setup {
-            genesis,
-            key: key.clone(),
-            coin: coin.ok_or(SeatObstacle::Share)?,
-            version: *version,
-            nonce: *nonce,
-            workers: *workers,
-            tuning: *tuning,
-        }))
-    }
 }
 
-fn era_of(genesis: &Genesis, number: u64) -> &Era {
-    &genesis.eras()[number as usize]
+impl Step {
+    /// The step of a process that has no seat.
+    fn idle() -> Self {
+        Self {
+            jobs: Vec::new(),
+            events: Vec::new(),
+            wake_at: u64::MAX,
+            unsynced: Unsynced::new(Writes::default(), Output::default()),
+        }
+    }
 }

@@ -2,13 +2,12 @@
 //!
 //! A seat with no records may be *new*, and may then vote at once. Or its records may have been
 //! lost with the disk, in which case it has *forgotten*, and must first sit out. It counts as new
-//! only if the last seat that has records was *whole* at the handover that ended its era: it had
-//! forgotten nothing, or was due to have finished sitting out. `docs/committee.md` proves this
-//! rule.
+//! only if the last seat that has records was *whole* by the end of its era: it had forgotten
+//! nothing, or was due to have finished sitting out. `docs/committee.md` proves this rule.
 
 use std::collections::BTreeMap;
 
-use tidemark_types::{AmendmentLog, Genesis};
+use tidemark_types::{AmendmentLog, Genesis, Rescue};
 
 use crate::{Archived, Record, RestartState};
 
@@ -20,7 +19,7 @@ pub(super) struct SeatRecords {
     /// for a process that has no seat in that era.
     restart_states: BTreeMap<u64, RestartState>,
     /// The amendments on disk. They belong to no era, so every seat starts with all of them.
-    amendments: AmendmentLog,
+    pub amendments: AmendmentLog,
 }
 
 impl SeatRecords {
@@ -46,6 +45,30 @@ impl SeatRecords {
         }
     }
 
+    /// The first era of the last rescue that this disk knows of, or 0. The operator may only have
+    /// signed it, and so promised to stay out of the eras before it.
+    pub fn rescued_era(&self) -> u64 {
+        let last = self.restart_states.keys().next_back().unwrap_or(&0);
+        last - last % Rescue::STRIDE
+    }
+
+    /// Gives the parcels of the epochs that the last rescue reopened to the seats that reopen them.
+    pub fn pass_on_parcels(&mut self, genesis: &Genesis) {
+        let Some(restart) = genesis.last_restart() else {
+            return;
+        };
+        let mut later = self.untaken.split_off(&restart.era);
+        let mut ended = Vec::from_iter(std::mem::take(&mut self.untaken).into_values().flatten());
+        for terms in &restart.schedule.open {
+            let is_parcel = |it: &mut Record| {
+                matches!(it, Record::Parcel(_)) && it.epoch() == Some(terms.epoch)
+            };
+            let records = later.entry(terms.era()).or_default();
+            records.splice(..0, ended.extract_if(.., is_parcel));
+        }
+        self.untaken = later;
+    }
+
     pub fn drop_records_before(&mut self, era: u64) {
         self.untaken.retain(|of, _| *of >= era);
     }
@@ -63,18 +86,18 @@ impl SeatRecords {
             .collect()
     }
 
-    /// Whether a seat in the next era would count as forgotten, if the handover to that era came at
-    /// this number of agreements.
+    /// Whether a seat in the next era would count as forgotten, if the present one ended at this
+    /// number of agreements.
     pub fn has_forgotten(&self, genesis: &Genesis, agreements: u64) -> bool {
         let last = self.restart_states.last_key_value();
-        !last.is_some_and(|(era, last)| was_whole(last, handover_of(genesis, *era, agreements)))
+        !last.is_some_and(|(era, last)| was_whole(last, end_of(genesis, *era, agreements)))
     }
 
     /// Whether we can be sure that this process never acted in `era`: the last earlier seat that
-    /// has records was whole at its handover.
+    /// has records was whole by the end of its era.
     fn never_acted_in(&self, genesis: &Genesis, era: u64) -> bool {
         let last = self.restart_states.range(..era).next_back();
-        last.is_some_and(|(era, last)| was_whole(last, handover_of(genesis, *era, 0)))
+        last.is_some_and(|(era, last)| was_whole(last, end_of(genesis, *era, 0)))
     }
 }
 
@@ -83,10 +106,10 @@ fn was_whole(restart_state: &RestartState, agreements: u64) -> bool {
     restart_state.archived != Archived::Forgotten && restart_state.sit_out <= agreements
 }
 
-/// The number of agreements at the handover that ends an era, or `otherwise` if there is none yet.
-fn handover_of(genesis: &Genesis, era: u64, otherwise: u64) -> u64 {
-    let handover = genesis.handovers_after(era).next();
-    handover.map_or(otherwise, |signed| signed.header.schedule.agreements)
+/// The number of agreements at the end of an era, or `otherwise` if its end is not known yet.
+fn end_of(genesis: &Genesis, era: u64, otherwise: u64) -> u64 {
+    let next = genesis.eras().iter().find(|next| next.number() > era);
+    next.map_or(otherwise, |next| next.agreements_before)
 }
 
 #[cfg(test)]
@@ -99,7 +122,7 @@ mod tests {
     use crate::fixtures::{Network, no_signatures};
     use crate::reduce::gap;
 
-    /// A genesis whose eras were handed over by the 10th agreement and by the 20th.
+    /// A genesis whose first two eras end with the 12th agreement and with the 22nd.
     fn three_eras() -> Genesis {
         let mut genesis = Network::new().genesis;
         for era in 1..=2 {
@@ -138,15 +161,15 @@ mod tests {
     }
 
     #[test]
-    fn a_seat_is_new_only_if_the_last_had_sat_out_by_its_own_handover() {
+    fn a_seat_is_new_only_if_the_last_had_sat_out_by_the_end_of_its_era() {
         let until = |sit_out| RestartState {
             sit_out,
             ..RestartState::default()
         };
-        assert_eq!(starts_whole(&[(0, until(10))])[1..], [true, true]);
+        assert_eq!(starts_whole(&[(0, until(12))])[1..], [true, true]);
         // The committee of era 0 need not know how far era 1 has got, so it vouches for no later era.
-        assert_eq!(starts_whole(&[(0, until(11))])[1..], [false, false]);
-        assert!(starts_whole(&[(0, until(11)), (1, until(20))])[2]);
+        assert_eq!(starts_whole(&[(0, until(13))])[1..], [false, false]);
+        assert!(starts_whole(&[(0, until(13)), (1, until(22))])[2]);
         let undecided = RestartState {
             archived: Archived::Forgotten,
             ..RestartState::default()

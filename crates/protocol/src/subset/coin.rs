@@ -7,8 +7,8 @@
 //! fewer reveal nothing about it. The coin is one bit of that signature's hash, so it stays unknown
 //! until at least f + 1 honest validators have sent their shares.
 //!
-//! The name consists of the genesis, the epoch, the agreement and the round, so no coin is used
-//! twice.
+//! The name consists of the era, the epoch, the agreement and the round, so no coin is used twice,
+//! even if a rescue reopens an epoch and keeps the key.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -34,7 +34,8 @@ const DOMAIN: &[u8] = b"tidemark/v1/coin";
 /// This validator's share of the coin's secret, with the public key of every share.
 #[derive(Clone)]
 pub struct CoinKey {
-    genesis: Hash,
+    /// The hash that names the era.
+    era: Hash,
     holder: ValidatorId,
     sharing: Sharing<MinSig>,
     share: Share,
@@ -78,7 +79,7 @@ impl CoinKey {
             return Err(CoinKeyError::NotMine);
         }
         Ok(Self {
-            genesis: membership.genesis_hash(),
+            era: membership.editions().committee.hash,
             holder: me,
             sharing,
             share,
@@ -96,7 +97,7 @@ impl CoinKey {
     }
 
     fn name(&self, epoch: Epoch, subject: ValidatorId, round: Round) -> Vec<u8> {
-        encode(&(self.genesis, epoch, subject, round))
+        encode(&(self.era, epoch, subject, round))
     }
 
     pub(super) fn holder(&self) -> ValidatorId {

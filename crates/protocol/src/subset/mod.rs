@@ -75,8 +75,6 @@ pub struct Subset {
     awaited: ValidatorSet,
     /// Whether anything has come in since the last step.
     has_news: bool,
-    /// Whether endorsements and early signatures are used. See [`Subset::forgo_shortcuts`].
-    takes_shortcuts: bool,
 }
 
 /// What a subset asks its validator to do.
@@ -131,18 +129,7 @@ impl Subset {
             order: Vec::new(),
             awaited: ValidatorSet::EMPTY,
             has_news: false,
-            takes_shortcuts: true,
         }
-    }
-
-    /// Turns off endorsements and early signatures, for an epoch that may have been voted on before
-    /// a rescue. Call this first.
-    ///
-    /// A liar may have kept a quorum's signatures from then. Old endorsements would deliver a
-    /// second pick of the favourite's. And if we signed a replaced batch early, we would take it
-    /// as final on its old signatures, although another may still be agreed.
-    pub fn forgo_shortcuts(&mut self) {
-        self.takes_shortcuts = false;
     }
 
     /// Replays a note after a restart. All notes come in order, before any other call.
@@ -318,9 +305,7 @@ impl Subset {
                 }
             }
         }
-        if self.takes_shortcuts {
-            self.endorsements.hear(from, ballot)?;
-        }
+        self.endorsements.hear(from, ballot)?;
         if let Some(endorsed) = self.endorsements.endorsed() {
             self.candidates[endorsed.owner.index()]
                 .broadcast
@@ -357,7 +342,7 @@ impl Subset {
             candidate.echo_if_held(&self.offered, writer);
             candidate.broadcast.advance(candidate.owner, writer);
         }
-        if let Some(favourite) = self.order.first().filter(|_| self.takes_shortcuts)
+        if let Some(favourite) = self.order.first()
             && let Some(pick) = self.candidates[favourite.index()]
                 .broadcast
                 .echoed_by(writer.me)
@@ -434,7 +419,7 @@ impl Subset {
                 candidate
                     .agreement
                     .leaning(self.writer.me)
-                    .filter(|_| place == 0 && self.takes_shortcuts)
+                    .filter(|_| place == 0)
             };
             if candidate.agreement.decision().or_else(leaning)? {
                 return Some((place, candidate));

@@ -14,8 +14,6 @@ use tidemark_types::{
 };
 
 use crate::amendments::Amendments;
-use crate::backfill::Backfill;
-use crate::catch_up::{CatchUp, CatchUpUrgency};
 use crate::check_queue::CheckQueue;
 use crate::clock::Clock;
 use crate::context::{Context, Effects, PeriodicTimer};
@@ -77,8 +75,6 @@ pub struct Validator {
     /// What we learned from the last epoch that became final.
     lessons: Lessons,
     finality: Finality,
-    catch_up: CatchUp,
-    backfill: Backfill,
     ledger: Ledger,
 }
 
@@ -106,8 +102,7 @@ impl Validator {
         let me = genesis
             .validator_with(&key.public())
             .expect("the shell has checked the key");
-        let mut ledger = Ledger::new(&genesis);
-        recent.into_iter().for_each(|batch| ledger.push(batch));
+        let ledger = Ledger::restore(&genesis, recent);
         let cx = Context {
             genesis,
             me,
@@ -119,25 +114,20 @@ impl Validator {
         };
 
         let (mut witness, mut evidence) = (Witness::default(), EvidencePool::default());
-        let (mut restart_state, mut rescued, mut open) = (None, false, Vec::new());
+        let (mut restart_state, mut open) = (None, Vec::new());
         let mut log = AmendmentLog::default();
         for record in records {
             match record {
                 Record::Amendment(signed) => _ = log.insert(signed),
                 Record::Witnessed(peer, position) => witness.see(peer, position),
                 Record::Evidence(fork) => _ = evidence.keep(*fork),
-                Record::RestartState(latest) => (restart_state, rescued) = (Some(latest), false),
-                Record::Rescued => {
-                    rescued = true;
-                    open.retain(|record| matches!(record, Record::Parcel(_)));
-                }
+                Record::RestartState(latest) => restart_state = Some(latest),
                 _ if record.epoch() >= Some(ledger.next_epoch()) => open.push(record),
                 _ => {}
             }
         }
 
-        let recovery = Recovery::new(&cx, &ledger, restart_state, rescued, nonce);
-        ledger.note_rescue(recovery.rescued_at(&cx));
+        let recovery = Recovery::new(&ledger, restart_state, nonce);
         let mut validator = Self {
             coin: Arc::new(coin),
             version,
@@ -159,8 +149,6 @@ impl Validator {
             unrestored: open,
             lessons: Lessons::default(),
             finality: Finality::default(),
-            catch_up: CatchUp::default(),
-            backfill: Backfill::default(),
             ledger,
             cx,
         };
@@ -173,7 +161,7 @@ impl Validator {
     fn open_epochs(&mut self) {
         self.unrestored
             .retain(|record| record.epoch() >= Some(self.ledger.next_epoch()));
-        let (era, silent_before) = (self.cx.era(), self.recovery.silent_before(&self.ledger));
+        let era = self.cx.era();
         for terms in self
             .ledger
             .schedule()
@@ -187,9 +175,6 @@ impl Validator {
                     return;
                 };
                 let open = place.insert(OpenEpoch::new(cx, *terms, registry, self.coin.clone()));
-                if terms.epoch < silent_before {
-                    open.subset.forgo_shortcuts();
-                }
                 let records = self
                     .unrestored
                     .extract_if(.., |it| it.epoch() == Some(terms.epoch));
@@ -315,19 +300,8 @@ impl Validator {
             JobResult::Applied(membership) => self.shared.amendments.on_applied(cx, membership),
             JobResult::Overspending(overspending) => self.desk.debts.add(overspending),
             JobResult::Reduced { .. } | JobResult::Freed => {}
-            JobResult::OldBatches(from, batches) => self.backfill.on_checked(cx, from, batches),
-            JobResult::Batches(from, mut batches) => {
-                if let Ok(batches) = &mut batches
-                    && self.recovery.is_just_rescued(&self.ledger)
-                {
-                    let is_signed_here = |hash: &_| self.finality.has_signed(hash);
-                    self.catch_up
-                        .drop_unconfirmed(cx, &self.ledger, from, batches, is_signed_here);
-                }
-                let batches = self.catch_up.on_checked(cx, &self.ledger, from, batches);
-                if self.recovery.has_started() {
-                    self.finalize(batches);
-                }
+            JobResult::Batches(..) | JobResult::OldBatches(..) => {
+                unreachable!("only the follower starts these jobs")
             }
         }
     }
@@ -336,17 +310,17 @@ impl Validator {
     /// step takes a submission as far as it can go.
     fn serve(&mut self) {
         let batches = self.finality.take_final(&self.cx, &self.ledger);
-        self.finalize(batches);
+        let batches: Vec<_> = batches.into_iter().map(Arc::new).collect();
+        self.move_past(&batches);
+        self.cx.out.writes.batches.extend(batches);
 
         let (cx, shared) = (&mut self.cx, &mut self.shared);
-        let silent_before = self.recovery.silent_before(&self.ledger);
         let mut space = DeskInputs {
             epochs: &mut self.epochs,
             ledger: &self.ledger,
             peers: &mut shared.peers,
             tails: &shared.tails,
             closed_late: self.lessons.closed_late,
-            silent_before,
         };
         self.desk.advance(cx, &mut space);
 
@@ -357,12 +331,7 @@ impl Validator {
                 open.subset
                     .rank(&self.ledger.order(cx.genesis.era()).validators);
             }
-            open.seal_if_due(
-                cx,
-                shared,
-                (&self.ledger, self.lessons),
-                open.epoch < silent_before,
-            );
+            open.seal_if_due(cx, shared, &self.ledger, self.lessons);
             open.carry(cx, shared);
             open.agree(cx, &mut shared.peers);
         }
@@ -375,27 +344,8 @@ impl Validator {
         }
     }
 
-    /// Accepts batches as final. This writes them, drops their epochs' state, opens the next
-    /// epochs, and lets the write-ahead log be pruned.
-    fn finalize(&mut self, batches: Vec<FinalBatch>) {
-        if batches.is_empty() {
-            return;
-        }
-        let batches: Vec<_> = batches.into_iter().map(Arc::new).collect();
-        self.move_past(&batches);
-        let cx = &mut self.cx;
-        cx.out.writes.batches.extend(batches);
-        self.witness.write_all(cx);
-        self.shared
-            .evidence
-            .all()
-            .for_each(|evidence| cx.write(Record::Evidence(Box::new(evidence))));
-        cx.out.writes.prune_below = Some(self.ledger.next_epoch());
-    }
-
-    /// Does all that `finalize` does except the writes, so it also serves for batches that someone
-    /// else stores. Writes advance our position, which must not move until recovery has finished
-    /// starting.
+    /// Accepts batches as final: drops their epochs' state, opens the next epochs, and lets the
+    /// write-ahead log be pruned.
     fn move_past(&mut self, batches: &[Arc<FinalBatch>]) {
         let (cx, next_epoch) = (&mut self.cx, self.ledger.next_epoch());
         for batch in batches.iter().filter(|batch| batch.epoch() >= next_epoch) {
@@ -422,23 +372,22 @@ impl Validator {
         if self.ledger.next_epoch() > next_epoch {
             self.finality.on_final(&self.ledger);
             self.open_epochs();
+            // Pruning takes writes that advance our position, which must not move until recovery has
+            // finished starting.
+            if self.recovery.has_started() {
+                self.prune();
+            }
         }
     }
 
-    /// Asks for the batches that we have missed, and once we are up to date, for older ones.
-    fn fetch_batches(&mut self) {
-        let (cx, peers, ledger) = (&mut self.cx, &mut self.shared.peers, &self.ledger);
-        let haste = match self.phase {
-            Phase::Serving if peers.past(cx, ledger.first_open().next()).is_empty() => {
-                CatchUpUrgency::Voting
-            }
-            _ if self.recovery.is_far_behind(ledger) => CatchUpUrgency::FarBehind,
-            _ => CatchUpUrgency::Behind,
-        };
-        self.catch_up.advance(cx, peers, ledger, haste);
-        if !self.is_behind() {
-            self.backfill.advance(&mut self.cx, &mut self.shared.peers);
+    /// Writes again the records that belong to no epoch, so that all older ones may be dropped.
+    fn prune(&mut self) {
+        let cx = &mut self.cx;
+        self.witness.write_all(cx);
+        for evidence in self.shared.evidence.all() {
+            cx.write(Record::Evidence(Box::new(evidence)));
         }
+        cx.out.writes.prune_below = Some(self.ledger.next_epoch());
     }
 
     /// Whether f + 1 peers are more than one batch ahead.
@@ -514,7 +463,7 @@ impl Validator {
                 Record::Witnessed(..) | Record::RestartState(_) | Record::Amendment(_)
             )
         };
-        if !writes.batches.is_empty() || writes.records.iter().any(binding) {
+        if writes.prune_below.is_some() || writes.records.iter().any(binding) {
             self.witness.write_moved(cx);
             self.recovery.bind(cx, &self.ledger);
         }
@@ -524,7 +473,6 @@ impl Validator {
             messages,
             replies,
             serves,
-            old_batches,
             jobs,
             events,
             wake_at,
@@ -557,8 +505,8 @@ impl Validator {
             packets,
             replies,
             serves,
-            old_batches,
             muted,
+            ..Output::default()
         };
         let wake_at = wake_at.expect("a heartbeat is always to come");
         Step {
@@ -588,7 +536,8 @@ impl Machine for Validator {
                 self.desk
                     .admit(&mut self.cx, &self.epochs, request, refusal);
             }
-            Input::WantOldBatches(epochs) => self.backfill.want(&epochs),
+            Input::AskBatches(peer, epoch) => self.cx.send(peer, Message::AskBatches(epoch)),
+            Input::BadHistory(from) => self.cx.blame(from, Fault::BadHistory),
             Input::Amendment(signed) => self.shared.amendments.on_handed(&mut self.cx, signed),
             Input::Applied(signed) => self.shared.amendments.on_named(signed),
             Input::Final(batches) => self.move_past(&batches),
@@ -629,9 +578,6 @@ impl Machine for Validator {
         if phase == Phase::Serving {
             self.serve();
         }
-        if self.recovery.has_started() {
-            self.fetch_batches();
-        }
         self.shared
             .amendments
             .fetch_missing(&mut self.cx, &mut self.shared.peers);
@@ -656,6 +602,7 @@ impl Machine for Validator {
             next_epoch: self.ledger.next_epoch(),
             clock_epoch: cx.genesis.epoch_at(self.clock.unix_ms(now)),
             clock_correction_ms: self.clock_error_ms,
+            patience_ms: peers.patience_ms(cx),
             open: self.ledger.schedule().open.clone(),
             waiting: self.desk.waiting(),
             jam: self.desk.jams.proof(cx),

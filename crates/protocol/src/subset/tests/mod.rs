@@ -8,7 +8,6 @@ mod mesh;
 mod patient;
 mod picks;
 mod plot;
-mod rescued;
 mod world;
 
 use std::num::NonZeroU32;

@@ -1,4 +1,4 @@
-//! An old batch that the backfill has fetched from a peer, for the shell to store in the archive.
+//! An old batch that the backfill has fetched, for the shell to store in the archive.
 
 use std::sync::Arc;
 
@@ -20,11 +20,6 @@ impl OldBatch {
     /// Its epoch.
     pub fn epoch(&self) -> Epoch {
         self.signed.header.epoch
-    }
-
-    /// Whether this batch directly follows `other` in the chain of batches.
-    pub fn follows(&self, other: &Self) -> bool {
-        self.signed.header.previous == other.signed.header.hash()
     }
 }
 

@@ -1,0 +1,483 @@
+//! The *follower* keeps a process's copy of the chain of final batches. It alone decides which
+//! batches to fetch, skip, keep and believe, for validators, newcomers and observers alike.
+//!
+//! - **Believe.** A batch is proved by a quorum's signatures, in the era of its epoch. So any
+//!   [source](sources) will do: a peer, a validator's API, or the anchor log. The eras are proved by
+//!   their [handovers](Genesis::believe).
+//! - **Fetch.** The next batch is fetched if no seat is about to make it.
+//! - **Skip.** Voting needs only the batches from the [floor](tidemark_types::Schedule::floor) of
+//!   the newest header on. A process that is far behind, or that cannot get its next batch, skips to
+//!   the floor of a verified header. The [backfill] later fetches what it skipped.
+//! - **Keep.** Nothing is deleted at or above our own floor, since a peer may skip to it.
+//!
+//! `docs/protocol.md` shows why a batch that is needed can always be had.
+
+mod backfill;
+mod old_batch;
+mod query;
+mod sources;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidemark_types::{
+    AmendmentKind, AmendmentLog, Edition, Epoch, FinalBatch, Genesis, Handover, Invalid,
+    MissingAmendments, News, PublicKey, SignedHeader, Teller, ValidatorId, ValidatorSet,
+};
+
+use self::backfill::Backfill;
+pub use self::old_batch::OldBatch;
+pub use self::query::{HistorySetup, Query, Server};
+pub(crate) use self::sources::Source;
+use self::sources::{Search, Sources};
+use crate::job::{Job, Work};
+use crate::ledger::Ledger;
+use crate::{Mark, Now, Serve, Tuning};
+
+/// A process that is up to this many epochs below the floor fetches them in order, so that its
+/// archive has no hole. One that is further behind skips.
+const MOST_MISSED: u32 = 100;
+
+pub(crate) struct Follower {
+    genesis: Arc<Genesis>,
+    ledger: Ledger,
+    tuning: Tuning,
+    keep_epochs: Option<u64>,
+    /// The eras before this one are over, though we may not hold the handovers that say so.
+    ended_before: u64,
+    sources: Sources,
+    /// The highest verified header that a source has shown us.
+    shown: Option<Arc<SignedHeader>>,
+    /// The first epoch that the anchor log lacked when it last answered.
+    anchored: Epoch,
+    keep_from: Epoch,
+    /// The search for the batch that we need next, if a source has it.
+    catching_up: Option<Search>,
+    /// Whether that batch was known to exist, and not only said to, when we last looked.
+    was_sure: bool,
+    backfill: Backfill,
+    /// We hold every amendment of the registry up to this one.
+    registry_held: Edition,
+    timers: Timers,
+    pub out: Findings,
+}
+
+/// When each of the follower's chores is next due, by the steady clock.
+#[derive(Default)]
+struct Timers {
+    step: u64,
+    poll: u64,
+    amendments: u64,
+    introductions: u64,
+}
+
+/// What the follower has decided, for the process to carry out.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// New links of the chain, which go to the disk and to every seat.
+    pub handovers: Vec<Handover>,
+    pub batches: Vec<Arc<FinalBatch>>,
+    pub old_batches: Vec<Vec<OldBatch>>,
+    /// The requests for batches that the seats should send: the era, the peer and the first epoch.
+    pub asks: Vec<(u64, ValidatorId, Epoch)>,
+    pub queries: Vec<(Server, Query)>,
+    pub introductions: Vec<(u64, ValidatorId)>,
+    /// The peers that sent something false, with their eras.
+    pub blamed: Vec<(u64, ValidatorId)>,
+    pub jobs: Vec<Job>,
+    pub marks: Vec<Mark>,
+}
+
+/// How the process's seats are doing.
+pub(crate) struct Seating {
+    /// The peers of each seat, by era.
+    pub peers: Vec<(u64, ValidatorSet)>,
+    /// Whether a seat in the next epoch's era is voting with a quorum. If not, peers cannot be
+    /// relied on: their era may have ended while we were away.
+    pub is_voting: bool,
+    /// How long a quorum of peers may take to answer.
+    pub patience_ms: u64,
+}
+
+impl Follower {
+    pub fn new(
+        genesis: Arc<Genesis>,
+        recent: Vec<Arc<FinalBatch>>,
+        (key, ended_before): (Option<PublicKey>, u64),
+        setup: HistorySetup,
+        tuning: Tuning,
+    ) -> Self {
+        Self {
+            ledger: Ledger::restore(&genesis, recent),
+            tuning,
+            keep_epochs: setup.keep_epochs,
+            ended_before,
+            backfill: Backfill::new(setup.without_entries),
+            sources: Sources::new(&genesis, key, setup, tuning),
+            shown: None,
+            anchored: Epoch(0),
+            keep_from: Epoch(0),
+            catching_up: None,
+            was_sure: false,
+            registry_held: genesis.editions().registry,
+            timers: Timers::default(),
+            out: Findings::default(),
+            genesis,
+        }
+    }
+
+    /// The network, with every era that is known.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The archive may delete the batches before this epoch.
+    pub fn keep_from(&self) -> Epoch {
+        self.keep_from
+    }
+
+    /// The first epoch that is not known to be final anywhere.
+    fn known_end(&self) -> Epoch {
+        let shown = self.shown.as_ref().map(|it| it.header.epoch.next());
+        shown.unwrap_or_default().max(self.ledger.next_epoch())
+    }
+
+    /// The oldest era whose committee may still be needed. A committee is no longer needed once a
+    /// later one has signed a batch, because a quorum of the later one then holds everything since
+    /// that batch's floor. A handover that a later committee has signed is such a batch.
+    pub fn oldest_at_work(&self) -> u64 {
+        let last_signers = self.genesis.at(self.known_end().minus(1));
+        let before_newest = self.genesis.eras().iter().rev().nth(1);
+        let rescued = self.genesis.last_restart().map_or(0, |it| it.era);
+        let handed_over = before_newest.map_or(0, |era| era.number());
+        last_signers.number().max(handed_over).max(rescued)
+    }
+
+    /// The eras before this one are over for good, since no rescue can go back to them.
+    pub fn oldest_in_anchor_log(&self) -> u64 {
+        self.genesis.at(self.anchored.minus(1)).number()
+    }
+
+    /// The validators of the newest era that have lately said how far they have got.
+    pub fn answered(&self, now: Now) -> ValidatorSet {
+        self.sources.members_heard(now.steady_ms)
+    }
+
+    /// Whether we lack at most the newest batch. To know that we must hear f + 1 validators, since
+    /// one of those is honest.
+    pub fn is_current(&self, now: Now) -> bool {
+        self.knows_every_ended_era()
+            && self.answered(now).len() > self.genesis.newest().membership.committee().faults()
+            && self.is_near_the_end()
+    }
+
+    fn is_near_the_end(&self) -> bool {
+        self.known_end() <= self.ledger.next_epoch().next()
+    }
+
+    pub fn knows_every_ended_era(&self) -> bool {
+        self.genesis.newest().number() >= self.ended_before
+    }
+
+    /// Adds verified batches to the chain. Those that it has already are ignored.
+    pub fn append(&mut self, batches: impl IntoIterator<Item = Arc<FinalBatch>>) {
+        for batch in batches {
+            if batch.epoch() >= self.ledger.next_epoch() {
+                if self.genesis.is_news(&batch.signed) {
+                    self.learn(
+                        &[Handover::Batch(batch.signed.clone())],
+                        Teller::Other(None),
+                    );
+                }
+                self.ledger.push(batch.clone());
+                self.out.batches.push(batch);
+                self.timers.step = 0;
+            }
+        }
+    }
+
+    fn learn(&mut self, handovers: &[Handover], teller: Teller) {
+        let mut genesis = Genesis::clone(&self.genesis);
+        let believed = genesis.believe(handovers, teller);
+        if !believed.is_empty() {
+            self.sources.set_servers(&genesis);
+            self.genesis = Arc::new(genesis);
+            self.out.handovers.extend(believed);
+            self.timers.step = 0;
+        }
+    }
+
+    /// Notes the first epoch that a peer says is not final there.
+    pub fn on_heartbeat(&mut self, now: Now, peer: Source, next_epoch: Epoch) {
+        self.sources.hear(now.steady_ms, peer, next_epoch);
+        if next_epoch > self.ledger.next_epoch() && self.catching_up.is_none() {
+            self.timers.step = 0;
+        }
+    }
+
+    /// Takes in a source's news, or a stranger's if there is no source.
+    pub fn on_news(&mut self, now: Now, from: Option<Source>, news: &News) {
+        if from.as_ref().is_some_and(|it| !self.sources.admit_news(it)) {
+            return;
+        }
+        let (latest, is_log) = (news.latest.as_deref(), from == Some(Source::LOG));
+        let teller = if is_log {
+            Teller::Log
+        } else {
+            Teller::Other(latest)
+        };
+        self.learn(&news.handovers, teller);
+
+        let end = latest.map_or(Epoch(0), |it| it.header.epoch.next());
+        if let Some(latest) = latest.filter(|_| end > self.known_end()) {
+            if let Err(why) = latest.verify(&self.genesis) {
+                return from.into_iter().for_each(|it| self.blame(it, why));
+            }
+            self.shown.clone_from(&news.latest);
+        }
+        if is_log {
+            self.anchored = end;
+        }
+        if let Some(server @ Source::Server(_)) = from {
+            self.sources.hear(now.steady_ms, server, end);
+        }
+        self.timers.step = 0;
+    }
+
+    /// Takes in an answer that should begin with this epoch, and is empty if its source lacks that.
+    /// Each answer is verified by a job of its own, so that none waits for another.
+    pub fn on_batches(&mut self, from: Source, first: Epoch, batches: Vec<Vec<u8>>) {
+        if !self.sources.admit_batches(&from) {
+            return;
+        }
+        // Decoding makes a batch's entries about twenty times larger, and a liar could fill an
+        // answer with copies of a real batch. So the size is checked first.
+        if !Serve::fits(&batches) {
+            return self.blame(from, Invalid::Encoding);
+        }
+        let work = match batches {
+            none if none.is_empty() => return self.pass_over(&from, first),
+            batches if self.backfill.wants(first) => Work::CheckOldBatches(from, first, batches),
+            batches if self.may_begin_with(first) => Work::CheckBatches(from, first, batches),
+            _ => return self.pass_over(&from, first),
+        };
+        self.out.jobs.push(Job::new(self.genesis.clone(), work));
+    }
+
+    /// Whether we can use a run of batches that begins here. While we are skipping, that is any
+    /// epoch up to the floor that we aim for. An earlier one may answer an earlier request, and if
+    /// nobody has what follows it, we only have to skip again.
+    fn may_begin_with(&self, first: Epoch) -> bool {
+        let next = self.ledger.next_epoch();
+        let aim = self.catching_up.as_ref().map_or(next, |it| it.epoch);
+        (next..=aim.max(next)).contains(&first)
+    }
+
+    /// Appends as much of a verified answer as continues the chain.
+    pub fn on_checked(
+        &mut self,
+        from: Source,
+        first: Epoch,
+        run: Result<Vec<FinalBatch>, Invalid>,
+    ) {
+        let mut run = match run {
+            Ok(run) => run,
+            Err(why) => {
+                self.pass_over(&from, first);
+                return self.blame(from, why);
+            }
+        };
+        // Anyone can strip a batch of its entries, and no batch that voting needs has lost them.
+        run.truncate(run.iter().take_while(|it| !it.is_hollow()).count());
+        run.retain(|batch| batch.epoch() >= self.ledger.next_epoch());
+        if !run.first().is_some_and(|it| self.may_go_on_with(it)) {
+            return self.pass_over(&from, first);
+        }
+        self.sources.thank(&from);
+        self.out.marks.push(Mark::CaughtUp);
+        self.append(run.into_iter().map(Arc::new));
+    }
+
+    fn may_go_on_with(&self, batch: &FinalBatch) -> bool {
+        let header = batch.header();
+        if header.epoch == self.ledger.next_epoch() {
+            return header.previous == self.ledger.previous();
+        }
+        // A skip must not pass over a handover that we do not know of.
+        let is_known = header.schedule.newest().era() <= self.genesis.newest().number();
+        self.may_begin_with(header.epoch) && (is_known || self.genesis.is_news(&batch.signed))
+    }
+
+    /// Hands the shell as much of a verified answer as belongs in a hole of the archive.
+    pub fn on_old_checked(
+        &mut self,
+        from: Source,
+        first: Epoch,
+        run: Result<Vec<OldBatch>, Invalid>,
+    ) {
+        let giver = self.sources.member(&from);
+        match run.map(|run| self.backfill.take(&self.genesis, giver, run)) {
+            Ok(run) if !run.is_empty() => {
+                self.sources.thank(&from);
+                self.out.marks.push(Mark::Backfilled);
+                self.out.old_batches.push(run);
+            }
+            refused => {
+                self.pass_over(&from, first);
+                refused
+                    .err()
+                    .into_iter()
+                    .for_each(|why| self.blame(from.clone(), why));
+            }
+        }
+    }
+
+    /// Replaces the list of the epochs that the archive lacks or cannot read.
+    pub fn on_missing(&mut self, missing: Vec<Range<u64>>) {
+        self.backfill.set_missing(missing);
+        self.timers.step = 0;
+    }
+
+    /// Stops waiting for a source whose answer was of no use.
+    fn pass_over(&mut self, from: &Source, epoch: Epoch) {
+        let searches = self.catching_up.iter_mut().chain(self.backfill.searches());
+        searches
+            .filter(|search| search.epoch == epoch)
+            .for_each(|search| search.pass_over(from));
+        self.timers.step = 0;
+    }
+
+    fn blame(&mut self, source: Source, why: Invalid) {
+        // An honest source may know of a handover that we have yet to hear of.
+        if why != Invalid::Era {
+            self.sources.forget(&source);
+            if let Source::Peer(era, peer) = source {
+                self.out.blamed.push((era, peer));
+            }
+        }
+    }
+
+    /// The amendments of the registry that the last batch names and that we lack.
+    pub fn missing_amendments(&mut self, log: &AmendmentLog) -> Option<MissingAmendments> {
+        let named = self.ledger.schedule().newest().editions;
+        let held = named.with(AmendmentKind::Registry, self.registry_held);
+        let missing = log.path(held, named).err();
+        if missing.is_none() {
+            self.registry_held = named.registry;
+        }
+        missing
+    }
+
+    /// Notes that some amendments have come, so that the rest are asked for at once.
+    pub fn on_amendments(&mut self) {
+        (self.timers.amendments, self.timers.step) = (0, 0);
+    }
+
+    /// The steady time at which [`step`](Self::step) next has anything to do.
+    pub fn due_at(&self) -> u64 {
+        self.timers.step
+    }
+
+    /// Sends the requests that are due.
+    pub fn step(&mut self, now: Now, seating: &Seating, amendments: &AmendmentLog) {
+        let (ms, tuning) = (now.steady_ms, self.tuning);
+        // The seats step at each heartbeat of the time of day, so this needs no wake-up of its own.
+        self.timers.step = ms + tuning.heartbeat_ms - now.unix_ms % tuning.heartbeat_ms;
+        self.sources.retain_peers(seating);
+
+        let after = self.genesis.newest().number();
+        for server in self.sources.due_for_news(ms, seating.is_voting) {
+            self.out.queries.push((server, Query::News { after }));
+        }
+        if is_due(&mut self.timers.introductions, ms, tuning.silence_ms) {
+            self.out.introductions = self.sources.unheard(ms, seating);
+        }
+        if !self.knows_every_ended_era() || !self.sources.has_been_informed(ms, &self.genesis) {
+            return;
+        }
+
+        self.catch_up(now, seating);
+        self.raise_keep_from();
+        if self.is_near_the_end() {
+            let (kept, sources) = (self.keep_from..self.ledger.next_epoch(), &mut self.sources);
+            self.backfill
+                .advance(ms, &self.genesis, kept, sources, &mut self.out);
+        }
+        if let Some(missing) = self.missing_amendments(amendments)
+            && is_due(&mut self.timers.amendments, ms, tuning.silence_ms)
+        {
+            for server in self.sources.for_amendments(ms) {
+                self.out.queries.push((server, Query::Amendments(missing)));
+            }
+        }
+    }
+
+    /// Asks for the next batch that we need, if we should.
+    fn catch_up(&mut self, now: Now, seating: &Seating) {
+        let (ms, next) = (now.steady_ms, self.ledger.next_epoch());
+        let faults = self.genesis.newest().membership.committee().faults();
+        let reports = |epoch| self.sources.peers_past(ms, epoch).count();
+        let is_sure = self.known_end() > next || reports(next) > faults;
+        // Liars may have had us searching for a batch before it existed. We then start afresh.
+        let was_sure = std::mem::replace(&mut self.was_sure, is_sure);
+        self.catching_up
+            .take_if(|search| search.epoch < next || is_sure && !was_sure);
+        if !is_sure && reports(next) == 0 {
+            self.catching_up = None;
+            // With no peers to say when the batch is final, we keep asking once its epoch is over.
+            if !seating.is_voting
+                && self.genesis.cutoff_ms(next) <= now.unix_ms
+                && is_due(&mut self.timers.poll, ms, self.tuning.heartbeat_ms)
+            {
+                self.sources.poll(ms, next, &mut self.out);
+            }
+            return;
+        }
+
+        // A validator that is voting is usually about to finish the batch itself.
+        let is_close = reports(self.ledger.first_open().next()) <= faults;
+        let wait_ms = u64::from(seating.is_voting && is_close) * seating.patience_ms;
+        let search = self
+            .catching_up
+            .get_or_insert_with(|| Search::new(next, ms + wait_ms));
+        // The aim moves only when a request has failed. If it moved with every new header, a
+        // process on a slow link would never finish fetching a batch.
+        let floor = self.shown.as_ref().map(|it| it.header.schedule.floor);
+        if let Some(floor) = floor.filter(|floor| *floor > search.epoch)
+            && (floor > search.epoch.plus(MOST_MISSED) || search.has_failed(ms))
+        {
+            *search = Search::new(floor, ms);
+        }
+        let holders = self.sources.holders(ms, search.epoch, !seating.is_voting);
+        for source in search.next_wave(ms, holders, 2 * seating.patience_ms, faults + 1) {
+            self.sources.ask(ms, source, search.epoch, &mut self.out);
+        }
+        if search.due_at() > ms {
+            self.timers.step = self.timers.step.min(search.due_at());
+        }
+    }
+
+    /// Lets go of the batches that the operator does not want, once neither a peer nor the anchor
+    /// log can need them.
+    fn raise_keep_from(&mut self) {
+        let unwanted = |keep| Epoch(self.ledger.next_epoch().0.saturating_sub(keep));
+        let unwanted = self.keep_epochs.map_or(Epoch(0), unwanted);
+        let unneeded = self.ledger.schedule().floor.min(self.anchored);
+        self.keep_from = self.keep_from.max(unwanted.min(unneeded));
+    }
+}
+
+/// Whether a periodic chore is due. If so, it is next due a period from now.
+fn is_due(at: &mut u64, now_ms: u64, period_ms: u64) -> bool {
+    let is_due = now_ms >= *at;
+    if is_due {
+        *at = now_ms + period_ms;
+    }
+    is_due
+}

@@ -1,0 +1,41 @@
+//! The follower's settings, and the questions that it has the shell ask over HTTP.
+
+use tidemark_types::{Epoch, MissingAmendments};
+
+/// Where a process looks for batches besides its peers, and which of them it keeps.
+#[derive(Clone, Debug, Default)]
+pub struct HistorySetup {
+    /// The API of each validator of the genesis, in its order, if the operator has given them.
+    /// Amendments give those of the validators that join later.
+    pub founders: Vec<String>,
+    /// The URLs of observers to ask before any validator.
+    pub preferred: Vec<String>,
+    /// How many of the latest epochs' batches to keep, if not all.
+    pub keep_epochs: Option<u64>,
+    /// Whether to take a batch from before a rescue without its entries, if no source has them.
+    pub without_entries: bool,
+}
+
+/// A server with the public API.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Server {
+    /// The anchor log that the operator has named.
+    Log,
+    /// A validator or an observer.
+    Url(String),
+}
+
+/// A question for a server. The shell passes its answer on unverified, as a
+/// [`ShellInput`](crate::ShellInput).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Query {
+    /// Its latest header, and its handovers.
+    News {
+        /// The newest era that we know.
+        after: u64,
+    },
+    /// Its batches from this epoch on, until the answer [is full](crate::Serve::is_full).
+    Batches(Epoch),
+    /// Amendments that a final header names.
+    Amendments(MissingAmendments),
+}

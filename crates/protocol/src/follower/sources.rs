@@ -1,0 +1,387 @@
+//! The places from which batches can be had, and the order in which to try them.
+//!
+//! A source is a peer or a server. Each says how far it has got: a peer in its heartbeats, and a
+//! server when we ask for its news. None is trusted, and none can hold us up for long. A [`Search`]
+//! asks more of them each time that it waits in vain, and those that kept us waiting are asked last.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_types::{Epoch, Genesis, Member, PublicKey, ValidatorId, ValidatorSet};
+
+use super::{Findings, HistorySetup, Query, Seating, Server};
+use crate::Tuning;
+
+/// After this many waves in a row, a search's wait stops doubling.
+const MOST_DOUBLINGS: u32 = 2;
+/// How many unanswered requests are remembered for one source.
+const MOST_OWED: u8 = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Source {
+    /// A peer of our seat in this era.
+    Peer(u64, ValidatorId),
+    Server(Server),
+}
+
+impl Source {
+    pub const LOG: Self = Self::Server(Server::Log);
+}
+
+pub(super) struct Sources {
+    all: BTreeMap<Source, SourceState>,
+    setup: HistorySetup,
+    key: Option<PublicKey>,
+    /// The number of the newest era.
+    era: u64,
+    silence_ms: u64,
+    /// How often a server that answers is asked for its news.
+    news_ms: u64,
+    is_informed: bool,
+}
+
+#[derive(Default)]
+struct SourceState {
+    /// A server's number in the newest era, if it is a validator there.
+    member: Option<ValidatorId>,
+    /// When it last said how far it has got, and the first epoch that it then lacked.
+    heard: Option<(u64, Epoch)>,
+    /// When a server was last asked for its news.
+    news_asked_at: Option<u64>,
+    /// When it was last asked for batches or amendments, and what came of that.
+    asked_at: Option<u64>,
+    standing: Standing,
+    /// How many answers we will read from it. Each costs us signature checks.
+    owes_batches: u8,
+    owes_news: bool,
+}
+
+/// What came of our last request to a source, from best to worst.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    #[default]
+    Helpful,
+    Unhelpful,
+    Silent,
+}
+
+impl Sources {
+    pub fn new(
+        genesis: &Genesis,
+        key: Option<PublicKey>,
+        setup: HistorySetup,
+        tuning: Tuning,
+    ) -> Self {
+        let mut sources = Self {
+            all: BTreeMap::new(),
+            setup,
+            key,
+            era: 0,
+            silence_ms: tuning.silence_ms,
+            news_ms: tuning.silence_ms.max(genesis.charter().epoch_ms.into()),
+            is_informed: false,
+        };
+        sources.set_servers(genesis);
+        sources
+    }
+
+    /// Lists the servers: the anchor log, those that the operator prefers, and the validators of the
+    /// last two eras.
+    pub fn set_servers(&mut self, genesis: &Genesis) {
+        let newest = &genesis.newest().membership;
+        let founders = genesis.charter().validators.iter();
+        let founders = founders.zip(&self.setup.founders);
+        let url = |url: &String| Server::Url(url.clone());
+        let mut servers = BTreeMap::from([(Server::Log, None)]);
+        servers.extend(self.setup.preferred.iter().map(|it| (url(it), None)));
+        for era in genesis.eras().iter().rev().take(2).rev() {
+            let council = era.membership.council();
+            let api = |member: &Member| {
+                let founder = founders.clone().find(|(it, _)| *it == member);
+                let contact = council.contact(&member.name).map(|it| &it.api);
+                contact.or(founder.map(|(_, url)| url))
+            };
+            let others = council.validators.iter();
+            for member in others.filter(|it| Some(it.key) != self.key) {
+                servers.extend(api(member).map(|it| (url(it), newest.validator_with(&member.key))));
+            }
+        }
+        self.era = genesis.newest().number();
+        self.all
+            .retain(|it, _| !matches!(it, Source::Server(it) if !servers.contains_key(it)));
+        for (server, member) in servers {
+            self.all.entry(Source::Server(server)).or_default().member = member;
+        }
+    }
+
+    /// Drops the peers of the seats that have ended.
+    pub fn retain_peers(&mut self, seating: &Seating) {
+        let is_seated = |era: &u64| seating.peers.iter().any(|(seated, _)| seated == era);
+        self.all
+            .retain(|it, _| !matches!(it, Source::Peer(era, _) if !is_seated(era)));
+    }
+
+    pub fn hear(&mut self, now_ms: u64, source: Source, next_epoch: Epoch) {
+        self.all.entry(source).or_default().heard = Some((now_ms, next_epoch));
+    }
+
+    /// Takes a source that has lied for one that we do not hear.
+    pub fn forget(&mut self, source: &Source) {
+        self.change(source, |state| state.heard = None);
+    }
+
+    /// Notes that a source gave what we asked for.
+    pub fn thank(&mut self, source: &Source) {
+        self.change(source, |state| state.standing = Standing::Helpful);
+    }
+
+    /// Whether we asked for this news.
+    pub fn admit_news(&mut self, source: &Source) -> bool {
+        self.change(source, |state| std::mem::take(&mut state.owes_news))
+    }
+
+    /// Whether we asked for these batches.
+    pub fn admit_batches(&mut self, source: &Source) -> bool {
+        self.change(source, |state| {
+            let is_owed = state.owes_batches > 0;
+            if is_owed {
+                (state.owes_batches, state.standing) =
+                    (state.owes_batches - 1, Standing::Unhelpful);
+            }
+            is_owed
+        })
+    }
+
+    fn change<T: Default>(
+        &mut self,
+        source: &Source,
+        how: impl FnOnce(&mut SourceState) -> T,
+    ) -> T {
+        self.all.get_mut(source).map(how).unwrap_or_default()
+    }
+
+    /// The number of a source in the newest era, if it is a validator there.
+    pub fn member(&self, source: &Source) -> Option<ValidatorId> {
+        match source {
+            Source::Peer(era, peer) => (*era == self.era).then_some(*peer),
+            Source::Server(_) => self.all.get(source)?.member,
+        }
+    }
+
+    /// The sources that we have heard lately, and the first epoch that each lacked.
+    fn heard(&self, now_ms: u64) -> impl Iterator<Item = (&Source, Epoch)> {
+        self.all.iter().filter_map(move |(source, state)| {
+            let (at, next_epoch) = state.heard?;
+            let lasts_ms = match source {
+                Source::Peer(..) => self.silence_ms,
+                Source::Server(_) => self.news_ms + self.silence_ms,
+            };
+            (now_ms < at + lasts_ms).then_some((source, next_epoch))
+        })
+    }
+
+    pub fn members_heard(&self, now_ms: u64) -> ValidatorSet {
+        let heard = self.heard(now_ms);
+        heard.filter_map(|(it, _)| self.member(it)).collect()
+    }
+
+    /// The peers that have reported this epoch as final.
+    pub fn peers_past(&self, now_ms: u64, epoch: Epoch) -> impl Iterator<Item = &Source> {
+        let is_past =
+            move |(it, next): &(&Source, _)| matches!(it, Source::Peer(..)) && epoch < *next;
+        self.heard(now_ms).filter(is_past).map(|(it, _)| it)
+    }
+
+    /// Whether, since this start, we have heard someone who would have told us of a rescue. Until
+    /// then, a liar could be the first to answer, with a batch that the rescue replaced.
+    pub fn has_been_informed(&mut self, now_ms: u64, genesis: &Genesis) -> bool {
+        let is_named = |(it, _): (&Source, _)| *it == Source::LOG || self.is_preferred(it);
+        let faults = genesis.newest().membership.committee().faults();
+        self.is_informed = self.is_informed
+            || self.members_heard(now_ms).len() > faults
+            || self.heard(now_ms).any(is_named);
+        self.is_informed
+    }
+
+    fn is_preferred(&self, source: &Source) -> bool {
+        matches!(source, Source::Server(Server::Url(url)) if self.setup.preferred.contains(url))
+    }
+
+    /// The servers to ask for their news now. Each is asked once an epoch, and sooner if it did not
+    /// answer. A validator that is voting has its peers, but must still hear from the anchor log
+    /// whether its era has ended.
+    pub fn due_for_news(&mut self, now_ms: u64, is_voting: bool) -> Vec<Server> {
+        let mut due = Vec::new();
+        for (source, state) in &mut self.all {
+            let Source::Server(server) = source else {
+                continue;
+            };
+            let is_log = *server == Server::Log;
+            let period_ms = if state.owes_news || is_log && !is_voting {
+                self.silence_ms
+            } else {
+                self.news_ms
+            };
+            if (is_log || !is_voting)
+                && state
+                    .news_asked_at
+                    .is_none_or(|at| now_ms >= at + period_ms)
+            {
+                (state.news_asked_at, state.owes_news) = (Some(now_ms), true);
+                due.push(server.clone());
+            }
+        }
+        due
+    }
+
+    /// The peers that we do not hear, in the eras that they may not know of.
+    pub fn unheard(&self, now_ms: u64, seating: &Seating) -> Vec<(u64, ValidatorId)> {
+        let heard: BTreeSet<_> = self.heard(now_ms).map(|(source, _)| source).collect();
+        let later = seating.peers.iter().filter(|(era, _)| *era > 0);
+        let peers = later.flat_map(|(era, peers)| peers.iter().map(|peer| (*era, peer)));
+        peers
+            .filter(|(era, peer)| !heard.contains(&Source::Peer(*era, *peer)))
+            .collect()
+    }
+
+    /// The sources that may have an epoch's whole batch, best first. What a server last said may be
+    /// an epoch old, so it may have more by now.
+    pub fn holders(&self, now_ms: u64, epoch: Epoch, with_servers: bool) -> Vec<Source> {
+        let servers = self.servers(now_ms).filter(|_| with_servers);
+        self.best_first(self.peers_past(now_ms, epoch).chain(servers))
+    }
+
+    /// Every server that may have an epoch's batch, including those that a voting validator has not
+    /// been asking for news.
+    pub fn all_servers(&self) -> Vec<Source> {
+        let is_url = |it: &&Source| matches!(it, Source::Server(Server::Url(_)));
+        self.best_first(self.all.keys().filter(is_url))
+    }
+
+    fn servers(&self, now_ms: u64) -> impl Iterator<Item = &Source> {
+        let heard = self.heard(now_ms).map(|(source, _)| source);
+        heard.filter(|it| matches!(it, Source::Server(Server::Url(_))))
+    }
+
+    /// Sorts sources. Equally good ones take turns, since each limits how often it answers us.
+    fn best_first<'a>(&self, sources: impl Iterator<Item = &'a Source>) -> Vec<Source> {
+        let mut sources: Vec<_> = sources.cloned().collect();
+        sources.sort_by_cached_key(|source| {
+            let state = &self.all[source];
+            let is_near = matches!(source, Source::Peer(..)) || self.is_preferred(source);
+            let is_silent = state.standing == Standing::Silent;
+            (is_silent, !is_near, state.standing, state.asked_at)
+        });
+        sources
+    }
+
+    /// When a source was last asked for batches.
+    pub fn asked_at(&self, source: &Source) -> Option<u64> {
+        self.all.get(source)?.asked_at
+    }
+
+    /// Asks a source for the batches from this epoch on. A peer adds its news if we are below its
+    /// floor.
+    pub fn ask(&mut self, now_ms: u64, source: Source, epoch: Epoch, out: &mut Findings) {
+        self.change(&source, |state| {
+            (state.asked_at, state.standing) = (Some(now_ms), Standing::Silent);
+            state.owes_batches = MOST_OWED.min(state.owes_batches + 1);
+            state.owes_news |= matches!(source, Source::Peer(..));
+        });
+        match source {
+            Source::Peer(era, peer) => out.asks.push((era, peer, epoch)),
+            Source::Server(server) => out.queries.push((server, Query::Batches(epoch))),
+        }
+    }
+
+    /// Asks one server for a batch that may not be final yet.
+    pub fn poll(&mut self, now_ms: u64, epoch: Epoch, out: &mut Findings) {
+        if let Some(server) = self.best_first(self.servers(now_ms)).into_iter().next() {
+            self.ask(now_ms, server, epoch, out);
+        }
+    }
+
+    /// The servers to ask for amendments: the anchor log, and each of the others in turn.
+    pub fn for_amendments(&mut self, now_ms: u64) -> Vec<Server> {
+        let urls = self.all.iter_mut().filter_map(|(it, state)| match it {
+            Source::Server(url @ Server::Url(_)) => Some((url, state)),
+            _ => None,
+        });
+        let next = urls.min_by_key(|(_, state)| state.asked_at);
+        let next = next.map(|(url, state)| {
+            state.asked_at = Some(now_ms);
+            url.clone()
+        });
+        next.into_iter().chain([Server::Log]).collect()
+    }
+}
+
+/// The search for the batches that begin at one epoch.
+///
+/// It asks the holders in *waves*. Each wave is twice as wide as the last, up to a limit, and follows
+/// when the last has been refused or has timed out. A *round* is over once all have been asked.
+pub(super) struct Search {
+    pub epoch: Epoch,
+    /// Those that have been asked in this round.
+    tried: BTreeSet<Source>,
+    /// Those of the last wave that have not answered.
+    awaited: BTreeSet<Source>,
+    waves: u32,
+    due_at: u64,
+}
+
+impl Search {
+    /// A search whose first wave is due at this time.
+    pub fn new(epoch: Epoch, due_at: u64) -> Self {
+        Self {
+            epoch,
+            tried: BTreeSet::new(),
+            awaited: BTreeSet::new(),
+            waves: 0,
+            due_at,
+        }
+    }
+
+    pub fn due_at(&self) -> u64 {
+        self.due_at
+    }
+
+    pub fn pass_over(&mut self, source: &Source) {
+        self.awaited.remove(source);
+    }
+
+    /// Whether the last wave brought nothing.
+    pub fn has_failed(&self, now_ms: u64) -> bool {
+        self.waves > 0 && (self.awaited.is_empty() || now_ms >= self.due_at)
+    }
+
+    pub fn has_tried(&self, source: &Source) -> bool {
+        self.tried.contains(source)
+    }
+
+    /// The holders to ask now, of which there are at most `most`.
+    pub fn next_wave(
+        &mut self,
+        now_ms: u64,
+        mut holders: Vec<Source>,
+        timeout_ms: u64,
+        most: usize,
+    ) -> Vec<Source> {
+        self.awaited.retain(|source| holders.contains(source));
+        let is_round_over = holders.iter().all(|source| self.has_tried(source));
+        // A new round waits out the timeout, or we would ask without end for what nobody has.
+        let is_due = now_ms >= self.due_at || self.has_failed(now_ms) && !is_round_over;
+        if !is_due || holders.is_empty() {
+            return Vec::new();
+        }
+        if is_round_over {
+            self.tried.clear();
+        }
+        holders.retain(|source| !self.has_tried(source));
+        holders.truncate(2usize.saturating_pow(self.waves).min(most));
+        self.awaited = holders.iter().cloned().collect();
+        self.tried.extend(holders.iter().cloned());
+        self.due_at = now_ms + (timeout_ms << self.waves.min(MOST_DOUBLINGS));
+        self.waves = self.waves.saturating_add(1);
+        holders
+    }
+}
