@@ -6,7 +6,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use tidemark_protocol::{Disk, Output, Position, Record, Unsynced, Writes};
-use tidemark_types::{Epoch, FinalBatch, ValidatorId};
+use tidemark_types::{
+    AmendmentLog, Epoch, FinalBatch, Genesis, SignedAmendment, SignedHeader, ValidatorId,
+};
 
 use crate::dice::Dice;
 
@@ -29,29 +31,79 @@ pub(crate) fn pry_open(unsynced: Unsynced) -> (Writes, Output) {
     (pocket.0, output)
 }
 
+/// A record as its seat wrote it, and that seat's era.
+pub(crate) fn with_era(record: &Record) -> (u64, &Record) {
+    match record {
+        Record::InEra(era, record) => (*era, record),
+        record => (0, record),
+    }
+}
+
 /// Everything that one validator has synced.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct SimDisk {
+    /// The genesis, with the handovers that are stored here.
+    pub genesis: Arc<Genesis>,
     /// It has gaps where the validator has skipped, and lacks what its operator does not keep.
     pub archive: BTreeMap<Epoch, Arc<FinalBatch>>,
     pub wal: Vec<Record>,
 }
 
 impl SimDisk {
-    /// A disk as `init` leaves it.
-    pub fn first_start() -> Self {
+    pub fn empty(genesis: &Arc<Genesis>) -> Self {
         Self {
+            genesis: genesis.clone(),
             archive: BTreeMap::new(),
-            wal: vec![Record::first_start()],
+            wal: Vec::new(),
         }
     }
 
-    /// How far the write-ahead log is synced, unless the disk is as good as empty.
-    pub fn position(&self) -> Option<Position> {
-        self.wal.iter().rev().find_map(|record| match record {
+    /// A disk as `init` leaves it.
+    pub fn first_start(genesis: &Arc<Genesis>) -> Self {
+        Self {
+            wal: vec![Record::first_start()],
+            ..Self::empty(genesis)
+        }
+    }
+
+    /// What the seat in an era has written, newest first.
+    pub fn records(&self, era: u64) -> impl Iterator<Item = &Record> {
+        let all = self.wal.iter().rev().map(with_era);
+        all.filter_map(move |(of, record)| (of == era).then_some(record))
+    }
+
+    /// Whether it is as good as empty, because no seat has a position on it.
+    pub fn is_blank(&self) -> bool {
+        let mut all = self.wal.iter().map(with_era);
+        !all.any(|(_, record)| matches!(record, Record::RestartState(_)))
+    }
+
+    /// How far the seat in an era has synced its records.
+    pub fn position(&self, era: u64) -> Option<Position> {
+        self.records(era).find_map(|record| match record {
             Record::RestartState(restart_state) => Some(restart_state.position),
             _ => None,
         })
+    }
+
+    /// Stores a header, if it is a handover that is not here yet.
+    pub fn learn(&mut self, header: &SignedHeader) {
+        if self.genesis.is_news(header) {
+            let followed = Arc::make_mut(&mut self.genesis).follow_trusted(header);
+            followed.expect("it is the next handover");
+        }
+    }
+
+    /// The amendments that its last batch names, if it has them all.
+    pub fn amendments_named(&self) -> Vec<Arc<SignedAmendment>> {
+        let mut log = AmendmentLog::default();
+        let stored = self.wal.iter().filter_map(Record::amendment);
+        stored.for_each(|it| _ = log.insert(it));
+        let last = self.last_batch();
+        let named = last.map(|it| it.header().schedule.newest().editions);
+        named
+            .and_then(|named| log.path(self.genesis.editions(), named).ok())
+            .unwrap_or_default()
     }
 
     /// How many agreements its archive holds.
@@ -103,8 +155,8 @@ impl SimDisk {
     }
 
     /// The latest position of a peer that is recorded on this disk.
-    pub fn witnessed(&self, peer: ValidatorId) -> Option<Position> {
-        let positions = self.wal.iter().filter_map(|record| match record {
+    pub fn witnessed(&self, era: u64, peer: ValidatorId) -> Option<Position> {
+        let positions = self.records(era).filter_map(|record| match record {
             Record::Witnessed(of, signed) if *of == peer => Some(signed.position),
             _ => None,
         });
@@ -121,6 +173,7 @@ impl SimDisk {
             self.wal
                 .retain(|record| is_needed(record) || !dice.percent(zeal));
         }
+        writes.batches.iter().for_each(|it| self.learn(&it.signed));
         self.keep(&writes.batches);
         self.wal.extend_from_slice(&writes.records);
     }

@@ -2,7 +2,7 @@
 //! under crashes, network faults and lying (Byzantine) validators.
 //!
 //! A [`Scenario`] says what goes wrong in one run, and is usually generated from a seed. Running it
-//! drives the same [`Validator`](tidemark_protocol::Validator) that operators run, over a simulated
+//! drives the same [`Seats`](tidemark_protocol::Seats) that operators run, over a simulated
 //! network, disk and clock. Every run is checked in two ways:
 //!
 //! - the lab's audit knows only what clients and readers saw, and checks the five promises;

@@ -77,7 +77,7 @@ pub(crate) fn run_or_panic(scenario: &Scenario) -> RunOutcome {
 
 impl Sweep {
     fn add(&mut self, scenario: &Scenario, outcome: RunOutcome, began: Instant) {
-        let size = scenario.roles.len();
+        let size = scenario.founders().len();
         let (runs, micros) = self.runs.entry(size).or_default();
         *runs += 1;
         *micros += began.elapsed().as_micros();

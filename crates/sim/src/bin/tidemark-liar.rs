@@ -16,7 +16,7 @@ use tidemark_protocol::{Input, Machine, MachineStatus, Now, Setup, Step};
 use tidemark_sim::liar::{Attack, AttackPlan, Liar, Plot};
 use tidemark_types::api::{BINARY, MAX_SUBMISSIONS, SubmitRequest};
 use tidemark_types::{
-    Claim, Epoch, Evidence, Genesis, SecretKey, Submission, SubmitterId, ValidatorId, encode,
+    Claim, Epoch, Evidence, Genesis, Member, PublicKey, SecretKey, Submission, SubmitterId, encode,
 };
 use tokio::runtime::{Builder, Runtime};
 
@@ -33,15 +33,38 @@ struct Args {
     /// made the network with this seed, the liars also derive the keys of its spare submitters.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The indexes of all the lying validators, separated by commas.
-    #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
-    accomplices: Vec<ValidatorId>,
+    /// All the lying validators, separated by commas. Give each one's public key, or its index in
+    /// the genesis. They go on colluding when a change of committee renumbers them.
+    #[arg(long, value_name = "VALIDATORS", value_delimiter = ',', value_parser = accomplice)]
+    accomplices: Vec<Accomplice>,
     /// Which attacks to make: `mix` for many at once, `turns` for one liar in each epoch, or
     /// `worst` for those that delayed batches most in the simulator's search. You may also give the
     /// name of another plan in `crates/sim/plans.toml`, a `.toml` file with one such plan, or names
     /// of attacks separated by commas, as in `Replay,LastMoment`.
     #[arg(long, default_value = "mix")]
     plan: AttackPlan,
+}
+
+#[derive(Clone)]
+enum Accomplice {
+    Founder(usize),
+    Key(PublicKey),
+}
+
+fn accomplice(text: &str) -> Result<Accomplice> {
+    Ok(match text.parse() {
+        Ok(index) => Accomplice::Founder(index),
+        Err(_) => Accomplice::Key(text.parse()?),
+    })
+}
+
+impl Accomplice {
+    fn key(&self, genesis: &Genesis) -> Option<PublicKey> {
+        match self {
+            Self::Founder(index) => Some(genesis.charter().validators.get(*index)?.key),
+            Self::Key(key) => Some(*key),
+        }
+    }
 }
 
 fn main() -> Result<()> {
@@ -55,14 +78,16 @@ fn main() -> Result<()> {
     std::env::set_current_dir(path.parent().context("the configuration is not a file")?)?;
     let apis = Arc::new(Apis::find(Path::new("../mesh.json"))?);
     let make = move |setup: Setup, recent, records| {
+        let keys = args.accomplices.iter().map(|it| it.key(&setup.genesis));
         let plot = Plot {
             seed: args.seed,
-            accomplices: args.accomplices.iter().copied().collect(),
+            accomplices: keys.flatten().collect(),
             from: args.from_epoch,
             submitters: spare_submitters(&setup.genesis, args.seed),
             plan: args.plan.clone(),
         };
         RealLiar {
+            urls: apis.urls_in(&setup.genesis),
             liar: Liar::new(plot, setup, recent, records),
             apis: apis.clone(),
         }
@@ -85,6 +110,7 @@ fn spare_submitters(genesis: &Genesis, seed: u64) -> Vec<(SubmitterId, SecretKey
 
 /// The validators' APIs, for the attacks that a liar makes as a client.
 struct Apis {
+    /// Those of the founders, in the order of the genesis.
     urls: Vec<String>,
     http: reqwest::Client,
     runtime: Runtime,
@@ -113,11 +139,22 @@ impl Apis {
         })
     }
 
-    /// Sends submissions to one validator's API, and ignores the answers.
-    fn submit(&self, to: ValidatorId, submissions: &[Submission]) {
-        let Some(url) = self.urls.get(to.index()) else {
-            return;
+    /// The URL of each validator of an era, if it is known.
+    fn urls_in(&self, era: &Genesis) -> Vec<Option<String>> {
+        let (council, founders) = (era.council(), &era.charter().validators);
+        let url = |member: &Member| {
+            let contact = council.contacts.iter().find(|it| it.name == member.name);
+            let founder = founders.iter().position(|it| it.key == member.key);
+            (contact
+                .map(|it| &it.api)
+                .or_else(|| self.urls.get(founder?)))
+            .cloned()
         };
+        council.validators.iter().map(url).collect()
+    }
+
+    /// Sends submissions to one validator's API, and ignores the answers.
+    fn submit(&self, url: &str, submissions: &[Submission]) {
         for some in submissions.chunks(MAX_SUBMISSIONS) {
             let body = encode(&SubmitRequest {
                 submissions: some.to_vec(),
@@ -138,6 +175,8 @@ impl Apis {
 struct RealLiar {
     liar: Liar,
     apis: Arc<Apis>,
+    /// The URLs of the validators of its era.
+    urls: Vec<Option<String>>,
 }
 
 impl Machine for RealLiar {
@@ -152,10 +191,11 @@ impl Machine for RealLiar {
             std::thread::sleep(Duration::from_secs(4));
         }
         let step = self.liar.step(now);
-        self.liar
-            .take_requests()
-            .iter()
-            .for_each(|(to, submissions)| self.apis.submit(*to, submissions));
+        for (to, submissions) in self.liar.take_requests() {
+            if let Some(url) = &self.urls[to.index()] {
+                self.apis.submit(url, &submissions);
+            }
+        }
         step
     }
 

@@ -1,6 +1,6 @@
 //! The liars' shared plan: which liar makes which attacks, and when.
 
-use tidemark_types::{Epoch, SecretKey, SubmitterId, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, PublicKey, SecretKey, SubmitterId, ValidatorId, ValidatorSet};
 
 use super::Attack::{self, *};
 use super::Tactics;
@@ -10,8 +10,8 @@ use super::Tactics;
 pub struct Plot {
     /// Fixes their choice of victims.
     pub seed: u64,
-    /// All the liars.
-    pub accomplices: ValidatorSet,
+    /// The keys of all the liars. Their numbers would change with the committee.
+    pub accomplices: Vec<PublicKey>,
     /// They are honest until this epoch begins.
     pub from: Epoch,
     /// The registered submitters whose keys they hold.

@@ -5,9 +5,12 @@
 //! each other, and no run would reach the rare states of any one.
 
 use tidemark_protocol::{Channel, Tuning};
-use tidemark_types::Committee;
+use tidemark_types::{Committee, ValidatorSet};
 
-use super::{Aftermath, Blow, Choke, Harm, Role, Scenario, Traffic, Trigger, Weather};
+use super::handovers::{MOST_OPERATORS, terms};
+use super::{
+    Aftermath, Blow, Choke, Harm, Role, Scenario, Term, Traffic, Trigger, Weather, tolerates,
+};
 use crate::dice::Dice;
 use crate::founding::{EPOCH_MS, Founding};
 use crate::liar::Attack;
@@ -25,62 +28,113 @@ impl Scenario {
 
     /// The scenario of a seed, for a mesh of this size.
     pub fn draw(size: usize, seed: u64) -> Self {
-        let scenario = Self::draw_among(size, seed, Attack::ALL);
+        let dice = &mut Dice::new("handovers", (size as u64, seed));
+        let scenario = if size < MOST_OPERATORS && dice.percent(30) {
+            let storm_epochs = dice.pick(&[4, 5, 6, 9]);
+            let (terms, operators) = terms(dice, size, storm_epochs);
+            Self::draw_storm(dice, (operators, seed), terms, storm_epochs, Attack::ALL)
+        } else {
+            Self::draw_among(size, seed, Attack::ALL)
+        };
         let needs_registrar = |role: &Role| matches!(role, Role::Liar(attacks) if attacks.contains(&Attack::Trespass) || attacks.contains(&Attack::Invent));
         let amending =
             Dice::new("amending", seed).percent(30) || scenario.roles.iter().any(needs_registrar);
+        let early = dice.pick(&[0, 0, 15]);
         Self {
             amending,
+            traffic: Traffic {
+                early,
+                ..scenario.traffic
+            },
             ..scenario
         }
     }
 
-    /// Like `draw`, with no registrar and with only these attacks. Adding an attack changes the
+    /// Like `draw`, with no amendments and with only these attacks. Adding an attack changes the
     /// scenario of every seed, so a regression test for a seed must name the attacks that existed
     /// when it failed.
     pub fn draw_among(size: usize, seed: u64, attacks: &[Attack]) -> Self {
         let dice = &mut Dice::new("scenario", (size as u64, seed));
-        let committee = Committee::new(size).expect("a mesh may have this size");
         let storm_epochs = dice.pick(&[2, 2, 3, 3, 5]);
+        Self::draw_storm(dice, (size, seed), Vec::new(), storm_epochs, attacks)
+    }
+
+    /// Draws the faults of a run with so many operators, and these committees.
+    fn draw_storm(
+        dice: &mut Dice,
+        (size, seed): (usize, u64),
+        terms: Vec<Term>,
+        storm_epochs: u64,
+        attacks: &[Attack],
+    ) -> Self {
+        // Blows fall on all the operators, whether or not they are in office.
+        let committee = Committee::new(size).expect("a mesh may have this size");
+        let quiet = Self {
+            terms,
+            ..Self::quiet(size, seed, 0)
+        };
         let mut scenario = Self {
-            roles: roles(dice, committee, attacks),
+            roles: quiet.draw_roles(dice, committee, attacks),
             limits: dice.roll(0..=Founding::VARIANTS - 1),
             skew_ms: dice.pick(&[0, 0, 100, 2_000]),
             tuning: tuning(dice),
             weather: weather(dice),
             blows: blows(dice, committee, storm_epochs),
             traffic: traffic(dice),
-            ..Self::quiet(
-                size,
-                seed,
-                storm_epochs * EPOCH_MS + dice.roll(0..=EPOCH_MS),
-            )
+            calm_at: storm_epochs * EPOCH_MS + dice.roll(0..=EPOCH_MS),
+            ..quiet
         };
+        if !scenario.terms.is_empty() && dice.percent(40) {
+            scenario.add_sleeper(dice);
+        }
         if dice.percent(15) {
-            scenario.add_clock_steps(dice, committee, storm_epochs);
+            scenario.add_clock_steps(dice, storm_epochs);
         }
         if dice.percent(12) {
             scenario.add_outage(dice, committee, storm_epochs);
-        } else if dice.percent(4) {
+        } else if scenario.terms.is_empty() && dice.percent(4) {
             scenario.add_rescue(dice, committee, storm_epochs);
         }
         scenario
     }
 
+    /// Up to so many more operators that may be faulty, besides those that already are.
+    fn more_faulty(&self, dice: &mut Dice, most: usize) -> ValidatorSet {
+        let (committees, mut more) = (self.committees(), ValidatorSet::EMPTY);
+        for operator in dice.shuffled((self.everyone() - self.faulty()).iter()) {
+            let faulty = self.faulty() | more | ValidatorSet::of(operator);
+            if more.len() < most && tolerates(&committees, faulty) {
+                more.insert(operator);
+            }
+        }
+        more
+    }
+
+    fn draw_roles(&self, dice: &mut Dice, committee: Committee, attacks: &[Attack]) -> Vec<Role> {
+        let some = dice.roll(0..=committee.faults() as u64) as usize;
+        let most = dice.pick(&[0, some, usize::MAX, usize::MAX]);
+        let (shared, mut roles) = (role(dice, attacks), self.roles.clone());
+        for operator in self.more_faulty(dice, most).iter() {
+            roles[operator.index()] = if dice.percent(70) {
+                shared.clone()
+            } else {
+                role(dice, attacks)
+            };
+        }
+        roles
+    }
+
     /// Steps as many clocks as may be wrong at once, puts them right, and then steps others.
-    fn add_clock_steps(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
-        let (sound, spare) = (
-            committee.everyone() - self.faulty(),
-            committee.faults() - self.faulty().len(),
-        );
+    fn add_clock_steps(&mut self, dice: &mut Dice, storm_epochs: u64) {
         let mut start = moment(dice, storm_epochs - 1);
         for _ in 0..dice.roll(1..=4) {
             let most_ms = dice.pick(&[4 * EPOCH_MS, 1 << 40]);
             let by_ms = dice.magnitude(most_ms) as i64 * dice.pick(&[1, -1]);
             let end = start + dice.magnitude(EPOCH_MS);
+            let victims = self.more_faulty(dice, usize::MAX);
             self.blows.push(Blow {
                 span: start..end,
-                harm: Harm::StepClock(dice.some_of(sound, spare), by_ms),
+                harm: Harm::StepClock(victims, by_ms),
             });
             start = end + 1 + dice.magnitude(2_000);
         }
@@ -103,7 +157,7 @@ impl Scenario {
     }
 
     /// Stops the mesh for longer than its open epochs last, and moves the rest of the storm back.
-    pub(super) fn add_outage(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
+    fn add_outage(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
         let start = moment(dice, storm_epochs - 1);
         let (harm, epochs) = match dice.roll(0..=9) {
             0 => (
@@ -131,23 +185,7 @@ impl Scenario {
     }
 }
 
-fn roles(dice: &mut Dice, committee: Committee, attacks: &[Attack]) -> Vec<Role> {
-    let faults = committee.faults() as u64;
-    let some = dice.roll(0..=faults);
-    let faulty = dice.pick(&[0, some, faults, faults]);
-    let shared = role(dice, attacks);
-    let mut roles = vec![Role::Honest; committee.size()];
-    for validator in dice.some_of(committee.everyone(), faulty as usize).iter() {
-        roles[validator.index()] = if dice.percent(70) {
-            shared.clone()
-        } else {
-            role(dice, attacks)
-        };
-    }
-    roles
-}
-
-pub(super) fn role(dice: &mut Dice, attacks: &[Attack]) -> Role {
+fn role(dice: &mut Dice, attacks: &[Attack]) -> Role {
     match dice.roll(0..=10) {
         0 => Role::WrongClock,
         1 | 2 => Role::Twins,
@@ -170,7 +208,7 @@ pub(super) fn role(dice: &mut Dice, attacks: &[Attack]) -> Role {
 }
 
 /// Random timers for the validators. Safety must not depend on any of them.
-pub(super) fn tuning(dice: &mut Dice) -> Tuning {
+fn tuning(dice: &mut Dice) -> Tuning {
     let usual = Tuning::default();
     Tuning {
         fill_ms: dice.pick(&[1, usual.fill_ms, 200]),
@@ -181,7 +219,7 @@ pub(super) fn tuning(dice: &mut Dice) -> Tuning {
     }
 }
 
-pub(super) fn weather(dice: &mut Dice) -> Weather {
+fn weather(dice: &mut Dice) -> Weather {
     Weather {
         link_ms: dice.pick(&[2, 40, 40, 200, 600]),
         loss: dice.pick(&[0, 0, 0, 2, 10, 30]),
@@ -199,6 +237,7 @@ fn traffic(dice: &mut Dice) -> Traffic {
     Traffic {
         errands,
         last_moment: share().max(15),
+        early: 0,
         fanned_out: share(),
         resent: share(),
         untimely: share(),
@@ -207,7 +246,7 @@ fn traffic(dice: &mut Dice) -> Traffic {
     }
 }
 
-pub(super) fn blows(dice: &mut Dice, committee: Committee, storm_epochs: u64) -> Vec<Blow> {
+fn blows(dice: &mut Dice, committee: Committee, storm_epochs: u64) -> Vec<Blow> {
     let kinds: [DrawHarm; 8] = [
         crash, power_cut, amnesia, ambush, pause, partition, choke, choke,
     ];

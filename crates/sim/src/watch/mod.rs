@@ -1,4 +1,5 @@
 //! Checks the protocol's internal invariants, on every write and packet of the honest validators.
+//! Each era has a watch of its own, which knows the validators by their numbers in that era.
 //!
 //! Breaking a promise takes both a bug *and* an adversary that exploits it at the right moment. The
 //! bug alone shows up far more often, so these checks catch in a few runs what the audit might need
@@ -16,15 +17,15 @@ use tidemark_lab::record::RecordedBatch;
 use tidemark_protocol::subset::Round;
 use tidemark_protocol::{Event, Message, Packet, Record, Writes};
 use tidemark_types::{
-    Ack, Epoch, Hash, Height, Registry, Schedule, Signature, ValidatorId, ValidatorSet,
+    Ack, Epoch, FinalBatch, Genesis, Hash, Height, Registry, SecretKey, Signature, ValidatorId,
+    ValidatorSet,
 };
 
 use self::ballots::BallotPart;
 use self::parcels::Parcels;
 use self::quorums::Quorums;
 use self::wal::EpochRecords;
-use crate::disk::SimDisk;
-use crate::founding::Founding;
+use crate::disk::{SimDisk, with_era};
 use crate::log::{Rule, RunLog};
 
 /// An agreement has about an even chance of ending in each round, so none should get this far.
@@ -54,7 +55,9 @@ impl Word {
 }
 
 pub(crate) struct Watch {
-    founding: Arc<Founding>,
+    /// It dereferences to the era that is watched.
+    genesis: Arc<Genesis>,
+    keys: Vec<SecretKey>,
     /// The validators that are not checked: liars, and those whose disk was rolled back in a way
     /// that they may be unable to detect.
     excused: ValidatorSet,
@@ -68,10 +71,11 @@ pub(crate) struct Watch {
 }
 
 impl Watch {
-    pub fn new(founding: Arc<Founding>, liars: ValidatorSet) -> Self {
+    pub fn new(genesis: Arc<Genesis>, keys: Vec<SecretKey>, liars: ValidatorSet) -> Self {
         Self {
-            quorums: Quorums::new(founding.genesis.committee(), liars),
-            founding,
+            quorums: Quorums::new(genesis.committee(), liars),
+            genesis,
+            keys,
             excused: liars,
             said: BTreeMap::new(),
             common: BTreeMap::new(),
@@ -79,9 +83,14 @@ impl Watch {
         }
     }
 
+    fn era(&self) -> u64 {
+        self.genesis.era().number()
+    }
+
     /// Learns of the parcels that were stored before it began to watch.
     pub fn inherit<'a>(&mut self, disks: impl Iterator<Item = &'a SimDisk>) {
-        for record in disks.flat_map(|disk| &disk.wal) {
+        let era = self.era();
+        for record in disks.flat_map(|disk| disk.records(era)) {
             if let Record::Parcel(parcel) = record {
                 self.parcels.keep(parcel);
             }
@@ -105,62 +114,43 @@ impl Watch {
         }
     }
 
+    /// Looks at a batch that an honest operator has archived, whether or not it has a seat. A
+    /// batch's bars are on the lanes of the newest era that it names.
+    pub fn archives(&self, operator: ValidatorId, batch: &FinalBatch, log: &mut RunLog) {
+        let (genesis, header) = (&self.genesis, batch.header());
+        let archives = format_args!("v{operator} archives {header:?}");
+        let newest = header.schedule.newest();
+        let horizon = newest.epoch.next().plus(genesis.limits().bar_epochs);
+        let bars = header.schedule.bars.iter();
+        for bar in bars.filter(|_| newest.era() == self.era()) {
+            if self.trusts(bar.lane) {
+                log.fail(Rule::NoSlander, format_args!("{archives}, with {bar:?}"));
+            }
+            if bar.until > horizon {
+                log.fail(Rule::Bounded, format_args!("{archives}, with {bar:?}"));
+            }
+        }
+        if batch.is_hollow() {
+            log.fail(Rule::Recovery, format_args!("{archives} without entries"));
+        }
+    }
+
     /// Looks at writes that have just reached a disk.
     pub fn writes(&mut self, id: ValidatorId, disk: &SimDisk, writes: &Writes, log: &mut RunLog) {
         if !self.trusts(id) {
             return;
         }
-        let genesis = &self.founding.genesis;
-        let first = Schedule::at_genesis(genesis);
-        let schedule = disk
-            .last_batch()
-            .map_or(&first, |batch| &batch.header().schedule);
-        if let Some(bar) = schedule.bars.iter().find(|bar| self.trusts(bar.lane)) {
-            log.fail(
-                Rule::NoSlander,
-                format_args!("v{id} archives a batch with {bar:?}"),
-            );
-        }
-        for batch in &writes.batches {
-            let header = batch.header();
-            let horizon = header
-                .schedule
-                .open
-                .last()
-                .map(|it| it.epoch.next().plus(genesis.limits().bar_epochs));
-            if let Some(bar) = header
-                .schedule
-                .bars
-                .iter()
-                .find(|bar| Some(bar.until) > horizon)
-            {
-                log.fail(
-                    Rule::Bounded,
-                    format_args!("v{id} archives a batch with {bar:?}"),
-                );
-            }
-            if batch.is_hollow() {
-                log.fail(
-                    Rule::Recovery,
-                    format_args!("v{id} archives {header:?} without entries"),
-                );
-            }
-            if !header.is_gap() && header.digests.len() < genesis.committee().quorum() {
-                log.fail(
-                    Rule::AnyQuorum,
-                    format_args!("{header:?} has too few digests"),
-                );
-            }
-        }
-        for record in &writes.records {
-            let Record::Parcel(parcel) = record else {
+        let genesis = &self.genesis;
+        let open = disk.last_batch().map(|it| &it.header().schedule.open);
+        for (era, record) in writes.records.iter().map(with_era) {
+            let (Record::Parcel(parcel), true) = (record, era == self.era()) else {
                 continue;
             };
             let header = parcel.header();
-            let terms = schedule
-                .open
-                .iter()
-                .find(|terms| terms.epoch == header.epoch);
+            let terms = open
+                .into_iter()
+                .flatten()
+                .find(|it| it.epoch == header.epoch);
             let barred = terms.is_some_and(|terms| terms.barred.contains(header.lane));
             if let Some(rule) = self.parcels.add(genesis, parcel, barred) {
                 log.fail(
@@ -182,14 +172,16 @@ impl Watch {
         if !self.trusts(id) {
             return;
         }
-        if packet.position.map(|signed| signed.position) > disk.position() {
+        if packet.position.map(|signed| signed.position) > disk.position(self.era()) {
             log.fail(
                 Rule::SyncFirst,
                 format_args!("v{id} sends a position past its disk"),
             );
         }
         for message in &packet.messages {
-            let mut says = |epoch, word| self.says(id, EpochRecords(disk, epoch), word, log);
+            let era = self.era();
+            let mut says =
+                |epoch, word| self.says(id, EpochRecords { disk, era, epoch }, word, log);
             match message {
                 Message::Parcel(parcel, _) => {
                     let header = parcel.header();
@@ -230,8 +222,14 @@ impl Watch {
     }
 
     fn says(&mut self, id: ValidatorId, wal: EpochRecords, word: Word, log: &mut RunLog) {
-        let EpochRecords(disk, epoch) = wal;
-        let says = format_args!("v{id} says {word:?} in epoch {epoch}");
+        let EpochRecords { disk, era, epoch } = wal;
+        let says = format_args!("v{id} of era {era} says {word:?} in epoch {epoch}");
+        if disk.genesis.at(epoch).number() != era {
+            log.fail(
+                Rule::Agreement,
+                format_args!("{says}, which is another era's"),
+            );
+        }
         if let Word::Ballot(statement) = word
             && statement.is_common()
         {
@@ -262,9 +260,9 @@ impl Watch {
     fn is_backed(&mut self, id: ValidatorId, wal: EpochRecords, word: Word) -> bool {
         match word {
             Word::Parcel(lane, height, valid, signature) => {
-                let (genesis, key) = (&self.founding.genesis, &self.founding.keys[id.index()]);
+                let (genesis, key) = (&self.genesis, &self.keys[id.index()]);
                 // Signing is deterministic, which tells the sides of a fork apart.
-                let forked = self.parcels.is_forked(wal.1, lane, height);
+                let forked = self.parcels.is_forked(wal.epoch, lane, height);
                 let is_meant = |hash: &Hash| {
                     !forked || Ack::sign(genesis, key, *hash, valid).signature == signature
                 };
@@ -285,9 +283,7 @@ impl Watch {
         registries: &BTreeMap<Epoch, Arc<Registry>>,
         log: &mut RunLog,
     ) {
-        let forged = self
-            .parcels
-            .forged(&self.founding.genesis, registries, self.excused);
+        let forged = self.parcels.forged(&self.genesis, registries, self.excused);
         self.quorums
             .check_acks(&forged, &self.parcels, self.excused, batches, log);
         self.quorums.check_signatures(batches, log);

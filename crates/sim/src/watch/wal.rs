@@ -9,15 +9,16 @@ use super::ballots::BallotPart;
 use crate::disk::SimDisk;
 
 #[derive(Clone, Copy)]
-pub(super) struct EpochRecords<'a>(pub &'a SimDisk, pub Epoch);
+pub(super) struct EpochRecords<'a> {
+    pub disk: &'a SimDisk,
+    pub era: u64,
+    pub epoch: Epoch,
+}
 
 impl<'a> EpochRecords<'a> {
     fn records(self) -> impl Iterator<Item = &'a Record> {
-        self.0
-            .wal
-            .iter()
-            .rev()
-            .filter(move |record| record.epoch() == Some(self.1))
+        let records = self.disk.records(self.era);
+        records.filter(move |record| record.epoch() == Some(self.epoch))
     }
 
     fn parcels(self) -> impl Iterator<Item = &'a ParcelHeader> {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use tidemark_lab::record::{SendOutcome, Sent};
 use tidemark_protocol::{Reply, Request, Ticket};
 use tidemark_types::{
-    Claim, Epoch, Hash, ProjectId, Receipt, Refusal, RefusalCode, Submission, SubmitterId,
-    ValidatorId, ValidatorSet,
+    Claim, Epoch, Genesis, Hash, Limits, Membership, ProjectId, Receipt, Refusal, RefusalCode,
+    Submission, SubmitterId, ValidatorId, ValidatorSet,
 };
 
 use super::load;
@@ -19,6 +19,9 @@ use crate::scenario::{RESUME_MS, Scale, Scenario, Traffic};
 
 /// Tickets from here on are for the requests of liars, who pay no heed to the replies.
 const UNHEEDED: u64 = 1 << 63;
+
+/// How far ahead the clock of an [early](Traffic::early) client is.
+const AHEAD_MS: u64 = 500;
 
 /// A request that a client means to make.
 #[derive(Clone)]
@@ -62,19 +65,28 @@ struct Open {
     since: u64,
     /// Where its submissions begin in the record.
     first_send: usize,
-    /// Whether the mesh is healthy enough that this request must get an on-time receipt.
-    owed: bool,
+    owed: Owed,
+}
+
+/// What a genuine submission for the present epoch must get, by how healthy the mesh is.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Owed {
+    Answer,
+    Receipt,
+    ReceiptOnTime,
 }
 
 pub(super) struct SimClients {
     founding: Arc<Founding>,
+    /// The genesis, with every era that the anchor log knows of.
+    genesis: Arc<Genesis>,
     dice: Dice,
     traffic: Traffic,
     scale: Scale,
     replay: Option<TraceReplay>,
     calm_at: u64,
     last_errand_at: u64,
-    tight_limits: bool,
+    is_untroubled: bool,
     faulty: ValidatorSet,
     liars: ValidatorSet,
     open: BTreeMap<Ticket, Open>,
@@ -90,6 +102,7 @@ pub(super) struct SimClients {
 impl SimClients {
     pub fn new(scenario: &Scenario, founding: Arc<Founding>) -> Self {
         Self {
+            genesis: founding.genesis.clone(),
             founding,
             dice: Dice::new("clients", scenario.seed),
             traffic: scenario.traffic,
@@ -101,7 +114,7 @@ impl SimClients {
             last_errand_at: scenario.last_errand_at(),
             receipted: BTreeSet::new(),
             unheeded: UNHEEDED,
-            tight_limits: scenario.limits != 0,
+            is_untroubled: scenario.is_untroubled(),
             faulty: scenario.faulty(),
             liars: scenario.liars(),
             open: BTreeMap::new(),
@@ -110,6 +123,22 @@ impl SimClients {
             receipts: 0,
             longest_wait_ms: 0,
         }
+    }
+
+    pub fn follow(&mut self, genesis: &Arc<Genesis>) {
+        self.genesis = genesis.clone();
+    }
+
+    fn era_at(&self, now: u64) -> &Membership {
+        &self
+            .genesis
+            .at(Epoch(now / self.scale.epoch_ms()))
+            .membership
+    }
+
+    /// The validators that clients ask.
+    fn in_office(&self, now: u64) -> ValidatorSet {
+        self.founding.operators(self.era_at(now))
     }
 
     /// One submitter's errand: its calls and their times, and when the next errand is.
@@ -129,12 +158,12 @@ impl SimClients {
             errands: 3,
             ..Traffic::default()
         };
-        let committee = self.founding.genesis.committee();
+        let in_office = self.in_office(now);
         let (traffic, validators) = match now < self.calm_at {
-            true => (self.traffic, committee.everyone()),
+            true => (self.traffic, in_office),
             // The calm has few clients, so they avoid faulty validators, or all of them might get
             // no receipt.
-            false => (calm, committee.everyone() - self.faulty),
+            false => (calm, in_office - self.faulty),
         };
         let submitter = SubmitterId(
             self.dice
@@ -145,21 +174,27 @@ impl SimClients {
             .pick(&[1, 1, 2, 3, 6])
             .min(traffic.errands / 2)
             .max(1);
+        let (cutoff, is_early) = (
+            (now / EPOCH_MS + 1) * EPOCH_MS,
+            self.dice.percent(traffic.early),
+        );
+        let shown = if is_early { cutoff } else { now };
         let submissions: Vec<_> = (0..count)
-            .map(|_| self.submission(now, submitter, traffic))
+            .map(|_| self.submission(shown, submitter, traffic))
             .collect();
 
         let dice = &mut self.dice;
         let mut times = vec![now];
-        if dice.percent(traffic.last_moment) {
-            let cutoff = (now / EPOCH_MS + 1) * EPOCH_MS;
+        if is_early {
+            times[0] = (cutoff - dice.magnitude(AHEAD_MS)).max(now);
+        } else if dice.percent(traffic.last_moment) {
             times[0] = (cutoff + 100 - dice.magnitude(1_000)).max(now);
         }
         if dice.percent(traffic.resent) {
             times.push(times[0] + dice.magnitude(3 * EPOCH_MS));
         }
         let most = if dice.percent(traffic.fanned_out) {
-            committee.size().min(9)
+            in_office.len().min(9)
         } else {
             1
         };
@@ -269,7 +304,19 @@ impl SimClients {
         let in_good_time = (EPOCH_MS / 6..EPOCH_MS * 2 / 3).contains(&(now % EPOCH_MS));
         let calm = now > self.calm_at + RESUME_MS;
         // At full scale it is the pace of the whole run that is judged.
-        let owed = sound && !self.tight_limits && calm && in_good_time && self.scale == Scale::Toy;
+        let is_roomy =
+            self.era_at(now).limits().submitter_quota == Limits::for_submitters(0).submitter_quota;
+        let is_judged = sound && is_roomy && self.scale == Scale::Toy;
+        // Only a validator that is leaving may refuse at a handover.
+        let newest = self.founding.operators(&self.genesis.newest().membership);
+        let stays = (self.in_office(now) & newest).contains(call.to);
+        let owed = match is_judged {
+            true if calm && in_good_time && self.in_office(now).contains(call.to) => {
+                Owed::ReceiptOnTime
+            }
+            true if self.is_untroubled && stays && now > EPOCH_MS => Owed::Receipt,
+            _ => Owed::Answer,
+        };
         self.open.insert(
             ticket,
             Open {
@@ -343,7 +390,7 @@ impl SimClients {
         sent: Sent,
         answer: &Result<Receipt, Refusal>,
         now: u64,
-        owed: bool,
+        owed: Owed,
     ) -> Result<SendOutcome, &'static str> {
         use RefusalCode::{
             BadSignature, NotAssigned, Retired, Revoked, UnknownProject, UnknownSubmitter,
@@ -351,13 +398,20 @@ impl SimClients {
         let genesis = self.founding.genesis.clone();
         // A guest sends what its registry may not allow. The registrar judges what becomes of that.
         let is_guest = genesis.registry().submitter(sent.claim.submitter).is_none();
-        let owed =
-            owed && !is_guest && !sent.forged && sent.claim.epoch == genesis.epoch_at(sent.at_ms);
+        let named = sent.claim.epoch;
+        let owed = match owed {
+            _ if is_guest || sent.forged => Owed::Answer,
+            _ if named == genesis.epoch_at(sent.at_ms) => owed,
+            _ if named == genesis.epoch_at(sent.at_ms + AHEAD_MS) => owed.min(Owed::Receipt),
+            _ => Owed::Answer,
+        };
         match answer {
             Ok(receipt) if *receipt.claim() != sent.claim || !self.verify(receipt) => {
                 Err("a receipt that does not verify")
             }
-            Ok(receipt) if owed && receipt.deadline() != sent.claim.epoch => {
+            Ok(receipt)
+                if owed == Owed::ReceiptOnTime && receipt.deadline() != sent.claim.epoch =>
+            {
                 Err("a late receipt, in good time on a sound mesh")
             }
             Ok(receipt) => {
@@ -368,7 +422,7 @@ impl SimClients {
                     deadline: receipt.deadline(),
                 })
             }
-            Err(_) if owed => Err("a refusal, in good time on a sound mesh"),
+            Err(_) if owed >= Owed::Receipt => Err("a refusal, on a sound mesh"),
             Err(Refusal {
                 code:
                     BadSignature | UnknownProject | UnknownSubmitter | Revoked | Retired | NotAssigned,
@@ -383,7 +437,7 @@ impl SimClients {
             Receipt::Acked { parcel, .. } => Hash::tagged("parcel", parcel),
             Receipt::Listed { batch, .. } => Hash::tagged("batch", batch),
         };
-        let genesis = &self.founding.genesis;
+        let genesis = &self.genesis;
         let is_new = self.verified.insert(seal);
         if is_new {
             receipt.verify(genesis)
@@ -395,7 +449,7 @@ impl SimClients {
 
     /// The same call to another validator, unless the client has had enough.
     pub fn fail_over(&mut self, now: u64, call: PlannedCall) -> Option<(u64, PlannedCall)> {
-        let others = self.founding.genesis.committee().everyone() - ValidatorSet::of(call.to);
+        let others = self.in_office(now) - ValidatorSet::of(call.to);
         let (at, to) = match self.scale {
             Scale::Toy => (now + self.dice.magnitude(1_000), self.dice.one_of(others)),
             Scale::Full { .. } => (now + 1, self.dice.one_of(others - self.liars)),

@@ -3,11 +3,12 @@
 
 use std::sync::Arc;
 
-use tidemark_protocol::{Input, OldBatch};
+use tidemark_protocol::OldBatch;
 use tidemark_types::{Epoch, FinalBatch, ValidatorId};
 
 use super::World;
 use super::host::Local;
+use super::inbox::Arrival;
 use crate::dice::Dice;
 use crate::founding::Founding;
 use crate::log::Rule;
@@ -20,7 +21,8 @@ pub(super) fn keep_epochs(
     id: ValidatorId,
 ) -> Option<u32> {
     let mut dice = Dice::new("keep", scenario.seed);
-    let thrifty = dice.percent(25).then(|| dice.roll(0..=u64::MAX))?;
+    let thrifty =
+        (dice.percent(25) && scenario.terms.is_empty()).then(|| dice.roll(0..=u64::MAX))?;
     (thrifty >> (id.0 % 64) & 1 == 1).then(|| founding.genesis.limits().late_window + 2)
 }
 
@@ -32,7 +34,7 @@ impl World<'_> {
             let first = host.disk.next_epoch().minus(keep);
             host.disk.archive.retain(|epoch, _| *epoch >= first);
         } else if let gaps @ [_, ..] = &host.disk.gaps()[..] {
-            let input = Local::Input(Input::WantOldBatches(gaps.to_vec()));
+            let input = Local::Input(Arrival::WantOldBatches(gaps.to_vec()));
             self.later(self.agenda.now(), index, input);
         }
     }
@@ -48,7 +50,7 @@ impl World<'_> {
                 .anchor_log
                 .get(batch.epoch().0 as usize)
                 .map(|it| it.header());
-            if self.watch.trusts(id) && (anchored != Some(batch.header()) || batch.is_hollow()) {
+            if !self.liars.contains(id) && (anchored != Some(batch.header()) || batch.is_hollow()) {
                 let header = batch.header();
                 self.log.fail(
                     Rule::Recovery,
@@ -85,11 +87,8 @@ impl World<'_> {
 
     /// A batch that an honest validator wants and lacks, although another has it.
     pub(super) fn unfilled_gap(&self) -> Option<(ValidatorId, Epoch)> {
-        let honest = || {
-            self.hosts
-                .iter()
-                .filter(|host| !self.liars.contains(host.id))
-        };
+        let members = self.newest_era().members - self.liars;
+        let honest = || self.hosts.iter().filter(|host| members.contains(host.id));
         let is_held = |epoch: &Epoch| honest().any(|host| host.disk.archive.contains_key(epoch));
         let mut keeping_all = honest().filter(|host| host.keep_epochs.is_none());
         keeping_all.find_map(|host| Some((host.id, host.disk.gaps().into_iter().find(is_held)?)))

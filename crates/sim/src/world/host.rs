@@ -1,18 +1,23 @@
-//! One simulated machine: a disk, a clock, and a process that drives a [`Machine`] while it has
+//! One simulated machine: a disk, a clock, and a process that drives its [`Seats`] while it has
 //! power.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use tidemark_protocol::{Event, Input, Machine, Now, Output, Unsynced, Validator, Writes};
-use tidemark_types::{ValidatorId, ValidatorSet};
+use tidemark_protocol::{
+    Event, Input, Machine, MachineStatus, Now, Output, ProcessStatus, Seats, Step, Unsynced,
+    Validator, Writes,
+};
+use tidemark_types::{Claim, Evidence, Genesis, ValidatorId, ValidatorSet};
 
-use super::inbox::SimInbox;
+use super::inbox::{Arrival, SimInbox};
 use super::processor::Threads;
 use crate::disk::SimDisk;
 use crate::liar::Liar;
 use crate::scenario::{Aftermath, Trigger};
 
 pub(super) struct Host {
+    /// Its operator.
     pub id: ValidatorId,
     /// If it is a twin, the part of the mesh that it talks to.
     pub reach: Option<ValidatorSet>,
@@ -35,17 +40,22 @@ pub(super) struct Host {
     /// When it was suspended, if it is.
     pub suspended_at: Option<u64>,
     pub ambush: Option<(Trigger, Aftermath)>,
+    /// Whether it is a removed liar that has gone back to its old era, and wants no news.
+    pub lingers: bool,
 }
 
 pub(super) struct SimProcess {
-    pub program: Program,
+    pub seats: Seats<Program>,
+    /// The eras for which it has links.
+    pub linked: Vec<u64>,
     pub inbox: SimInbox,
     pub threads: Threads,
     /// When its steady clock showed zero. Time spent suspended moves this on.
     pub started_at: u64,
     /// When the next step is due. It waits for the one being computed, if there is one.
     pub step_at: u64,
-    pub computing: Option<Steps>,
+    /// What each seat did in the turn that is being computed.
+    pub computing: Vec<Steps>,
     /// The steps that wait for the sync under way.
     pub unsynced: VecDeque<Steps>,
     pub syncing: Option<Syncing>,
@@ -53,13 +63,21 @@ pub(super) struct SimProcess {
     pub backlog: Vec<Local>,
 }
 
+/// What runs in one seat.
 pub(super) enum Program {
     Honest(Box<Validator>),
     Lying(Box<Liar>),
 }
 
 impl Program {
-    pub fn machine(&mut self) -> &mut dyn Machine {
+    fn machine(&self) -> &dyn Machine {
+        match self {
+            Self::Honest(validator) => &**validator,
+            Self::Lying(liar) => &**liar,
+        }
+    }
+
+    fn machine_mut(&mut self) -> &mut dyn Machine {
         match self {
             Self::Honest(validator) => &mut **validator,
             Self::Lying(liar) => &mut **liar,
@@ -67,36 +85,57 @@ impl Program {
     }
 }
 
+impl Machine for Program {
+    fn handle(&mut self, now: Now, input: Input) {
+        self.machine_mut().handle(now, input);
+    }
+
+    fn step(&mut self, now: Now) -> Step {
+        self.machine_mut().step(now)
+    }
+
+    fn status(&self, now: Now) -> MachineStatus {
+        self.machine().status(now)
+    }
+
+    fn holds(&self, claim: &Claim) -> bool {
+        self.machine().holds(claim)
+    }
+
+    fn evidence(&self) -> Vec<Evidence> {
+        self.machine().evidence()
+    }
+}
+
 /// One step, or consecutive steps that will share a sync.
 pub(super) struct Steps {
     pub unsynced: Unsynced,
-    pub events: Vec<Event>,
+    pub events: Vec<(u64, Event)>,
 }
 
 /// Steps whose writes are on their way to the disk.
 pub(super) struct Syncing {
     pub writes: Writes,
-    pub events: Vec<Event>,
+    pub events: Vec<(u64, Event)>,
     pub output: Output,
 }
 
 /// Something that happens inside one process.
 pub(super) enum Local {
-    Input(Input),
-
+    Input(Arrival),
     Step,
     Computed,
     Synced,
 }
 
 impl Host {
-    pub fn new(id: ValidatorId, origin_ms: u64) -> Self {
+    pub fn new(id: ValidatorId, genesis: &Arc<Genesis>, origin_ms: u64) -> Self {
         Self {
             id,
             reach: None,
-            disk: SimDisk::first_start(),
+            disk: SimDisk::first_start(genesis),
             keep_epochs: None,
-            backups: vec![SimDisk::first_start()],
+            backups: vec![SimDisk::first_start(genesis)],
             origin_ms,
             stepped_ms: 0,
             life: 0,
@@ -105,6 +144,7 @@ impl Host {
             pauses: 0,
             suspended_at: None,
             ambush: None,
+            lingers: false,
         }
     }
 
@@ -115,6 +155,12 @@ impl Host {
             (None, Some(reach)) => reach.contains(self.id),
             (Some(ours), Some(theirs)) => ours == theirs,
         }
+    }
+
+    /// The state of its process, unless that is down or frozen.
+    pub fn status(&self, now: u64) -> Option<ProcessStatus> {
+        let process = self.process.as_ref().filter(|_| self.pauses == 0)?;
+        Some(process.seats.status(self.now(now)))
     }
 
     /// The time by this host's clocks. The steady one begins anew with each process.

@@ -2,9 +2,10 @@
 //! node's.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tidemark_protocol::{Channel, Input};
-use tidemark_types::ValidatorId;
+use tidemark_protocol::{Channel, Input, Request, ShellInput};
+use tidemark_types::{Epoch, SignedAmendment, ValidatorId};
 
 use super::network::{Bounds, Transit};
 use super::processor::{BYTE_NS, ITEM_NS};
@@ -12,17 +13,27 @@ use super::processor::{BYTE_NS, ITEM_NS};
 /// The most messages that one link's credit covers, however small they are.
 const MESSAGES: usize = 512;
 
+/// Something for the voting thread to feed in.
+pub(super) enum Arrival {
+    /// For the seat in one era.
+    InEra(u64, Input),
+    Submit(Request),
+    Amendment(Arc<SignedAmendment>),
+    WantOldBatches(Vec<Epoch>),
+    News(ShellInput),
+}
+
 #[derive(Default)]
 pub(super) struct SimInbox {
     /// Everything but packets.
-    local: Vec<Input>,
+    local: Vec<Arrival>,
     packets: Vec<Transit>,
     /// How many bytes of those packets came by each link.
     unread: BTreeMap<(ValidatorId, Channel), usize>,
 }
 
 impl SimInbox {
-    pub fn put(&mut self, input: Input) {
+    pub fn put(&mut self, input: Arrival) {
         self.local.push(input);
     }
 
@@ -47,12 +58,12 @@ impl SimInbox {
 
     /// The inputs of one step, and the nanoseconds that it costs to take them in. As in the real
     /// shell, each link gives no more than its credit, and peers go before clients.
-    pub fn take(&mut self) -> (Vec<Input>, u64) {
+    pub fn take(&mut self) -> (Vec<Arrival>, u64) {
         let (mut items, mut bytes) = (0, 0);
         let (requests, mut inputs): (Vec<_>, Vec<_>) = self
             .local
             .drain(..)
-            .partition(|input| matches!(input, Input::Submit(_)));
+            .partition(|input| matches!(input, Arrival::Submit(_)));
         let mut spent = BTreeMap::<_, usize>::new();
         let within_credit = |transit: &mut Transit| {
             let credit = Bounds::of(transit.channel).credit;
@@ -70,10 +81,11 @@ impl SimInbox {
                 .or_default() -= transit.bytes;
             items += transit.packet.messages.len();
             bytes += transit.bytes;
-            inputs.push(Input::Packet(transit.from, transit.packet));
+            let packet = Input::Packet(transit.seat, transit.packet);
+            inputs.push(Arrival::InEra(transit.era, packet));
         }
         for input in &requests {
-            if let Input::Submit(request) = input {
+            if let Arrival::Submit(request) = input {
                 items += request.submissions.len();
             }
         }

@@ -2,14 +2,16 @@
 //! simulated time.
 
 mod agenda;
+mod amnesia;
 mod clients;
-mod eras;
+mod era;
 mod history;
 mod host;
 mod inbox;
 mod load;
 mod nemesis;
 mod network;
+mod operators;
 mod processor;
 mod registrar;
 mod replay;
@@ -22,13 +24,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_lab::record::RunRecord;
-use tidemark_protocol::{Input, Mark};
-use tidemark_types::{Committee, Epoch, FinalBatch, Schedule, ValidatorSet, meter};
+use tidemark_protocol::Mark;
+use tidemark_types::{Epoch, FinalBatch, Genesis, Schedule, ValidatorSet, meter};
 
 use self::agenda::Agenda;
 use self::clients::{PlannedCall, SimClients};
+use self::era::SimEra;
 use self::host::{Host, Local};
-use self::nemesis::Amnesia;
+use self::inbox::Arrival;
+use self::nemesis::AuditedFault;
 use self::network::{SimNetwork, Transit};
 use self::registrar::Registrar;
 use crate::dice::Dice;
@@ -36,7 +40,6 @@ use crate::founding::Founding;
 use crate::log::{BrokenRule, RunLog};
 use crate::pace::Pace;
 use crate::scenario::{Role, Scenario};
-use crate::watch::Watch;
 
 /// How a run went.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -70,19 +73,12 @@ pub struct RunOutcome {
 impl Scenario {
     /// Plays the scenario. The outcome depends on nothing else.
     pub fn run(&self) -> RunOutcome {
-        self.play(RunLog::new(None))
+        World::new(self, RunLog::new(None)).run()
     }
 
     /// Plays the scenario, and tells all that happens, a line at a time.
     pub fn trace(&self, mut line: impl FnMut(std::fmt::Arguments<'_>)) -> RunOutcome {
-        self.play(RunLog::new(Some(&mut line)))
-    }
-
-    fn play<'a>(&'a self, log: RunLog<'a>) -> RunOutcome {
-        match self.terms.is_empty() {
-            true => World::new(self, log).run(),
-            false => eras::EraWorld::new(self, log).run(),
-        }
+        World::new(self, RunLog::new(Some(&mut line))).run()
     }
 }
 
@@ -98,6 +94,8 @@ enum Due {
     Revive(usize),
     Errand,
     Amend,
+    /// The operators take a turn at changing the committee.
+    Operate,
     Call(PlannedCall),
     /// Time to see whether the run is over.
     Inspection,
@@ -106,17 +104,22 @@ enum Due {
 struct World<'a> {
     scenario: &'a Scenario,
     founding: Arc<Founding>,
-    committee: Committee,
+    /// The genesis, with every era that an anchored batch has announced.
+    genesis: Arc<Genesis>,
+    eras: Vec<SimEra>,
     liars: ValidatorSet,
     dice: Dice,
     agenda: Agenda<Due>,
     network: SimNetwork,
-    /// One for each validator, by index, and then the second of each pair of twins.
+    /// One for each operator, by index, and then the second of each pair of twins.
     hosts: Vec<Host>,
     clients: SimClients,
     registrar: Registrar,
-    amnesia: Amnesia,
-    watch: Watch,
+    /// The operators that have lost a disk. They count among the f until they have recovered.
+    forgetful: ValidatorSet,
+    /// The operators that have left the committee for good, and have been dealt with.
+    dismissed: ValidatorSet,
+    faults: Vec<AuditedFault>,
     /// What the audit will see.
     record: RunRecord,
     anchor_log: Vec<Arc<FinalBatch>>,
@@ -137,14 +140,20 @@ impl<'a> World<'a> {
         let founding = Founding::of(scenario);
         let mut dice = Dice::new("world", scenario.seed);
         Self {
-            committee: founding.genesis.committee(),
+            genesis: founding.genesis.clone(),
+            eras: vec![SimEra::newest(
+                &founding.genesis,
+                &founding,
+                scenario.liars(),
+            )],
             agenda: Agenda::new(),
             network: SimNetwork::new(scenario),
             hosts: hosts(scenario, &founding, &mut dice),
             clients: SimClients::new(scenario, founding.clone()),
             registrar: Registrar::new(&founding.genesis, scenario.seed),
-            amnesia: Amnesia::default(),
-            watch: Watch::new(founding.clone(), scenario.liars()),
+            forgetful: ValidatorSet::EMPTY,
+            dismissed: ValidatorSet::EMPTY,
+            faults: Vec::new(),
             record: verdict::blank_record(scenario, &founding),
             liars: scenario.liars(),
             anchor_log: Vec::new(),
@@ -175,6 +184,9 @@ impl<'a> World<'a> {
         if self.scenario.amending {
             self.agenda.add(0, Due::Amend);
         }
+        if !self.scenario.terms.is_empty() {
+            self.agenda.add(0, Due::Operate);
+        }
         self.agenda.add(self.scenario.calm_at, Due::Inspection);
 
         while self.log.failures.is_empty()
@@ -189,6 +201,7 @@ impl<'a> World<'a> {
                 Due::Revive(host) => self.revive(host),
                 Due::Errand => self.run_errand(),
                 Due::Amend => self.amend(),
+                Due::Operate => self.operate(),
                 Due::Call(call) => self.call(call),
                 Due::Inspection if self.inspect() => break,
                 Due::Inspection => {}
@@ -208,7 +221,11 @@ impl<'a> World<'a> {
             longest_start_ms: self.longest_start_ms,
             overflows: self.overflows,
             lying_favourites: schedules
-                .map(|it| self.liars.contains(it.order[0]))
+                .map(|it| {
+                    self.eras[it.newest().era() as usize]
+                        .seats_of(self.liars)
+                        .contains(it.order[0])
+                })
                 .collect(),
             pace: Pace::of(&self.record, &self.anchored_ms),
             failures: self.log.failures,
@@ -216,17 +233,12 @@ impl<'a> World<'a> {
             guest_votes,
             receipts: self.clients.receipts,
             batches: self.record.batches.len(),
-            handovers: 0,
+            handovers: self.eras.len() - 1,
         }
     }
 
     fn unix_ms(&self) -> u64 {
         self.founding.genesis.charter().start_ms + self.agenda.now()
-    }
-
-    /// The validators that count among the f just now.
-    fn unsound(&self) -> ValidatorSet {
-        self.scenario.faulty() | self.amnesia.forgetful
     }
 
     fn run_errand(&mut self) {
@@ -256,7 +268,7 @@ impl<'a> World<'a> {
         if up {
             let sound = !self.unsound().contains(call.to);
             let request = self.clients.dial(now, index, call, sound, &mut self.log);
-            self.happen(index, life, Local::Input(Input::Submit(request)));
+            self.happen(index, life, Local::Input(Arrival::Submit(request)));
         } else if let Some((at, call)) = self.clients.fail_over(now, call) {
             self.agenda.add(at, Due::Call(call));
         }
@@ -264,25 +276,21 @@ impl<'a> World<'a> {
 }
 
 fn hosts(scenario: &Scenario, founding: &Founding, dice: &mut Dice) -> Vec<Host> {
-    let committee = founding.genesis.committee();
+    let everyone = scenario.everyone();
     let earliest_ms = founding.genesis.charter().start_ms - scenario.skew_ms / 2;
     let mut host = |id| {
         let between = dice.roll(0..=scenario.skew_ms);
         let origin_ms = earliest_ms + dice.pick(&[0, between, scenario.skew_ms]);
         Host {
             keep_epochs: history::keep_epochs(scenario, founding, id),
-            ..Host::new(id, origin_ms)
+            ..Host::new(id, &founding.genesis, origin_ms)
         }
     };
     let twins = scenario.cast(|role| *role == Role::Twins);
-    let mut hosts: Vec<_> = committee
-        .members()
-        .chain(twins.iter())
-        .map(&mut host)
-        .collect();
+    let mut hosts: Vec<_> = everyone.iter().chain(twins.iter()).map(&mut host).collect();
 
     // All first twins share one part of the mesh and all second twins another, with some overlap.
-    let others = committee.everyone() - twins;
+    let others = everyone - twins;
     let firsts = dice.up_to(others, others.len() - 1);
     let both = dice.up_to(others, others.len()) & dice.pick(&[ValidatorSet::EMPTY, others]);
     for (index, host) in hosts
@@ -291,7 +299,7 @@ fn hosts(scenario: &Scenario, founding: &Founding, dice: &mut Dice) -> Vec<Host>
         .filter(|(_, host)| twins.contains(host.id))
     {
         host.reach = Some(
-            both | if index < committee.size() {
+            both | if index < everyone.len() {
                 firsts
             } else {
                 others - firsts

@@ -1,33 +1,19 @@
-//! Injects a scenario's faults, and keeps them within the fault model: at most f validators are
-//! faulty or have lost a disk at once.
+//! Injects a scenario's faults, and keeps them within the fault model: at most f validators of
+//! each committee are faulty or have lost a disk at once.
 
-use std::collections::BTreeMap;
 use std::mem;
 
-use tidemark_lab::workload::{Action, PlannedFault};
-use tidemark_protocol::{Event, Mark, Phase, Record};
-use tidemark_types::{ValidatorId, ValidatorSet};
+use tidemark_lab::workload::Action;
+use tidemark_protocol::Record;
+use tidemark_types::ValidatorSet;
 
 use super::{Due, World};
-use crate::disk::SimDisk;
-use crate::log::Rule;
+use crate::disk::{SimDisk, with_era};
 use crate::scenario::{Aftermath, Harm, Trigger};
 
-/// Tracks the validators that have lost data that they had synced.
-#[derive(Default)]
-pub(super) struct Amnesia {
-    /// The validators that have lost data. They count among the f until they have noticed and
-    /// recovered.
-    pub forgetful: ValidatorSet,
-    /// Those of them that have yet to notice.
-    unaware: ValidatorSet,
-    /// Those of them that must notice, because their disk is empty or enough peers remember a later
-    /// position.
-    warned: ValidatorSet,
-    /// For each, how many batches must be agreed before every epoch that was open on its lost disk
-    /// is over.
-    reach: BTreeMap<ValidatorId, u64>,
-}
+/// A fault as the audit will be told of it: when, to which operators, and what it is called, given
+/// their numbers in some era.
+pub(super) type AuditedFault = (u64, ValidatorSet, fn(Vec<usize>) -> Action);
 
 impl World<'_> {
     pub(super) fn begin(&mut self, harm: &Harm) {
@@ -45,9 +31,7 @@ impl World<'_> {
                 self.hosts_of(victims)
                     .into_iter()
                     .for_each(|host| self.hosts[host].pauses += 1);
-                self.tell_audit(Action::Pause {
-                    validators: indexes(victims),
-                });
+                self.tell_audit(victims, |validators| Action::Pause { validators });
             }
             Harm::Suspend(victims) => {
                 for host in self.hosts_of(victims) {
@@ -56,9 +40,7 @@ impl World<'_> {
                         .suspended_at
                         .get_or_insert(self.agenda.now());
                 }
-                self.tell_audit(Action::Pause {
-                    validators: indexes(victims),
-                });
+                self.tell_audit(victims, |validators| Action::Pause { validators });
             }
             Harm::StepClock(victims, by_ms) => self.step_clocks(victims, by_ms),
             Harm::Rescue(_) => {
@@ -66,9 +48,7 @@ impl World<'_> {
             }
             Harm::Partition(side) => {
                 self.network.partitions.push(side);
-                self.tell_audit(Action::Partition {
-                    sides: vec![indexes(side)],
-                });
+                self.tell_audit(side, |side| Action::Partition { sides: vec![side] });
             }
             Harm::Choke(_) => {}
         }
@@ -92,21 +72,19 @@ impl World<'_> {
                 self.hosts_of(victims)
                     .into_iter()
                     .for_each(|host| self.thaw(host));
-                self.tell_audit(Action::Resume {
-                    validators: indexes(victims),
-                });
+                self.tell_audit(victims, |validators| Action::Resume { validators });
             }
             Harm::Partition(side) => {
                 let partitions = &mut self.network.partitions;
                 let place = partitions.iter().position(|other| *other == side);
                 partitions.remove(place.expect("the partition began"));
-                self.tell_audit(Action::Heal);
+                self.tell_audit(side, |_| Action::Heal);
             }
             Harm::Choke(_) => {}
         }
     }
 
-    fn hosts_of(&self, validators: ValidatorSet) -> Vec<usize> {
+    pub(super) fn hosts_of(&self, validators: ValidatorSet) -> Vec<usize> {
         (0..self.hosts.len())
             .filter(|&host| validators.contains(self.hosts[host].id))
             .collect()
@@ -114,11 +92,8 @@ impl World<'_> {
 
     /// Records a fault for the audit. Where faults overlap, the audit is told of less harm than was
     /// done, so it never forbids progress that was possible.
-    fn tell_audit(&mut self, action: Action) {
-        self.record.conditions.faults.push(PlannedFault {
-            at_ms: self.unix_ms(),
-            action,
-        });
+    fn tell_audit(&mut self, victims: ValidatorSet, action: fn(Vec<usize>) -> Action) {
+        self.faults.push((self.unix_ms(), victims, action));
     }
 
     fn step_clocks(&mut self, victims: ValidatorSet, by_ms: i64) {
@@ -149,10 +124,17 @@ impl World<'_> {
         let host = &self.hosts[index];
         let (trigger, aftermath) = host.ambush?;
         let writes = &host.process.as_ref()?.syncing.as_ref()?.writes;
-        let triggers = |record: &Record| match record {
-            Record::Parcel(_) => trigger == Trigger::Parcel,
-            Record::Digest(signed) => trigger == Trigger::Digest && signed.digest.owner == host.id,
-            Record::Note(..) => trigger == Trigger::Votes,
+        let triggers = |record: &Record| match with_era(record) {
+            (_, Record::Parcel(_)) => trigger == Trigger::Parcel,
+            (era, Record::Digest(signed)) => {
+                let owner = self.eras[era as usize].operator_of(signed.digest.owner);
+                trigger == Trigger::Digest && owner == host.id
+            }
+            (_, Record::Note(..)) => trigger == Trigger::Votes,
+            // A seat's first records are as delicate as the batch that gave it that seat.
+            (era, Record::RestartState(_)) => {
+                trigger == Trigger::Batch && era > 0 && host.disk.position(era).is_none()
+            }
             _ => false,
         };
         let batch = trigger == Trigger::Batch && !writes.batches.is_empty();
@@ -169,7 +151,7 @@ impl World<'_> {
             .add(at.min(self.scenario.calm_at), Due::Revive(index));
     }
 
-    fn crash(&mut self, index: usize, aftermath: Aftermath) {
+    pub(super) fn crash(&mut self, index: usize, aftermath: Aftermath) {
         let host = &mut self.hosts[index];
         let id = host.id;
         self.log.note(id, format_args!("loses power"));
@@ -184,12 +166,12 @@ impl World<'_> {
             .iter()
             .all(|&host| self.hosts[host].crashes > 0)
         {
-            self.tell_audit(Action::Kill {
-                validators: vec![id.index()],
+            self.tell_audit(ValidatorSet::of(id), |validators| Action::Kill {
+                validators,
             });
         }
-        let affordable = (self.unsound() | ValidatorSet::of(id)).len() <= self.committee.faults();
-        if aftermath != Aftermath::Intact && affordable && !self.liars.contains(id) {
+        if aftermath != Aftermath::Intact && self.can_afford_to_lose(id) && !self.liars.contains(id)
+        {
             self.make_forget(id, aftermath);
         }
     }
@@ -198,93 +180,9 @@ impl World<'_> {
         let host = &mut self.hosts[index];
         host.crashes -= 1;
         if host.crashes == 0 {
-            let validators = vec![host.id.index()];
-            self.tell_audit(Action::Restart { validators });
+            let operator = ValidatorSet::of(host.id);
+            self.tell_audit(operator, |validators| Action::Restart { validators });
             self.start(index);
         }
     }
-
-    fn make_forget(&mut self, id: ValidatorId, aftermath: Aftermath) {
-        let host = &mut self.hosts[id.index()];
-        let position = host.disk.position();
-        let window = u64::from(self.founding.genesis.limits().window);
-        let reach = self.amnesia.reach.entry(id).or_default();
-        *reach = (host.disk.agreements() + window).max(*reach);
-        match aftermath {
-            Aftermath::RolledBack => host.disk = self.dice.pick(&host.backups),
-            Aftermath::Damaged if self.dice.percent(30) => {
-                let kept = self.dice.roll(0..=host.disk.next_epoch().0);
-                host.disk.archive.retain(|epoch, _| epoch.0 < kept);
-            }
-            Aftermath::Damaged => {
-                let lost = self.dice.magnitude(host.disk.wal.len() as u64) as usize;
-                host.disk.wal.truncate(host.disk.wal.len() - lost);
-            }
-            _ => host.disk = SimDisk::default(),
-        }
-        let left = host.disk.position();
-        self.log.note(
-            id,
-            format_args!("is {aftermath:?}, from {position:?} to {left:?}"),
-        );
-
-        // A restarting validator may not hear from f peers, and up to f - 1 more answers may come
-        // from faulty ones. It is sure to notice only if more peers than that remember.
-        let others = self.unsound() - ValidatorSet::of(id);
-        let witnesses = (self.committee.everyone() - others).iter().filter(|peer| {
-            self.hosts[peer.index()]
-                .disk
-                .witnessed(id)
-                .is_some_and(|seen| Some(seen) > left)
-        });
-        if left.is_none() || witnesses.count() + others.len() >= 2 * self.committee.faults() {
-            self.amnesia.warned.insert(id);
-        } else {
-            self.amnesia.warned.remove(id);
-            self.watch.excuse(id);
-        }
-        self.amnesia.forgetful.insert(id);
-        self.amnesia.unaware.insert(id);
-    }
-
-    /// A rollback that goes unnoticed counts among the f for the rest of the run, as a lie would.
-    pub(super) fn follow_recovery(&mut self, id: ValidatorId, event: Event) {
-        let Amnesia {
-            forgetful,
-            unaware,
-            warned,
-            reach,
-        } = &mut self.amnesia;
-        match event {
-            Event::Mark(Mark::Forgot) if !forgetful.contains(id) && self.watch.trusts(id) => {
-                self.log.fail(
-                    Rule::Recovery,
-                    format_args!("v{id} says it forgot, but did not"),
-                );
-            }
-            Event::Mark(Mark::Forgot) => unaware.remove(id),
-            // The `Forgot` mark may be lost in a crash, so this phase also counts as noticing.
-            Event::Phase(Phase::Recovering) if warned.contains(id) => unaware.remove(id),
-            Event::Phase(Phase::Serving) if (*unaware & *warned).contains(id) => {
-                self.log.fail(
-                    Rule::Recovery,
-                    format_args!("v{id} serves, though it forgot"),
-                );
-            }
-            Event::Phase(Phase::Serving) if (*forgetful - *unaware).contains(id) => {
-                forgetful.remove(id);
-                if self.watch.trusts(id) && self.hosts[id.index()].disk.agreements() < reach[&id] {
-                    self.log.fail(
-                        Rule::Recovery,
-                        format_args!("v{id} serves in an epoch it forgot"),
-                    );
-                }
-            }
-            _ => {}
-        }
-    }
-}
-
-fn indexes(validators: ValidatorSet) -> Vec<usize> {
-    validators.iter().map(ValidatorId::index).collect()
 }

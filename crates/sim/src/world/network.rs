@@ -51,6 +51,9 @@ pub(super) type SimRoute = (ValidatorId, ValidatorId, Channel);
 #[derive(Clone)]
 pub(super) struct Transit {
     pub from: ValidatorId,
+    /// The era that it belongs to, and the sender's seat in it.
+    pub era: u64,
+    pub seat: ValidatorId,
     pub channel: Channel,
     pub packet: Packet,
     pub bytes: usize,

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_protocol::{Input, Record};
+use tidemark_protocol::Record;
 use tidemark_types::{
     Access, Amendment, Change, Claim, Edition, Epoch, FinalBatch, Genesis, Hash, Membership,
     Project, ProjectId, Registration, Registry, RegistryChange, Schedule, SignedAmendment,
@@ -16,6 +16,7 @@ use tidemark_types::{
 
 use super::clients::PlannedCall;
 use super::host::Local;
+use super::inbox::Arrival;
 use super::{Due, World};
 use crate::dice::Dice;
 use crate::founding::EPOCH_MS;
@@ -190,7 +191,9 @@ impl World<'_> {
     pub(super) fn amend(&mut self) {
         let (genesis, now) = (self.founding.genesis.clone(), self.agenda.now());
         let (epoch, after) = (Epoch(now / EPOCH_MS), self.newest_edition().hash);
-        let (everyone, calm_at) = (self.committee.everyone(), self.scenario.calm_at);
+        let (everyone, calm_at) = (self.newest_era().members, self.scenario.calm_at);
+        let faults = self.newest_era().genesis.committee().faults();
+        let in_office = self.era_at(epoch).members;
         let registrar = &mut self.registrar;
         if !registrar.editions.contains_key(&after) {
             return self
@@ -203,7 +206,7 @@ impl World<'_> {
         let guest = guests::submission(&genesis, dice, named);
         self.agenda.add(
             now,
-            Due::Call(PlannedCall::new(dice.one_of(everyone), guest, true)),
+            Due::Call(PlannedCall::new(dice.one_of(in_office), guest, true)),
         );
         let next_at = now + dice.roll(1..=EPOCH_MS / 3);
         let (to, deed) = (dice.up_to(everyone, 2), dice.roll(0..=9));
@@ -213,13 +216,15 @@ impl World<'_> {
             .plus(dice.pick(&[0, 1, 3]))
             .min(Epoch(calm_at / EPOCH_MS));
         if now >= calm_at + RESUME_MS {
-            let to = dice.some_of(everyone, self.committee.faults() + 1);
+            let to = dice.some_of(everyone, faults + 1);
             let signed = registrar.sign(&genesis, after, Epoch(u64::MAX));
             let edition = Edition {
                 number: signed.amendment.number,
                 hash: signed.amendment.hash(),
             };
-            registrar.owed = Some((edition, epoch.next()));
+            // An era that has been handed over applies no more amendments.
+            let due = epoch.next().max(self.genesis.newest().first_epoch);
+            registrar.owed = Some((edition, due));
             return self.hand_in(to, &signed);
         }
         let earlier = Vec::from_iter(
@@ -239,7 +244,7 @@ impl World<'_> {
             .add(next_at.min(calm_at + RESUME_MS), Due::Amend);
     }
 
-    fn hand_in(&mut self, to: ValidatorSet, signed: &Arc<SignedAmendment>) {
+    pub(super) fn hand_in(&mut self, to: ValidatorSet, signed: &Arc<SignedAmendment>) {
         for index in 0..self.hosts.len() {
             let host = &self.hosts[index];
             if to.contains(host.id) && host.process.is_some() {
@@ -248,7 +253,7 @@ impl World<'_> {
                 self.happen(
                     index,
                     host.life,
-                    Local::Input(Input::Amendment(signed.clone())),
+                    Local::Input(Arrival::Amendment(signed.clone())),
                 );
             }
         }

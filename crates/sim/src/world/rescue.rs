@@ -8,9 +8,9 @@ use tidemark_protocol::Record;
 use tidemark_types::{Epoch, ValidatorSet};
 
 use super::World;
+use super::era::SimEra;
 use crate::disk::SimDisk;
 use crate::log::Rule;
-use crate::watch::Watch;
 
 impl World<'_> {
     /// Changes the disks of a stopped mesh as `tidemark rescue` does, and relaxes the checks by
@@ -22,7 +22,7 @@ impl World<'_> {
         let late_window = self.founding.genesis.limits().late_window;
         for host in &mut self.hosts {
             if lost.contains(host.id) {
-                host.disk = SimDisk::default();
+                host.disk = SimDisk::empty(&self.founding.genesis);
             }
             host.disk.archive.retain(|epoch, _| *epoch < next);
             host.disk
@@ -37,10 +37,10 @@ impl World<'_> {
                 sent.outcome = SendOutcome::Unanswered;
             }
         }
-        self.watch
-            .conclude(&self.record.batches, &self.registries(), &mut self.log);
-        self.watch = Watch::new(self.founding.clone(), self.liars);
-        self.watch.inherit(self.hosts.iter().map(|host| &host.disk));
+        self.conclude_watches();
+        let mut era = SimEra::newest(&self.genesis, &self.founding, self.liars);
+        era.watch.inherit(self.hosts.iter().map(|host| &host.disk));
+        self.eras = vec![era];
     }
 
     /// Stands in for the audit's rule that nothing is listed twice. A submission from before a

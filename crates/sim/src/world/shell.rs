@@ -4,11 +4,14 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use tidemark_protocol::{Event, Input, Output, Phase, Request, Setup, Step, Validator, Writes};
-use tidemark_types::Epoch;
+use tidemark_protocol::{
+    Event, Input, MakeSeat, Output, Phase, ProcessSetup, Reply, Request, Seats, Step, Validator,
+    Writes,
+};
+use tidemark_types::{Epoch, ValidatorId};
 
-use super::host::{Local, Program, SimProcess, Steps, Syncing};
-use super::inbox::SimInbox;
+use super::host::{Host, Local, Program, SimProcess, Steps, Syncing};
+use super::inbox::{Arrival, SimInbox};
 use super::processor::{STEP_NS, Threads, metered};
 use super::{Due, World};
 use crate::disk::pry_open;
@@ -36,55 +39,81 @@ impl World<'_> {
             Scale::Toy => self.dice.pick(&[1, 2, 8]),
             Scale::Full { .. } => 2,
         };
-        let program = self.boot(index, workers);
+        let seats = self.boot(index, workers);
         let host = &mut self.hosts[index];
         host.life += 1;
         host.process = Some(SimProcess {
-            program,
+            seats,
+            linked: Vec::new(),
             inbox: SimInbox::default(),
             threads: Threads::new(workers),
             started_at: now,
             step_at: now,
-            computing: None,
+            computing: Vec::new(),
             unsynced: VecDeque::new(),
             syncing: None,
             backlog: Vec::new(),
         });
         self.later(now, index, Local::Step);
         self.tend_archive(index);
-        for peer in (0..self.hosts.len()).filter(|&peer| peer != index) {
-            let (peer_id, at) = (self.hosts[peer].id, now + self.dice.magnitude(200));
-            if peer_id != id && self.hosts[peer].process.is_some() {
-                self.later(at, index, Local::Input(Input::Connected(peer_id)));
-                self.later(at, peer, Local::Input(Input::Connected(id)));
+        self.link(index);
+    }
+
+    /// Connects the seats that a process has just taken to their peers, once their eras are on disk.
+    fn link(&mut self, index: usize) {
+        let (now, id) = (self.agenda.now(), self.hosts[index].id);
+        let stored = self.hosts[index].disk.genesis.newest().number();
+        let SimProcess { seats, linked, .. } = self.process(index);
+        let is_new = |era: &u64| *era <= stored && !linked.contains(era);
+        for era in Vec::from_iter(seats.eras().filter(is_new)) {
+            self.process(index).linked.push(era);
+            self.log
+                .note(id, format_args!("takes its seat in era {era}"));
+            self.eras[era as usize].amnesia.seated.insert(id);
+            let peers = self.hosts_of(self.eras[era as usize].members);
+            for peer in peers.into_iter().filter(|&peer| peer != index) {
+                let at = now + self.dice.magnitude(200);
+                if self.hosts[peer].id != id && self.hosts[peer].process.is_some() {
+                    self.connect(at, era, [index, peer]);
+                }
             }
         }
     }
 
-    fn boot(&mut self, index: usize, workers: usize) -> Program {
+    fn boot(&mut self, index: usize, workers: usize) -> Seats<Program> {
         let (host, founding) = (&self.hosts[index], &self.founding);
-        let setup = Setup {
-            genesis: founding.genesis.clone(),
+        let setup = ProcessSetup {
+            genesis: host.disk.genesis.clone(),
             key: founding.keys[host.id.index()].clone(),
-            coin: founding.coins[host.id.index()].clone(),
-            version: 1,
+            shares: founding.shares(host.id, &self.scenario.committees()),
+            version: u32::MAX,
             nonce: self.dice.roll(0..=u64::MAX),
             workers,
             tuning: self.scenario.tuning,
         };
         let recent = host.disk.recent(founding.genesis.limits().late_window);
-        let records = host.disk.wal.clone();
-        let plan = match &self.scenario.roles[host.id.index()] {
+        Seats::new(setup, recent, host.disk.wal.clone(), self.program(host.id))
+    }
+
+    fn program(&self, id: ValidatorId) -> MakeSeat<Program> {
+        let plan = match &self.scenario.roles[id.index()] {
             Role::Honest | Role::WrongClock => {
-                return Program::Honest(Box::new(Validator::new(setup, recent, records)));
+                return Box::new(|setup, recent, records| {
+                    Program::Honest(Box::new(Validator::new(setup, recent, records)))
+                });
             }
             Role::Liar(attacks) => AttackPlan::Only(attacks.clone()),
             Role::Plotter(plan) => plan.clone(),
             Role::Twins => AttackPlan::Only(Vec::new()),
         };
+        let founding = &self.founding;
+        let keys = self
+            .liars
+            .iter()
+            .map(|it| founding.keys[it.index()].public());
         let plot = Plot {
             seed: self.scenario.seed,
-            accomplices: self.liars,
+            accomplices: keys.collect(),
             from: if let AttackPlan::Fixed(tactics) = &plan {
                 tactics.from_epoch
             } else {
@@ -93,7 +122,9 @@ impl World<'_> {
             submitters: founding.liars_submitters(),
             plan,
         };
-        Program::Lying(Box::new(Liar::new(plot, setup, recent, records)))
+        Box::new(move |setup, recent, records| {
+            Program::Lying(Box::new(Liar::new(plot.clone(), setup, recent, records)))
+        })
     }
 
     pub(super) fn later(&mut self, at: u64, index: usize, local: Local) {
@@ -117,7 +148,7 @@ impl World<'_> {
             _ if host.pauses > 0 => process.backlog.push(local),
             Local::Computed => self.commit(index),
             Local::Synced => self.finish_sync(index),
-            Local::Step if process.computing.is_some() || now < process.step_at => {}
+            Local::Step if !process.computing.is_empty() || now < process.step_at => {}
             Local::Step => self.step(index),
         }
     }
@@ -137,26 +168,33 @@ impl World<'_> {
         let process = host.process.as_mut().expect("the host is up");
         let (inputs, intake_ns) = process.inbox.take();
         for input in &inputs {
-            if let Input::Packet(from, packet) = input {
-                self.log
-                    .note(id, format_args!("hears v{from}: {}", Brief(packet)));
+            if let Arrival::InEra(era, Input::Packet(seat, packet)) = input {
+                let from = self.eras[*era as usize].operator_of(*seat);
+                self.log.note(
+                    id,
+                    format_args!("hears v{from} in era {era}: {}", Brief(packet)),
+                );
             }
         }
-        let machine = process.program.machine();
-        let (
-            Step {
-                jobs,
-                events,
-                wake_at,
-                unsynced,
-            },
-            work_ns,
-        ) = metered(|| {
-            inputs
-                .into_iter()
-                .for_each(|input| machine.handle(clocks, input));
-            machine.step(clocks)
+        let seats = &mut process.seats;
+        let (steps, work_ns) = metered(|| {
+            for input in inputs {
+                match input {
+                    Arrival::InEra(era, input) => seats.handle(clocks, era, input),
+                    Arrival::Submit(request) => seats.submit(clocks, request),
+                    Arrival::Amendment(signed) => seats.hand_in(clocks, signed),
+                    Arrival::News(news) => seats.hear(clocks, news),
+                    Arrival::WantOldBatches(epochs) => {
+                        seats.handle_newest(clocks, Input::WantOldBatches(epochs));
+                    }
+                }
+            }
+            seats.step(clocks)
         });
+        let wake_at = steps
+            .iter()
+            .map(|(_, it)| it.wake_at)
+            .fold(u64::MAX, u64::min);
         let wake_at = process.started_at.saturating_add(wake_at).max(now + 1);
         process.step_at = if process.inbox.is_empty() {
             wake_at
@@ -170,42 +208,56 @@ impl World<'_> {
             .threads
             .vote(now, charged(STEP_NS + intake_ns + work_ns));
         self.longest_step_ms = self.longest_step_ms.max(computed_at - now);
-        for job in jobs {
-            let (done, cost_ns) = metered(|| job.run());
-            let at = process.threads.work(charged(cost_ns)) + self.dice.magnitude(weather.job_ms);
-            self.agenda.add(
-                at,
-                Due::Local(index, host.life, Local::Input(Input::Done(done))),
-            );
+        for (
+            era,
+            Step {
+                jobs,
+                events,
+                unsynced,
+                ..
+            },
+        ) in steps
+        {
+            for job in jobs {
+                let (done, cost_ns) = metered(|| job.run());
+                let at =
+                    process.threads.work(charged(cost_ns)) + self.dice.magnitude(weather.job_ms);
+                let done = Local::Input(Arrival::InEra(era, Input::Done(done)));
+                self.agenda.add(at, Due::Local(index, host.life, done));
+            }
+            let events = events.into_iter().map(|event| (era, event)).collect();
+            process.computing.push(Steps { unsynced, events });
         }
-
-        process.computing = Some(Steps { unsynced, events });
         self.later(computed_at, index, Local::Computed);
         self.pose_as_client(index);
     }
 
-    /// Hands a step to the disk. As in the real shell, the voting thread goes on meanwhile, and the
-    /// steps that it takes during one sync share the next.
+    /// Hands a turn's steps to the disk. As in the real shell, the voting thread goes on meanwhile,
+    /// and the steps that it takes during one sync share the next.
     fn commit(&mut self, index: usize) {
-        let process = self.process(index);
-        let Steps {
-            unsynced,
+        let (process, mut settled) = (self.process(index), Vec::new());
+        for Steps {
+            mut unsynced,
             mut events,
-        } = process.computing.take().expect("a step was begun");
-        let left_over = match process.unsynced.back_mut() {
-            Some(earlier) => {
-                let left_over = earlier.unsynced.absorb(unsynced);
-                if left_over.is_none() {
-                    earlier.events.append(&mut events);
+        } in mem::take(&mut process.computing)
+        {
+            settled.append(&mut unsynced.take_settled_replies());
+            let left_over = match process.unsynced.back_mut() {
+                Some(earlier) => {
+                    let left_over = earlier.unsynced.absorb(unsynced);
+                    if left_over.is_none() {
+                        earlier.events.append(&mut events);
+                    }
+                    left_over
                 }
-                left_over
-            }
-            None => Some(unsynced),
-        };
-        process
-            .unsynced
-            .extend(left_over.map(|unsynced| Steps { unsynced, events }));
+                None => Some(unsynced),
+            };
+            process
+                .unsynced
+                .extend(left_over.map(|unsynced| Steps { unsynced, events }));
+        }
         let step_at = process.step_at;
+        self.answer(index, settled);
         self.start_sync(index);
         self.later(step_at, index, Local::Step);
     }
@@ -233,17 +285,22 @@ impl World<'_> {
 
     /// Makes the requests that a liar sends to other validators' APIs.
     fn pose_as_client(&mut self, index: usize) {
-        let Program::Lying(liar) = &mut self.process(index).program else {
-            return;
-        };
-        for (to, submissions) in liar.take_requests() {
+        let mut requests = Vec::new();
+        let SimProcess { seats, linked, .. } = self.process(index);
+        for (era, program) in seats.machines().filter(|(era, _)| linked.contains(era)) {
+            if let Program::Lying(liar) = program {
+                requests.extend(liar.take_requests().into_iter().map(|it| (era, it)));
+            }
+        }
+        for (era, (seat, submissions)) in requests {
+            let to = self.eras[era as usize].operator_of(seat);
             let at = self.agenda.now() + self.network.distance_ms(self.hosts[index].id, to);
             let request = Request {
                 ticket: self.clients.unheeded_ticket(),
                 submissions,
                 sole: true,
             };
-            self.later(at, to.index(), Local::Input(Input::Submit(request)));
+            self.later(at, to.index(), Local::Input(Arrival::Submit(request)));
         }
     }
 
@@ -273,30 +330,34 @@ impl World<'_> {
         let host = &mut self.hosts[index];
         let may_roll_back =
             self.scenario.scale == Scale::Toy && self.agenda.now() < self.scenario.calm_at;
-        if may_roll_back && self.dice.percent(5) {
+        let may_hand_over = !writes.batches.is_empty() && !self.scenario.terms.is_empty();
+        if may_roll_back && (may_hand_over || self.dice.percent(5)) {
             host.backups.push(host.disk.clone());
         }
         host.disk.write(writes, &mut self.dice);
-        self.watch
-            .writes(host.id, &host.disk, writes, &mut self.log);
         writes
             .batches
             .iter()
             .for_each(|batch| self.report(index, batch));
+        let Host { id, disk, .. } = &self.hosts[index];
+        for era in self.eras.iter_mut().filter(|it| it.members.contains(*id)) {
+            era.watch
+                .writes(era.seat_of(*id), disk, writes, &mut self.log);
+        }
         if !writes.batches.is_empty() {
             self.tend_archive(index);
         }
     }
 
-    fn release(&mut self, index: usize, events: Vec<Event>, output: Output) {
+    fn release(&mut self, index: usize, events: Vec<(u64, Event)>, output: Output) {
         events
             .into_iter()
-            .for_each(|event| self.observe(index, event));
+            .for_each(|(era, event)| self.observe(index, era as usize, event));
         output
             .old_batches
             .iter()
             .for_each(|run| self.fill_gap(index, run));
-        let now = self.agenda.now();
+        self.link(index);
         let host = &self.hosts[index];
         let read = |epoch| host.disk.archive.get(&epoch).map(|batch| batch.to_bytes());
         let served: Vec<_> = output
@@ -305,16 +366,21 @@ impl World<'_> {
             .map(|serve| serve.answer(read))
             .collect();
         for envelope in output.packets.into_iter().chain(served) {
-            let host = &self.hosts[index];
-            self.watch.sends(
-                (host.id, envelope.to),
+            let (host, era) = (&self.hosts[index], &mut self.eras[envelope.era as usize]);
+            era.watch.sends(
+                (era.seat_of(host.id), envelope.to),
                 &host.disk,
                 &envelope.packet,
                 &mut self.log,
             );
             self.send(index, envelope);
         }
-        for reply in output.replies {
+        self.answer(index, output.replies);
+    }
+
+    fn answer(&mut self, index: usize, replies: Vec<Reply>) {
+        let now = self.agenda.now();
+        for reply in replies {
             let retry = self.clients.hear(now, index, reply, &mut self.log);
             retry
                 .into_iter()
@@ -322,11 +388,12 @@ impl World<'_> {
         }
     }
 
-    fn observe(&mut self, index: usize, event: Event) {
-        let id = self.hosts[index].id;
-        self.log.note(id, format_args!("{event:?}"));
-        self.watch.event(id, event, &mut self.log);
-        self.follow_recovery(id, event);
+    fn observe(&mut self, index: usize, number: usize, event: Event) {
+        let (id, era) = (self.hosts[index].id, &self.eras[number]);
+        self.log
+            .note(id, format_args!("in era {number}: {event:?}"));
+        era.watch.event(era.seat_of(id), event, &mut self.log);
+        self.follow_recovery(id, number, event);
         if event == Event::Phase(Phase::Serving) {
             self.begins_to_serve(index);
         }

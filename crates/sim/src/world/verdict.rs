@@ -9,6 +9,7 @@ use tidemark_lab::workload::{Action, PlannedFault};
 use tidemark_protocol::Phase;
 use tidemark_types::{Epoch, FinalBatch, SubmitterId, ValidatorId};
 
+use super::era::SimEra;
 use super::{Due, World};
 use crate::founding::Founding;
 use crate::guests;
@@ -58,19 +59,32 @@ impl World<'_> {
             at_ms: self.unix_ms(),
             epoch: batch.epoch(),
             hash: batch.header().hash(),
-            signed: batch.signed.verify(&self.founding.genesis).is_ok(),
+            signed: batch.signed.verify(&self.genesis).is_ok(),
         };
         self.log.note(
             id,
             format_args!("archives batch {} as {:?}", seen.epoch, seen.hash),
         );
-        self.record.reports.push(EpochReport::Final(id, seen));
+        if seen.signed || !self.liars.contains(id) {
+            self.record.reports.push(EpochReport::Final(id, seen));
+        }
         if seen.signed && seen.epoch.0 == self.record.batches.len() as u64 {
             self.record.anchored.push(seen);
             self.record.batches.push((&**batch).into());
             self.anchor_log.push(batch.clone());
+            self.follow_handover(batch);
         }
         if !self.liars.contains(id) {
+            let (header, committee) = (batch.header(), self.era_at(seen.epoch).genesis.committee());
+            if !header.is_gap() && header.digests.len() < committee.quorum() {
+                self.log.fail(
+                    Rule::AnyQuorum,
+                    format_args!("{header:?} has too few digests"),
+                );
+            }
+            if let Some(era) = self.eras.get(header.schedule.newest().era() as usize) {
+                era.watch.archives(id, batch, &mut self.log);
+            }
             let at_ms = seen.at_ms + self.network.distance_ms(id, BESIDE_THE_LOG);
             match self.anchored_ms.get_mut(seen.epoch.0 as usize) {
                 Some(earliest) => *earliest = at_ms.min(*earliest),
@@ -79,13 +93,35 @@ impl World<'_> {
         }
     }
 
+    /// Begins an era, if the batch that has just been anchored announces one.
+    fn follow_handover(&mut self, batch: &FinalBatch) {
+        if self.genesis.is_news(&batch.signed)
+            && Arc::make_mut(&mut self.genesis)
+                .follow(&batch.signed)
+                .is_ok()
+        {
+            self.eras
+                .push(SimEra::newest(&self.genesis, &self.founding, self.liars));
+            self.clients.follow(&self.genesis);
+        }
+        if self.genesis.newest().number() != batch.header().schedule.newest().era() {
+            let epoch = batch.epoch();
+            self.log.fail(
+                Rule::Agreement,
+                format_args!("no reader can follow batch {epoch}"),
+            );
+        }
+    }
+
     /// Whether the run is over: all that is owed has been done, or there has been time enough.
     pub(super) fn inspect(&mut self) -> bool {
         let (now, epoch_ms) = (self.agenda.now(), self.scenario.scale.epoch_ms());
         self.agenda.add(now + epoch_ms / 10, Due::Inspection);
         let quiet_since = self.scenario.last_errand_at();
-        // One that has forgotten sits out a window of epochs, and one more.
-        let patience_ms = u64::from(self.founding.genesis.limits().window + 3) * epoch_ms;
+        // One that has forgotten sits out a window of epochs, and one more. If that was just before
+        // a handover, it sits out the new era's first window too.
+        let windows = self.eras.len().min(2) as u64;
+        let patience_ms = (windows * u64::from(self.genesis.limits().window) + 3) * epoch_ms;
         match (now > quiet_since).then(|| self.unfinished()) {
             Some(None) => true,
             Some(Some((rule, what))) if now > quiet_since + patience_ms => {
@@ -97,7 +133,7 @@ impl World<'_> {
         }
     }
 
-    fn unfinished(&mut self) -> Option<(Rule, String)> {
+    fn unfinished(&self) -> Option<(Rule, String)> {
         if let Some((id, ticket)) = self.clients.unanswered() {
             return Some((Rule::Replies, format!("v{id} has not answered {ticket:?}")));
         }
@@ -121,60 +157,105 @@ impl World<'_> {
                 SendOutcome::Receipt { deadline, .. } => Some(deadline.next()),
                 _ => None,
             });
-        let owed = deadlines.fold(self.record.measured.end, Epoch::max);
-        (self.committee.everyone() - self.scenario.liars())
-            .iter()
-            .find_map(|id| {
-                let host = &mut self.hosts[id.index()];
-                let clocks = host.now(self.agenda.now());
-                let status = host.process.as_mut()?.program.machine().status(clocks);
-                let held = host.disk.next_epoch().0;
-                (held < owed.0 || status.phase != Phase::Serving).then(|| {
-                    (
-                        Rule::Recovery,
-                        format!("v{id} is {:?}, with {held} of {owed} batches", status.phase),
-                    )
-                })
+        let newest = self.newest_era();
+        let owed = deadlines.chain([newest.era().first_epoch.next()]);
+        let owed = owed.fold(self.record.measured.end, Epoch::max);
+        (newest.members - self.liars).iter().find_map(|id| {
+            let host = &self.hosts[id.index()];
+            let seat = host
+                .status(self.agenda.now())
+                .and_then(|status| status.seat);
+            let (seat, held) = (
+                seat.map(|(era, it)| (era, it.phase)),
+                host.disk.next_epoch(),
+            );
+            (held < owed || seat != Some((newest.era().number(), Phase::Serving))).then(|| {
+                let what = format!("v{id} is {seat:?}, with {held} of {owed} batches");
+                (Rule::Recovery, what)
             })
+        })
+    }
+
+    pub(super) fn conclude_watches(&mut self) {
+        let registries = self.registries();
+        for era in &self.eras {
+            era.watch
+                .conclude(&self.record.batches, &registries, &mut self.log);
+        }
     }
 
     pub(super) fn judge(&mut self) {
-        self.watch
-            .conclude(&self.record.batches, &self.registries(), &mut self.log);
+        self.conclude_watches();
         self.record.sends = mem::take(&mut self.clients.sends);
         self.record.ended_ms = self.unix_ms();
-        let is_delay = |kind| matches!(kind, Kind::SlowResume | Kind::Stalled);
+
+        // The mesh need not make progress during the storm. So, for the rules about delays, the
+        // audit is told that the whole storm was an outage.
+        let apart = self
+            .genesis
+            .committee()
+            .members()
+            .map(|id| vec![id.index()]);
+        let conditions = &mut self.record.conditions;
+        conditions.liars = self.eras[0].seats_of(self.liars);
+        conditions.faults = vec![
+            PlannedFault {
+                at_ms: 0,
+                action: Action::Partition {
+                    sides: apart.collect(),
+                },
+            },
+            PlannedFault {
+                at_ms: self.genesis.charter().start_ms + self.scenario.calm_at,
+                action: Action::Heal,
+            },
+        ];
         let mut wrongs = audit::violations(&self.record);
-        wrongs.retain(|violation| !is_delay(violation.kind));
+        wrongs.retain(|violation| !is_without_quorum(violation.kind));
         if let Some(rescued_at) = self.rescued_at {
             wrongs.retain(|violation| violation.kind != Kind::ListedTwice);
             self.check_listings_around(rescued_at);
         }
-
-        // The mesh need not make progress during the storm. So, for the rules about delays, the
-        // audit is told that the whole storm was an outage.
-        let start_ms = self.founding.genesis.charter().start_ms;
-        let apart = self
-            .committee
-            .members()
-            .map(|id| vec![id.index()])
-            .collect();
-        self.record.conditions.faults = vec![
-            PlannedFault {
-                at_ms: 0,
-                action: Action::Partition { sides: apart },
-            },
-            PlannedFault {
-                at_ms: start_ms + self.scenario.calm_at,
-                action: Action::Heal,
-            },
-        ];
-        let delays = audit::violations(&self.record)
-            .into_iter()
-            .filter(|v| is_delay(v.kind));
-        for violation in wrongs.into_iter().chain(delays) {
+        for era in &self.eras {
+            let violations = audit::violations(&self.record_of(era)).into_iter();
+            wrongs.extend(violations.filter(|violation| is_without_quorum(violation.kind)));
+        }
+        for violation in wrongs {
             self.log
                 .fail(Rule::Audit(violation.kind), format_args!("{violation}"));
         }
     }
+
+    /// The receipts and batches of one era, and the faults that its committee really had. The audit
+    /// can tell from them whether that committee made progress without a quorum.
+    fn record_of(&self, era: &SimEra) -> RunRecord {
+        let is_ours = |epoch| self.genesis.at(epoch).number() == era.era().number();
+        let mut record = blank_record(self.scenario, &self.founding);
+        (record.genesis, record.ended_ms) = (era.genesis.clone(), self.record.ended_ms);
+        record.sends = self.record.sends.clone();
+        for sent in &mut record.sends {
+            if matches!(sent.outcome, SendOutcome::Receipt { deadline, .. } if !is_ours(deadline)) {
+                sent.outcome = SendOutcome::Unanswered;
+            }
+        }
+        let anchored = self.record.anchored.iter().copied();
+        record.anchored = anchored.filter(|seen| is_ours(seen.epoch)).collect();
+        for &(at_ms, victims, action) in &self.faults {
+            let action = action(
+                era.seats_of(victims)
+                    .iter()
+                    .map(ValidatorId::index)
+                    .collect(),
+            );
+            record
+                .conditions
+                .faults
+                .push(PlannedFault { at_ms, action });
+        }
+        record
+    }
+}
+
+fn is_without_quorum(kind: Kind) -> bool {
+    matches!(kind, Kind::ReceiptWithoutQuorum | Kind::BatchWithoutQuorum)
 }

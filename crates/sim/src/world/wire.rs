@@ -6,6 +6,7 @@ use tidemark_protocol::{Envelope, Input, Message, Packet};
 use tidemark_types::{Genesis, encode};
 
 use super::host::Local;
+use super::inbox::Arrival;
 use super::network::{LARGEST_MESSAGE, SimRoute, Transit};
 use super::{Due, World};
 use crate::log::Rule;
@@ -18,18 +19,20 @@ impl World<'_> {
         &mut self,
         index: usize,
         Envelope {
+            era,
             to,
             channel,
             mut packet,
-            ..
         }: Envelope,
     ) {
         let (from, now) = (self.hosts[index].id, self.agenda.now());
+        let sim_era = &self.eras[era as usize];
+        let (seat, to) = (sim_era.seat_of(from), sim_era.operator_of(to));
         let route = (from, to, channel);
         if !self.network.connects(from, to) || !self.network.has_lasted(route, now) {
             return;
         }
-        let genesis = &self.founding.genesis;
+        let genesis = &sim_era.genesis;
         let fits = |message: &Message| fits(genesis, message);
         if self.liars.contains(from) {
             // A liar can say only what decodes, and takes care to keep its connections.
@@ -44,16 +47,18 @@ impl World<'_> {
             );
         }
         if !self.network.has_room(now, route) {
-            return self.overflow(route);
+            return self.overflow(era, route);
         }
         let transit = Transit {
             from,
+            era,
+            seat,
             channel,
             bytes: wire_bytes(&packet),
             packet,
             sent_at: now,
         };
-        let second_twins = self.committee.size()..self.hosts.len();
+        let second_twins = self.scenario.roles.len()..self.hosts.len();
         for other in second_twins.chain([to.index()]) {
             if self.hosts[other].id == to && self.hosts[index].talks_to(&self.hosts[other]) {
                 for at in self
@@ -70,7 +75,7 @@ impl World<'_> {
 
     pub(super) fn arrive(&mut self, index: usize, transit: Transit) {
         let host = &mut self.hosts[index];
-        let route = (transit.from, host.id, transit.channel);
+        let (era, route) = (transit.era, (transit.from, host.id, transit.channel));
         if let Some(process) = &mut host.process
             && self.network.connects(transit.from, host.id)
             && self.network.has_lasted(route, transit.sent_at)
@@ -78,14 +83,14 @@ impl World<'_> {
             if process.inbox.put_packet(transit) {
                 self.wake(index)
             } else {
-                self.overflow(route)
+                self.overflow(era, route)
             }
         }
     }
 
     /// A full queue ends its connection, and both ends are told of the next one. A liar just drops
     /// what does not fit.
-    fn overflow(&mut self, route @ (from, to, channel): SimRoute) {
+    fn overflow(&mut self, era: u64, route @ (from, to, channel): SimRoute) {
         if self.liars.contains(from) {
             return;
         }
@@ -93,8 +98,14 @@ impl World<'_> {
             .note(from, format_args!("has a full {channel:?} queue to v{to}"));
         self.overflows += 1;
         let at = self.network.disconnect(self.agenda.now(), route);
-        for (end, peer) in [(from, to), (to, from)] {
-            self.later(at, end.index(), Local::Input(Input::Connected(peer)));
+        self.connect(at, era, [from.index(), to.index()]);
+    }
+
+    /// Tells two hosts that their seats in an era have a new connection.
+    pub(super) fn connect(&mut self, at: u64, era: u64, [one, other]: [usize; 2]) {
+        for (end, peer) in [(one, other), (other, one)] {
+            let input = Input::Connected(self.eras[era as usize].seat_of(self.hosts[peer].id));
+            self.later(at, end, Local::Input(Arrival::InEra(era, input)));
         }
     }
 }

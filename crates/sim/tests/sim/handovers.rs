@@ -1,6 +1,5 @@
 //! Tests in which the committee changes.
 
-use tidemark_protocol::Mark::{AmendmentsFetched, Barred, CaughtUp, Forgot, Gap};
 use tidemark_sim::scenario::{Aftermath, Blow, Harm, Term, Traffic};
 use tidemark_sim::{EPOCH_MS, Scenario, all_cores, sweep};
 use tidemark_types::{ValidatorId, ValidatorSet};
@@ -19,8 +18,16 @@ fn succession(seed: u64, epochs: u64, committees: &[ValidatorSet]) -> Scenario {
             limits: 0,
         })
         .collect();
+    let traffic = Traffic {
+        errands: 12,
+        last_moment: 30,
+        untimely: 30,
+        ..Traffic::default()
+    };
     Scenario {
         terms,
+        traffic,
+        amending: true,
         ..Scenario::quiet(9, seed, epochs * EPOCH_MS)
     }
 }
@@ -33,31 +40,14 @@ fn assert_passes(seeds: u64, eras: usize, scenario: impl Fn(u64) -> Scenario + S
 }
 
 #[test]
-fn handovers_amid_every_fault_break_no_rule() {
-    let seeds = (100 * all_cores() as u64).clamp(600, 3_000);
-    let sweep = sweep(0..seeds, all_cores(), 1, Scenario::draw_handovers);
-    assert!(sweep.failures.is_empty(), "\n{sweep}");
-    assert!(sweep.handovers as u64 > seeds / 2, "\n{sweep}");
-    for mark in [AmendmentsFetched, Barred, CaughtUp, Forgot, Gap] {
-        assert!(
-            sweep.marks.contains_key(&mark),
-            "no run reached {mark:?}\n{sweep}"
-        );
-    }
-}
-
-#[test]
 fn a_handover_on_a_sound_mesh_refuses_nobody() {
     let committees = [machines(0..4), machines(1..8), machines([0, 2, 4, 8])];
     assert_passes(40, 3, |seed| succession(seed, 9, &committees));
 
-    let traffic = Traffic {
-        untimely: 100,
-        ..Traffic::default()
-    };
-    assert_passes(40, 3, |seed| Scenario {
-        traffic,
-        ..succession(seed, 9, &committees)
+    assert_passes(40, 3, |seed| {
+        let mut scenario = succession(seed, 9, &committees);
+        scenario.traffic.early = 50;
+        scenario
     });
 }
 
