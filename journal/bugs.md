@@ -269,3 +269,7 @@ What was wrong, how it was found, and what changed.
 - **A call that came during a flood of other calls was sometimes never answered** (`strangers_that_hold_every_slot_do_not_keep_a_peer_out` failed
   in 2 runs of 24). The QUIC library's default connection IDs have 24 random bits, and it does not check that the one it hands out in a retry is
   unused. Ours now have 64. A validator would only have called again.
+- **One submitter could keep all others waiting for two epochs** (9 of a million seeds), under limits so tight that a lane carries one submission in each
+  beat. The desk packed in order of arrival, and a liar's key always had some waiting. When room is short, it now packs first for those with least in the lane.
+- **The audit took a receipt for one given without a quorum** (1 of a million seeds), when the submission was sent and acked in the millisecond in which the
+  quorum was lost. Work must now begin after that millisecond.

@@ -39,8 +39,8 @@ seat has made final, and one refusal. The proof of recovery stays inside one com
 
 ## How it was tested
 
-The simulator has a second world for this (`sim/src/world/eras/`), with the same storms, liars and audit. Nine machines form up to four committees in turn.
-`tidemark-sim --handovers` ran 5,000 seeds before validators could skip old batches, and 1,500 after. A seed has 1.6 handovers on average. One failed, and the judge
+At first the simulator had a second world for this, with the same storms, liars and audit. It has since been [merged with the first](simulation.md).
+It ran 5,000 seeds before validators could skip old batches, and 1,500 after. A seed has 1.6 handovers on average. One failed, and the judge
 was at fault: seed 1004 put back a disk that did remember the epochs which the judge still took for forgotten.
 
 | planted bug | caught by |

@@ -57,10 +57,12 @@ pub(super) fn check_batches(record: &RunRecord, timeline: &Timeline, findings: &
     check_not_stalled(record, timeline, findings);
 }
 
-/// The phase without a quorum that covers both moments, if there is one.
+/// The phase without a quorum that covers both moments, if there is one. In the millisecond in
+/// which a quorum was lost, work may have begun just before that.
 fn outage_over(timeline: &Timeline, from_ms: u64, to_ms: u64) -> Option<&Range<u64>> {
     let phase = timeline.at(from_ms)?;
-    (!phase.any_quorum && phase.span.contains(&to_ms)).then_some(&phase.span)
+    let covers = phase.span.start < from_ms && phase.span.contains(&to_ms);
+    (!phase.any_quorum && covers).then_some(&phase.span)
 }
 
 fn can_anchor(phase: &SteadyPeriod) -> bool {

@@ -174,7 +174,7 @@ impl Desk {
         for waiter in waiters {
             let submitter = waiter.submission.claim.submitter;
             let quota = open.lanes[cx.me].quota(submitter);
-            let packed = || quota - open.lanes[cx.me].quota_left(submitter);
+            let packed = || open.lanes[cx.me].usage(submitter);
             let used = usage.entry(submitter).or_insert_with(packed);
             *used += 1;
             if *used <= FIRST_FEW || (going.len() as u64) < spare {
@@ -315,10 +315,22 @@ impl Desk {
 
     /// Packs the submissions into as many parcels as the lane has room for. The rest go back in the
     /// queue, unless they must be refused.
-    fn pack(&mut self, cx: &mut Context, open: &mut OpenEpoch, waiters: Vec<Waiter>, close: bool) {
+    fn pack(
+        &mut self,
+        cx: &mut Context,
+        open: &mut OpenEpoch,
+        mut waiters: Vec<Waiter>,
+        close: bool,
+    ) {
         let next_epoch_ms = cx.genesis.cutoff_ms(open.epoch).saturating_sub(cx.unix_ms);
         let mut draft = NextParcel::default();
         let mut room = if waiters.is_empty() { 0 } else { open.room(cx) };
+        // If some must wait, it is those whose submitters have the most in our lane already.
+        // Otherwise one submitter could keep everyone else waiting behind it, beat after beat.
+        if waiters.len() > room as usize {
+            let lane = &open.lanes[cx.me];
+            waiters.sort_by_cached_key(|waiter| lane.usage(waiter.submission.claim.submitter));
+        }
         for waiter in waiters {
             if room > 0 && draft.submissions.len() == room as usize {
                 self.finish(cx, open, std::mem::take(&mut draft), false);
@@ -370,8 +382,7 @@ impl NextParcel {
     /// It then gets no more, so that no submitter can fill the lane alone, however large its quota
     /// is.
     fn has_its_share(&self, lane: &Lane, submitter: SubmitterId) -> bool {
-        let packed = lane.quota(submitter) - lane.quota_left(submitter);
-        let taken = packed + self.usage.get(&submitter).copied().unwrap_or(0);
+        let taken = lane.usage(submitter) + self.usage.get(&submitter).copied().unwrap_or(0);
         taken > 0 && taken >= lane.places_left(self.submissions.len() as u32)
     }
 

@@ -234,3 +234,21 @@ fn a_lane_that_forks_is_barred() {
     scenario.roles[1] = Role::Liar(vec![Attack::ForkLane]);
     assert!(passes(&scenario).marks.contains_key(&Mark::Barred));
 }
+
+/// Under these limits a lane carries one submission in each beat, and has four beats in an epoch.
+#[test]
+fn one_submitter_cannot_keep_the_others_waiting_behind_it_for_an_epoch() {
+    for seed in 0..20 {
+        let mut scenario = Scenario {
+            limits: 13,
+            ..Scenario::quiet(4, seed, 2 * EPOCH_MS)
+        };
+        scenario.roles[3] = Role::Liar(vec![Attack::BorrowAll]);
+        scenario.traffic.errands = 1;
+        let longest_wait_ms = passes(&scenario).longest_wait_ms;
+        assert!(
+            longest_wait_ms < EPOCH_MS,
+            "seed {seed}: {longest_wait_ms} ms"
+        );
+    }
+}

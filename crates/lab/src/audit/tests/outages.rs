@@ -98,6 +98,19 @@ fn carrying_on_is_caught_however_the_quorum_was_lost() {
 }
 
 #[test]
+fn a_receipt_may_have_been_acked_in_the_millisecond_in_which_the_quorum_was_lost() {
+    let lost_before_the_send = |ms: u64| {
+        found(|record| {
+            let sent = *record.sends.last().unwrap();
+            play(record, sent.at_ms - ms, kill(&[0, 1]));
+            play(record, sent.at_ms + 400, restart(&[0, 1]));
+        })
+        .contains(&Kind::ReceiptWithoutQuorum)
+    };
+    assert!(!lost_before_the_send(0) && lost_before_the_send(1));
+}
+
+#[test]
 fn carrying_on_with_a_quorum_left_is_fine() {
     assert_eq!(found(|record| harm(record, kill(&[0]), restart(&[0]))), []);
     let one_cut_off = Action::Partition {
