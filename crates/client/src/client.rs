@@ -12,7 +12,7 @@ use tidemark_types::{
     Epoch, Genesis, Hash, Invalid, JamProof, Receipt, SignedHeader, ValidatorId, ValidatorSet,
 };
 
-use crate::roster::KnownEras;
+use crate::eras::KnownEras;
 use crate::{Directory, EraRoster, Error, Server};
 
 /// How many verified sets of signatures to cache. That covers several seconds of a busy mesh's
@@ -44,12 +44,13 @@ pub struct Client {
     genesis: Arc<Genesis>,
     pub(crate) options: Options,
     pub(crate) known: Arc<KnownEras>,
-    /// The validators of each era, indexed by era. They are built when first needed.
+    /// The validators of each known era, in order. They are built when first needed.
     pub(crate) rosters: Arc<Mutex<Vec<Arc<EraRoster>>>>,
     anchor: Server,
     /// The hashes of the signed headers and jam proofs that have been verified. Each hash covers
-    /// the signatures too.
-    verified: Arc<Cache<Hash, ()>>,
+    /// the signatures too. Beside it is the newest era that was then known, since what passed before
+    /// a rescue may fail after it.
+    verified: Arc<Cache<(Hash, u64), ()>>,
 }
 
 impl Client {
@@ -85,7 +86,7 @@ impl Client {
         options: Options,
     ) -> Result<Self, Error> {
         Self::remembering(
-            KnownEras::new(genesis),
+            KnownEras::new(genesis, Server::at(&directory.anchor)?),
             directory,
             options,
             Arc::new(Cache::new(REMEMBERED_QUORUMS)),
@@ -96,7 +97,7 @@ impl Client {
         known: Arc<KnownEras>,
         directory: &Directory,
         options: Options,
-        verified: Arc<Cache<Hash, ()>>,
+        verified: Arc<Cache<(Hash, u64), ()>>,
     ) -> Result<Self, Error> {
         let genesis = known.genesis();
         let (listed, expected) = (directory.validators.len(), genesis.committee().size());
@@ -162,9 +163,7 @@ impl Client {
             Receipt::Acked { parcel, .. } => Hash::tagged("acked", parcel),
             Receipt::Listed { batch, .. } => Hash::tagged("listed", batch),
         };
-        self.verified
-            .get_or_insert_async(&key, async { receipt.verify(&self.eras()) })
-            .await
+        self.verify_once(key, |eras| receipt.verify(eras)).await
     }
 
     /// Verifies the jam proof in a reply's header. If it is valid and recent, returns the quorum of
@@ -174,8 +173,7 @@ impl Client {
             .ok()
             .filter(|it| it.is_fresh(unix_ms()))?;
         let key = Hash::tagged("jam-proof", &proof);
-        self.verified
-            .get_or_insert_async(&key, async { proof.verify(genesis) })
+        self.verify_once(key, |_| proof.verify(genesis))
             .await
             .ok()?;
         Some(proof.signatures.signers)
@@ -184,9 +182,19 @@ impl Client {
     /// Verifies the signatures on a batch's header, unless the same header and signatures are in
     /// the cache.
     pub(crate) async fn verify_header(&self, batch: &SignedHeader) -> Result<(), Invalid> {
+        self.known.to_verify(batch.header.epoch).await;
         let key = Hash::tagged("listed", batch);
+        self.verify_once(key, |eras| batch.verify(eras)).await
+    }
+
+    async fn verify_once(
+        &self,
+        key: Hash,
+        verify: impl FnOnce(&Genesis) -> Result<(), Invalid>,
+    ) -> Result<(), Invalid> {
+        let eras = self.eras();
         self.verified
-            .get_or_insert_async(&key, async { batch.verify(&self.eras()) })
+            .get_or_insert_async(&(key, eras.newest().number()), async { verify(&eras) })
             .await
     }
 }

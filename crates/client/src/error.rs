@@ -33,6 +33,10 @@ pub enum Error {
     Invalid(#[from] Invalid),
     #[error("two different batches for epoch {0} are signed by a quorum: more than f have lied")]
     Rival(Epoch),
+    #[error("a rescue has replaced the batches that were read from epoch {0} on")]
+    Replaced(Epoch),
+    #[error("no server has a recent batch, and the registry in older ones does not have it")]
+    Stale,
 }
 
 /// Why a submission got no receipt. A failure means only that nothing is promised: a batch may

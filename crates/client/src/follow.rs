@@ -11,7 +11,7 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use tidemark_types::api::BatchReply;
-use tidemark_types::{Epoch, Hash};
+use tidemark_types::{BatchHeader, Epoch};
 use tokio::time::{Instant, timeout_at};
 
 use crate::read::HEDGE;
@@ -31,8 +31,9 @@ pub struct Follower {
     /// The requests in progress for the next batch. They are kept here, so that a cancelled call
     /// loses nothing.
     race: Option<Race>,
+    from: Epoch,
     next: Epoch,
-    previous: Option<Hash>,
+    previous: Option<BatchHeader>,
 }
 
 /// The servers that are being asked for one batch.
@@ -60,6 +61,7 @@ impl Client {
             era,
             current: None,
             race: None,
+            from,
             next: from,
             previous: None,
         }
@@ -68,7 +70,8 @@ impl Client {
 
 impl Follower {
     /// Waits for the next epoch's batch, for as long as any server answers. After an error or a
-    /// cancelled wait it can be called again, and carries on from the same epoch.
+    /// cancelled wait it can be called again, and carries on from the same epoch. But after
+    /// [`Error::Replaced`] it goes back to the epoch that the error names.
     pub async fn next(&mut self) -> Result<BatchReply, Error> {
         let era = self.client.roster().era.number();
         if self.race.is_none() && std::mem::replace(&mut self.era, era) != era {
@@ -76,15 +79,22 @@ impl Follower {
         }
         let outcome = self.first_delivery().await;
         self.race = None;
+        let replaced = |last| self.client.eras().replaced_from(last);
+        if let Some(first) = self.previous.as_ref().and_then(replaced) {
+            (self.next, self.previous) = (first.max(self.from), None);
+            return Err(Error::Replaced(self.next));
+        }
         let (server, Delivery { reply, stream }) = outcome?;
-        if self
+        let header = &reply.batch.header;
+        if let Some(last) = self
             .previous
-            .is_some_and(|previous| previous != reply.batch.header.previous)
+            .as_ref()
+            .filter(|it| it.hash() != header.previous)
         {
-            return Err(Error::Rival(self.next.minus(1)));
+            return Err(Error::Rival(last.epoch));
         }
         self.current = Some((server, stream));
-        (self.next, self.previous) = (self.next.next(), Some(reply.hash));
+        (self.next, self.previous) = (self.next.next(), Some(header.clone()));
         Ok(reply)
     }
 
@@ -157,6 +167,8 @@ async fn deliver(
         Some(stream) => stream,
         None => server.stream(epoch).await?,
     };
-    let reply = client.checked_batch(stream.next().await?, Some(epoch))?;
+    let reply = client
+        .checked_batch(stream.next().await?, Some(epoch))
+        .await?;
     Ok(Delivery { reply, stream })
 }

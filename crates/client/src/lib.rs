@@ -12,6 +12,7 @@
 mod client;
 mod connection;
 mod directory;
+mod eras;
 mod error;
 mod experience;
 mod failover;

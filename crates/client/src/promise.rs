@@ -1,7 +1,7 @@
 //! Checks whether a receipt's promise was kept, without trusting any validator.
 
 use serde::Serialize;
-use tidemark_types::{Epoch, Fate, FateProof, Receipt};
+use tidemark_types::{Epoch, Fate, FateProof, Invalid, Receipt};
 
 use crate::{Client, Error};
 
@@ -21,6 +21,9 @@ pub enum Verdict {
     },
     /// It is too early to tell: the batches up to the deadline are not all anchored yet.
     Pending,
+    /// A rescue replaced the batch that lists the submission, or the one that opened the receipt's
+    /// epoch. The receipt promises nothing any more.
+    Replaced,
     /// Every batch up to the deadline is final, and none lists the submission.
     Broken {
         /// Proofs of absence. Together with the receipt, they prove the broken promise to anyone.
@@ -32,11 +35,12 @@ impl Client {
     /// Verifies a receipt, fetches proofs from any validator, and checks them against the anchor
     /// log's headers if it can be reached.
     pub async fn check_promise(&self, receipt: &Receipt) -> Result<Verdict, Error> {
-        // The receipt may have been saved by another client, and be signed by a committee that this
-        // one does not know yet.
-        if self.verify(receipt).await.is_err() {
-            self.refresh().await;
-            self.verify(receipt).await?;
+        // The receipt may have been saved by another client, and be signed in an era that this one
+        // does not know yet.
+        self.refresh().await;
+        match self.verify(receipt).await {
+            Err(Invalid::Replaced) => return Ok(Verdict::Replaced),
+            verdict => verdict?,
         }
         let conclusive = self.ask_validators(|server| async move {
             self.conclude(
@@ -53,7 +57,9 @@ impl Client {
                 Err(Error::Unreachable { .. }) => return Ok(verdict),
                 reply => reply?,
             };
-            let Some(anchored) = anchored else {
+            // The log's reply may have brought news of a rescue.
+            let is_replaced = self.eras().replaced_from(&batch.header).is_some();
+            let Some(anchored) = anchored.filter(|_| !is_replaced) else {
                 return Ok(Verdict::Pending);
             };
             anchored.verify(&self.eras())?;

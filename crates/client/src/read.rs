@@ -7,7 +7,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use tidemark_types::api::{BatchReply, FateReply, ResultReply};
-use tidemark_types::{Claim, Epoch, Fate, Invalid, ProjectId};
+use tidemark_types::{Claim, Epoch, Fate, Handover, Invalid, ProjectId, Teller};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{Client, Error, Server};
@@ -18,24 +18,26 @@ pub(crate) const HEDGE: Duration = Duration::from_millis(500);
 impl Client {
     /// An epoch's batch with its results, or none if it is not final yet.
     pub async fn batch(&self, epoch: Epoch) -> Result<Option<BatchReply>, Error> {
-        let route = &format!("batches/{epoch}");
-        self.first_answer(self.all_servers(), |server| async move {
-            let reply: Option<BatchReply> = server.get_final(route).await?;
-            reply
-                .map(|reply| self.checked_batch(reply, Some(epoch)))
-                .transpose()
-        })
-        .await
+        self.batch_at(&format!("batches/{epoch}"), Some(epoch))
+            .await
     }
 
     /// The anchor log's latest batch, or a validator's if the log does not answer. Signatures prove
     /// that a batch is final, but nothing can prove that it is the latest.
     pub async fn latest(&self) -> Result<Option<BatchReply>, Error> {
+        self.batch_at("batches/latest", None).await
+    }
+
+    async fn batch_at(
+        &self,
+        route: &str,
+        epoch: Option<Epoch>,
+    ) -> Result<Option<BatchReply>, Error> {
         self.first_answer(self.all_servers(), |server| async move {
-            let reply: Option<BatchReply> = server.get_final("batches/latest").await?;
-            reply
-                .map(|reply| self.checked_batch(reply, None))
-                .transpose()
+            match server.get_final(route).await? {
+                Some(reply) => self.checked_batch(reply, epoch).await.map(Some),
+                None => Ok(None),
+            }
         })
         .await
     }
@@ -51,7 +53,7 @@ impl Client {
             let Some(reply) = server.get_final::<ResultReply>(route).await? else {
                 return Ok(None);
             };
-            reply.batch.verify(&self.eras())?;
+            self.verify_header(&reply.batch).await?;
             let header = &reply.batch.header;
             if header.epoch != epoch || header.result(project, &reply.proof)? != reply.result {
                 return Err(Invalid::Coverage.into());
@@ -85,14 +87,14 @@ impl Client {
         } = claim;
         let route = format!("submissions/{epoch}/{project}/{submitter}/{hash}");
         let reply: FateReply = server.get_json(&route).await?;
-        if reply.claim != *claim || Fate::verify(&self.eras(), claim, &reply.proofs)? != reply.fate
-        {
+        let eras = self.known.to_verify(*epoch).await;
+        if reply.claim != *claim || Fate::verify(&eras, claim, &reply.proofs)? != reply.fate {
             return Err(Invalid::Coverage.into());
         }
         Ok(reply)
     }
 
-    pub(crate) fn checked_batch(
+    pub(crate) async fn checked_batch(
         &self,
         reply: BatchReply,
         wanted: Option<Epoch>,
@@ -100,10 +102,13 @@ impl Client {
         if reply.results.is_none() || wanted.is_some_and(|epoch| epoch != reply.epoch) {
             return Err(Invalid::Coverage.into());
         }
-        reply.verify(&self.eras())?;
+        reply.verify(&*self.known.to_verify(reply.epoch).await)?;
         // A stream names the newest era only when it begins, so later handovers must be learned
         // from the batches themselves.
-        self.known.follow(&reply.batch)?;
+        if reply.batch.header.handover.is_some() {
+            let handover = Handover::Batch(reply.batch.clone().into());
+            self.known.believe(&[handover], Teller::Other(None));
+        }
         Ok(reply)
     }
 

@@ -12,7 +12,8 @@ use serde::de::DeserializeOwned;
 use tidemark_types::api::RequestCode;
 use tidemark_types::{
     AmendmentError, AmendmentLog, Editions, Epoch, Invalid, Membership, MissingAmendments, Project,
-    ProjectId, PublicKey, RefusalCode, Registration, Schedule, SignedAmendment, SubmitterId,
+    ProjectId, PublicKey, RefusalCode, Registration, Registry, Schedule, SignedAmendment,
+    SubmitterId,
 };
 use tokio::time::{Instant, sleep};
 
@@ -25,11 +26,8 @@ impl Client {
     /// The number of the project with this name. A number is returned unchecked. The answer never
     /// changes, so the caller may cache it.
     pub async fn project(&self, name_or_number: &str) -> Result<ProjectId, Error> {
-        let founding = self
-            .genesis()
-            .registry()
-            .find_project(name_or_number)
-            .map(|it| it.project);
+        let find = |registry: &Registry| registry.find_project(name_or_number).cloned();
+        let founding = find(self.genesis().registry()).map(|it| it.project);
         if let Some(number) = name_or_number.parse().ok().or(founding) {
             return Ok(number);
         }
@@ -38,7 +36,7 @@ impl Client {
             return Err(unknown());
         }
         let route = format!("projects/{name_or_number}");
-        let agreed = self.agreed(&route, RefusalCode::UnknownProject, |it: Project| {
+        let agreed = self.agreed(&route, RefusalCode::UnknownProject, find, |it: Project| {
             it.project
         });
         agreed.await?.ok_or_else(unknown)
@@ -46,13 +44,17 @@ impl Client {
 
     /// The number of the submitter that has this key, or once had it.
     pub async fn submitter_number(&self, key: &PublicKey) -> Result<SubmitterId, Error> {
-        if let Some(founding) = self.genesis().registry().submitter_with(key) {
+        let find = |registry: &Registry| registry.submitter_with(key).cloned();
+        if let Some(founding) = find(self.genesis().registry()) {
             return Ok(founding.submitter);
         }
         let route = format!("submitters/{key}");
-        let agreed = self.agreed(&route, RefusalCode::UnknownSubmitter, |it: Registration| {
-            it.submitter
-        });
+        let agreed = self.agreed(
+            &route,
+            RefusalCode::UnknownSubmitter,
+            find,
+            |it: Registration| it.submitter,
+        );
         agreed.await?.ok_or(Error::Unregistered(*key))
     }
 
@@ -60,15 +62,20 @@ impl Client {
     /// of those is honest. Returns `None` if a quorum answer with the code `unknown`, or if f + 1
     /// do and nobody is left to answer. Fewer denials are not enough, because some validators may
     /// be behind.
+    ///
+    /// The URLs of a committee that has retired may be in anyone's hands. So unless ours is shown to
+    /// be in office, the record is looked for with `find`, in a registry that amendments prove.
     async fn agreed<R: DeserializeOwned, N: Copy + Ord>(
         &self,
         route: &str,
         unknown: RefusalCode,
+        find: impl Fn(&Registry) -> Option<R>,
         number: fn(R) -> N,
     ) -> Result<Option<N>, Error> {
-        // Learn the present committee first, since every validator that this client knows may have
-        // left.
-        self.refresh().await;
+        if !self.finds_recent_header().await {
+            let proved = find(self.membership().await?.registry());
+            return Ok(Some(number(proved.ok_or(Error::Stale)?)));
+        }
         let (committee, validators) = (self.roster().committee(), self.shuffled_validators());
         let mut asking: FuturesUnordered<_> =
             validators.iter().map(|it| it.get_json(route)).collect();
@@ -98,28 +105,39 @@ impl Client {
         }
     }
 
-    /// The whole membership after the latest batch. It is built from the genesis and every
-    /// amendment that the batch's header commits to, so no server is trusted.
+    /// Whether some server has a header that verifies, and is only a few epochs old.
+    async fn finds_recent_header(&self) -> bool {
+        let limits = self.genesis().limits();
+        let recent = self
+            .current_epoch()
+            .minus(limits.window + limits.late_window);
+        let ask = |server: Server| async move {
+            let latest = server.latest_header().await?.map(|it| it.batch);
+            let Some(latest) = latest.filter(|it| it.header.epoch >= recent) else {
+                return Ok(None);
+            };
+            Ok(Some(self.verify_header(&latest).await?))
+        };
+        matches!(
+            self.first_answer(self.all_servers(), ask).await,
+            Ok(Some(()))
+        ) || recent == Epoch(0)
+    }
+
+    /// The whole membership after the latest batch: the newest council, and the registry that is
+    /// built from the amendments that the batch's header commits to. No server is trusted.
     pub async fn membership(&self) -> Result<Membership, Error> {
-        let (genesis, editions) = (
-            self.genesis(),
-            self.latest_schedule().await?.newest().editions,
+        let registry = self.latest_schedule().await?.newest().editions.registry;
+        let from = self
+            .genesis()
+            .with_council_of(&self.eras().newest().membership);
+        let (to, mut log) = (
+            Editions {
+                registry,
+                ..from.editions()
+            },
+            AmendmentLog::default(),
         );
-        self.advance(genesis, editions).await
-    }
-
-    async fn latest_schedule(&self) -> Result<Schedule, Error> {
-        let latest = self
-            .latest()
-            .await?
-            .map(|latest| latest.batch.header.schedule);
-        Ok(latest.unwrap_or_else(|| Schedule::at_genesis(self.genesis())))
-    }
-
-    /// Fetches and applies the amendments that lead from an earlier membership to `to`, which must
-    /// be the editions of a final header.
-    async fn advance(&self, from: &Membership, to: Editions) -> Result<Membership, Error> {
-        let mut log = AmendmentLog::default();
         loop {
             match log.path(from.editions(), to) {
                 Ok(path) => return Ok(from.after(&path)),
@@ -130,6 +148,14 @@ impl Client {
                     .for_each(|it| _ = log.insert(it)),
             }
         }
+    }
+
+    async fn latest_schedule(&self) -> Result<Schedule, Error> {
+        let latest = self
+            .latest()
+            .await?
+            .map(|latest| latest.batch.header.schedule);
+        Ok(latest.unwrap_or_else(|| Schedule::at_genesis(self.genesis())))
     }
 
     /// Fetches some of the missing amendments, newest first, from any server that has them.

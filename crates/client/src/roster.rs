@@ -1,49 +1,18 @@
 //! Tracks who the validators are as the committee changes, and where to find them.
-//!
-//! Every reply names the newest era that its server knows. If the client does not know that era, it
-//! fetches the handovers from the same server before it reads the reply. So it can verify whatever
-//! a server sends, and it usually knows the next committee several epochs in advance.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use parking_lot::RwLock;
-use tidemark_types::{Committee, Era, Genesis, Invalid, Member, SignedHeader, ValidatorId};
-use tokio::time::timeout;
+use tidemark_types::{Committee, Era, Genesis, Member, ValidatorId};
 
 use crate::{Client, Error, Server};
-
-/// When no validator answers, how long the client waits for the anchor log to say whether the
-/// committee has changed.
-const QUICK_LOOK: Duration = Duration::from_secs(2);
-
-/// The genesis, with the eras that have been learned so far.
-pub(crate) struct KnownEras(RwLock<Arc<Genesis>>);
-
-impl KnownEras {
-    pub fn new(genesis: Arc<Genesis>) -> Arc<Self> {
-        Arc::new(Self(RwLock::new(genesis)))
-    }
-
-    pub fn genesis(&self) -> Arc<Genesis> {
-        self.0.read().clone()
-    }
-
-    /// If `signed` is the next handover, verifies it and adds the era that it announces.
-    pub fn follow(&self, signed: &SignedHeader) -> Result<(), Invalid> {
-        if self.genesis().is_news(signed) {
-            signed.verify(&self.genesis())?;
-            Arc::make_mut(&mut self.0.write()).follow_trusted(signed)?;
-        }
-        Ok(())
-    }
-}
 
 /// One era's validators.
 pub struct EraRoster {
     /// The era.
     pub era: Arc<Era>,
+    /// The genesis, set to dereference to that era.
+    pub(crate) genesis: Genesis,
     /// Each validator's server, indexed by validator.
     servers: Vec<Server>,
     /// For each validator of the genesis, the validator that holds its place in this era.
@@ -55,6 +24,7 @@ impl EraRoster {
         let era = genesis.eras()[0].clone();
         Self {
             places: era.membership.committee().members().collect(),
+            genesis: genesis.in_era(&era),
             era,
             servers,
         }
@@ -90,7 +60,12 @@ impl EraRoster {
 
     /// The roster of the next era. A validator keeps its server, unless the council gives a new
     /// URL.
-    fn next(&self, era: &Arc<Era>, connect: impl Fn(&str) -> Result<Server, Error>) -> Self {
+    fn next(
+        &self,
+        genesis: &Genesis,
+        era: &Arc<Era>,
+        connect: impl Fn(&str) -> Result<Server, Error>,
+    ) -> Self {
         let (old, new) = (self.era.membership.council(), era.membership.council());
         let known: BTreeMap<_, _> = self
             .validators()
@@ -121,6 +96,7 @@ impl EraRoster {
         };
         Self {
             era: era.clone(),
+            genesis: genesis.in_era(era),
             servers: new.validators.iter().map(server).collect(),
             places: self.places.iter().map(place).collect(),
         }
@@ -136,39 +112,47 @@ impl Client {
 
     /// The validators of the epoch in progress, as far as this client knows.
     pub fn roster(&self) -> Arc<EraRoster> {
-        self.roster_of(self.eras().at(self.current_epoch()).number())
+        self.roster_from(0)
     }
 
     /// The validators of the genesis.
     pub fn founders(&self) -> Arc<EraRoster> {
-        self.roster_of(0)
+        self.rosters.lock()[0].clone()
     }
 
-    /// The validators of an era that this client knows.
-    pub(crate) fn roster_of(&self, era: u64) -> Arc<EraRoster> {
-        let mut rosters = self.rosters.lock();
-        while rosters.len() as u64 <= era {
+    /// The validators of the first known era that is not over, and has at least this number.
+    pub(crate) fn roster_from(&self, least: u64) -> Arc<EraRoster> {
+        let (mut rosters, genesis) = (self.rosters.lock(), self.eras());
+        // A rescue drops the eras that were announced by batches which it replaced.
+        rosters.retain(|it| genesis.numbered(it.era.number()).is_some());
+        for era in &genesis.eras()[rosters.len()..] {
+            // An era that a rescue began follows on from the one whose council it has.
+            let before = rosters.iter().rfind(|it| {
+                era.restart.is_none() || it.genesis.council() == era.membership.council()
+            });
             let connect = |url: &str| Server::new(url, self.options.connections, Some(&self.known));
-            let last = rosters.last().expect("it begins with era 0");
-            let next = last.next(&self.eras().eras()[rosters.len()], connect);
+            let next = before.expect("era 0 is first").next(&genesis, era, connect);
             rosters.push(Arc::new(next));
         }
-        rosters[era as usize].clone()
+        let least = least.max(genesis.at(self.current_epoch()).number());
+        let roster = rosters.iter().find(|it| it.era.number() >= least);
+        roster.expect("that era is known").clone()
     }
 
     /// Whether a later era than `era` has begun. If none is known, this first asks the anchor log.
     pub(crate) async fn has_moved_on_from(&self, era: u64) -> bool {
         if self.roster().era.number() == era {
-            let _ = timeout(QUICK_LOOK, self.anchor().handovers(era)).await;
+            self.known.ask_log().await;
         }
         self.roster().era.number() > era
     }
 
-    /// Learns of changes to the committee, from the anchor log or else from a validator. A client
-    /// that is making requests learns of them by itself. If nobody answers, nothing changes.
+    /// Learns of handovers and rescues, from the anchor log or else from a validator. A client that
+    /// is making requests learns of them by itself. If nobody answers, nothing changes.
     pub async fn refresh(&self) {
-        let newest = self.eras().newest().number();
-        let ask = |server: Server| async move { server.handovers(newest).await.map(Some) };
-        let _ = self.first_answer(self.all_servers(), ask).await;
+        if !self.known.ask_log().await {
+            let ask = |server: Server| async move { server.latest_header().await };
+            let _ = self.first_answer(self.shuffled_validators(), ask).await;
+        }
     }
 }

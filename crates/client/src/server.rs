@@ -20,14 +20,15 @@ use tidemark_types::api::{
     MAX_HANDOVERS_BYTES, Offer, Problem, RequestCode, Status,
 };
 use tidemark_types::{
-    Epoch, Evidence, Invalid, MissingAmendments, SignedAmendment, SignedHeader, encode,
+    Epoch, Evidence, Handover, Invalid, MissingAmendments, SignedAmendment, SignedHeader,
+    SignedRescue, Teller, encode,
 };
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::Error;
 use crate::connection::{Connection, TIMEOUT};
-use crate::roster::KnownEras;
+use crate::eras::KnownEras;
 
 /// The largest reply that is read, which bounds the memory that a hostile server can make us use.
 /// Only a whole batch can legitimately be larger.
@@ -47,6 +48,7 @@ const MAX_RECEIPT_BYTES: usize = 64 << 10;
 const MAX_PROBLEM_BYTES: usize = 16 << 10;
 /// The slowest rate at which a whole batch may arrive before the download times out.
 const LEAST_BYTES_A_SECOND: usize = 2 << 20;
+const LATEST_HEADER: &str = "batches/latest?results=false";
 
 /// One validator or anchor log. What it says is passed on **unverified**.
 #[derive(Clone)]
@@ -125,7 +127,7 @@ impl Server {
     }
 
     /// The first few handovers after the era `after`.
-    pub async fn handovers(&self, after: u64) -> Result<Vec<SignedHeader>, Error> {
+    pub async fn handovers(&self, after: u64) -> Result<Vec<Handover>, Error> {
         self.get_within(&format!("handovers?after={after}"), MAX_HEADERS_BYTES)
             .await
     }
@@ -133,10 +135,7 @@ impl Server {
     /// Offers the anchor log consecutive batches, and returns the epoch that it needs next. The
     /// list may be empty.
     pub async fn offer(&self, offers: &[Offer]) -> Result<Epoch, Error> {
-        let mut request = self.get_request("batches")?;
-        *request.method_mut() = Method::POST;
-        *request.body_mut() = encode(&offers).into();
-        Ok(parse::<AnchorReply>(&self.fetch(request).await?)?.next)
+        Ok(parse::<AnchorReply>(&self.post("batches", encode(&offers)).await?)?.next)
     }
 
     /// Offers the anchor log amendments, newest first, and returns those that it still lacks. The
@@ -149,6 +148,11 @@ impl Server {
             parse::<AnchorAmendmentsReply>(&self.post("amendments", encode(&offers)).await?)?
                 .missing,
         )
+    }
+
+    /// Offers the anchor log a rescue, and returns the epoch that it needs next.
+    pub async fn offer_rescue(&self, signed: &SignedRescue) -> Result<Epoch, Error> {
+        Ok(parse::<AnchorReply>(&self.post("rescues", encode(signed)).await?)?.next)
     }
 
     /// Sends an amendment to a validator, which stores it and passes it on.
@@ -186,10 +190,7 @@ impl Server {
 
     /// The latest batch without its results, if there is one.
     pub async fn latest_header(&self) -> Result<Option<BatchReply>, Error> {
-        if_final(
-            self.get_within("batches/latest?results=false", MAX_HEADERS_BYTES)
-                .await,
-        )
+        if_final(self.get_within(LATEST_HEADER, MAX_HEADERS_BYTES).await)
     }
 
     /// A validator's copy of a whole batch, for [`tidemark_types::FinalBatch::from_untrusted`].
@@ -322,7 +323,7 @@ impl Server {
             .get(ERA_HEADER)
             .and_then(|era| era.to_str().ok()?.parse().ok());
         if let Some((era, known)) = named.zip(self.0.known.as_ref())
-            && known.genesis().newest().number() < era
+            && known.newest() < era
         {
             // The error can be ignored: anything that needs the new era will then fail
             // verification.
@@ -350,11 +351,11 @@ impl Server {
     }
 
     /// Fetches and verifies this server's handovers, until `era` is known or a reply brings no
-    /// progress.
+    /// progress. The anchor log is then asked, since some rescues are believed only from it.
     async fn learn_up_to(&self, era: u64, known: &KnownEras) -> Result<(), Error> {
         let mut asked_in_vain = self.0.learning.lock().await;
         loop {
-            let newest = known.genesis().newest().number();
+            let newest = known.newest();
             if newest >= era || asked_in_vain.is_some_and(|at| at.elapsed() < ERA_DISBELIEF) {
                 return Ok(());
             }
@@ -368,10 +369,16 @@ impl Server {
             }
             *asked_in_vain = Some(Instant::now());
             let reply = self.read_all(reply.into_body(), MAX_HEADERS_BYTES).await?;
-            parse::<Vec<SignedHeader>>(&reply)?
-                .iter()
-                .try_for_each(|header| known.follow(header))?;
-            asked_in_vain.take_if(|_| known.genesis().newest().number() > newest);
+            let (handovers, mut latest) = (parse::<Vec<Handover>>(&reply)?, None);
+            if let Some(Handover::Rescue(_)) = handovers.last() {
+                let reply = self.send(self.get_request(LATEST_HEADER)?).await?;
+                let reply = self.read_all(reply.into_body(), MAX_HEADERS_BYTES).await?;
+                latest = parse(&reply).ok().map(|reply: BatchReply| reply.batch);
+            }
+            if !known.believe(&handovers, Teller::Other(latest.as_ref())) {
+                known.ask_log().await;
+            }
+            asked_in_vain.take_if(|_| known.newest() > newest);
         }
     }
 

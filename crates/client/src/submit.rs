@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all};
 use tidemark_types::api::{CompactReply, MAX_SUBMISSIONS, SubmitRequest};
 use tidemark_types::{
-    Genesis, PublicKey, Receipt, RefusalCode, Submission, SubmitterId, ValidatorId, ValidatorSet,
-    decode, encode,
+    PublicKey, Receipt, RefusalCode, Submission, SubmitterId, ValidatorId, ValidatorSet, decode,
+    encode,
 };
 
 use crate::failover::{self, Errand, ReplySummary};
@@ -75,13 +75,11 @@ impl Client {
         loop {
             let (era, committee) = (roster.era.number(), roster.committee());
             let first = first(&roster);
-            let genesis = self.eras().in_era(&roster.era);
             suspects.0.lock().enter_era(era);
             let (request, unheard) = (None, ValidatorSet::EMPTY);
             let mut errand = Submitting {
                 client: self,
                 roster,
-                genesis,
                 items,
                 request,
                 unheard,
@@ -97,8 +95,8 @@ impl Client {
                     && !items.iter().all(Item::has_receipt);
             if may_be_gone && self.has_moved_on_from(era).await {
                 roster = self.roster();
-            } else if is_handed_over && self.eras().newest().number() > era {
-                roster = self.roster_of(self.roster().era.number().max(era + 1));
+            } else if is_handed_over && self.known.newest() > era {
+                roster = self.roster_from(era + 1);
             } else {
                 return items
                     .into_iter()
@@ -114,8 +112,6 @@ impl Client {
 struct Submitting<'a> {
     client: &'a Client,
     roster: Arc<EraRoster>,
-    /// The genesis, set to dereference to the roster's era.
-    genesis: Genesis,
     items: Vec<Item<'a>>,
     /// The last request that was sent. It is encoded once, however many validators it goes to.
     request: Option<PartialRequest>,
@@ -164,7 +160,7 @@ impl Errand for Submitting<'_> {
     }
 
     fn time_wanted(&mut self) -> Duration {
-        let genesis = &self.genesis;
+        let genesis = &self.roster.genesis;
         self.items
             .iter_mut()
             .for_each(|item| item.settle_for_receipt(genesis));
@@ -207,7 +203,7 @@ impl Submitting<'_> {
                 submitted: Submitted { body, jam },
             },
             genesis,
-        ) = (reply, &self.genesis);
+        ) = (reply, &self.roster.genesis);
         let sent: Vec<_> = places
             .iter()
             .map(|&place| *self.items[place].submission)

@@ -282,6 +282,28 @@ impl Genesis {
         (next.epoch <= header.epoch).then_some(next.epoch)
     }
 
+    /// Checks the signatures on something of an epoch against `signers`. If they fail, but passed
+    /// until a rescue made that epoch anew, the error says so.
+    pub(crate) fn check_signed(
+        &self,
+        epoch: Epoch,
+        signers: &Membership,
+        check: impl Fn(&Membership) -> Result<(), Invalid>,
+    ) -> Result<(), Invalid> {
+        let passed_before = |(place, era): (usize, &Arc<Era>)| {
+            let earlier = self.eras[..place]
+                .iter()
+                .rfind(|it| it.first_epoch <= epoch);
+            matches!(era.handover, Some(Handover::Rescue(_)))
+                && era.first_epoch <= epoch
+                && earlier.is_some_and(|it| check(&it.membership).is_ok())
+        };
+        check(signers).map_err(|why| {
+            let is_replaced = self.eras.iter().enumerate().any(passed_before);
+            if is_replaced { Invalid::Replaced } else { why }
+        })
+    }
+
     /// The same genesis, dereferencing to another of its eras.
     #[must_use]
     pub fn in_era(&self, era: &Era) -> Self {

@@ -71,6 +71,9 @@ pub enum Invalid {
     /// The signers belong to a later committee than any whose handover is known.
     #[error("it is signed by a later committee than any that is known: fetch /v1/handovers")]
     Era,
+    /// The signatures were good until a rescue made that epoch anew.
+    #[error("a rescue has replaced it: it was signed for a history that was never anchored")]
+    Replaced,
     /// Fewer than n − f validators signed.
     #[error("it is not signed by a quorum of validators")]
     Quorum,

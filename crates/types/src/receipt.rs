@@ -48,8 +48,10 @@ data! {
 impl AckedParcel {
     /// Checks the acks.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
-        self.acks
-            .verify(genesis.lanes_of(self.header.epoch), self.header.hash())
+        let (epoch, hash) = (self.header.epoch, self.header.hash());
+        genesis.check_signed(epoch, genesis.lanes_of(epoch), |signers| {
+            self.acks.verify(signers, hash)
+        })
     }
 }
 

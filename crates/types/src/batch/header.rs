@@ -170,11 +170,11 @@ impl BatchHeader {
 impl SignedHeader {
     /// Checks that a quorum of its epoch's committee signed the header.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Invalid> {
-        let membership = &genesis.at(self.header.epoch).membership;
+        let (epoch, hash) = (self.header.epoch, self.header.hash());
         let named = self.header.schedule.open.first().map_or(0, Terms::era);
-        let verdict = self
-            .signatures
-            .verify(membership, Domain::Batch, self.header.hash());
+        let verdict = genesis.check_signed(epoch, &genesis.at(epoch).membership, |signers| {
+            self.signatures.verify(signers, Domain::Batch, hash)
+        });
         verdict.map_err(|why| {
             if named > genesis.newest().number() {
                 Invalid::Era

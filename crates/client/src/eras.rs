@@ -1,0 +1,94 @@
+//! Keeps the eras that a client knows, and asks the anchor log for news of them.
+//!
+//! Every reply names the newest era that its server knows. If the client does not know that era, it
+//! fetches the handovers from the same server before it reads the reply. So it can verify whatever
+//! a server sends, and it usually knows the next committee several epochs in advance.
+//!
+//! A liar may keep quiet about a rescue, and show a batch that the rescue replaced. So the client
+//! also asks the anchor log before it believes a batch that is not [fresh](FRESH).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use parking_lot::RwLock;
+use tidemark_types::{Epoch, Genesis, Handover, Teller};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::{Server, unix_ms};
+
+/// The longest that the client waits for news from the anchor log.
+const QUICK_LOOK: Duration = Duration::from_secs(2);
+/// For how long after its cutoff a batch is believed without asking the anchor log, and for how long
+/// the log is then left alone. Snapshotters read only fresh batches, so they cost the log nothing.
+const FRESH: Duration = Duration::from_secs(20);
+
+/// The genesis, with the eras that have been learned so far.
+pub(crate) struct KnownEras {
+    genesis: RwLock<Arc<Genesis>>,
+    log: Server,
+    /// When the log was last asked on account of an old batch. It is locked during the asking.
+    asked_at: Arc<Mutex<Option<Instant>>>,
+}
+
+impl KnownEras {
+    pub fn new(genesis: Arc<Genesis>, log: Server) -> Arc<Self> {
+        Arc::new(Self {
+            genesis: RwLock::new(genesis),
+            log,
+            asked_at: Arc::default(),
+        })
+    }
+
+    pub fn genesis(&self) -> Arc<Genesis> {
+        self.genesis.read().clone()
+    }
+
+    /// The number of the newest era.
+    pub fn newest(&self) -> u64 {
+        self.genesis.read().newest().number()
+    }
+
+    /// Follows as many handovers as may be believed, and returns whether any was new.
+    pub fn believe(&self, handovers: &[Handover], teller: Teller) -> bool {
+        let mut told = Genesis::clone(&self.genesis());
+        let is_news = !told.believe(handovers, teller).is_empty();
+        let mut known = self.genesis.write();
+        // Another task may have learned more meanwhile.
+        if told.newest().number() > known.newest().number() {
+            *known = Arc::new(told);
+        }
+        is_news
+    }
+
+    /// Learns all that the anchor log knows, and returns whether it answered in time.
+    pub fn ask_log(&self) -> BoxFuture<'_, bool> {
+        let learn = async {
+            while let Ok(handovers) = self.log.handovers(self.newest()).await {
+                if !self.believe(&handovers, Teller::Log) {
+                    return true;
+                }
+            }
+            false
+        };
+        Box::pin(async { timeout(QUICK_LOOK, learn).await.unwrap_or(false) })
+    }
+
+    /// The eras against which to verify what was signed for an epoch.
+    pub async fn to_verify(self: &Arc<Self>, epoch: Epoch) -> Arc<Genesis> {
+        let age_ms = unix_ms().saturating_sub(self.genesis().cutoff_ms(epoch));
+        if Duration::from_millis(age_ms) > FRESH {
+            let (known, mut asked_at) = (self.clone(), self.asked_at.clone().lock_owned().await);
+            if asked_at.is_none_or(|at| at.elapsed() > FRESH) {
+                // It has a task of its own, so that it ends even if every caller gives up on it.
+                let _ = tokio::spawn(async move {
+                    known.ask_log().await;
+                    *asked_at = Some(Instant::now());
+                })
+                .await;
+            }
+        }
+        self.genesis()
+    }
+}
