@@ -4,9 +4,10 @@
 use std::sync::Arc;
 
 use tidemark_types::{
-    Acks, Certificate, Charter, Claim, Domain, Entries, Entry, Epoch, FinalBatch, Genesis, Hash,
-    Height, Limits, Listing, Member, Parcel, ParcelHeader, ProjectId, Quorum, Schedule, SecretKey,
-    SubmitterId, ValidatorId, ValidatorSet, merkle,
+    Acks, BatchHeader, Certificate, Charter, Claim, Domain, Entries, Entry, Epoch, FinalBatch,
+    Genesis, Handover, Hash, Height, Limits, Listing, Member, Parcel, ParcelHeader, ProjectId,
+    Quorum, Rescue, Schedule, SecretKey, SignedRescue, SubmitterId, ValidatorId, ValidatorSet,
+    merkle,
 };
 
 use crate::check::Authentic;
@@ -111,6 +112,7 @@ impl Network {
             (self.genesis.hash(), Schedule::at_genesis(&self.genesis));
         let batch = |epoch| {
             schedule.agreements += 1;
+            schedule.floor = Epoch(epoch).minus(LIMITS.late_window);
             schedule
                 .open
                 .iter_mut()
@@ -133,6 +135,16 @@ impl Network {
             batch.with_signatures(Quorum::gather(&self.genesis, &signatures).unwrap())
         };
         (0..count).map(batch).collect()
+    }
+
+    /// The genesis once a rescue has gone on from this header.
+    pub fn rescued_after(&self, last: &BatchHeader) -> Genesis {
+        let rescue = Rescue::after(&self.genesis, Some(last.clone()));
+        let signatures = Vec::new();
+        let handover = Handover::Rescue(Arc::new(SignedRescue { rescue, signatures }));
+        let mut genesis = self.genesis.clone();
+        genesis.restore(&handover).unwrap();
+        genesis
     }
 
     /// A parcel of lane 0 in epoch 0, with these claims.
@@ -219,27 +231,6 @@ pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u
             );
         }
         peers.tick(cx, 0);
-    }
-}
-
-/// Feeds in a heartbeat from each of the first peers, with these as their first epochs that are not
-/// final.
-pub fn hear_next_epochs(cx: &Context, peers: &mut Peers, next_epochs: &[u64]) {
-    for (peer, next) in cx.peers().iter().zip(next_epochs) {
-        let (phase, next_epoch) = (Phase::Serving, Epoch(*next));
-        let ping = Ping {
-            stamp: 0,
-            unix_ms: cx.unix_ms,
-            echo: None,
-        };
-        let heartbeat = Heartbeat {
-            phase,
-            next_epoch,
-            ping,
-            holdings: Vec::new(),
-            version: 1,
-        };
-        peers.on_heartbeat(cx, peer, &heartbeat);
     }
 }
 

@@ -85,7 +85,7 @@ impl Scene {
         } = self;
         cx.now += ms;
         loop {
-            let (closed_late, silent_before) = (ValidatorSet::EMPTY, Epoch(0));
+            let closed_late = ValidatorSet::EMPTY;
             let (peers, tails) = (&mut shared.peers, &shared.tails);
             desk.advance(
                 cx,
@@ -95,11 +95,10 @@ impl Scene {
                     peers,
                     tails,
                     closed_late,
-                    silent_before,
                 },
             );
             let open = epochs.get_mut(&Epoch(0)).unwrap();
-            open.seal_if_due(cx, shared, (ledger, Lessons::default()), false);
+            open.seal_if_due(cx, shared, ledger, Lessons::default());
             open.carry(cx, shared);
             open.agree(cx, &mut shared.peers);
             shared.queue.dispatch(cx, 0);

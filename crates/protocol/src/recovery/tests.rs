@@ -21,10 +21,10 @@ fn disk_at(incarnation: u64, step: u64) -> Option<RestartState> {
 }
 
 impl Start {
-    fn on(restart_state: Option<RestartState>, rescued: bool) -> Self {
+    fn on(restart_state: Option<RestartState>) -> Self {
         let network = Network::new();
         let (cx, ledger) = (network.context(), Ledger::new(&network.genesis));
-        let recovery = Recovery::new(&cx, &ledger, restart_state, rescued, 0);
+        let recovery = Recovery::new(&ledger, restart_state, 0);
         Self {
             network,
             cx,
@@ -84,7 +84,7 @@ impl Start {
 
 #[test]
 fn an_intact_disk_serves_once_a_quorum_has_stored_its_new_incarnation() {
-    let mut start = Start::on(disk_at(1, 9), false);
+    let mut start = Start::on(disk_at(1, 9));
     let answer = start.remembering(1, 9);
     start.hear(&[0, 1, 2], &answer);
     start.hear(&[0, 1], &answer);
@@ -106,14 +106,14 @@ fn a_disk_shows_by_itself_that_it_is_empty_or_that_its_archive_is_short() {
         with(Archived::Before(Epoch(1))),
         with(Archived::Forgotten),
     ] {
-        assert_eq!(Start::on(restart_state, false).phase(), Phase::Recovering);
+        assert_eq!(Start::on(restart_state).phase(), Phase::Recovering);
     }
 }
 
 #[test]
 fn an_intact_disk_catches_up_and_an_old_one_also_sits_out_a_window_and_one_more() {
     for (step, batches) in [(9, 5), (10, 5 + 3 + 1)] {
-        let mut start = Start::on(disk_at(1, 9), false);
+        let mut start = Start::on(disk_at(1, 9));
         let latest = start.network.batches(5).pop().map(|batch| batch.signed);
         start.complete(&Recalled {
             latest,
@@ -125,7 +125,7 @@ fn an_intact_disk_catches_up_and_an_old_one_also_sits_out_a_window_and_one_more(
 
 #[test]
 fn a_late_witness_sends_it_back_to_the_start_and_a_crash_does_not_undo_that() {
-    let mut start = Start::on(disk_at(1, 9), false);
+    let mut start = Start::on(disk_at(1, 9));
     let earlier = start.remembering(1, 9);
     start.complete(&earlier);
     start.hear(&[2], &start.remembering(1, 10));
@@ -133,14 +133,14 @@ fn a_late_witness_sends_it_back_to_the_start_and_a_crash_does_not_undo_that() {
     assert!(matches!(start.recovery.stage, RecoveryStage::Recalling(_)));
     assert_eq!(start.phase(), Phase::Recovering);
     assert_eq!(
-        Start::on(Some(start.recovery.restart_state), false).phase(),
+        Start::on(Some(start.recovery.restart_state)).phase(),
         Phase::Recovering
     );
 }
 
 #[test]
 fn peers_that_have_forgotten_and_answers_to_an_earlier_start_make_no_quorum() {
-    let mut start = Start::on(disk_at(1, 9), false);
+    let mut start = Start::on(disk_at(1, 9));
     start.hear(
         &[0, 1, 2],
         &Recalled {
@@ -160,19 +160,10 @@ fn peers_that_have_forgotten_and_answers_to_an_earlier_start_make_no_quorum() {
 
 #[test]
 fn a_position_that_we_never_signed_is_its_senders_fault_and_changes_nothing() {
-    let mut start = Start::on(disk_at(1, 9), false);
+    let mut start = Start::on(disk_at(1, 9));
     let mut answer = start.remembering(1, 9);
     answer.positions[1].as_mut().unwrap().position.step = 10;
     start.hear(&[0], &answer);
     assert_eq!(start.cx.out.blamed, ValidatorSet::of(ValidatorId(0)));
     assert_eq!(start.recovery.disk_trust, DiskTrust::Intact);
-}
-
-#[test]
-fn a_rescued_disk_serves_whatever_peers_remember_but_keeps_its_lane_empty() {
-    let mut start = Start::on(None, true);
-    start.complete(&start.remembering(7, 100));
-    assert_eq!(start.phase(), Phase::Serving);
-    assert_eq!(start.recovery.restart_state.position.incarnation, 8);
-    assert!(start.recovery.silent_before(&start.ledger) > Epoch(2));
 }

@@ -3,9 +3,7 @@ use std::collections::BTreeSet;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_types::{
-    Claim, Entry, FinalBatch, Listing, ProjectId, ProjectResult, Totals, ValidatorId,
-};
+use tidemark_types::{Claim, Entry, Listing, ProjectId, ProjectResult, Totals, ValidatorId};
 
 use super::*;
 use crate::Digest;
@@ -117,16 +115,14 @@ fn a_late_submission_is_listed_once_and_changes_no_result() {
 #[test]
 fn after_a_rescue_the_next_batch_is_the_same_with_or_without_the_last_entries() {
     let net = Network::new();
-    let (mut whole, mut hollow) = (Ledger::new(&net.genesis), Ledger::new(&net.genesis));
     let (old, new) = (claim(0, 0, 1), claim(1, 1, 1));
-    let first = reduce(&net, &mut whole, &[&[old]], [1; 3], &[]).with_signatures(no_signatures());
-    hollow.push(Arc::new(FinalBatch::hollow(
-        (*first.signed).clone(),
-        first.results.to_vec(),
-    )));
+    let first = reduce(&net, &mut Ledger::new(&net.genesis), &[&[old]], [1; 3], &[]);
+    let rescued = net.rescued_after(&first.header);
+    let first = Arc::new(first.with_signatures(no_signatures()));
 
-    let [whole, hollow] = [whole, hollow].map(|mut ledger| {
-        ledger.note_rescue(1);
+    let [whole, hollow] = [vec![first], Vec::new()].map(|archive| {
+        let mut ledger = Ledger::restore(&rescued, archive);
+        assert!(ledger.is_whole());
         let second = reduce(&net, &mut ledger, &[&[old, new]], [2; 3], &[]);
         assert!(
             reduce(&net, &mut ledger, &[&[old, new]], [3; 3], &[])

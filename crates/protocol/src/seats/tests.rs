@@ -1,9 +1,9 @@
 use tidemark_types::{Change, Membership, Schedule};
 
 use super::*;
-use crate::Validator;
 use crate::fixtures::{Network, claim, no_signatures};
 use crate::reduce::gap;
+use crate::{HistorySetup, Tuning, Validator};
 
 /// In a committee of newcomers no peer has the amendments, and the shell fetches several at a time.
 #[test]
@@ -28,8 +28,10 @@ fn a_seat_takes_every_amendment_that_the_shell_has_fetched_for_it() {
 
     let setup = ProcessSetup {
         genesis: Arc::new(genesis),
-        key: validators.remove(0),
+        key: Some(validators.remove(0)),
         shares: coin_shares,
+        ended_before: 0,
+        history: HistorySetup::default(),
         version: VERSION,
         nonce: 0,
         workers: 1,
@@ -41,10 +43,8 @@ fn a_seat_takes_every_amendment_that_the_shell_has_fetched_for_it() {
         unix_ms: 1000,
         steady_ms: 0,
     };
-    amendments
-        .into_iter()
-        .rev()
-        .for_each(|signed| seats.hear(now, ShellInput::Amendment(signed)));
+    amendments.reverse();
+    seats.hear(now, ShellInput::Amendments(amendments));
 
     let mut jobs = seats.step(now).into_iter().flat_map(|(_, step)| step.jobs);
     assert!(jobs.any(|job| format!("{job:?}") == "apply 2 amendments"));
@@ -55,8 +55,10 @@ fn a_process_without_a_seat_says_that_it_has_none_only_once_it_has_caught_up() {
     let network = Network::new();
     let setup = ProcessSetup {
         genesis: Arc::new(network.genesis.clone()),
-        key: SecretKey::from_seed([99; 32]),
+        key: Some(SecretKey::from_seed([99; 32])),
         shares: Vec::new(),
+        ended_before: 0,
+        history: HistorySetup::default(),
         version: VERSION,
         nonce: 0,
         workers: 1,
@@ -77,13 +79,9 @@ fn a_process_without_a_seat_says_that_it_has_none_only_once_it_has_caught_up() {
         };
         seats.submit(now, request);
         let refusal = seats.replies.pop().unwrap().answers.remove(0).unwrap_err();
-        let is_overdue = seats.status(now).is_overdue;
-        seats.hear(now, ShellInput::Batch(Arc::new(batch)));
-        (refusal.code, is_overdue)
+        seats.follower.append([Arc::new(batch)]);
+        refusal.code
     });
-    let (behind, caught_up) = (
-        (RefusalCode::Recovering, true),
-        (RefusalCode::HandedOver, false),
-    );
+    let (behind, caught_up) = (RefusalCode::Recovering, RefusalCode::HandedOver);
     assert_eq!(Vec::from_iter(answers), [behind, behind, caught_up]);
 }

@@ -1,0 +1,6 @@
+//! Scripted runs in which lost disks, liars and pruning meet a handover or a rescue.
+
+mod floors;
+mod handovers;
+mod rescues;
+mod world;

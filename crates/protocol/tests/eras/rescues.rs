@@ -1,0 +1,147 @@
+//! A rescue keeps what it can, and nothing that it replaced can be used again.
+
+use tidemark_protocol::{Input, Message, Packet, Phase, Recalled};
+use tidemark_types::{Receipt, Rescue, ValidatorId};
+
+use crate::world::{FOUNDERS, World};
+
+const HONEST: [usize; 3] = [0, 1, 2];
+const LIAR: usize = 3;
+
+/// The liar keeps the positions that its peers signed before they all lost their disks.
+#[test]
+fn positions_from_before_a_rescue_do_not_stop_the_mesh_long_after_it() {
+    let mut world = World::new();
+    let restart_in_turn = |world: &mut World| {
+        for host in HONEST {
+            world.start(&[host]);
+            world.run_until(|it| it.phase(host) == Some(Phase::Serving));
+        }
+    };
+    for _ in 0..3 {
+        world.run_for(1);
+        restart_in_turn(&mut world);
+    }
+    world.run_for(1);
+    let kept = world.positions.clone();
+
+    world.wipe(&FOUNDERS);
+    world.rescue(&FOUNDERS);
+    world.start(&FOUNDERS);
+    world.run_for(15);
+    restart_in_turn(&mut world);
+    world.assert_resumes(&FOUNDERS);
+
+    for to in [0, 1] {
+        let answer = Recalled {
+            nonce: world.hosts[to].nonce,
+            positions: [Some(kept[&to]), None],
+            latest: None,
+            forgotten: false,
+        };
+        let packet = Packet {
+            position: None,
+            messages: vec![Message::Recalled(Box::new(answer))],
+        };
+        let input = Input::Packet(ValidatorId(LIAR as u8), packet);
+        world.hosts[to].inbox.push((Rescue::STRIDE, input));
+    }
+    world.run_for(10);
+    world.assert_resumes(&HONEST);
+}
+
+#[track_caller]
+fn assert_honoured(world: &World, receipt: &Receipt) {
+    assert_eq!(receipt.verify(&world.log.genesis), Ok(()));
+    assert!(world.log.archive[&receipt.deadline()].lists(receipt.claim()));
+}
+
+#[test]
+fn a_receipt_is_honoured_if_any_one_disk_kept_its_parcel() {
+    for survivor in FOUNDERS {
+        let mut world = World::new();
+        world.run_for(3);
+        let receipt = world.submit(0).unwrap();
+        world.wipe(&Vec::from_iter(
+            FOUNDERS.into_iter().filter(|it| *it != survivor),
+        ));
+        world.rescue(&FOUNDERS);
+        world.run_for(10);
+        world.start(&FOUNDERS);
+        world.assert_resumes(&FOUNDERS);
+        assert_honoured(&world, &receipt);
+        assert!(world.submit(0).is_ok());
+    }
+}
+
+#[test]
+fn a_second_rescue_keeps_the_parcels_that_the_first_did() {
+    let mut world = World::new();
+    world.run_for(3);
+    let receipt = world.submit(0).unwrap();
+    world.wipe(&HONEST);
+    world.rescue(&FOUNDERS);
+    world.start(&FOUNDERS);
+    world.run_for(1);
+    world.wipe(&[1, 2, 3]);
+    world.rescue(&FOUNDERS);
+    world.start(&FOUNDERS);
+    world.assert_resumes(&FOUNDERS);
+    assert_honoured(&world, &receipt);
+}
+
+#[test]
+fn a_rescue_while_a_handover_is_under_way_lets_both_committees_finish() {
+    let (mut world, newcomers) = (World::new(), [4, 5, 6, 7]);
+    world.start(&newcomers);
+    world.run_for(2);
+    world.amend(&newcomers);
+    world.run_until(|it| it.log.genesis.eras().len() == 2);
+    let receipt = world.submit(0).unwrap();
+    let everyone = [FOUNDERS, newcomers].concat();
+    world.wipe(&[0, 1, 2, 4, 5, 6]);
+    world.rescue(&everyone);
+    world.run_for(10);
+    world.start(&everyone);
+    world.assert_resumes(&newcomers);
+    assert_honoured(&world, &receipt);
+    assert_eq!(world.log.genesis.newest().number(), Rescue::STRIDE + 1);
+}
+
+/// The anchor log misses a handover and all that follows it. Validator 3 keeps its disk, and does not
+/// sign the rescue.
+#[test]
+fn a_rescue_that_replaces_a_handover_is_followed_by_those_who_held_it() {
+    let mut world = World::new();
+    world.start(&[4]);
+    world.run_for(3);
+    world.hosts.iter_mut().for_each(|it| it.anchors = false);
+    world.amend(&[0, 1, 3, 4]);
+    world.run_for(10);
+    let replaced = world.hosts[3].data.archive[&world.log.next()].clone();
+    assert_eq!(world.hosts[3].data.genesis.newest().number(), 1);
+
+    world.wipe(&HONEST);
+    world.rescue(&HONEST);
+    world.hosts.iter_mut().for_each(|it| it.anchors = true);
+    world.start(&HONEST);
+    world.run_for(10);
+    world.stop(&[0]);
+    world.assert_resumes(&[1, 2, 3, 4]);
+    assert!(replaced.signed.verify(&world.log.genesis).is_err());
+}
+
+#[test]
+fn a_new_disk_follows_a_rescue_without_the_anchor_log() {
+    let mut world = World::new();
+    world.run_for(3);
+    world.rescue(&FOUNDERS);
+    world.start(&FOUNDERS);
+    world.run_for(10);
+    world.http = false;
+    world.wipe(&[0]);
+    world.start(&[0]);
+    world.run_until(|it| it.phase(0) == Some(Phase::Serving));
+    world.stop(&[1]);
+    world.assert_resumes(&[0, 2, 3]);
+}
