@@ -15,6 +15,10 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// Where to listen, for validators and readers alike.
     pub listen: SocketAddr,
+    /// Saved replies of `/v1/handovers`, in order. A log that is being refilled knows from them
+    /// where each rescue was, and so refuses the batches that it replaced.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<PathBuf>,
 }
 
 impl Default for Config {
@@ -23,6 +27,7 @@ impl Default for Config {
             genesis: "genesis.json".into(),
             data_dir: "anchor-data".into(),
             listen: ([127, 0, 0, 1], 7402).into(),
+            handovers: Vec::new(),
         }
     }
 }

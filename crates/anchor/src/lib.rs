@@ -6,20 +6,24 @@
 //! the batch to a reader. Offering a batch again succeeds and changes nothing. A signed batch that
 //! contradicts the log, a *rival*, is rejected and recorded.
 //!
+//! The log also decides whether a *rescue* happens. It takes one only if it goes on from the log's
+//! last batch, so no anchored batch is ever replaced.
+//!
 //! The validators reach agreement without the log. If it loses its disk, they fill it again.
 
 mod config;
 mod log;
 mod routes;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow, ensure};
 pub use config::Config;
 use tidemark_http::ServerLimits;
-use tidemark_types::BusyReason;
 use tidemark_types::api::MAX_OFFER_BYTES;
 use tidemark_types::files::read_genesis;
+use tidemark_types::{BusyReason, Genesis, Handover, Teller};
 use tokio::sync::mpsc;
 
 use crate::log::Log;
@@ -27,13 +31,14 @@ use crate::log::Log;
 /// Runs the anchor log until `stop` resolves or its disk fails.
 pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
     let genesis = read_genesis(&config.genesis)?;
+    let saved = read_handovers(&genesis, &config.handovers)?;
     // Bind the port before opening the folder, so that nothing on disk changes if the port is
     // taken.
     let address = config.listen;
     let listener = tidemark_http::listen(address).map_err(|error| {
         anyhow!("cannot listen on {address} ({error}): free that port, or change `listen`")
     })?;
-    let log = Log::open(genesis, &config.data_dir)?;
+    let log = Log::open(genesis, &config.data_dir, saved)?;
     tracing::info!(%address, next = log.next().0, "the anchor log is listening");
 
     let (failure, mut failed) = mpsc::channel(1);
@@ -48,4 +53,21 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
         () = tidemark_http::serve(listener, router, limits, count_busy, stop) => Ok(()),
         Some(error) = failed.recv() => Err(error.into()),
     }
+}
+
+/// Reads and verifies the handovers that the operator has saved, if any file is named.
+fn read_handovers(genesis: &Genesis, files: &[PathBuf]) -> anyhow::Result<Option<Vec<Handover>>> {
+    let (mut eras, mut all) = (genesis.clone(), Vec::new());
+    for path in files {
+        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+        let listed: Vec<Handover> =
+            read().with_context(|| format!("cannot read the handovers in {}", path.display()))?;
+        ensure!(
+            eras.believe(&listed, Teller::Log).len() == listed.len(),
+            "the handovers in {} do not follow from the genesis and the files before it",
+            path.display()
+        );
+        all.extend(listed);
+    }
+    Ok((!files.is_empty()).then_some(all))
 }

@@ -5,11 +5,14 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
-use parking_lot::{Mutex, RwLock};
-use tidemark_http::Library;
+use anyhow::{anyhow, ensure};
+use parking_lot::Mutex;
+use tidemark_http::{Handovers, Library};
 use tidemark_store::{Archive, Folder, Label};
 use tidemark_types::api::{Offer, Rival};
-use tidemark_types::{Epoch, Genesis, Hash, Invalid, SignedHeader, decode, encode};
+use tidemark_types::{
+    Epoch, Genesis, Handover, Hash, Invalid, Rescue, SignedHeader, SignedRescue, decode, encode,
+};
 use tokio::sync::watch;
 
 /// The most rivals to record. One is enough to prove that more than f validators lied, and those
@@ -19,6 +22,8 @@ const MAX_RIVALS: usize = 1000;
 const BATCHES_A_THREAD: usize = 64;
 
 const OURS: &str = "the log decodes what it encoded";
+const HOW_TO_MEND: &str =
+    "save `/v1/handovers` from a validator that you trust, and start again with --handovers FILE";
 
 /// Why an offer was not accepted in full. Valid batches before the named epoch may still have been
 /// stored.
@@ -30,6 +35,10 @@ pub enum Rejection {
     OutOfOrder(Epoch),
     /// This batch is signed by a quorum and contradicts the log.
     Rival(Epoch),
+    /// The rescue does not go on from the log's last batch and newest era.
+    StaleRescue,
+    /// The rescue is not signed as it must be.
+    UnsignedRescue(Invalid),
     /// The disk failed.
     Disk(tidemark_store::Error),
     /// The disk failed earlier, and nothing more may be written.
@@ -39,11 +48,9 @@ pub enum Rejection {
 /// Final batches from epoch 0 on, each linked to the one before. Nothing in it is ever replaced.
 pub struct Log {
     genesis: Genesis,
-    /// The genesis, with the eras that the handovers announce.
-    eras: RwLock<Arc<Genesis>>,
-    /// A copy of each handover, so that the log need not read every batch at startup to learn the
-    /// eras. The copy is written before its batch.
-    handovers: Archive,
+    /// The rescues, and a copy of each batch that is a handover, so that the log need not read
+    /// every batch at startup to learn the eras.
+    handovers: Handovers,
     batches: Archive,
     rivals: Archive,
     /// The amendments that the batches name.
@@ -62,24 +69,30 @@ struct LogWriter {
 }
 
 impl Log {
-    /// Opens the log in a folder, or starts an empty one.
-    pub fn open(genesis: Genesis, path: &Path) -> tidemark_store::Result<Self> {
+    /// Opens the log in a folder, or starts an empty one. It adds any handovers that the operator
+    /// has `saved`, which must have been verified.
+    pub fn open(
+        genesis: Genesis,
+        path: &Path,
+        saved: Option<Vec<Handover>>,
+    ) -> anyhow::Result<Self> {
         let label = Label {
-            format: "anchor log 2",
+            format: "anchor log 3",
             genesis: genesis.hash().0,
             key: None,
         };
         let folder = Folder::open(path, label)?;
         let batches = Archive::open(&folder, "batches")?;
-        let (handovers, mut eras) = (Archive::open(&folder, "handovers")?, genesis.clone());
-        for record in (0..).map_while(|number| handovers.read(number).transpose()) {
-            eras.follow_trusted(&decode(&record?).expect(OURS))
-                .expect("it was followed before");
-        }
+        let handovers = match saved {
+            Some(_) => Handovers::open_sound_part(&folder, &genesis)?,
+            None => Handovers::open(&folder, &genesis).map_err(|error| match error {
+                tidemark_store::Error::Damaged { .. } => anyhow!("{error}: {HOW_TO_MEND}"),
+                error => error.into(),
+            })?,
+        };
         let mut log = Self {
             library: Library::open(&folder, &genesis)?,
             genesis,
-            eras: RwLock::new(Arc::new(eras)),
             handovers,
             next: watch::Sender::new(Epoch(batches.count())),
             batches,
@@ -87,10 +100,7 @@ impl Log {
             writer: Mutex::default(),
             _folder: folder,
         };
-        let tip = match log.next().0.checked_sub(1) {
-            Some(last) => log.read(Epoch(last))?.batch.header.hash(),
-            None => log.genesis.hash(),
-        };
+        let tip = log.learn_eras(saved.unwrap_or_default(), path)?;
         let rivals = log
             .rivals()?
             .iter()
@@ -100,13 +110,47 @@ impl Log {
         Ok(log)
     }
 
+    /// Adds the saved handovers, checks that the eras fit the last batch, and returns its hash.
+    fn learn_eras(&self, saved: Vec<Handover>, path: &Path) -> anyhow::Result<Hash> {
+        let last = self.last()?;
+        let is_replaced = |eras: &Genesis| {
+            last.as_ref()
+                .is_some_and(|last| eras.replaced_from(&last.header).is_some())
+        };
+        let mut eras = Genesis::clone(&self.eras());
+        saved.iter().try_for_each(|it| eras.restore(it).map(drop))?;
+        ensure!(
+            !is_replaced(&eras),
+            "{} holds batches that a rescue replaced: start again on an empty folder",
+            path.display()
+        );
+        saved.iter().try_for_each(|it| self.handovers.add(it))?;
+        let Some(last) = last else {
+            return Ok(self.genesis.hash());
+        };
+        // A crash may have come between this batch and its copy.
+        self.handovers.add(&Handover::Batch(last.clone().into()))?;
+        ensure!(
+            last.header.schedule.newest().era() <= self.eras().newest().number(),
+            "some handovers are missing from {}: {HOW_TO_MEND}",
+            path.display()
+        );
+        Ok(last.header.hash())
+    }
+
+    fn last(&self) -> tidemark_store::Result<Option<SignedHeader>> {
+        let last = self.next().0.checked_sub(1);
+        last.map(|last| Ok(self.read(Epoch(last))?.batch))
+            .transpose()
+    }
+
     pub fn genesis(&self) -> &Genesis {
         &self.genesis
     }
 
-    /// The genesis, with every era that the log's batches have announced.
+    /// The genesis, with every era that the log knows.
     pub fn eras(&self) -> Arc<Genesis> {
-        self.eras.read().clone()
+        self.handovers.genesis()
     }
 
     /// The first epoch that is not anchored.
@@ -154,14 +198,45 @@ impl Log {
                 return Err(Rejection::Invalid(after.epoch, Invalid::Coverage));
             }
         }
-        // Every validator offers the same batches at about the same time. Verifying under the lock
-        // means that only the first offer is verified, and the others are recognised as repeats.
-        let mut slot = self.writer.lock();
-        let mut writer = slot.take().ok_or(Rejection::Stopped)?;
         // A handover changes who signs the later batches, so those can be verified only after the
         // handover has been stored.
         let mut runs = offers.split_inclusive(|offer| offer.batch.header.handover.is_some());
-        let outcome = runs.try_for_each(|run| self.extend(&mut writer, run));
+        // Every validator offers the same batches at about the same time. Verifying under the lock
+        // means that only the first offer is verified, and the others are recognised as repeats.
+        self.write(|writer| runs.try_for_each(|run| self.extend(writer, run)))
+    }
+
+    /// Takes a rescue, unless the log has it already. On success it is on disk.
+    pub fn rescue(&self, signed: Arc<SignedRescue>) -> Result<(), Rejection> {
+        self.write(|_| {
+            let eras = self.eras();
+            let is_this =
+                |it: &Handover| matches!(it, Handover::Rescue(it) if it.rescue == signed.rescue);
+            if eras.handovers_after(0).any(is_this) {
+                return Ok(());
+            }
+            // A log that is being refilled may know of eras that its batches have yet to reach.
+            let is_ahead = |it: &Handover| match it {
+                Handover::Batch(signed) => signed.header.epoch >= self.next(),
+                Handover::Rescue(signed) => signed.rescue.first_epoch() > self.next(),
+            };
+            let due = Rescue::after(&eras, self.last()?.map(|last| last.header));
+            if signed.rescue != due || eras.handovers_after(0).any(is_ahead) {
+                return Err(Rejection::StaleRescue);
+            }
+            signed.verify(&eras).map_err(Rejection::UnsignedRescue)?;
+            Ok(self.handovers.add(&Handover::Rescue(signed))?)
+        })
+    }
+
+    /// Makes a change while no other is being made. None is made after one that was fatal.
+    fn write(
+        &self,
+        change: impl FnOnce(&mut LogWriter) -> Result<(), Rejection>,
+    ) -> Result<(), Rejection> {
+        let mut slot = self.writer.lock();
+        let mut writer = slot.take().ok_or(Rejection::Stopped)?;
+        let outcome = change(&mut writer);
         if !outcome.as_ref().is_err_and(Rejection::is_fatal) {
             *slot = Some(writer);
         }
@@ -204,25 +279,22 @@ impl Log {
         let fault = self.first_fault(fresh);
         let sound = &fresh[..fault.map_or(fresh.len(), |(epoch, _)| (epoch.0 - next.0) as usize)];
         if let Some(last) = sound.last() {
-            self.learn(&last.batch)?;
+            let followed = Genesis::clone(&self.eras()).follow_trusted(&last.batch);
+            let invalid = |why| Rejection::Invalid(last.batch.header.epoch, why);
+            let is_handover = followed.map_err(invalid)?;
+            // The batch comes before its copy, so that the log never announces an era by a batch
+            // that a rescue could still replace.
             self.batches
                 .append(&sound.iter().map(encode).collect::<Vec<_>>())?;
+            if is_handover {
+                self.handovers
+                    .add(&Handover::Batch(last.batch.clone().into()))?;
+            }
             writer.tip = last.batch.header.hash();
             self.next.send_replace(Epoch(self.batches.count()));
             tracing::info!(from = next.0, to = last.batch.header.epoch.0, hash = %writer.tip, "anchored");
         }
         fault.map_or(Ok(()), |(epoch, why)| Err(Rejection::Invalid(epoch, why)))
-    }
-
-    /// If a verified header is a handover, stores a copy of it and adds the era that it announces.
-    fn learn(&self, signed: &SignedHeader) -> Result<(), Rejection> {
-        let mut eras = Genesis::clone(&self.eras());
-        let invalid = |why| Rejection::Invalid(signed.header.epoch, why);
-        if eras.follow_trusted(signed).map_err(invalid)? {
-            self.handovers.append(&[encode(signed)])?;
-            *self.eras.write() = Arc::new(eras);
-        }
-        Ok(())
     }
 
     /// Verifies the offers' signatures and results, and returns the first failure. It uses every

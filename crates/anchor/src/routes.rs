@@ -1,5 +1,5 @@
-//! The anchor log's own HTTP routes: offers of batches and amendments, rivals, status and metrics.
-//! The routes for reading batches are shared with validators, and are in `tidemark-http`.
+//! The anchor log's own HTTP routes: offers of batches, rescues and amendments, rivals, status and
+//! metrics. The routes for reading batches are shared with validators, and are in `tidemark-http`.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -9,11 +9,16 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::{Extension, Router};
 use parking_lot::Mutex;
-use tidemark_http::{Account, BatchReader, BatchSource, Json, Library, Pool, Result, malformed};
-use tidemark_types::api::{
-    AnchorAmendmentsReply, AnchorReply, AnchorStatus, Offer, Problem, RequestCode, Rival,
+use tidemark_http::{
+    Account, BatchReader, BatchSource, Format, Json, Library, Pool, Result, malformed,
 };
-use tidemark_types::{BusyReason, Epoch, Genesis, RefusalCode, SignedAmendment};
+use tidemark_types::api::{
+    AnchorAmendmentsReply, AnchorReply, AnchorStatus, MAX_HANDOVERS_BYTES, Offer, Problem,
+    RequestCode, Rival,
+};
+use tidemark_types::{
+    BusyReason, Epoch, Genesis, Invalid, RefusalCode, SignedAmendment, SignedRescue,
+};
 use tokio::sync::{mpsc, watch};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -51,6 +56,7 @@ pub fn router(
     };
     let routes = OpenApiRouter::new()
         .routes(routes!(offer))
+        .routes(routes!(offer_rescue))
         .routes(routes!(offer_amendments))
         .routes(routes!(rivals))
         .routes(routes!(status))
@@ -118,6 +124,18 @@ impl AnchorApi {
                     "The batch of epoch {epoch} contradicts the log; stop, and see /v1/rivals."
                 ),
             ),
+            Rejection::StaleRescue => Problem::new(
+                RequestCode::Stale,
+                "The rescue does not go on from the log's last batch; sign it afresh.",
+            ),
+            Rejection::UnsignedRescue(Invalid::Quorum) => Problem::new(
+                RequestCode::TooFewSignatures,
+                "The rescue needs the signatures of a quorum of operators.",
+            ),
+            Rejection::UnsignedRescue(_) => Problem::new(
+                RequestCode::Unauthorized,
+                "A signature on the rescue is forged, repeated, or not a validator's.",
+            ),
             Rejection::Disk(error) if !fatal => unreadable(error),
             Rejection::Disk(error) => {
                 // The channel holds one error. If it is full, the process is already stopping.
@@ -169,6 +187,34 @@ async fn offer(
     service.offers.run(&account, take).await
 }
 
+/// Offers a rescue that goes on from the log's last batch.
+///
+/// Once the log has taken it, the rescue has happened. One that the log already holds counts as a
+/// success.
+#[utoipa::path(post, path = "/v1/rescues", request_body = SignedRescue, responses(
+    (status = 200, description = "It is on the log's disk.", body = AnchorReply),
+    (status = "default", description = "`stale`, `too_few_signatures` or `unauthorized`.", body = Problem),
+))]
+async fn offer_rescue(
+    State(service): State<Arc<AnchorApi>>,
+    Extension(account): Extension<Account>,
+    format: Format,
+    body: Bytes,
+) -> Result<Json> {
+    let this = service.clone();
+    let take = move || {
+        // Any rescue fits in a list of handovers, and takes a few times as much in JSON.
+        if body.len() > 8 * MAX_HANDOVERS_BYTES {
+            return Err(RefusalCode::TooLarge.into());
+        }
+        let taken = this.log.rescue(format.parse(&body)?);
+        taken.map_err(|rejection| this.explain(rejection))?;
+        let next = this.log.next();
+        Ok(Json::of(&AnchorReply { next }))
+    };
+    service.offers.run(&account, take).await
+}
+
 /// Offers amendments that the log's batches name.
 ///
 /// Any other amendments are ignored. Send an empty list to learn which ones the log lacks.
@@ -198,18 +244,13 @@ async fn offer_amendments(
         }
         let offered: Vec<Arc<SignedAmendment>> =
             tidemark_types::decode(&body).map_err(malformed)?;
-        let (library, editions) = (&this.log.library, this.reader.schedule()?.newest().editions);
-        if library
-            .membership(editions)
-            .is_err_and(|missing| missing.are_met_by(&offered))
-        {
-            library
-                .add(offered)
-                .map_err(|error| this.explain(Rejection::Disk(error)))?;
+        let missing = this.reader.missing_amendments()?;
+        if missing.is_some_and(|missing| missing.are_met_by(&offered)) {
+            let added = this.log.library.add(offered);
+            added.map_err(|error| this.explain(Rejection::Disk(error)))?;
         }
-        Ok(Json::of(&AnchorAmendmentsReply {
-            missing: library.membership(editions).err(),
-        }))
+        let missing = this.reader.missing_amendments()?;
+        Ok(Json::of(&AnchorAmendmentsReply { missing }))
     };
     service.reader.pool.run(&account, take).await
 }

@@ -9,7 +9,7 @@ use axum::response::Response;
 use axum::{Extension, Router};
 use serde::Deserialize;
 use tidemark_types::api::{ERA_HEADER, MAX_HANDOVERS_BYTES, Problem};
-use tidemark_types::{SignedHeader, encode};
+use tidemark_types::{Handover, encode};
 use utoipa::IntoParams;
 
 use crate::{Account, BatchReader, Json, Query, Result};
@@ -21,12 +21,12 @@ pub(crate) struct KnownEraQuery {
     after: Option<u64>,
 }
 
-/// The headers that changed the committee, oldest first, and about twenty at most.
+/// The headers that changed the committee, and the rescues: oldest first, and about twenty at most.
 ///
 /// Each is signed by the committee that the one before it names, and the first by that of the
 /// genesis.
 #[utoipa::path(get, path = "/v1/handovers", params(KnownEraQuery), responses(
-    (status = 200, description = "The headers.", body = Vec<SignedHeader>),
+    (status = 200, description = "The handovers.", body = Vec<Handover>),
     (status = "default", description = "`busy`.", body = Problem),
 ))]
 pub(crate) async fn handovers(
@@ -37,13 +37,13 @@ pub(crate) async fn handovers(
     let genesis = reader.eras();
     let write = move || {
         let mut bytes = 0;
-        let headers = genesis
+        let handovers = genesis
             .handovers_after(known.after.unwrap_or(0))
-            .take_while(|header| {
-                bytes += encode(header).len();
+            .take_while(|handover| {
+                bytes += encode(handover).len();
                 bytes <= MAX_HANDOVERS_BYTES
             });
-        Ok(Json::of(&headers.collect::<Vec<_>>()))
+        Ok(Json::of(&handovers.collect::<Vec<_>>()))
     };
     reader.pool.run(&account, write).await
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_store::{Archive, Error, Folder};
 use tidemark_types::{
-    AmendmentLog, Editions, Membership, MissingAmendments, SignedAmendment, decode, encode,
+    AmendmentLog, Editions, Genesis, Membership, MissingAmendments, SignedAmendment, decode, encode,
 };
 use tokio::sync::watch;
 
@@ -16,8 +16,8 @@ pub struct Library {
     archive: Mutex<Archive>,
     /// The amendments that are synced to disk, and so may be served.
     log: watch::Sender<AmendmentLog>,
-    /// The newest membership that anyone has asked for.
-    newest: Mutex<Arc<Membership>>,
+    /// The council of the genesis, with the newest registry that anyone has asked for.
+    newest: Mutex<Membership>,
 }
 
 impl Library {
@@ -40,7 +40,7 @@ impl Library {
                 Err(error) => return Err(error),
             }
         }
-        let (archive, newest) = (Mutex::new(archive), Mutex::new(Arc::new(founding.clone())));
+        let (archive, newest) = (Mutex::new(archive), Mutex::new(founding.clone()));
         Ok(Self {
             archive,
             log: watch::Sender::new(log),
@@ -75,14 +75,16 @@ impl Library {
         self.log.subscribe()
     }
 
-    /// The membership at the editions of a final header, or a later membership if one has been
-    /// computed already. It blocks.
-    pub fn membership(&self, editions: Editions) -> Result<Arc<Membership>, MissingAmendments> {
+    /// The council of the newest of these eras, with the registry that a final header's editions
+    /// name, or a later registry if one has been computed already. It blocks.
+    pub fn membership(
+        &self,
+        eras: &Genesis,
+        editions: Editions,
+    ) -> Result<Membership, MissingAmendments> {
         let mut newest = self.newest.lock();
-        let path = self.log().path(newest.editions(), editions)?;
-        if !path.is_empty() {
-            *newest = Arc::new(newest.after(&path));
-        }
-        Ok(newest.clone())
+        let (held, registry) = (newest.editions(), editions.registry);
+        *newest = newest.after(&self.log().path(held, Editions { registry, ..held })?);
+        Ok(newest.with_council_of(&eras.newest().membership))
     }
 }

@@ -38,13 +38,22 @@ impl BatchReader {
     }
 
     /// The membership after every amendment that this server's batches have applied. It may block.
-    pub fn membership(&self) -> Result<Arc<Membership>> {
+    pub fn membership(&self) -> Result<Membership> {
         self.source.vouch()?;
-        let membership = self
-            .source
-            .library()
-            .membership(self.schedule()?.newest().editions);
+        let membership = self.membership_unless_missing()?;
         Ok(membership.map_err(|_| RefusalCode::Recovering.retry_after(RETRY_MS))?)
+    }
+
+    /// The amendments that this server's batches have applied, and that it lacks. It may block.
+    pub fn missing_amendments(&self) -> Result<Option<MissingAmendments>> {
+        Ok(self.membership_unless_missing()?.err())
+    }
+
+    fn membership_unless_missing(
+        &self,
+    ) -> Result<std::result::Result<Membership, MissingAmendments>> {
+        let editions = self.schedule()?.newest().editions;
+        Ok(self.source.library().membership(&self.eras(), editions))
     }
 
     /// The number of the project that a client has given by its name or its number.

@@ -1,4 +1,5 @@
 //! Sends final batches to the anchor log, in order, starting from the first one that the log lacks.
+//! A log that has lost its disk also gets each rescue again, in its place among the batches.
 //!
 //! Every validator does this, so no single validator can hold a batch back. The protocol never
 //! waits for the anchor log.
@@ -9,11 +10,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tidemark_client::{Error, Server};
 use tidemark_types::api::{MAX_OFFER_BYTES, Offer, RequestCode};
-use tidemark_types::{Epoch, encode};
+use tidemark_types::{Epoch, Handover, SignedRescue, encode};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tracing::{debug, info, warn};
 
+use crate::Handle;
 use crate::history::History;
 use crate::report::Report;
 
@@ -28,8 +30,19 @@ const TOLERANCE: Duration = Duration::from_secs(5);
 /// batches, or a dozen full ones.
 const OFFER_BYTES: usize = MAX_OFFER_BYTES / 32;
 
-/// Keeps offering the anchor log the batches of `history` that it lacks. It never returns.
-pub async fn fill(log: Server, history: Arc<History>, report: Arc<Report>) {
+/// A task that keeps offering the anchor log at this URL all that it lacks. It never ends.
+pub fn fill(url: &str, handle: &Handle) -> Result<impl Future<Output = ((), ())> + use<>> {
+    // Amendments get their own connection, so that a large one cannot hold up a batch.
+    let amendments = fill_amendments(Server::at(url)?, handle.history.clone());
+    let batches = fill_batches(
+        Server::at(url)?,
+        handle.history.clone(),
+        handle.report.clone(),
+    );
+    Ok(futures_util::future::join(batches, amendments))
+}
+
+async fn fill_batches(log: Server, history: Arc<History>, report: Arc<Report>) {
     let (mut needs, mut sound_at, mut warned) = (None, Instant::now(), false);
     loop {
         match advance(&log, needs.take(), &history).await {
@@ -60,6 +73,7 @@ async fn advance(log: &Server, needs: Option<Epoch>, history: &Arc<History>) -> 
     let Some(needs) = needs else {
         return Ok(log.offer(&[]).await?);
     };
+    offer_rescues(log, history, needs).await?;
     let mut finals = history.watch();
     tokio::select! {
         biased;
@@ -87,7 +101,26 @@ async fn advance(log: &Server, needs: Option<Epoch>, history: &Arc<History>) -> 
     Ok(next)
 }
 
-/// As many batches from this epoch on as make one offer.
+/// Offers the log the rescues that go on from this epoch, which it needs next.
+pub async fn offer_rescues(log: &Server, history: &History, needs: Epoch) -> Result<()> {
+    for signed in rescues(history) {
+        if signed.rescue.first_epoch() == needs {
+            log.offer_rescue(&signed).await?;
+        }
+    }
+    Ok(())
+}
+
+fn rescues(history: &History) -> Vec<Arc<SignedRescue>> {
+    let rescue = |handover: &Handover| match handover {
+        Handover::Rescue(signed) => Some(signed.clone()),
+        Handover::Batch(_) => None,
+    };
+    let genesis = history.genesis();
+    genesis.handovers_after(0).filter_map(rescue).collect()
+}
+
+/// As many batches from this epoch on as make one offer. They end before the next rescue.
 pub fn backlog(history: &History, from: Epoch) -> Vec<Offer> {
     let mut bytes = 0;
     let fits = |offer: &Offer| {
@@ -95,7 +128,13 @@ pub fn backlog(history: &History, from: Epoch) -> Vec<Offer> {
         bytes += encode(offer).len();
         before < OFFER_BYTES
     };
-    let epochs = (from.0..history.next().0).map(Epoch);
+    let restarts = rescues(history)
+        .into_iter()
+        .map(|it| it.rescue.first_epoch());
+    let end = restarts
+        .filter(|it| *it > from)
+        .fold(history.next(), Epoch::min);
+    let epochs = (from.0..end.0).map(Epoch);
     epochs
         .map_while(|epoch| history.outline(epoch))
         .take_while(fits)
@@ -103,11 +142,11 @@ pub fn backlog(history: &History, from: Epoch) -> Vec<Offer> {
 }
 
 /// Keeps sending the anchor log the amendments that its batches name and that it lacks. It never
-/// returns. The log needs amendments to look up names, and a rescue needs them if every validator
-/// has lost its own.
+/// returns. The log needs amendments to look up names, and validators need them if all of them
+/// have lost their own.
 ///
 /// Validators ask at different moments, so usually only one of them uploads each amendment.
-pub async fn fill_amendments(log: Server, history: Arc<History>) {
+async fn fill_amendments(log: Server, history: Arc<History>) {
     let mut amendments = history.library.watch();
     drop(
         amendments

@@ -51,10 +51,10 @@ struct SyncGroup<S: Sink> {
 
 /// Runs `drive` with a committer, and then waits for the remaining steps to be synced. Returns any
 /// error from the disk.
-pub fn with_committer<S: Sink>(
+pub fn with_committer<S: Sink, T>(
     sink: S,
-    drive: impl FnOnce(Committer<'_, S>) -> Result<()>,
-) -> Result<()> {
+    drive: impl FnOnce(Committer<'_, S>) -> Result<T>,
+) -> Result<T> {
     let shared = &CommitState {
         sink: Mutex::new(sink),
         handed_over: AtomicUsize::new(0),
@@ -193,7 +193,7 @@ mod tests {
 
     fn records(count: usize) -> Writes {
         Writes {
-            records: vec![Record::Rescued; count],
+            records: vec![Record::first_start(); count],
             ..Writes::default()
         }
     }

@@ -26,6 +26,9 @@ pub struct Config {
     /// How many of the latest epochs' batches to keep. By default, all are kept.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keep_epochs: Option<u64>,
+    /// Whether to do without the entries of a batch from before a rescue, if no server has them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub without_entries: bool,
     /// The UDP address on which to call peers and be called by them.
     pub peer_listen: SocketAddr,
     /// Where to listen for clients.
@@ -53,6 +56,7 @@ impl Default for Config {
             newcomer: false,
             data_dir: "data".into(),
             keep_epochs: None,
+            without_entries: false,
             peer_listen: ([0, 0, 0, 0], 7400).into(),
             api_listen: ([127, 0, 0, 1], 7401).into(),
             anchor: "http://127.0.0.1:7402".into(),

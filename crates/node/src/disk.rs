@@ -1,5 +1,5 @@
 //! Maps the protocol's writes onto a validator's data folder. Records go in the write-ahead log,
-//! batches in the archive, and amendments in a store of their own.
+//! batches in the archive, and amendments and handovers in stores of their own.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use crate::history::History;
 use crate::{Config, ObserverConfig};
 
 /// Raise the number with any change to the encoding of records or of batches.
-const FORMAT: &str = "validator 2";
+const FORMAT: &str = "validator 3";
 /// About an epoch of parcels at 10,000 submissions a second.
 const SEGMENT_BYTES: u64 = 16 << 20;
 /// The lowest allowed value of `keep_epochs`. Peers that are a little behind need the last few
@@ -101,14 +101,17 @@ impl Writer {
 impl Disk for Writer {
     type Error = Error;
 
-    fn sync(
-        &mut self,
-        Writes {
+    fn sync(&mut self, writes: &Writes) -> Result<(), Error> {
+        let Writes {
+            handovers,
             batches,
             records,
             prune_below,
-        }: &Writes,
-    ) -> Result<(), Error> {
+            erasure: _,
+        } = writes;
+        handovers
+            .iter()
+            .try_for_each(|it| self.history.handovers.add(it))?;
         if !batches.is_empty() {
             self.history.append(batches)?;
         }

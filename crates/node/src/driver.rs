@@ -12,13 +12,13 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use parking_lot::Mutex;
 use tidemark_protocol::{
-    Disk, Event, Input, Machine, MachineStatus, Now, Output, Packet, Phase, ProcessStatus, Record,
-    Reply, Request, Seats, Step, Ticket, Writes,
+    Disk, Event, Input, Machine, MachineStatus, Now, OldBatch, Output, Packet, Phase,
+    ProcessStatus, Record, Reply, Request, Seats, Step, Ticket, Writes,
 };
 use tidemark_store::Folder;
 use tidemark_types::{FinalBatch, Receipt, Refusal};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::Handle;
 use crate::commit::{Committer, Sink, with_committer};
@@ -26,6 +26,7 @@ use crate::disk::Writer;
 use crate::fair::PeerQueues;
 use crate::inbox::{Arrivals, QuestionCallback};
 use crate::outbox::Outbox;
+use crate::queries::Queries;
 
 /// The published status is refreshed at least this often, and also after any step that has events.
 const STATUS_MS: u64 = 100;
@@ -33,15 +34,32 @@ const STATUS_MS: u64 = 100;
 /// behind one for a wrong guess.
 const URGENT_WORKERS: usize = 2;
 
-/// Builds a machine from what the disk holds, and drives it until the inbox closes or the disk
-/// fails.
+/// Where a step's output goes, apart from the replies to clients.
+pub struct Exits {
+    /// The links to peers. An observer has none.
+    pub outbox: Option<Outbox>,
+    pub queries: Arc<Queries>,
+    /// The queue of old batches for the archive.
+    pub old_batches: mpsc::Sender<Vec<OldBatch>>,
+}
+
+/// Why the driver stopped.
+pub enum Ending {
+    /// The inbox was closed.
+    Stopped,
+    /// The protocol has stored a rescue, and can go on only from a fresh start.
+    MustRestart,
+}
+
+/// Builds a machine from what the disk holds, and drives it until it ends or the disk fails. Every
+/// step has been synced when this succeeds.
 pub fn drive(
     folder: &Folder,
     handle: &Handle,
-    outbox: &Outbox,
+    exits: &Exits,
     workers: usize,
     make: impl FnOnce(Vec<Arc<FinalBatch>>, Vec<Record>) -> Seats<Box<dyn Machine>>,
-) -> Result<()> {
+) -> Result<Ending> {
     let Handle {
         inbox,
         history,
@@ -56,7 +74,7 @@ pub fn drive(
         Outlet {
             writer,
             handle,
-            outbox,
+            exits,
             clients,
         },
         |committer| {
@@ -78,12 +96,16 @@ pub fn drive(
                 origin: Instant::now(),
                 tickets: 0,
                 status_due: 0,
+                must_restart: false,
             };
             let mut deadline = driver.turn(Arrivals::default())?;
-            while let Some(turn) = inbox.take(deadline) {
+            while !driver.must_restart {
+                let Some(turn) = inbox.take(deadline) else {
+                    return Ok(Ending::Stopped);
+                };
                 deadline = driver.turn(turn)?;
             }
-            Ok(())
+            Ok(Ending::MustRestart)
         },
     )
 }
@@ -104,6 +126,7 @@ struct Driver<'a, 'b> {
     origin: Instant,
     tickets: u64,
     status_due: u64,
+    must_restart: bool,
 }
 
 /// The clients that wait for a reply.
@@ -152,7 +175,9 @@ impl Driver<'_, '_> {
         let mut status = None;
         if steps.iter().any(|(_, step)| !step.events.is_empty()) || now.steady_ms >= self.status_due
         {
-            status = Some((self.seats.status(now), self.seats.eras().collect()));
+            let process = self.seats.status(now);
+            self.must_restart = process.must_restart;
+            status = Some((process, self.seats.eras().collect()));
             self.status_due = now.steady_ms + STATUS_MS;
         }
         let mut answers = questions
@@ -212,9 +237,6 @@ impl Driver<'_, '_> {
         for (era, peer) in turn.malformed {
             self.seats.handle(now, era, Input::Malformed(peer));
         }
-        if let Some(epochs) = turn.old_batches {
-            self.seats.handle_newest(now, Input::WantOldBatches(epochs));
-        }
         turn.amendments
             .into_iter()
             .for_each(|signed| self.seats.hand_in(now, signed));
@@ -256,7 +278,7 @@ impl Driver<'_, '_> {
 struct Outlet<'a> {
     writer: Writer,
     handle: &'a Handle,
-    outbox: &'a Outbox,
+    exits: &'a Exits,
     clients: &'a WaitingClients,
 }
 
@@ -268,15 +290,23 @@ impl Sink for Outlet<'_> {
             packets,
             replies,
             serves,
+            queries,
+            introductions: _,
             old_batches,
             muted,
         } = output;
-        self.outbox.mend(old_batches);
         self.handle.inbox.mute(muted);
-        self.outbox.send(packets);
-        serves
-            .into_iter()
-            .for_each(|serve| self.outbox.serve(serve));
+        if let Some(outbox) = &self.exits.outbox {
+            outbox.send(packets);
+            serves.into_iter().for_each(|serve| outbox.serve(serve));
+        }
+        for query in queries {
+            self.exits.queries.ask(query);
+        }
+        for run in old_batches {
+            // A run for which there is no room stays missing, so it will be fetched again.
+            let _ = self.exits.old_batches.try_send(run);
+        }
         self.clients.answer(replies);
 
         let report = &self.handle.report;
@@ -299,11 +329,17 @@ impl Sink for Outlet<'_> {
                 {
                     self.handle.history.distrust();
                 }
+                self.handle.history.keep_from(status.keep_from);
                 report.stands(&genesis(), &status);
-                self.outbox.seated_in(eras);
+                if let Some(outbox) = &self.exits.outbox {
+                    outbox.seated_in(eras);
+                }
             }
             for event in events {
-                report.event(&genesis().eras()[era as usize], event, unix_ms);
+                // A rescue may have just replaced the era.
+                if let Some(era) = genesis().numbered(era) {
+                    report.event(era, event, unix_ms);
+                }
             }
             answers.into_iter().for_each(|answer| answer());
         }

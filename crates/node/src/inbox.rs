@@ -10,9 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidemark_protocol::{Done, Machine, Message, Packet, Seats, ShellInput};
-use tidemark_types::{
-    Epoch, Receipt, Refusal, SignedAmendment, Submission, ValidatorId, ValidatorSet,
-};
+use tidemark_types::{Receipt, Refusal, SignedAmendment, Submission, ValidatorId, ValidatorSet};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 /// The most submissions that may wait for the driver.
@@ -50,8 +48,6 @@ pub struct Arrivals {
     pub connected: BTreeSet<Peer>,
     /// The peers that sent something that could not be decoded.
     pub malformed: BTreeSet<Peer>,
-    /// The epochs from which old batches are now wanted, if that has changed.
-    pub old_batches: Option<Vec<Epoch>>,
     pub packets: Vec<(Peer, Packet, OwnedSemaphorePermit)>,
     /// The results of jobs, each with the era of the seat that started it.
     pub done: Vec<(u64, Done)>,
@@ -101,10 +97,6 @@ impl Inbox {
         self.put(|state| state.turn.malformed.insert(peer));
     }
 
-    pub fn want_old_batches(&self, epochs: Vec<Epoch>) {
-        self.put(|state| state.turn.old_batches = Some(epochs));
-    }
-
     pub fn mute(&self, muted: BTreeMap<u64, ValidatorSet>) {
         self.state.lock().muted.extend(muted);
     }
@@ -122,7 +114,7 @@ impl Inbox {
         self.put(|state| state.turn.done.push((era, done)));
     }
 
-    /// Queues news from the follower. This needs no limit, since the follower paces itself.
+    /// Queues what the shell has found out. This needs no limit, since the protocol asked for it.
     pub fn news(&self, news: ShellInput) {
         self.put(|state| state.turn.news.push(news));
     }
@@ -233,7 +225,7 @@ impl Call {
 mod tests {
     use std::sync::Arc;
 
-    use tidemark_types::{Ack, Claim, Hash, Height, ProjectId, Signature, SubmitterId};
+    use tidemark_types::{Ack, Claim, Epoch, Hash, Height, ProjectId, Signature, SubmitterId};
     use tokio::sync::Semaphore;
     use tokio::sync::oneshot::error::TryRecvError;
 

@@ -12,8 +12,8 @@
 //! `commit`. The API, the anchor log and peers that are behind are all served from the archive, so
 //! they see a batch only once it is durable.
 //!
-//! To read the code, start with `run`, which starts the threads, and then `driver`. This crate also
-//! has the observer and the rescue, which use the same archive.
+//! To read the code, start with `run`, which opens a validator's ports and files, then `process`,
+//! which starts its threads, and then `driver`. An `observer` is the same process without a key.
 
 mod anchoring;
 mod api;
@@ -21,22 +21,20 @@ mod commit;
 mod config;
 mod disk;
 mod driver;
-mod eras;
 mod fair;
-mod follower;
 mod handle;
 mod history;
 mod identity;
 mod inbox;
-mod mender;
 mod metrics;
 mod observer;
 mod outbox;
 mod peers;
+mod process;
+mod queries;
 mod report;
 mod rescue;
 mod run;
-mod sources;
 mod upkeep;
 
 pub use config::Config;
@@ -45,5 +43,5 @@ pub use observer::{ObserverConfig, observe};
 pub use peers::Port as PeerPort;
 #[cfg(fuzzing)]
 pub use peers::fuzzing;
-pub use rescue::{Rescue, rescue};
+pub use rescue::{draft_rescue, sign_rescue};
 pub use run::{init, run, run_machine, terminated};

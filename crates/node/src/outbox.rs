@@ -12,7 +12,7 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_protocol::{Envelope, Message, OldBatch, Packet, Serve};
+use tidemark_protocol::{Envelope, Message, Packet, Serve};
 use tidemark_types::Genesis;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
@@ -47,7 +47,10 @@ async fn link_seats(
             .into_iter()
             .filter(|era| switchboard.peers(*era).is_none())
         {
-            let genesis = known.in_era(&known.eras()[era as usize]);
+            // A rescue may have just replaced the era, in which case the process is about to end.
+            let Some(genesis) = known.numbered(era).map(|era| known.in_era(era)) else {
+                continue;
+            };
             let key = handle.status().key.expect("only a validator has seats");
             let addresses = config.addresses(genesis.council(), &key);
             let deliver = deliver_to(handle.clone(), genesis.clone());
@@ -92,7 +95,6 @@ pub struct Outbox {
     /// The network thread, which must be woken from its [`nap`] when there is something to send.
     network: Thread,
     serves: Arc<BatchRequests>,
-    mender: mpsc::Sender<Vec<OldBatch>>,
     seats: watch::Sender<Vec<u64>>,
 }
 
@@ -107,12 +109,7 @@ struct BatchRequests {
 impl Outbox {
     /// Creates the outbox, and starts the tasks that empty it. This must be called on the network
     /// thread, whose runtime runs those tasks.
-    pub fn start(
-        peers: Arc<Switchboard>,
-        handle: &Handle,
-        config: &Config,
-        mender: mpsc::Sender<Vec<OldBatch>>,
-    ) -> Self {
+    pub fn start(peers: Arc<Switchboard>, handle: &Handle, config: &Config) -> Self {
         let (history, serves) = (handle.history.clone(), Arc::<BatchRequests>::default());
         let (seats, seated) = watch::channel(Vec::new());
         tokio::spawn(link_seats(
@@ -132,7 +129,6 @@ impl Outbox {
             steps,
             network: thread::current(),
             serves,
-            mender,
             seats,
         }
     }
@@ -151,13 +147,6 @@ impl Outbox {
             let _ = self.steps.blocking_send(envelopes);
             self.network.unpark();
         }
-    }
-
-    /// Hands peers' copies of old batches to the mender. Any that it has no room for are dropped,
-    /// and it will ask for them again.
-    pub fn mend(&self, runs: Vec<Vec<OldBatch>>) {
-        runs.into_iter()
-            .for_each(|run| _ = self.mender.try_send(run));
     }
 
     pub fn serve(&self, serve: Serve) {

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::http::HeaderValue;
@@ -48,20 +47,15 @@ pub struct Report {
     recent: Mutex<VecDeque<EpochSummary>>,
     /// If this is an observer, the newest evidence that it has verified against each validator.
     observed_forks: Option<Mutex<BTreeMap<ValidatorId, Evidence>>>,
-    /// Whether the follower must fetch the next batch over HTTP, because no seat can get it from
-    /// peers.
-    wants_batches: AtomicBool,
     /// The era of a seat that this process cannot take, and the reason.
     obstacle: Mutex<Option<(u64, SeatObstacle)>>,
 }
 
 impl Report {
     pub fn for_observer(genesis: Arc<Genesis>) -> Self {
-        let report = Self::new(genesis, None, protocol::VERSION);
-        report.status.lock().name = "observer".into();
         Self {
             observed_forks: Some(Mutex::default()),
-            ..report
+            ..Self::new(genesis, None, protocol::VERSION)
         }
     }
 
@@ -98,15 +92,10 @@ impl Report {
             metrics,
             status: Mutex::new(status),
             recent: Mutex::default(),
-            wants_batches: AtomicBool::new(false),
             obstacle: Mutex::default(),
             jam: Mutex::default(),
             observed_forks: None,
         }
-    }
-
-    pub fn wants_batches(&self) -> bool {
-        self.wants_batches.load(Ordering::Relaxed)
     }
 
     pub fn lacks_share(&self) -> bool {
@@ -154,30 +143,6 @@ impl Report {
             forks.insert(header.lane, fork);
             self.event(era, Event::Forked(header.lane, header.epoch), 0);
         }
-    }
-
-    /// Records an observer's state, and which of an era's validators are answering it.
-    pub fn observes(&self, state: State, clock_epoch: Epoch, era: &Era, answering: ValidatorSet) {
-        let peer = |validator| PeerStatus {
-            validator,
-            name: name(era, validator).into(),
-            protocol: None,
-            reachable: answering.contains(validator),
-            muted: false,
-            round_trip_ms: None,
-            backlog: 0,
-            lane_source: validator,
-        };
-        let mut status = self.status.lock();
-        status.peers = era.membership.committee().members().map(peer).collect();
-        (status.epoch, status.era) = (clock_epoch, era.number());
-        if std::mem::replace(&mut status.state, state) != state {
-            info!(?state, "changed state");
-        }
-    }
-
-    pub fn anchor_next(&self) -> Option<Epoch> {
-        self.status.lock().anchor_next
     }
 
     /// The state as the protocol sees it. It is never `Voting`, because the protocol does not know
@@ -262,8 +227,6 @@ impl Report {
 
     /// Records the protocol's status after a synced step, and logs any change of state.
     pub fn stands(&self, genesis: &Genesis, process: &ProcessStatus) {
-        self.wants_batches
-            .store(process.wants_batches, Ordering::Relaxed);
         self.note_obstacle(process.obstacle);
         let header = |proof: &JamProof| proof.to_header().try_into().expect("it is base64");
         let jam = process
@@ -272,10 +235,8 @@ impl Report {
             .and_then(|(_, seat)| seat.jam.as_ref());
         *self.jam.lock() = jam.map(header);
         self.metrics.mesh_jammed.set(jam.is_some().into());
-        let era = process
-            .seat
-            .as_ref()
-            .map_or(genesis.newest(), |it| &genesis.eras()[it.0 as usize]);
+        let era = process.seat.as_ref().and_then(|it| genesis.numbered(it.0));
+        let era = era.unwrap_or(genesis.newest());
         let mut status = self.status.lock();
         if std::mem::replace(&mut status.era, era.number()) != era.number() {
             status.name = name_of(genesis, status.key);
@@ -287,12 +248,15 @@ impl Report {
             None => {
                 status.epoch = genesis.epoch_at(tidemark_client::unix_ms());
                 (status.open, status.peers) = (Vec::new(), Vec::new());
+                if self.is_observer() {
+                    status.peers = observed_peers(era, process.answered);
+                }
                 if process.has_forgotten {
                     State::Recovering
-                } else if process.is_overdue {
-                    State::Behind
-                } else {
+                } else if process.is_current {
                     State::Observing
+                } else {
+                    State::Behind
                 }
             }
         };
@@ -312,7 +276,7 @@ impl Report {
     }
 
     /// Records why a seat cannot be taken, and logs any change. A missing coin share is not a
-    /// warning, because the follower only reads a share's file once it is found to be missing.
+    /// warning, because a share's file is read only once it is found to be missing.
     fn note_obstacle(&self, obstacle: Option<(u64, SeatObstacle)>) {
         self.metrics.seat_untaken.set(obstacle.is_some().into());
         let before = std::mem::replace(&mut *self.obstacle.lock(), obstacle);
@@ -419,17 +383,31 @@ impl Report {
     }
 }
 
+/// An era's validators as an observer sees them: all that it knows is whether they answer.
+fn observed_peers(era: &Era, answered: ValidatorSet) -> Vec<PeerStatus> {
+    let peer = |validator| PeerStatus {
+        validator,
+        name: name(era, validator).into(),
+        protocol: None,
+        reachable: answered.contains(validator),
+        muted: false,
+        round_trip_ms: None,
+        backlog: 0,
+        lane_source: validator,
+    };
+    era.membership.committee().members().map(peer).collect()
+}
+
 fn name(era: &Era, validator: ValidatorId) -> &str {
     &era.membership.council().validators[validator.index()].name
 }
 
 /// The name that a key had in the last committee that it was in.
 fn name_of(genesis: &Genesis, key: Option<PublicKey>) -> String {
-    let named = |era: &Arc<Era>| Some(name(era, era.membership.validator_with(&key?)?).to_owned());
-    genesis
-        .eras()
-        .iter()
-        .rev()
-        .find_map(named)
-        .unwrap_or_default()
+    let Some(key) = key else {
+        return "observer".into();
+    };
+    let named = |era: &Arc<Era>| Some(name(era, era.membership.validator_with(&key)?).to_owned());
+    let mut eras = genesis.eras().iter().rev();
+    eras.find_map(named).unwrap_or_default()
 }

@@ -1,32 +1,29 @@
-//! Starts a validator process and stops it. This module reads the keys, opens the ports and the
-//! data folder, and starts the threads for the network, the API and the driver.
+//! Starts a validator. This module reads the keys, opens the ports and the data folder, and starts
+//! the links to the peers.
 
-use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::UdpSocket;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use tidemark_client::{Directory, Server};
 use tidemark_protocol::{
-    Machine, MakeSeat, ProcessSetup, Record, Seats, Setup, Tuning, VERSION, Validator,
+    HistorySetup, Machine, ProcessSetup, Record, Setup, ShellInput, Tuning, VERSION, Validator,
 };
 use tidemark_types::FinalBatch;
-use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
 use tracing::info;
 
 use crate::disk::{self, Writer};
-use crate::driver::drive;
-use crate::follower::follow;
 use crate::identity::{Identity, read_shares};
-use crate::outbox::{Outbox, nap};
+use crate::outbox::Outbox;
 use crate::peers::Switchboard;
+use crate::process::{Process, Runtimes, listen};
 use crate::report::Report;
-use crate::{Config, Handle, anchoring, api, mender, upkeep};
+use crate::{Config, Handle, anchoring};
 
 /// The most worker threads that are used by default. More would only add wake-ups.
 const MAX_THREADS: usize = 4;
@@ -66,7 +63,7 @@ pub async fn terminated() {
 /// Runs a validator process until `stop` resolves. For each seat, `make` builds the state machine
 /// from the last batches and that seat's records. `version` is the newest protocol version that
 /// those machines support. This function blocks, and the calling thread handles the peer
-/// connections.
+/// connections. After a rescue it starts the program afresh.
 pub fn run_machine<M: Machine + 'static>(
     config: &Config,
     version: u32,
@@ -79,17 +76,7 @@ pub fn run_machine<M: Machine + 'static>(
             .min(MAX_THREADS)
     };
     let threads = config.threads.unwrap_or_else(cores).max(1);
-    // Clients have threads of their own, so that no flood of them can delay a vote.
-    let network = Builder::new_current_thread()
-        .on_thread_park(nap)
-        .enable_all()
-        .build()?;
-    let mut clients = Builder::new_multi_thread();
-    let clients = clients
-        .worker_threads(threads.div_ceil(2))
-        .thread_name("api")
-        .enable_all()
-        .build()?;
+    let runtimes = Runtimes::new(threads.div_ceil(2))?;
 
     // Every check that can fail comes before the first write, so a bad configuration leaves the
     // disk untouched.
@@ -108,107 +95,62 @@ pub fn run_machine<M: Machine + 'static>(
     if !config.data_dir.exists() {
         identity.check_addresses(config, genesis)?;
     }
-    let anchor_log = Server::at(&config.anchor)?;
-    // Amendments get their own connection to the anchor log, so that a large one cannot hold up a
-    // batch.
-    let amendments_log = Server::at(&config.anchor)?;
+    let log = Server::at(&config.anchor)?;
     let peer_port = listen(UdpSocket::bind, config.peer_listen, "peer_listen")?;
-    let api_port = clients
-        .block_on(async { listen(tidemark_http::listen, config.api_listen, "api_listen") })?;
+    let api_port = runtimes.listen(config.api_listen, "api_listen")?;
     let (folder, history) = disk::open(config, genesis, key.public())?;
     identity.check_addresses(config, &history.genesis())?;
     info!(key = %key.public(), genesis = %genesis.hash(), next = %history.next(), "starting");
 
-    let report = Arc::new(Report::new(history.genesis(), Some(key.public()), version));
+    let setup = ProcessSetup {
+        genesis: history.genesis(),
+        key: Some(key.clone()),
+        shares: read_shares(config),
+        ended_before: 0,
+        history: HistorySetup {
+            founders,
+            preferred: Vec::new(),
+            keep_epochs: config.keep_epochs,
+            without_entries: config.without_entries,
+        },
+        version,
+        nonce: rand::random(),
+        workers: threads,
+        tuning: Tuning::default(),
+    };
     let handle = Handle {
         inbox: Arc::default(),
-        history: history.clone(),
-        report: report.clone(),
+        report: Arc::new(Report::new(history.genesis(), Some(key.public()), version)),
+        history,
     };
-    let (outbox, mending) = network.block_on(async {
-        tokio::spawn(anchoring::fill(
-            anchor_log.clone(),
-            history.clone(),
-            report.clone(),
-        ));
-        tokio::spawn(anchoring::fill_amendments(amendments_log, history.clone()));
-        tokio::spawn(report.clone().warn_until_connected());
-        let (to_mender, copies) = mpsc::channel(2 * mender::AT_ONCE);
-        let outbox = Outbox::start(
-            Switchboard::start(key, peer_port)?,
-            &handle,
-            config,
-            to_mender,
-        );
-        io::Result::Ok((
-            outbox,
-            mender::mend(handle.clone(), anchor_log.clone(), copies),
-        ))
+    let outbox = runtimes.network.block_on(async {
+        tokio::spawn(anchoring::fill(&config.anchor, &handle)?);
+        tokio::spawn(handle.report.clone().warn_until_connected());
+        tokio::spawn(find_shares(handle.clone(), config.clone()));
+        let peers = Switchboard::start(key, peer_port)?;
+        anyhow::Ok(Outbox::start(peers, &handle, config))
     })?;
-    let following = follow(handle.clone(), config.clone(), anchor_log, founders);
-    let (serving, stop_serving) = oneshot::channel::<()>();
-    let stop_serving = async { _ = stop_serving.await };
-    let api = clients.spawn(api::serve(
+    let process = Process {
+        runtimes,
+        folder,
+        handle,
+        setup,
+        make: Box::new(move |setup, recent, records| Box::new(make(setup, recent, records))),
+        outbox: Some(outbox),
+        log,
         api_port,
-        handle.clone(),
         published,
-        threads,
-        stop_serving,
-    ));
-
-    let outcome = thread::scope(|scope| {
-        let (driving, driver_ended) = oneshot::channel::<()>();
-        let driver = thread::Builder::new()
-            .name("driver".into())
-            .spawn_scoped(scope, || {
-                let _driving = driving;
-                let setup = ProcessSetup {
-                    genesis: history.genesis(),
-                    key: key.clone(),
-                    shares: read_shares(config),
-                    version,
-                    nonce: rand::random(),
-                    workers: threads,
-                    tuning: Tuning::default(),
-                };
-                let seat: MakeSeat<Box<dyn Machine>> =
-                    Box::new(move |setup, recent, records| Box::new(make(setup, recent, records)));
-                let make = |recent, records| Seats::new(setup, recent, records, seat);
-                drive(&folder, &handle, &outbox, threads, make)
-            })?;
-        let mended = network.block_on(async {
-            tokio::select! {
-                () = stop => info!("stopping"),
-                _ = driver_ended => {}
-                error = mending => return Err(error),
-                error = following => return Err(error),
-                error = upkeep::keep_up(handle.clone(), config.data_dir.clone()) => return Err(error),
-            }
-            Ok(())
-        });
-        handle.inbox.close();
-        // A name lookup cannot be interrupted, and is not worth waiting for.
-        network.shutdown_background();
-        driver
-            .join()
-            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-        Ok(mended?)
-    });
-
-    // The clients that were waiting have been refused by now. Let the API send them those replies
-    // before it stops.
-    drop(serving);
-    clients.block_on(api)?;
-    clients.shutdown_timeout(Duration::from_secs(1));
-    outcome
+    };
+    process.run(stop)
 }
 
-pub fn listen<S>(
-    bind: fn(SocketAddr) -> io::Result<S>,
-    address: SocketAddr,
-    setting: &str,
-) -> Result<S> {
-    bind(address).map_err(|error| {
-        anyhow!("cannot listen on {address} ({error}): free that port, or change `{setting}`")
-    })
+/// Reads the coin share files again whenever a seat lacks its share, since a new era's share is
+/// made after the process has started.
+async fn find_shares(handle: Handle, config: Config) {
+    loop {
+        sleep(Duration::from_millis(250)).await;
+        if handle.report.lacks_share() {
+            handle.inbox.news(ShellInput::Shares(read_shares(&config)));
+        }
+    }
 }

@@ -1,11 +1,15 @@
-//! Background chores on the data folder. They delete the batches that the operator does not want
-//! kept, read back the archive if the disk was found old or damaged, and measure the free space.
+//! Background chores on the data folder, which the driver must not wait for. They store the old
+//! batches that the protocol has fetched, delete those that it no longer needs, and tell it which
+//! are missing. They also read back a disk that was found old or damaged, and measure the free
+//! space.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_protocol::{OldBatch, ShellInput};
 use tidemark_store::Error;
+use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::info;
@@ -18,12 +22,21 @@ const PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_WHILE_CHECKING: Duration = Duration::from_millis(100);
 
 /// Repeats the chores until the disk fails, and returns that error.
-pub async fn keep_up(handle: Handle, data_dir: PathBuf) -> Error {
-    let (shared, mut was_complete) = (Arc::new((handle.clone(), data_dir)), true);
+pub async fn keep_up(
+    handle: Handle,
+    data_dir: PathBuf,
+    mut fetched: mpsc::Receiver<Vec<OldBatch>>,
+) -> Error {
+    let (mut run, mut told, mut was_complete) = (Vec::new(), None::<Vec<Range<u64>>>, true);
     loop {
-        let shared = shared.clone();
-        if let Ok(Err(error)) = spawn_blocking(move || do_chores(&shared.0, &shared.1)).await {
+        let (shared, has_run) = ((handle.clone(), data_dir.clone()), !run.is_empty());
+        if let Ok(Err(error)) = spawn_blocking(move || do_chores(&shared.0, &shared.1, &run)).await
+        {
             return error;
+        }
+        let missing = handle.history.missing();
+        if told.replace(missing.clone()).as_ref() != Some(&missing) || has_run {
+            handle.inbox.news(ShellInput::Missing(missing));
         }
         let history = handle.history.status();
         match (
@@ -34,35 +47,30 @@ pub async fn keep_up(handle: Handle, data_dir: PathBuf) -> Error {
             (false, true) => info!(from = %history.kept_from, "the history is complete"),
             _ => {}
         }
-        sleep(if history.unchecked > 0 {
-            PAUSE_WHILE_CHECKING
-        } else {
-            PAUSE
-        })
-        .await;
+        let pause = match history.unchecked {
+            0 => PAUSE,
+            _ => PAUSE_WHILE_CHECKING,
+        };
+        run = tokio::select! {
+            Some(run) = fetched.recv() => run,
+            () = handle.history.more_is_missing() => Vec::new(),
+            () = sleep(pause) => Vec::new(),
+        };
     }
 }
 
-fn do_chores(
-    Handle {
-        history, report, ..
-    }: &Handle,
-    data_dir: &Path,
-) -> Result<(), Error> {
-    history.check_some();
-    if let Some(anchor_next) = report.anchor_next() {
-        history.drop_unwanted(anchor_next)?;
+fn do_chores(handle: &Handle, data_dir: &Path, run: &[OldBatch]) -> Result<(), Error> {
+    let (history, metrics) = (&handle.history, &handle.report.metrics);
+    if run.is_empty() {
+        history.check_some();
     }
-    report.metrics.archive_bytes.set(history.size() as i64);
+    history.restore(run)?;
+    history.drop_unwanted()?;
+    metrics.archive_bytes.set(history.size() as i64);
     if let Ok(disk) = rustix::fs::statvfs(data_dir) {
-        report
-            .metrics
-            .disk_free_bytes
-            .set(disk.f_bavail.saturating_mul(disk.f_frsize) as i64);
-        report
-            .metrics
-            .disk_size_bytes
-            .set(disk.f_blocks.saturating_mul(disk.f_frsize) as i64);
+        let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize) as i64;
+        metrics.disk_free_bytes.set(bytes(disk.f_bavail));
+        metrics.disk_size_bytes.set(bytes(disk.f_blocks));
     }
     Ok(())
 }

@@ -157,7 +157,7 @@ impl Archive {
     /// Writes a *seal* after the marks, to say that all the records so far were synced. Until the
     /// next append, opening the archive then reads no records, and does not mistake damage to the
     /// last few for a torn append.
-    pub(crate) fn seal(&self) -> Result<()> {
+    pub fn seal(&self) -> Result<()> {
         let _writing = self.writing.lock();
         let (index, mut bytes) = (self.index.read(), Vec::new());
         frame::write(&mut bytes, index.end, &[&index.count.to_le_bytes()]);

@@ -31,6 +31,10 @@ pub struct ValidatorFlags {
     /// Keep the batches of only this many of the latest epochs [default: all].
     #[arg(long, env = "TIDEMARK_KEEP_EPOCHS", value_name = "N")]
     keep_epochs: Option<u64>,
+    /// After a rescue, if no server has an old batch's list of submissions (its entries), keep only
+    /// its header and results, from the anchor log.
+    #[arg(long, env = "TIDEMARK_WITHOUT_ENTRIES")]
+    without_entries: bool,
     /// Where to listen for the other validators, on UDP [default: 0.0.0.0:7400].
     #[arg(long, env = "TIDEMARK_PEER_LISTEN", value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
@@ -63,6 +67,7 @@ impl ValidatorFlags {
             coin_share: self.coin_share.unwrap_or(home.join(file.coin_share)),
             data_dir: self.data_dir.unwrap_or(home.join(file.data_dir)),
             keep_epochs: self.keep_epochs.or(file.keep_epochs),
+            without_entries: self.without_entries || file.without_entries,
             peer_listen: self.peer_listen.unwrap_or(file.peer_listen),
             api_listen: self.api_listen.unwrap_or(file.api_listen),
             anchor: self.anchor.unwrap_or(file.anchor),
@@ -90,6 +95,10 @@ pub struct AnchorFlags {
     /// Where to listen, for validators and readers alike [default: 127.0.0.1:7402].
     #[arg(long, env = "TIDEMARK_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// A saved reply of /v1/handovers, for a log that has lost its disk or its handovers. May be
+    /// repeated, in order.
+    #[arg(long, env = "TIDEMARK_HANDOVERS", value_name = "FILE")]
+    handovers: Vec<PathBuf>,
 }
 
 impl AnchorFlags {
@@ -99,6 +108,11 @@ impl AnchorFlags {
             genesis: self.genesis.unwrap_or(home.join(file.genesis)),
             data_dir: self.data_dir.unwrap_or(home.join(file.data_dir)),
             listen: self.listen.unwrap_or(file.listen),
+            handovers: if self.handovers.is_empty() {
+                file.handovers.iter().map(|path| home.join(path)).collect()
+            } else {
+                self.handovers
+            },
         })
     }
 }

@@ -8,6 +8,7 @@ mod found;
 mod mesh;
 mod output;
 mod registry;
+mod rescue;
 mod serve;
 mod status;
 mod submit;
@@ -51,7 +52,8 @@ enum Command {
     Validator(serve::ValidatorCommand),
     Observer(serve::ObserverCommand),
     Anchor(serve::Anchor),
-    Rescue(serve::RescueCommand),
+    #[command(subcommand)]
+    Rescue(rescue::RescueCommand),
     #[command(subcommand)]
     Amend(amend::Amend),
 
@@ -83,7 +85,7 @@ impl Command {
             Self::Validator(args) => args.run().map(success),
             Self::Observer(args) => args.run().map(success),
             Self::Anchor(args) => args.run().map(success),
-            Self::Rescue(args) => args.run().map(success),
+            Self::Rescue(step) => mesh::block_on(step.run()).map(success),
             Self::Amend(step) => mesh::block_on(step.run()),
             #[cfg(feature = "lab")]
             Self::Bench(args) => args.run(),

@@ -1,17 +1,18 @@
-//! The commands that run a server (`validator`, `observer` and `anchor`), and those that prepare a
-//! validator's data folder (`init` and `rescue`).
+//! The commands that run a server (`validator`, `observer` and `anchor`), and `init`, which prepares
+//! a validator's data folder.
 
 use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde_json::json;
+use tidemark_types::api::Addresses;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::config::{AnchorFlags, ValidatorFlags};
-use crate::mesh::MeshArgs;
+use crate::mesh::{MeshArgs, block_on};
 use crate::output::OutputArgs;
 
 /// Prepare a validator's data folder, once, before that validator's first start.
@@ -112,10 +113,16 @@ impl ObserverCommand {
             from,
             refill_anchor_log,
         };
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .enable_all()
-            .build()?;
-        runtime.block_on(async { tidemark_node::observe(mesh.client().await?, &config).await })
+        let client = block_on(mesh.client())?;
+        let founders = client.founders();
+        let addresses = Addresses {
+            validators: founders
+                .validators()
+                .map(|(_, it)| it.url().into())
+                .collect(),
+            anchor: client.anchor().url().into(),
+        };
+        tidemark_node::observe(client.genesis(), addresses, &config)
     }
 }
 
@@ -137,52 +144,6 @@ impl Anchor {
             .enable_all()
             .build()?;
         runtime.block_on(tidemark_anchor::run(&config, tidemark_node::terminated()))
-    }
-}
-
-/// Prepare a stopped validator to restart from the anchor log, after a third or more of the
-/// validators lost their disks at once.
-#[derive(clap::Args)]
-pub struct RescueCommand {
-    #[command(flatten)]
-    flags: ValidatorFlags,
-    /// The URL of a validator or an observer that has the recent batches. May be repeated.
-    #[arg(long, value_name = "URL")]
-    from: Vec<String>,
-    /// If no server has a batch's list of submissions (its entries), keep only its header and
-    /// results, from the anchor log.
-    #[arg(long)]
-    without_entries: bool,
-    /// Carry out the rescue. Without this, the command only explains what may be lost.
-    #[arg(long)]
-    accept_the_risk: bool,
-    #[command(flatten)]
-    output: OutputArgs,
-}
-
-impl RescueCommand {
-    pub fn run(self) -> Result<()> {
-        ensure!(
-            self.accept_the_risk,
-            "a rescue keeps every anchored batch and gives up the rest: receipts for epochs that are \
-             not anchored may never be honoured, a batch that was final but not anchored may be \
-             replaced, and a recent submission may be listed again, as late. Agree on it with the \
-             other operators (docs/operators.md), then repeat this with --accept-the-risk"
-        );
-        let rescue =
-            tidemark_node::rescue(&self.flags.resolve()?, &self.from, self.without_entries)?;
-        let tidemark_node::Rescue {
-            next,
-            fetched,
-            hollow,
-            left,
-        } = rescue;
-        let text = format!(
-            "Fetched {fetched} batches, {hollow} of them without entries, and left {left} older ones \
-             for later. This validator will go on from epoch {next}: start it once every operator has \
-             seen that same number."
-        );
-        self.output.show(&rescue, text)
     }
 }
 

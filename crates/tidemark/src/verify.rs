@@ -4,13 +4,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::json;
 use tidemark_client::{Client, Verdict};
 use tidemark_types::api::{BatchReply, FateReply, ResultReply};
 use tidemark_types::files::read_genesis;
-use tidemark_types::{Claim, Evidence, Fate, Genesis, Invalid, Receipt};
+use tidemark_types::{Claim, Evidence, Fate, Genesis, Handover, Invalid, Receipt, Teller};
 
 use crate::batch;
 use crate::mesh::MeshArgs;
@@ -20,6 +20,8 @@ use crate::output::{OutputArgs, read};
 /// It is 3 because `clap` exits with 2 for a usage error.
 const PENDING: u8 = 3;
 const POLL: Duration = Duration::from_millis(500);
+const REPLACED: &str = "REPLACED: a quorum signed this, but for a history that never reached the anchor \
+    log, and that a rescue has since replaced. It proves nothing any more.";
 
 /// Check a receipt, and whether the promise in it was kept.
 ///
@@ -34,8 +36,8 @@ pub struct Verify {
     /// Use no network. Check only the signatures and proofs, against this genesis file.
     #[arg(long, value_name = "GENESIS")]
     offline: Option<PathBuf>,
-    /// With --offline: a saved reply of /v1/handovers. It is needed if the validators have changed
-    /// since the genesis.
+    /// With --offline: a saved reply of the anchor log's /v1/handovers. It is needed if the
+    /// validators have changed since the genesis, or if there has been a rescue.
     #[arg(long, value_name = "FILE", requires = "offline")]
     handovers: Vec<PathBuf>,
     /// If the receipt's batch is not in the anchor log yet, wait for it.
@@ -65,17 +67,35 @@ impl Verify {
         let invalid = || format!("{} is not valid", self.file.display());
         let document: Document =
             serde_json::from_slice(&read(&self.file)?).with_context(invalid)?;
-        let check = |genesis: &Genesis| document.check(genesis).with_context(invalid);
-        let proves = if let Some(genesis) = &self.offline {
-            check(&with_handovers(read_genesis(genesis)?, &self.handovers)?)?
-        } else {
-            let client = self.mesh.client().await?;
-            let proves = check(&client.eras())?;
-            if let Document::Receipt(receipt) = &document {
-                return judge(&client, receipt, self.wait, &self.output).await;
+        let (client, genesis) = match &self.offline {
+            Some(file) => (None, with_handovers(read_genesis(file)?, &self.handovers)?),
+            None => {
+                let client = self.mesh.client().await?;
+                let genesis = Genesis::clone(&client.eras());
+                (Some(client), genesis)
             }
-            proves
         };
+        let proves = match document.check(&genesis) {
+            Err(Invalid::Replaced) => {
+                self.output.show(&Verdict::Replaced, REPLACED.to_owned())?;
+                return Ok(ExitCode::FAILURE);
+            }
+            // Acks do not name their era, so a later committee's look just like forgeries.
+            Err(why @ (Invalid::Signature | Invalid::Quorum | Invalid::Era))
+                if client.is_none() =>
+            {
+                bail!(
+                    "cannot verify {}: {why}.\nIf the network has gone past era {}, save the anchor \
+                     log's /v1/handovers, and pass it with --handovers.",
+                    self.file.display(),
+                    genesis.newest().number()
+                )
+            }
+            checked => checked.with_context(invalid)?,
+        };
+        if let (Some(client), Document::Receipt(receipt)) = (&client, &document) {
+            return judge(client, receipt, self.wait, &self.output).await;
+        }
         if let Document::Fate(FateReply {
             fate: Fate::Pending | Fate::Unknown,
             ..
@@ -96,9 +116,11 @@ impl Verify {
 fn with_handovers(mut genesis: Genesis, files: &[PathBuf]) -> Result<Genesis> {
     for file in files {
         let invalid = || format!("{} does not list this network's handovers", file.display());
-        for handover in serde_json::from_slice::<Vec<_>>(&read(file)?).with_context(invalid)? {
-            genesis.follow(&handover).with_context(invalid)?;
-        }
+        let handovers: Vec<Handover> =
+            serde_json::from_slice(&read(file)?).with_context(invalid)?;
+        genesis.believe(&handovers, Teller::Log);
+        let is_known = |handover| genesis.clone().restore(handover) == Ok(false);
+        ensure!(handovers.iter().all(is_known), invalid());
     }
     Ok(genesis)
 }
@@ -138,7 +160,7 @@ impl Document {
                 forks
                     .iter()
                     .try_fold(format!("{} forks.", forks.len()), |text, fork| {
-                        let membership = &genesis.at(fork.epoch()).membership;
+                        let membership = genesis.lanes_of(fork.epoch());
                         fork.verify(membership)?;
                         let name = &membership.council().validators[fork.lane().index()].name;
                         Ok(format!(
@@ -220,12 +242,23 @@ pub async fn judge(
                 "Pending: the receipt is valid, and epoch {deadline} is not anchored yet. Add --wait to wait for it."
             ),
         ),
-        Verdict::Broken { .. } => (
-            ExitCode::FAILURE,
-            format!(
-                "BROKEN: no final batch up to epoch {deadline} lists the submission. --json prints the proofs."
-            ),
-        ),
+        Verdict::Replaced => (ExitCode::FAILURE, REPLACED.to_owned()),
+        Verdict::Broken { .. } => {
+            let eras = client.eras();
+            let cause = if eras.lanes_of(deadline).editions()
+                == eras.at(deadline).membership.editions()
+            {
+                ""
+            } else {
+                " A rescue reopened that epoch, and could keep only what had survived on some disk."
+            };
+            (
+                ExitCode::FAILURE,
+                format!(
+                    "BROKEN: no final batch up to epoch {deadline} lists the submission.{cause} --json prints the proofs."
+                ),
+            )
+        }
     };
     output.show(&verdict, text)?;
     Ok(code)

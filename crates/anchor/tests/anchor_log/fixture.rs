@@ -53,6 +53,7 @@ impl Network {
             genesis: folder.path().join("genesis.json"),
             data_dir: folder.path().join("data"),
             listen: TcpListener::bind((HOST, 0)).unwrap().local_addr().unwrap(),
+            handovers: Vec::new(),
         };
         write_genesis(&config.genesis, &charter).unwrap();
         Self {

@@ -227,6 +227,7 @@ impl Network {
             genesis,
             listen,
             data_dir: "data".into(),
+            ..Default::default()
         };
         Ok(fs::write(
             self.config(Node::Anchor),

@@ -138,7 +138,7 @@ impl RunRecord {
         let mut genesis = files::read_genesis(&genesis_path)?;
         for handover in read_json::<Vec<_>>(&find(folders, HANDOVERS)?)? {
             genesis
-                .follow(&handover)
+                .restore(&handover)
                 .context("the collected handovers are damaged")?;
         }
         let genesis = Arc::new(genesis);

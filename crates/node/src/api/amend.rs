@@ -56,11 +56,8 @@ impl Api {
         let (library, hash) = (self.validator.library(), signed.amendment.hash());
         // Accept an amendment that a batch has already applied, if we lack it. This is how an
         // operator restores one of which every validator has lost its copy.
-        let editions = self.reader.schedule()?.newest().editions;
-        if library
-            .membership(editions)
-            .is_err_and(|it| it.are_met_by(std::slice::from_ref(signed)))
-        {
+        let missing = self.reader.missing_amendments()?;
+        if missing.is_some_and(|it| it.are_met_by(std::slice::from_ref(signed))) {
             return Ok(hash);
         }
         let (membership, log) = (self.reader.membership()?, library.log());

@@ -1,6 +1,5 @@
-//! Keeps track of the old batches that the archive lacks or cannot read. It says which of them
-//! should be fetched, checks and stores the copies that come, and deletes the batches that the
-//! operator does not want kept.
+//! Keeps track of the old batches that the archive lacks or cannot read, stores the copies that the
+//! protocol fetches, and deletes the batches that it no longer needs.
 
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -8,16 +7,14 @@ use std::sync::atomic::Ordering;
 
 use tidemark_protocol::OldBatch;
 use tidemark_store::Error;
+use tidemark_types::Epoch;
 use tidemark_types::api::HistoryStatus;
-use tidemark_types::{BatchHeader, Epoch};
 use tracing::info;
 
 use super::History;
 
 /// The most epochs in one of the archive's volumes: 18 days of 12 s epochs.
 const LARGEST_VOLUME: u64 = 1 << 17;
-/// A gap is fetched in pieces, which are aligned to multiples of at least this many epochs.
-const SHORTEST_PIECE: u64 = 256;
 /// How much [`History::check_some`] reads at a time.
 const CHECKED_BYTES: usize = 8 << 20;
 const CHECKED_BATCHES: usize = 4096;
@@ -47,127 +44,72 @@ impl History {
         })
     }
 
-    /// The first epoch to keep. We keep the epochs that the operator wants, and all that are not
-    /// known to be anchored. The result is rounded down to the start of a volume.
+    /// Records the first epoch whose batch the protocol wants kept.
+    pub fn keep_from(&self, first: Epoch) {
+        self.keep_from.store(first.0, Ordering::Relaxed);
+    }
+
     fn kept_from(&self) -> Epoch {
-        let oldest = self
-            .keep_epochs
-            .map_or(0, |keep| self.next().0.saturating_sub(keep));
-        let oldest = oldest.min(self.anchored_until.load(Ordering::Relaxed));
-        Epoch(oldest - oldest % volume_epochs(self.keep_epochs))
+        Epoch(self.keep_from.load(Ordering::Relaxed))
     }
 
-    /// The stretches that the archive should hold and does not, the newest first.
-    fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
-        let (gaps, first) = (self.archive.gaps(), self.kept_from().0);
-        gaps.into_iter()
-            .rev()
-            .map(move |gap| gap.start.max(first)..gap.end)
-            .filter(|it| !it.is_empty())
-    }
-
-    /// The epochs whose batches were found damaged, leaving out those that are no longer kept.
-    fn damaged_epochs(&self) -> Vec<Epoch> {
+    /// The ranges of epochs whose batches are not here, or were found damaged, in order.
+    pub fn missing(&self) -> Vec<Range<u64>> {
         let mut damaged = self.damaged.lock();
         damaged.retain(|epoch| self.archive.holds(epoch.0));
-        damaged.range(self.kept_from()..).copied().collect()
+        let mut missing = self.archive.gaps();
+        missing.extend(damaged.iter().map(|epoch| epoch.0..epoch.0 + 1));
+        missing.sort_by_key(|range| range.start);
+        missing
     }
 
-    /// The ranges of epochs that should be fetched, most urgent first: each damaged batch, and then
-    /// the gaps. A long gap is split into pieces, so that several peers can fill it at once.
-    pub fn wanted(&self) -> Vec<Range<u64>> {
-        let longest = (self.next().0 / 8).next_power_of_two().max(SHORTEST_PIECE);
-        let longest = longest.min(LARGEST_VOLUME);
-        let pieces = |gap: Range<u64>| {
-            let starts = (gap.start / longest..gap.end.div_ceil(longest)).rev();
-            starts.map(move |it| gap.start.max(it * longest)..gap.end.min((it + 1) * longest))
-        };
-        let damaged = self
-            .damaged_epochs()
-            .into_iter()
-            .map(|epoch| epoch.0..epoch.0 + 1);
-        damaged.chain(self.gaps().flat_map(pieces)).collect()
-    }
-
-    /// Waits until more may be [wanted](Self::wanted) than before. Only one task may call this.
-    pub async fn more_is_wanted(&self) {
-        self.more_is_wanted.notified().await;
+    /// Waits until more may be [missing](Self::missing) than before. Only one task may call this.
+    pub async fn more_is_missing(&self) {
+        self.more_is_missing.notified().await;
     }
 
     pub fn status(&self) -> HistoryStatus {
-        // Read `unchecked` before `damaged`, so that a batch that is found damaged in between is
+        // Read `unchecked` before `missing`, so that a batch that is found damaged in between is
         // counted in at least one of them.
         let unchecked = self
             .unchecked
             .lock()
             .as_ref()
             .map_or(0, |it| it.end - it.start);
-        let damaged = self.damaged_epochs().len() as u64;
-        let missing = damaged + self.gaps().map(|gap| gap.end - gap.start).sum::<u64>();
+        let kept_from = self.kept_from();
+        let wanted = |gap: Range<u64>| gap.end.saturating_sub(gap.start.max(kept_from.0));
+        let missing = self.missing().into_iter().map(wanted).sum();
         let complete = missing == 0 && unchecked == 0;
         HistoryStatus {
             complete,
-            kept_from: self.kept_from(),
+            kept_from,
             missing,
             unchecked,
         }
     }
 
-    /// Stores as many of these consecutive, verified batches as fill a gap or replace damaged ones.
-    /// Returns how many were stored, which is none unless a batch that is already here follows
-    /// them.
-    ///
-    /// Their signatures alone are not enough. A rescue may replace batches that were never
-    /// anchored, and a liar may still have those. Such a batch follows the real chain, but no real
-    /// batch follows it.
-    pub fn restore(&self, run: &[OldBatch]) -> Result<usize, Error> {
-        self.restore_if(run, |last| {
-            let next = self.outline(last.epoch.next());
-            next.is_some_and(|next| next.batch.header.previous == last.hash())
-        })
-    }
-
-    /// Like [`Self::restore`], for a run whose last batch is known to be in the anchor log. No
-    /// batch that is already here needs to follow it.
-    pub fn restore_anchored(&self, run: &[OldBatch]) -> Result<usize, Error> {
-        self.restore_if(run, |_| true)
-    }
-
-    fn restore_if(
-        &self,
-        run: &[OldBatch],
-        is_real: impl Fn(&BatchHeader) -> bool,
-    ) -> Result<usize, Error> {
-        let _restoring = self.restoring.lock();
-        let Some(first) = run.first().map(OldBatch::epoch) else {
-            return Ok(0);
-        };
-        let is_chain = run.windows(2).all(|pair| pair[1].follows(&pair[0]));
-        let gap = self.gaps().find(|gap| gap.contains(&first.0));
-        let length = match &gap {
-            Some(gap) => run.len().min((gap.end - first.0) as usize),
-            None => run
-                .iter()
-                .take_while(|batch| self.is_damaged(batch.epoch()))
-                .count(),
-        };
-        let run = &run[..length];
-        if !is_chain || !run.last().is_some_and(|last| is_real(&last.signed.header)) {
-            return Ok(0);
+    /// Stores those of these consecutive batches that fill a gap or replace damaged ones. Only one
+    /// thread may call this and [`drop_unwanted`](Self::drop_unwanted).
+    pub fn restore(&self, run: &[OldBatch]) -> Result<(), Error> {
+        let old = &run[..run.partition_point(|batch| batch.epoch() < self.next())];
+        let is_held = |batch: &OldBatch| self.archive.holds(batch.epoch().0);
+        let parts: Vec<_> = old.chunk_by(|a, b| is_held(a) == is_held(b)).collect();
+        for part in parts {
+            if is_held(&part[0]) {
+                let mut damaged = part.iter().filter(|batch| self.is_damaged(batch.epoch()));
+                damaged.try_for_each(|batch| self.patch(batch))?;
+            } else {
+                let records = Vec::from_iter(part.iter().map(|batch| &batch.bytes));
+                self.archive.write(part[0].epoch().0, &records)?;
+            }
         }
-        match gap {
-            Some(_) => self
-                .archive
-                .write(first.0, &Vec::from_iter(run.iter().map(|it| &it.bytes)))?,
-            None => run.iter().try_for_each(|batch| self.patch(batch))?,
-        }
-        Ok(length)
+        Ok(())
     }
 
     /// Whether a batch is still damaged. It is read again, since a read may fail once and work the
     /// next time.
     fn is_damaged(&self, epoch: Epoch) -> bool {
-        let is_damaged = self.archive.holds(epoch.0) && self.bytes(epoch).is_none();
+        let is_damaged = self.bytes(epoch).is_none();
         if !is_damaged {
             self.damaged.lock().remove(&epoch);
         }
@@ -184,14 +126,9 @@ impl History {
         Ok(())
     }
 
-    /// Records the first epoch that the anchor log lacks, and deletes the volumes that the operator
-    /// does not want kept. It never deletes a batch that the log lacks.
-    pub fn drop_unwanted(&self, anchor_next: Epoch) -> Result<(), Error> {
-        let _restoring = self.restoring.lock();
-        self.anchored_until
-            .fetch_max(anchor_next.0, Ordering::Relaxed);
-        self.archive
-            .drop_before(self.kept_from().min(anchor_next).0)
+    /// Deletes the volumes that hold nothing that the protocol wants kept.
+    pub fn drop_unwanted(&self) -> Result<(), Error> {
+        self.archive.drop_before(self.kept_from().0)
     }
 
     /// Notes that this disk has turned out old or damaged. The history then counts as complete only
@@ -215,21 +152,5 @@ impl History {
             bytes += self.bytes(Epoch(epoch)).map_or(0, |batch| batch.len());
         }
         *self.unchecked.lock() = Some(rest);
-    }
-
-    /// The epoch before which the operator has agreed, in a rescue, to do without entries that no
-    /// peer has.
-    pub fn entries_given_up_before(&self) -> Epoch {
-        let last = self.given_up.count().checked_sub(1);
-        let bytes = last.and_then(|last| self.given_up.read(last).ok()?);
-        Epoch(
-            bytes
-                .and_then(|bytes| bytes.try_into().ok())
-                .map_or(0, u64::from_le_bytes),
-        )
-    }
-
-    pub fn give_up_entries_before(&self, epoch: Epoch) -> Result<(), Error> {
-        self.given_up.append(&[epoch.0.to_le_bytes()])
     }
 }

@@ -12,15 +12,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Mutex, RwLock};
-use tidemark_http::Library;
+use tidemark_http::{Handovers, Library};
 use tidemark_store::{Archive, Error, Folder, Volumes};
 use tidemark_types::api::Offer;
-use tidemark_types::{Epoch, FinalBatch, Genesis, SignedHeader};
+use tidemark_types::{Epoch, FinalBatch, Genesis};
 use tokio::sync::{Notify, watch};
-use tracing::error;
+use tracing::{error, warn};
 
 pub use self::gaps::NotHeld;
-use crate::eras::Eras;
 
 /// A validator's or observer's archive of final batches, with its amendments and handovers. Each
 /// epoch's record in the archive is its batch in the compact form.
@@ -29,11 +28,11 @@ use crate::eras::Eras;
 /// kept. These are not the protocol's gaps, which are epochs whose batches are empty.
 pub struct History {
     archive: Volumes,
-    /// How many of the latest epochs the operator wants kept, if not all.
-    keep_epochs: Option<u64>,
+    /// The first epoch whose batch the protocol wants kept.
+    keep_from: AtomicU64,
     /// The amendments, which are kept apart from the batches.
     pub library: Library,
-    eras: Eras,
+    pub handovers: Handovers,
     /// The last few batches. The protocol holds the same ones, so they cost no memory.
     recent: RwLock<VecDeque<Arc<FinalBatch>>>,
     window: usize,
@@ -45,20 +44,12 @@ pub struct History {
     patched: RwLock<BTreeMap<Epoch, u64>>,
     /// The epochs that a read has found damaged, and that have no patch yet.
     damaged: Mutex<BTreeSet<Epoch>>,
-    more_is_wanted: Notify,
-    /// The first epoch that the anchor log lacked, at the furthest that we have seen it get since
-    /// this start.
-    anchored_until: AtomicU64,
-    /// Held while old batches are put back or dropped.
-    restoring: Mutex<()>,
+    more_is_missing: Notify,
     /// Where the archive ended when it was opened.
     found_until: Epoch,
     /// If the disk was found old or damaged, the epochs whose batches have yet to be read back and
     /// checked.
     unchecked: Mutex<Option<Range<u64>>>,
-    /// One record for each rescue in which the operator gave up lost entries, holding the epoch
-    /// from which the mesh went on.
-    given_up: Archive,
 }
 
 impl History {
@@ -68,27 +59,27 @@ impl History {
         keep_epochs: Option<u64>,
     ) -> Result<Self, Error> {
         let patches = Archive::open(folder, "patches")?;
+        let handovers = Handovers::open_sound_part(folder, genesis)?;
+        let eras = handovers.genesis();
         let epoch_of = |number| {
             let (signed, _) = FinalBatch::outline(&patches.read(number).ok()??).ok()?;
-            Some((signed.header.epoch, number))
+            let stands = eras.replaced_from(&signed.header).is_none();
+            stands.then_some((signed.header.epoch, number))
         };
         let mut history = Self {
             archive: Volumes::open(folder, "batches", gaps::volume_epochs(keep_epochs))?,
-            keep_epochs,
+            keep_from: AtomicU64::new(0),
             library: Library::open(folder, genesis)?,
-            eras: Eras::open(folder, genesis)?,
+            handovers,
             recent: RwLock::default(),
             window: genesis.limits().late_window as usize,
             next: watch::Sender::default(),
             patched: RwLock::new((0..patches.count()).filter_map(epoch_of).collect()),
             patches,
             damaged: Mutex::default(),
-            more_is_wanted: Notify::new(),
-            anchored_until: AtomicU64::new(0),
-            restoring: Mutex::default(),
+            more_is_missing: Notify::new(),
             found_until: Epoch(0),
             unchecked: Mutex::default(),
-            given_up: Archive::open(folder, "given-up")?,
         };
         history.load_recent()?;
         history.found_until = history.next();
@@ -97,26 +88,30 @@ impl History {
 
     /// Loads the last few batches into memory. The protocol cannot run without them, so if one is
     /// damaged, the archive is cut off before it. The validator then finds that it has lost data,
-    /// and recovers.
+    /// and recovers. Batches that a rescue has replaced are cut off too.
     fn load_recent(&self) -> Result<(), Error> {
         loop {
             let next = self.archive.end();
             let after_last_gap = self.archive.gaps().last().map_or(0, |gap| gap.end);
             let last = next.saturating_sub(self.window as u64).max(after_last_gap)..next;
-            match last
-                .map(|epoch| self.batch(Epoch(epoch)).ok_or(epoch))
-                .collect()
-            {
-                Ok(batches) => {
-                    *self.recent.write() = batches;
-                    self.next.send_replace(Epoch(next));
-                    return Ok(());
-                }
+            let last: Result<VecDeque<_>, _> =
+                last.map(|it| self.batch(Epoch(it)).ok_or(it)).collect();
+            let batches = match last {
+                Ok(batches) => batches,
                 Err(damaged) => {
                     self.archive.cut(damaged)?;
                     self.damaged.lock().remove(&Epoch(damaged));
+                    continue;
                 }
-            }
+            };
+            let newest = batches.back().map(|batch| batch.header());
+            let Some(from) = newest.and_then(|it| self.genesis().replaced_from(it)) else {
+                *self.recent.write() = batches;
+                self.next.send_replace(Epoch(next));
+                return Ok(());
+            };
+            warn!(%from, until = next, "dropping the batches that a rescue has replaced");
+            self.archive.cut(from.0)?;
         }
     }
 
@@ -130,7 +125,6 @@ impl History {
     fn append_run(&self, run: &[Arc<FinalBatch>]) -> Result<(), Error> {
         let (first, next) = (run[0].epoch(), self.next());
         assert!(first >= next, "batches become final in order");
-        run.iter().try_for_each(|batch| self.learn(&batch.signed))?;
         self.archive.write(
             first.0,
             &Vec::from_iter(run.iter().map(|batch| batch.to_bytes())),
@@ -141,7 +135,7 @@ impl History {
         let mut excess = recent.len().saturating_sub(self.window);
         if first > next {
             excess = excess.max(recent.len() - run.len());
-            self.more_is_wanted.notify_one();
+            self.more_is_missing.notify_one();
         }
         let old: Vec<_> = recent.drain(..excess).collect();
         drop(recent);
@@ -154,12 +148,7 @@ impl History {
 
     /// The genesis, with every era that is known here.
     pub fn genesis(&self) -> Arc<Genesis> {
-        self.eras.genesis()
-    }
-
-    /// Stores a verified header if it is the handover to the next era, and otherwise does nothing.
-    pub fn learn(&self, signed: &SignedHeader) -> Result<(), Error> {
-        self.eras.learn(signed)
+        self.handovers.genesis()
     }
 
     /// The epoch after the last batch.
@@ -228,7 +217,7 @@ impl History {
     fn note_damage(&self, epoch: Epoch, error: &dyn std::error::Error) {
         if self.damaged.lock().insert(epoch) {
             error!(%epoch, %error, "the archive is damaged: peers will be asked for this batch");
-            self.more_is_wanted.notify_one();
+            self.more_is_missing.notify_one();
         }
     }
 }

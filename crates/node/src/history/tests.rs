@@ -3,7 +3,7 @@ use std::os::unix::fs::FileExt;
 
 use tempfile::TempDir;
 use tidemark_protocol::OldBatch;
-use tidemark_store::Label;
+use tidemark_store::{Label, frame};
 use tidemark_types::api::HistoryStatus;
 use tidemark_types::*;
 
@@ -63,6 +63,15 @@ impl Shelf {
         History::open(&self.folder, &self.genesis, keep_epochs).unwrap()
     }
 
+    /// Overwrites some bytes of one batch. All of them have the same size.
+    fn damage(&self, epoch: u64) {
+        let size = frame::HEADER + self.chain[0].to_bytes().len();
+        let path = self.folder.path().join("batches.records");
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[0xff; 8], epoch * size as u64 + 60)
+            .unwrap();
+    }
+
     fn copies(&self, epochs: Range<usize>) -> Vec<OldBatch> {
         self.chain[epochs]
             .iter()
@@ -103,7 +112,7 @@ fn chain(genesis: &Genesis, mut previous: Hash, length: u64) -> Vec<Arc<FinalBat
 }
 
 #[test]
-fn a_skip_leaves_a_gap_that_is_wanted_in_pieces_and_is_filled_in_any_order() {
+fn a_skip_leaves_a_gap_that_is_filled_in_any_order() {
     let shelf = Shelf::with_chain_of(601);
     let history = shelf.open(None);
     history
@@ -111,16 +120,16 @@ fn a_skip_leaves_a_gap_that_is_wanted_in_pieces_and_is_filled_in_any_order() {
         .unwrap();
     for history in [&history, &shelf.open(None)] {
         assert_eq!(history.latest(), shelf.chain[600..]);
-        assert_eq!(history.wanted(), [512..600, 256..512, 3..256]);
+        assert_eq!(history.missing(), Vec::from([Range { start: 3, end: 600 }]));
         assert_eq!(history.not_held(Epoch(3)), Some(NotHeld::NotFetched));
     }
     // A run may extend into batches that are already stored.
-    assert_eq!(history.restore(&shelf.copies(256..601)).unwrap(), 344);
+    history.restore(&shelf.copies(256..601)).unwrap();
     assert_eq!(
         (history.status().complete, history.status().missing),
         (false, 253)
     );
-    assert_eq!(history.restore(&shelf.copies(3..300)).unwrap(), 253);
+    history.restore(&shelf.copies(3..300)).unwrap();
 
     let history = shelf.open(None);
     assert!(history.status().complete);
@@ -133,85 +142,47 @@ fn a_skip_leaves_a_gap_that_is_wanted_in_pieces_and_is_filled_in_any_order() {
 }
 
 #[test]
-fn batches_of_another_chain_are_not_let_into_a_gap() {
-    let shelf = Shelf::with_chain_of(10);
-    let (history, rivals) = (shelf.open(None), chain(&shelf.genesis, Hash::ZERO, 10));
-    history
-        .append(&[&shelf.chain[..2], &shelf.chain[8..]].concat())
-        .unwrap();
-    for epochs in [2..4, 6..8] {
-        let run: Vec<_> = rivals[epochs]
-            .iter()
-            .map(|batch| OldBatch::from(&**batch))
-            .collect();
-        assert_eq!(history.restore(&run).unwrap(), 0);
-    }
-    assert_eq!(history.status().missing, 6);
-}
-
-/// A batch that a rescue replaced because it was never anchored. It follows the same batch as its
-/// replacement does, and a liar may have kept it.
-fn replaced(batch: &FinalBatch) -> OldBatch {
-    let mut rival = batch.clone();
-    Arc::make_mut(&mut rival.signed).header.digests = ValidatorSet(0b111);
-    OldBatch::from(&rival)
-}
-
-#[test]
-fn a_batch_that_a_rescue_replaced_is_not_let_into_a_gap() {
-    let shelf = Shelf::with_chain_of(10);
-    let history = shelf.open(None);
-    history
-        .append(&[&shelf.chain[..2], &shelf.chain[8..]].concat())
-        .unwrap();
-    history
-        .restore(&[shelf.copies(2..4), vec![replaced(&shelf.chain[4])]].concat())
-        .unwrap();
-    history
-        .restore(&shelf.copies(history.wanted()[0].start as usize..8))
-        .unwrap();
-    assert_eq!(history.batch(Epoch(4)).as_ref(), Some(&shelf.chain[4]));
-    assert!(history.status().complete);
-}
-
-#[test]
-fn a_batch_that_a_rescue_replaced_is_no_patch_for_its_replacement() {
-    let shelf = Shelf::with_chain_of(40);
-    shelf.open(None).append(&shelf.chain).unwrap();
-    let file = fs::File::options()
-        .write(true)
-        .open(shelf.folder.path().join("batches.records"));
-    file.unwrap().write_all_at(&[0xff; 8], 60).unwrap();
-
-    let history = shelf.open(None);
-    assert_eq!(history.restore(&[replaced(&shelf.chain[0])]).unwrap(), 0);
-    assert_eq!(history.status().missing, 1);
-    assert_eq!(history.restore(&shelf.copies(0..1)).unwrap(), 1);
-}
-
-#[test]
-fn batches_that_the_anchor_log_lacks_are_kept_although_we_lack_the_next_that_it_needs() {
+fn the_batches_that_a_rescue_replaced_are_cut_off_at_the_next_start_and_so_are_their_patches() {
     let shelf = Shelf::with_chain_of(100);
-    let history = shelf.open(Some(32));
-    history
-        .append(&[&shelf.chain[..8], &shelf.chain[12..]].concat())
-        .unwrap();
-    history.drop_unwanted(Epoch(10)).unwrap();
-    assert!(history.bytes(Epoch(12)).is_some());
+    shelf.open(None).append(&shelf.chain).unwrap();
+    shelf.damage(20);
+    let history = shelf.open(None);
+    history.restore(&shelf.copies(20..21)).unwrap();
+    assert!(history.bytes(Epoch(20)).is_some());
+    let rescue = Rescue::after(&shelf.genesis, Some(shelf.chain[9].header().clone()));
+    let signatures = Vec::new();
+    let rescue = Handover::Rescue(Arc::new(SignedRescue { rescue, signatures }));
+    history.handovers.add(&rescue).unwrap();
+
+    let history = shelf.open(None);
+    assert_eq!(history.latest(), shelf.chain[8..10]);
+    assert_eq!(history.bytes(Epoch(10)), None);
+
+    let eras = history.genesis();
+    let rescued = chain(&eras.in_era(eras.newest()), Hash::ZERO, 100);
+    history.append(&rescued[10..]).unwrap();
+    shelf.damage(20);
+    let history = shelf.open(None);
+    assert_eq!(
+        (history.next(), history.bytes(Epoch(20))),
+        (Epoch(100), None)
+    );
 }
 
 #[test]
-fn old_batches_go_only_once_they_are_anchored_and_are_wanted_again_if_more_is_to_be_kept() {
+fn old_batches_go_only_when_the_protocol_says_and_are_wanted_again_if_more_is_to_be_kept() {
     let shelf = Shelf::with_chain_of(100);
     let history = shelf.open(Some(32));
     history.append(&shelf.chain).unwrap();
-    history.drop_unwanted(Epoch(10)).unwrap();
+    history.keep_from(Epoch(10));
+    history.drop_unwanted().unwrap();
     assert_eq!(
         [7, 10].map(|epoch| history.bytes(Epoch(epoch)).is_some()),
         [false, true]
     );
 
-    history.drop_unwanted(Epoch(100)).unwrap();
+    history.keep_from(Epoch(68));
+    history.drop_unwanted().unwrap();
     let lacks = [67, 68].map(|epoch| history.not_held(Epoch(epoch)));
     assert_eq!(lacks, [Some(NotHeld::KeptOnlyFrom(Epoch(68))), None]);
     let complete = HistoryStatus {
@@ -228,10 +199,7 @@ fn old_batches_go_only_once_they_are_anchored_and_are_wanted_again_if_more_is_to
 fn a_distrusted_disk_is_complete_only_once_it_has_been_read_back_and_mended() {
     let shelf = Shelf::with_chain_of(40);
     shelf.open(None).append(&shelf.chain).unwrap();
-    let file = fs::File::options()
-        .write(true)
-        .open(shelf.folder.path().join("batches.records"));
-    file.unwrap().write_all_at(&[0xff; 8], 60).unwrap();
+    shelf.damage(0);
 
     let history = shelf.open(None);
     history.distrust();
@@ -248,27 +216,18 @@ fn a_distrusted_disk_is_complete_only_once_it_has_been_read_back_and_mended() {
             ..HistoryStatus::default()
         }
     );
-    assert_eq!(history.restore(&shelf.copies(0..5)).unwrap(), 1);
+    history.restore(&shelf.copies(0..5)).unwrap();
     assert!(history.status().complete);
 }
 
 #[test]
-fn a_new_disk_that_keeps_less_is_not_complete_without_the_batches_that_are_not_anchored() {
+fn a_new_disk_that_keeps_less_is_not_complete_without_the_batches_that_the_protocol_wants() {
     let shelf = Shelf::with_chain_of(100);
     let history = shelf.open(Some(32));
     history.append(&shelf.chain[60..]).unwrap();
     assert_eq!(history.status().missing, 60);
-    history.drop_unwanted(Epoch(40)).unwrap();
+    history.keep_from(Epoch(40));
     assert_eq!(history.status().missing, 20);
-    history.drop_unwanted(Epoch(100)).unwrap();
+    history.keep_from(Epoch(68));
     assert!(history.status().complete);
-}
-
-#[test]
-fn a_run_that_stops_short_of_the_archives_own_batches_is_kept_only_on_the_anchor_logs_word() {
-    let shelf = Shelf::with_chain_of(10);
-    let history = shelf.open(None);
-    history.append(&shelf.chain[8..]).unwrap();
-    assert_eq!(history.restore(&shelf.copies(0..5)).unwrap(), 0);
-    assert_eq!(history.restore_anchored(&shelf.copies(0..5)).unwrap(), 5);
 }

@@ -109,11 +109,15 @@ impl Follower {
         setup: HistorySetup,
         tuning: Tuning,
     ) -> Self {
+        // A damaged disk may have lost a handover and kept the batches after it. Until we have
+        // learned that handover again, we would take a retired committee for the present one.
+        let named = recent.last().map(|it| it.header().schedule.newest().era());
+        let lost = named.filter(|era| *era > genesis.newest().number());
         Self {
             ledger: Ledger::restore(&genesis, recent),
             tuning,
             keep_epochs: setup.keep_epochs,
-            ended_before,
+            ended_before: ended_before.max(lost.unwrap_or(0)),
             backfill: Backfill::new(setup.without_entries),
             sources: Sources::new(&genesis, key, setup, tuning),
             shown: None,
@@ -135,6 +139,11 @@ impl Follower {
 
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    /// We may take no seat in an era before this one, whatever the chain that we hold says.
+    pub fn ended_before(&self) -> u64 {
+        self.ended_before
     }
 
     /// The archive may delete the batches before this epoch.
@@ -169,10 +178,12 @@ impl Follower {
         self.sources.members_heard(now.steady_ms)
     }
 
-    /// Whether we lack at most the newest batch. To know that we must hear f + 1 validators, since
-    /// one of those is honest.
+    /// Whether we hold the registry that is in force, and lack at most the newest batch. To know
+    /// that we must hear f + 1 validators, since one of those is honest.
     pub fn is_current(&self, now: Now) -> bool {
+        let in_force = self.ledger.schedule().open[0].editions.registry;
         self.knows_every_ended_era()
+            && self.registry_held.number >= in_force.number
             && self.answered(now).len() > self.genesis.newest().membership.committee().faults()
             && self.is_near_the_end()
     }

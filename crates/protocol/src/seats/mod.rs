@@ -417,7 +417,8 @@ impl<M: Machine> Seats<M> {
             next_epoch: self.next_epoch(),
             is_current: self.follower.is_current(now),
             answered: self.follower.answered(now),
-            has_forgotten: self.seat_records.has_forgotten(self.genesis(), agreements),
+            has_forgotten: self.setup.key.is_some()
+                && self.seat_records.has_forgotten(self.genesis(), agreements),
             obstacle: self.obstacle,
             keep_from: self.follower.keep_from(),
             must_restart: self.must_restart,
@@ -530,7 +531,7 @@ impl<M: Machine> Seats<M> {
     /// Starts a machine for each era that is still needed, has our key, and has no machine yet.
     fn take_seats(&mut self) {
         let genesis = self.genesis().clone();
-        let ended_before = self.setup.ended_before.max(self.seat_records.rescued_era());
+        let ended_before = self.setup.ended_before.max(self.follower.ended_before());
         let oldest = self.follower.oldest_at_work().max(ended_before);
         self.seat_records.drop_records_before(oldest);
         self.obstacle = None;

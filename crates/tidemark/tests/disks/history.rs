@@ -8,7 +8,7 @@ use tidemark_client::{Error, Server};
 use tidemark_types::api::{Code, RequestCode, State};
 use tidemark_types::{Epoch, Fate, RefusalCode};
 
-use crate::rig::{PROGRAM, Rig, VALIDATORS, assert_succeeds, until};
+use crate::rig::{PROGRAM, Rig, VALIDATORS, until};
 
 async fn refusal_of_batch(server: &Server, epoch: Epoch) -> Option<Code> {
     match server.header(epoch).await {
@@ -100,18 +100,13 @@ async fn those_who_keep_less_say_so_and_a_new_disk_votes_although_nobody_has_the
 }
 
 #[tokio::test]
-async fn a_rescue_fetches_only_the_last_batches_and_the_rest_follow_even_if_only_the_log_has_them()
-{
+async fn after_a_rescue_a_long_history_comes_back_even_if_only_the_anchor_log_has_it() {
     let rig = Rig::start_after_gaps(500).await;
     let receipt = rig.save().await;
-    rig.mesh.kill(&VALIDATORS);
-    for node in VALIDATORS {
-        rig.mesh.disk(node).wipe().unwrap();
-        let output = rig.rescue(node, &["--accept-the-risk", "--without-entries"]);
-        assert!(String::from_utf8_lossy(&output.stdout).contains("Fetched 256 batches"));
-        assert_succeeds(output);
-    }
-    rig.resume(&VALIDATORS).await;
+    rig.wipe(&VALIDATORS);
+    rig.rescue(&VALIDATORS);
+    rig.launch_without_entries(&VALIDATORS);
+    rig.resume(&[]).await;
     rig.save().await;
     rig.assert_has_history_until(&rig.server(0), receipt.deadline())
         .await;

@@ -32,6 +32,7 @@ pub fn batch(rig: &Rig, epoch: Epoch, previous: Hash, contents: Contents) -> Fin
     let results = Paged::new(results);
     let mut schedule = Schedule {
         agreements: epoch.0 + 1,
+        floor: epoch.minus(genesis.limits().late_window),
         ..Schedule::at_genesis(genesis)
     };
     schedule

@@ -6,7 +6,8 @@ use tidemark_types::{
 };
 
 use crate::invented::{self, Contents};
-use crate::rig::{Rig, VALIDATORS, assert_succeeds};
+use crate::observer::Observer;
+use crate::rig::{Rig, VALIDATORS};
 
 /// Ten of the 25 lanes that Quarry's limits allow.
 const ENTRIES: u32 = 2_000_000;
@@ -53,7 +54,20 @@ async fn a_batch_of_over_64_mib_reaches_a_validator_that_catches_up_and_one_that
     rig.mesh.kill(&[late]);
     assert!(holds_it());
 
-    rig.mesh.disk(late).wipe().unwrap();
-    assert_succeeds(rig.rescue(late, &["--accept-the-risk", "--from", rig.server(0).url()]));
+    rig.mesh.kill(&VALIDATORS);
+    rig.wipe(&[late]);
+    rig.rescue(&VALIDATORS);
+    rig.resume(&VALIDATORS).await;
+    rig.mesh.kill(&[late]);
     assert!(holds_it());
+}
+
+#[tokio::test]
+async fn a_batch_of_over_64_mib_reaches_an_observer() {
+    let rig = Rig::start().await;
+    let batch = large_batch(&rig);
+    invented::restart_with(&rig, &[batch.to_bytes()], 4).await;
+    let observer = Observer::start(&rig, "observer", &[]).await;
+    let bytes = observer.server.bytes_of(&batch.signed).await.unwrap();
+    assert!(bytes == batch.to_bytes());
 }

@@ -6,17 +6,25 @@ use std::process::{Child, Command, Stdio};
 use tidemark_client::{Client, Directory, Error, Options, Server};
 use tidemark_types::api::State;
 use tidemark_types::{Epoch, Fate, RefusalCode, ValidatorId};
+use tokio::time::{Instant, sleep};
 
-use crate::rig::{PROGRAM, Rig, VALIDATORS, until};
+use crate::rig::{EPOCH, PATIENCE, PROGRAM, Rig, VALIDATORS, until};
 
-struct Observer {
+pub struct Observer {
     process: Child,
-    server: Server,
+    pub server: Server,
 }
 
 impl Observer {
     /// Starts one, and waits until it is up to date and has all the history.
-    async fn start(rig: &Rig, flags: &[&str]) -> Self {
+    pub async fn start(rig: &Rig, name: &str, flags: &[&str]) -> Self {
+        let observer = Self::launch(rig, name, flags);
+        observer.until_whole().await;
+        observer
+    }
+
+    /// Starts one, on the data folder with this name.
+    pub fn launch(rig: &Rig, name: &str, flags: &[&str]) -> Self {
         let address = TcpListener::bind("127.0.0.1:0")
             .unwrap()
             .local_addr()
@@ -28,22 +36,22 @@ impl Observer {
             .args(flags)
             .stdin(Stdio::null());
         command.arg("--mesh").arg(rig.mesh.network.directory_file());
-        command
-            .arg("--data-dir")
-            .arg(rig.folder.path().join("observer"));
+        command.arg("--data-dir").arg(rig.folder.path().join(name));
         let server = Server::at(&format!("http://{address}")).unwrap();
-        let observer = Self {
+        Self {
             process: command.args(["--log", "warn"]).spawn().unwrap(),
             server,
-        };
-        let status = async || observer.server.status().await.ok();
+        }
+    }
+
+    pub async fn until_whole(&self) {
+        let status = async || self.server.status().await.ok();
         let is_whole = async || {
             status()
                 .await
                 .filter(|it| it.state == State::Observing && it.history.complete)
         };
         assert_eq!(until("all the history", is_whole).await.validator, None);
-        observer
     }
 
     /// A client that knows no server but this one, and verifies all that it says.
@@ -72,7 +80,8 @@ async fn an_observer_serves_the_past_and_the_present_and_believes_no_server_with
     let (rig, other_network) = tokio::join!(Rig::start_after_gaps(300), Rig::start_after_gaps(400));
     let before = rig.save().await;
     // It is asked first for every batch, and has them all, signed for another genesis.
-    let observer = Observer::start(&rig, &["--from", other_network.server(0).url()]).await;
+    let observer =
+        Observer::start(&rig, "observer", &["--from", other_network.server(0).url()]).await;
     drop(other_network);
     rig.mesh.kill(&VALIDATORS[..1]);
     let after = rig.save().await;
@@ -90,7 +99,7 @@ async fn an_observer_serves_the_past_and_the_present_and_believes_no_server_with
     // What it has it keeps through a kill, and serves without the mesh. It then vouches for no
     // more.
     drop(observer);
-    let observer = Observer::start(&rig, &[]).await;
+    let observer = Observer::start(&rig, "observer", &[]).await;
     rig.mesh.kill(&VALIDATORS);
     let reader = observer.client(&rig);
     let is_doubt = |error| matches!(error, Error::Problem(it) if it.is(RefusalCode::Recovering));
@@ -113,4 +122,32 @@ async fn an_observer_serves_the_past_and_the_present_and_believes_no_server_with
     );
     rig.assert_has_history_until(&observer.server, before.deadline())
         .await;
+}
+
+#[tokio::test]
+async fn a_new_observer_is_not_ready_until_it_can_answer() {
+    let rig = Rig::start_after_gaps(300).await;
+    let receipt = rig.save().await;
+    let pause = |paused| VALIDATORS.map(|node| rig.mesh.set_paused(node, paused).unwrap());
+    pause(true);
+    let observer = Observer::launch(&rig, "observer", &[]);
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let answers = async |route: &str| {
+        let reply = http.get(format!("{}{route}", observer.server.url())).send();
+        reply.await.is_ok_and(|it| it.status().is_success())
+    };
+    // The anchor log alone tells it how far the mesh is, but cannot give it the entries.
+    for _ in 0..40 {
+        assert!(!answers("/readyz").await);
+        sleep(EPOCH / 10).await;
+    }
+
+    pause(false);
+    let deadline = Instant::now() + PATIENCE;
+    while !answers("/readyz").await {
+        assert!(Instant::now() < deadline, "it never became ready");
+    }
+    let latest = observer.server.latest_header().await.unwrap().unwrap();
+    assert!(latest.epoch >= rig.listing(&receipt).await);
+    assert!(answers("/v1/registry").await && answers("/v1/batches/latest/entries").await);
 }

@@ -1,11 +1,10 @@
 //! Tests of `tidemark rescue`, after more than f validators have lost their disks at once.
 
-use tidemark_client::Suspects;
+use tidemark_client::{Suspects, unix_ms};
+use tidemark_lab::mesh::Node;
 use tidemark_lab::workload::submitter_key;
-use tidemark_protocol::{Record, RestartState};
-use tidemark_store::Wal;
 use tidemark_types::api::State;
-use tidemark_types::{Receipt, ValidatorId, ValidatorSet, decode, encode};
+use tidemark_types::{FinalBatch, Receipt, ValidatorId, ValidatorSet};
 use tokio::time::sleep;
 
 use crate::rig::{EPOCH, Rig, SEED, VALIDATORS, assert_fails_saying, assert_succeeds, until};
@@ -15,33 +14,18 @@ async fn losing_more_than_f_disks_stops_the_mesh_until_a_rescue_extends_the_anch
     let rig = Rig::start().await;
     let receipt = rig.save().await;
     let (lost, intact) = VALIDATORS.split_at(2);
-    rig.mesh.kill(lost);
-    for &node in lost {
-        rig.mesh.disk(node).wipe().unwrap();
-        rig.mesh.launch(node).unwrap();
-    }
+    rig.wipe(lost);
+    rig.launch(lost);
     sleep(4 * EPOCH).await;
     let before = rig.anchored().await;
     sleep(12 * EPOCH).await;
     assert_eq!(rig.anchored().await, before);
-    assert_eq!(
-        rig.server(0).status().await.unwrap().state,
-        State::Recovering
-    );
-    assert_fails_saying(rig.rescue(lost[0], &["--accept-the-risk"]), "in use");
+    assert_eq!(rig.state(0).await, Some(State::Recovering));
+    assert_fails_saying(rig.sign_rescue(lost[0], &["--accept-the-risk"]), "in use");
 
-    rig.mesh.kill(lost);
-    assert_fails_saying(rig.rescue(lost[0], &[]), "--accept-the-risk");
-    for &node in lost {
-        let intact = [rig.server(2), rig.server(3)];
-        let sources = ["--from", intact[0].url(), "--from", intact[1].url()];
-        assert_succeeds(rig.rescue(node, &[&sources[..], &["--accept-the-risk"]].concat()));
-    }
-    rig.mesh.kill(intact);
-    for &node in intact {
-        assert_succeeds(rig.rescue(node, &["--accept-the-risk"]));
-    }
-
+    rig.mesh.kill(&VALIDATORS);
+    assert_fails_saying(rig.sign_rescue(lost[0], &[]), "--accept-the-risk");
+    rig.rescue(&VALIDATORS);
     rig.resume(&VALIDATORS).await;
     rig.save().await;
     assert!(rig.anchored().await.starts_with(&before));
@@ -50,20 +34,64 @@ async fn losing_more_than_f_disks_stops_the_mesh_until_a_rescue_extends_the_anch
 }
 
 #[tokio::test]
+async fn the_commands_say_whose_signatures_are_missing_or_stale_and_turn_away_a_latecomer() {
+    let rig = Rig::start().await;
+    let [first, second, third, last] = VALIDATORS;
+    let sign = |node| assert_succeeds(rig.sign_rescue(node, &["--accept-the-risk"]));
+    rig.mesh.kill(&[Node::Anchor]);
+    rig.until_final(3, rig.client.current_epoch().next()).await;
+    let unanchored = rig.server(3).status().await.unwrap().next;
+    rig.mesh.kill(&VALIDATORS);
+    rig.wipe(&[first, second, third]);
+    rig.resume_anchor().await;
+
+    // The last operator's command anchors what only that disk holds, so the log moves on.
+    [first, last].into_iter().for_each(sign);
+    assert!(rig.anchored().await.len() as u64 >= unanchored.0);
+    let stale = format!("{}. Their operators", rig.rescue_file(first).display());
+    assert_fails_saying(rig.submit_rescue(&[first, last], &[]), &stale);
+
+    sign(first);
+    let too_few =
+        format!("1 more signatures at the least. These have not signed: {second}, {third}");
+    assert_fails_saying(rig.submit_rescue(&[first, last], &[]), &too_few);
+    sign(second);
+    let quorum = [first, second, last];
+    assert_fails_saying(
+        rig.submit_rescue(&quorum, &[]),
+        &format!("have not: {third}."),
+    );
+    for _ in 0..2 {
+        assert_succeeds(rig.submit_rescue(&quorum, &["--without-the-rest"]));
+    }
+    let late = rig.sign_rescue(third, &["--accept-the-risk"]);
+    assert_fails_saying(late, "just start the validator");
+
+    rig.resume(&VALIDATORS).await;
+    rig.mesh.kill(&[last]);
+    rig.save().await;
+}
+
+#[tokio::test]
 async fn with_every_disk_lost_a_rescue_gives_up_old_entries_only_when_told_to() {
     let rig = Rig::start().await;
-    rig.save().await;
-    rig.mesh.kill(&VALIDATORS);
+    let listed = rig.listing(&rig.save().await).await;
+    rig.wipe(&VALIDATORS);
     let before = rig.anchored().await;
-    for node in VALIDATORS {
-        rig.mesh.disk(node).wipe().unwrap();
-        assert_fails_saying(
-            rig.rescue(node, &["--accept-the-risk"]),
-            "--without-entries",
-        );
-        assert_succeeds(rig.rescue(node, &["--accept-the-risk", "--without-entries"]));
+    rig.rescue(&VALIDATORS);
+    rig.launch(&VALIDATORS);
+    rig.save().await;
+    sleep(20 * EPOCH).await;
+    for index in 0..4 {
+        assert_eq!(rig.state(index).await, Some(State::Voting));
+        assert!(rig.server(index).batch_bytes(listed).await.is_err());
     }
-    rig.resume(&VALIDATORS).await;
+
+    rig.mesh.kill(&VALIDATORS);
+    rig.launch_without_entries(&VALIDATORS);
+    rig.resume(&[]).await;
+    let bytes = rig.server(0).batch_bytes(listed).await.unwrap();
+    assert!(FinalBatch::from_bytes(&bytes).unwrap().is_hollow());
     rig.save().await;
     assert!(rig.anchored().await.starts_with(&before));
 }
@@ -72,31 +100,29 @@ async fn with_every_disk_lost_a_rescue_gives_up_old_entries_only_when_told_to() 
 async fn a_rescue_that_leaves_only_some_with_the_last_entries_does_not_split_the_mesh() {
     // Long enough for a submission from before the rescue to be sent again after it.
     let rig = Rig::start_with(|charter| {
-        (
-            charter.limits.window,
-            charter.limits.late_window,
-            charter.epoch_ms,
-        ) = (8, 9, 1500);
+        (charter.limits.late_window, charter.epoch_ms) = (9, 3000);
     })
     .await;
-    let claim = *rig.save().await.claim();
+    let receipt = rig.save().await;
+    let listed = rig.listing(&receipt).await;
+    let (lost, intact) = VALIDATORS.split_at(3);
     rig.mesh.kill(&VALIDATORS);
-    for &node in &VALIDATORS[..2] {
-        rig.mesh.disk(node).wipe().unwrap();
+    rig.wipe(lost);
+    rig.rescue(&VALIDATORS);
+    rig.launch_without_entries(lost);
+    for index in 0..3 {
+        let copy = async || rig.server(index).batch_bytes(listed).await.ok();
+        let bytes = until("the anchor log's copy", copy).await;
+        assert!(FinalBatch::from_bytes(&bytes).unwrap().is_hollow());
     }
-    // The second round finds whatever the first has anchored.
-    for node in [VALIDATORS, VALIDATORS].concat() {
-        assert_succeeds(rig.rescue(node, &["--accept-the-risk", "--without-entries"]));
-    }
-    rig.resume(&VALIDATORS).await;
+    rig.resume(intact).await;
+    rig.mesh.kill(&[VALIDATORS[1]]);
 
-    // A rescued validator packs nothing until the late window has passed, but a liar may.
-    rig.mesh.kill(&VALIDATORS[..1]);
-    end_silence(&rig, 0);
-    rig.resume(&VALIDATORS[..1]).await;
-
-    // Validator 0 cannot know that this is listed already, and packs it. Two of its peers do know.
-    let again = [claim.sign(rig.client.genesis(), &submitter_key(SEED, 0))];
+    // Validator 0 cannot know that this is listed already, and packs it. Validator 3 does know,
+    // and there is no quorum without it.
+    let again = [receipt
+        .claim()
+        .sign(rig.client.genesis(), &submitter_key(SEED, 0))];
     let (first, suspects) = (ValidatorSet::of(ValidatorId(0)), Suspects::default());
     let packed = async || {
         let receipt = rig
@@ -115,20 +141,25 @@ async fn a_rescue_that_leaves_only_some_with_the_last_entries_does_not_split_the
     rig.save().await;
 }
 
-/// Makes a stopped validator forget that its lane must stay empty after a rescue.
-fn end_silence(rig: &Rig, index: u8) {
-    let folder = rig.data(index);
-    let (mut wal, groups) = Wal::open(&folder, u64::MAX).unwrap();
-    let mut records = groups
-        .iter()
-        .flat_map(|group| decode::<Vec<Record>>(group).unwrap());
-    let last = records.rfind(|record| matches!(record, Record::RestartState(_)));
-    let Some(Record::RestartState(restart_state)) = last else {
-        panic!("it has never run")
+#[tokio::test]
+async fn a_receipt_whose_parcel_only_one_disk_kept_is_honoured_after_a_rescue() {
+    // Long enough to stop the mesh between a receipt and its epoch's cutoff.
+    let rig = Rig::start_with(|charter| charter.epoch_ms = 3000).await;
+    rig.until_final(0, rig.client.current_epoch()).await;
+    let receipt = rig.receipt().await;
+    rig.mesh.kill(&VALIDATORS);
+    assert!(unix_ms() < rig.client.genesis().cutoff_ms(receipt.deadline()));
+
+    // The disk that survives is of a validator that acked the parcel, and did not pack it.
+    let Receipt::Acked { parcel, .. } = &receipt else {
+        panic!("nothing can have listed it yet")
     };
-    let talkative = Record::RestartState(RestartState {
-        silent: 0,
-        ..restart_state
-    });
-    wal.append(&encode(&vec![talkative]), 0, 0).unwrap();
+    let mut ackers = parcel.acks.signers.iter();
+    let keeper = ackers.find(|it| *it != parcel.header.lane).unwrap();
+    let mut lost = VALIDATORS.to_vec();
+    lost.remove(keeper.index());
+    rig.wipe(&lost);
+    rig.rescue(&VALIDATORS);
+    rig.resume(&VALIDATORS).await;
+    rig.expect_kept(&receipt).await;
 }

@@ -1,6 +1,7 @@
 //! A small mesh of real processes, with short epochs.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,9 @@ use tempfile::TempDir;
 use tidemark_client::{Client, Server, Verdict, unix_ms};
 use tidemark_lab::mesh::{Mesh, MeshSetup, Network, Node};
 use tidemark_lab::workload::{Workload, submitter_key};
+use tidemark_node::Config;
 use tidemark_store::{Folder, Label};
+use tidemark_types::api::{State, Status};
 use tidemark_types::files::write_genesis;
 use tidemark_types::{Charter, Epoch, Genesis, Hash, ProjectId, Receipt, ValidatorId};
 use tokio::time::{Instant, sleep};
@@ -44,6 +47,14 @@ impl Rig {
 
     /// The same, on a genesis changed to order.
     pub async fn start_with(change: impl FnOnce(&mut Charter)) -> Self {
+        Self::start_with_newcomers(Vec::new(), change).await
+    }
+
+    /// The same, with a newcomer ready to replace each of these validators.
+    pub async fn start_with_newcomers(
+        newcomers: Vec<usize>,
+        change: impl FnOnce(&mut Charter),
+    ) -> Self {
         let folder = TempDir::new().unwrap();
         let mut spec = Workload::Quarry.spec(VALIDATORS.len(), 0).scaled(0.001);
         spec.epoch_ms = EPOCH.as_millis() as u64;
@@ -55,7 +66,10 @@ impl Rig {
         write_genesis(&genesis_file, &charter).unwrap();
         network.genesis = Arc::new(Genesis::new(charter).unwrap());
         let logs = folder.path().join("logs");
-        let setup = MeshSetup::plain(PROGRAM.into(), logs);
+        let setup = MeshSetup {
+            newcomers,
+            ..MeshSetup::plain(PROGRAM.into(), logs)
+        };
         let mesh = Mesh::start(network, setup).await.unwrap();
         Self {
             client: mesh.client().unwrap(),
@@ -68,17 +82,47 @@ impl Rig {
         self.client.validator(ValidatorId(index))
     }
 
-    /// Submits something new, and returns its receipt once the anchor log shows it kept.
-    pub async fn save(&self) -> Receipt {
+    pub async fn status(&self, node: Node) -> Option<Status> {
+        serde_json::from_str(&self.mesh.get(node, "/v1/status").await.ok()?).ok()
+    }
+
+    pub async fn state(&self, index: u8) -> Option<State> {
+        Some(self.status(VALIDATORS[usize::from(index)]).await?.state)
+    }
+
+    pub fn config(&self, node: Node) -> Config {
+        toml::from_str(&fs::read_to_string(self.mesh.network.config(node)).unwrap()).unwrap()
+    }
+
+    /// Submits something new, and returns its receipt.
+    pub async fn receipt(&self) -> Receipt {
         let submitter = self.client.submitter(submitter_key(SEED, 0)).await.unwrap();
         let hash = Hash(rand::random());
         let receipt = until("a receipt", async || {
             let submission = submitter.sign(ProjectId(0), self.client.current_epoch(), hash);
             submitter.submit(&[submission]).await.pop()?.ok()
         });
-        let receipt = receipt.await;
+        receipt.await
+    }
+
+    /// Submits something new, and returns its receipt once the anchor log shows it kept.
+    pub async fn save(&self) -> Receipt {
+        let receipt = self.receipt().await;
         self.expect_kept(&receipt).await;
         receipt
+    }
+
+    /// The epoch whose batch lists a submission that has been saved.
+    pub async fn listing(&self, receipt: &Receipt) -> Epoch {
+        let proved = self.client.fate(receipt.claim()).await.unwrap();
+        proved.proofs.last().unwrap().batch.header.epoch
+    }
+
+    pub async fn until_final(&self, index: u8, epoch: Epoch) {
+        until("a batch", async || {
+            self.server(index).header(epoch).await.ok()?
+        })
+        .await;
     }
 
     pub async fn expect_kept(&self, receipt: &Receipt) {
@@ -119,22 +163,73 @@ impl Rig {
         }
     }
 
-    /// Starts these validators, and waits until all four are whole.
-    pub async fn resume(&self, nodes: &[Node]) {
-        nodes
-            .iter()
-            .for_each(|&node| self.mesh.launch(node).unwrap());
-        for node in VALIDATORS {
-            self.mesh.until_ready(node, PATIENCE).await.unwrap();
+    /// Stops these servers, and empties their data folders.
+    pub fn wipe(&self, nodes: &[Node]) {
+        self.mesh.kill(nodes);
+        for &node in nodes {
+            self.mesh.disk(node).wipe().unwrap();
         }
     }
 
-    pub fn rescue(&self, node: Node, flags: &[&str]) -> Output {
+    pub fn launch(&self, nodes: &[Node]) {
+        for &node in nodes {
+            self.mesh.launch(node).unwrap();
+        }
+    }
+
+    pub fn launch_without_entries(&self, nodes: &[Node]) {
+        let settings = [("TIDEMARK_WITHOUT_ENTRIES", "true".as_ref())];
+        for &node in nodes {
+            self.mesh.launch_with(node, &settings).unwrap();
+        }
+    }
+
+    pub async fn until_ready(&self, node: Node) {
+        self.mesh.until_ready(node, PATIENCE).await.unwrap();
+    }
+
+    /// Starts these validators, and waits until all four are whole.
+    pub async fn resume(&self, nodes: &[Node]) {
+        self.launch(nodes);
+        for node in VALIDATORS {
+            self.until_ready(node).await;
+        }
+    }
+
+    pub async fn resume_anchor(&self) {
+        self.launch(&[Node::Anchor]);
+        self.until_ready(Node::Anchor).await;
+    }
+
+    /// Has the operators of these stopped validators rescue the mesh.
+    pub fn rescue(&self, nodes: &[Node]) {
+        // The second round signs whatever the first has anchored.
+        for &node in nodes.iter().chain(nodes) {
+            assert_succeeds(self.sign_rescue(node, &["--accept-the-risk"]));
+        }
+        let rest = (nodes.len() < VALIDATORS.len()).then_some("--without-the-rest");
+        assert_succeeds(self.submit_rescue(nodes, rest.as_slice()));
+    }
+
+    pub fn sign_rescue(&self, node: Node, flags: &[&str]) -> Output {
         let mut command = Command::new(PROGRAM);
-        command
-            .args(["rescue", "--config"])
-            .arg(self.mesh.network.config(node));
+        command.args(["rescue", "sign"]).arg(self.rescue_file(node));
+        command.arg("--config").arg(self.mesh.network.config(node));
         command.args(flags).output().unwrap()
+    }
+
+    pub fn submit_rescue(&self, nodes: &[Node], flags: &[&str]) -> Output {
+        let mut command = Command::new(PROGRAM);
+        command.args(["rescue", "submit"]);
+        command.args(nodes.iter().map(|&node| self.rescue_file(node)));
+        command
+            .arg("--mesh")
+            .arg(self.mesh.network.directory_file());
+        command.args(flags).output().unwrap()
+    }
+
+    pub fn rescue_file(&self, node: Node) -> PathBuf {
+        self.folder.path().join(format!("rescue-{node}.json"))
     }
 
     /// A stopped validator's data folder, opened as it would open it.
@@ -147,7 +242,7 @@ impl Rig {
         Folder::open(
             &path,
             Label {
-                format: "validator 2",
+                format: "validator 3",
                 genesis: genesis.hash().0,
                 key,
             },

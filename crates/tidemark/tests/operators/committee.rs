@@ -196,9 +196,12 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
     [birch, fir]
         .into_iter()
         .for_each(|desk| fs::remove_dir_all(desk.folder.join("data")).unwrap());
-    for desk in [cedar, ash, birch, fir] {
-        desk.run("rescue --accept-the-risk --without-entries");
+    for (desk, name) in [cedar, ash, birch, fir].into_iter().zip(1..) {
+        desk.run(&format!(
+            "rescue sign ../outsider/rescue-{name}.json --accept-the-risk"
+        ));
     }
+    outsider.run("rescue submit rescue-1.json rescue-2.json rescue-3.json rescue-4.json");
     processes.extend(next.map(|desk| network.spawn(desk, "validator")));
     let submit = format!("submit --key 1.key --project 2 --hash {HASH} --wait");
     eventually("the rescued mesh keeps a promise", || {

@@ -102,7 +102,7 @@ fn no_command_replaces_a_key_a_genesis_or_a_data_folder() {
         "already holds another genesis",
     );
     ash.refuses("init", "initialised or used already");
-    ash.refuses("rescue", "may never be honoured");
+    ash.refuses("rescue sign rescue.json", "honoured only if");
 }
 
 #[test]

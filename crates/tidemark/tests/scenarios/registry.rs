@@ -346,19 +346,21 @@ async fn a_rescue_brings_the_registry_back_after_every_disk_is_lost() {
 
     let validators = Vec::from_iter((0..4).map(Node::Validator));
     mesh.kill(&validators);
+    let mut submit = "rescue submit".to_owned();
     for &node in &validators {
         fs::remove_dir_all(mesh.network.disk(node)).unwrap();
-        let output = run(
-            &mesh,
-            &format!("rescue --accept-the-risk --without-entries --config {node}/validator.toml"),
-        )
-        .await;
+        let sign =
+            format!("rescue sign {node}.json --accept-the-risk --config {node}/validator.toml");
+        let output = run(&mesh, &sign).await;
         assert!(output.status.success(), "{output:?}");
+        submit += &format!(" {node}.json");
     }
+    let output = run(&mesh, &submit).await;
+    assert!(output.status.success(), "{output:?}");
     validators
         .iter()
         .for_each(|&node| mesh.launch(node).unwrap());
-    // A rescued validator packs nothing in the epochs in which it might have packed before.
+    // The epochs that the rescue reopens take no new submissions.
     client
         .follow(client.current_epoch().plus(5))
         .next()

@@ -32,10 +32,6 @@ struct Fixture {
 
 impl Fixture {
     fn start() -> Self {
-        Self::keeping(None)
-    }
-
-    fn keeping(keep_epochs: Option<u64>) -> Self {
         let mut keys: Vec<_> = (0..4).map(|i| SecretKey::from_seed([i; 32])).collect();
         keys.sort_by_key(SecretKey::public);
         let member = |key: &SecretKey| Member {
@@ -61,7 +57,6 @@ impl Fixture {
         let scratch = TempDir::new().unwrap();
         let config = Config {
             data_dir: scratch.path().into(),
-            keep_epochs,
             ..Config::default()
         };
         let (folder, history) = disk::open(&config, &genesis, keys[0].public()).unwrap();
@@ -113,13 +108,16 @@ impl Fixture {
             open: Vec::new(),
             jam: None,
             waiting: 0,
+            patience_ms: 0,
             peers: Vec::new(),
         };
         let process = ProcessStatus {
             next_epoch: seat.next_epoch,
             seat: Some((0, seat)),
-            wants_batches: false,
-            is_overdue: false,
+            is_current: true,
+            answered: ValidatorSet::EMPTY,
+            keep_from: Epoch(0),
+            must_restart: false,
             has_forgotten: false,
             obstacle: None,
         };

@@ -189,13 +189,13 @@ async fn the_description_defines_every_schema_that_it_names() {
 
 #[tokio::test]
 async fn a_batch_that_is_not_kept_or_not_fetched_yet_is_called_that_on_every_route() {
-    let api = Fixture::keeping(Some(20));
+    let api = Fixture::start();
     for epoch in [100, 101] {
         let mut batch = api.batch(&[], &[]);
         Arc::make_mut(&mut batch.signed).header.epoch = Epoch(epoch);
         api.archive(batch);
     }
-    api.handle.history.drop_unwanted(Epoch(102)).unwrap();
+    api.handle.history.keep_from(Epoch(82));
     let fate = |epoch| format!("/v1/submissions/{epoch}/0/0/{}", Hash::ZERO);
     for (epoch, code) in [
         (0, RequestCode::NotKept.into()),

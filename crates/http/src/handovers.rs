@@ -1,0 +1,73 @@
+//! A server's store of *handovers*: the signed headers and rescues that begin each era. They say
+//! who may sign each batch, so they are kept for ever, apart from the batches.
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use tidemark_store::{Archive, Error, Folder};
+use tidemark_types::{Genesis, Handover, decode, encode};
+use tracing::{info, warn};
+
+const NAME: &str = "handovers";
+
+/// The handovers in a data folder, in the order in which they were believed.
+pub struct Handovers {
+    /// It is sealed after every write. Otherwise damage would pass for a torn append, and an era
+    /// would be forgotten in silence.
+    archive: Mutex<Archive>,
+    genesis: RwLock<Arc<Genesis>>,
+}
+
+impl Handovers {
+    /// Follows every stored handover. A damaged one is an [`Error::Damaged`].
+    pub fn open(folder: &Folder, genesis: &Genesis) -> Result<Self, Error> {
+        let (archive, mut genesis) = (Archive::open(folder, NAME)?, genesis.clone());
+        for record in (0..).map_while(|number| archive.read(number).transpose()) {
+            let followed = decode(&record?).and_then(|handover| genesis.restore(&handover));
+            followed.map_err(|_| Error::UnknownFormat(folder.path().to_owned()))?;
+        }
+        archive.seal()?;
+        Ok(Self {
+            archive: Mutex::new(archive),
+            genesis: RwLock::new(Arc::new(genesis)),
+        })
+    }
+
+    /// Like [`open`](Self::open), but drops a damaged handover and all after it. The caller must
+    /// get those again.
+    pub fn open_sound_part(folder: &Folder, genesis: &Genesis) -> Result<Self, Error> {
+        match Self::open(folder, genesis) {
+            Err(error @ Error::Damaged { index, .. }) => {
+                warn!(%error, "the handovers from that one on must be learned again");
+                Archive::open(folder, NAME)?.cut(index)?;
+                Self::open(folder, genesis)
+            }
+            opened => opened,
+        }
+    }
+
+    /// The genesis, with every era that is on disk.
+    pub fn genesis(&self) -> Arc<Genesis> {
+        self.genesis.read().clone()
+    }
+
+    /// Syncs a handover that has been believed, and only then makes its era visible. One that is
+    /// not new is ignored. It blocks.
+    pub fn add(&self, handover: &Handover) -> Result<(), Error> {
+        let archive = self.archive.lock();
+        let mut genesis = Genesis::clone(&self.genesis());
+        if genesis.restore(handover) == Ok(true) {
+            archive.append(&[encode(handover)])?;
+            archive.seal()?;
+            let era = genesis.newest();
+            let validators = era.membership.committee().size();
+            let what = match handover {
+                Handover::Batch(_) => "the committee changes",
+                Handover::Rescue(_) => "the operators have rescued the mesh",
+            };
+            info!(era = era.number(), from = %era.first_epoch, validators, "{what}");
+            *self.genesis.write() = Arc::new(genesis);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,145 @@
+//! Runs what a validator and an observer have in common: the driver, the API, the protocol's
+//! queries and the upkeep of the data folder.
+
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::time::Duration;
+use std::{env, io, thread};
+
+use anyhow::{Result, anyhow};
+use tidemark_client::Server;
+use tidemark_protocol::{Machine, MakeSeat, ProcessSetup, Seats};
+use tidemark_store::Folder;
+use tidemark_types::api::Addresses;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{mpsc, oneshot};
+use tracing::info;
+
+use crate::driver::{Ending, Exits, drive};
+use crate::outbox::{Outbox, nap};
+use crate::queries::Queries;
+use crate::{Handle, api, upkeep};
+
+/// How many runs of old batches may wait for the disk.
+const WAITING_RUNS: usize = 8;
+
+/// The threads for input and output. Clients have threads of their own, so that no flood of them
+/// can delay a vote.
+pub struct Runtimes {
+    /// It runs on the thread that calls [`Process::run`].
+    pub network: Runtime,
+    clients: Runtime,
+}
+
+impl Runtimes {
+    pub fn new(api_threads: usize) -> io::Result<Self> {
+        let (mut network, mut clients) =
+            (Builder::new_current_thread(), Builder::new_multi_thread());
+        clients.worker_threads(api_threads).thread_name("api");
+        Ok(Self {
+            network: network.on_thread_park(nap).enable_all().build()?,
+            clients: clients.enable_all().build()?,
+        })
+    }
+
+    /// Opens the API's port.
+    pub fn listen(&self, address: SocketAddr, setting: &str) -> Result<TcpListener> {
+        let _entered = self.clients.enter();
+        listen(tidemark_http::listen, address, setting)
+    }
+}
+
+pub fn listen<S>(
+    bind: fn(SocketAddr) -> io::Result<S>,
+    address: SocketAddr,
+    setting: &str,
+) -> Result<S> {
+    bind(address).map_err(|error| {
+        anyhow!("cannot listen on {address} ({error}): free that port, or change `{setting}`")
+    })
+}
+
+/// A process whose ports and data folder are open.
+pub struct Process {
+    pub runtimes: Runtimes,
+    pub folder: Folder,
+    pub handle: Handle,
+    pub setup: ProcessSetup,
+    pub make: MakeSeat<Box<dyn Machine>>,
+    /// The links to peers. An observer has none.
+    pub outbox: Option<Outbox>,
+    pub log: Server,
+    pub api_port: TcpListener,
+    /// The URLs that the API publishes.
+    pub published: Option<Addresses>,
+}
+
+impl Process {
+    /// Runs until `stop` resolves or the disk fails. After a rescue it starts the program afresh.
+    pub fn run(self, stop: impl Future<Output = ()>) -> Result<()> {
+        let (Runtimes { network, clients }, handle) = (self.runtimes, &self.handle);
+        let (setup, make, folder) = (self.setup, self.make, &self.folder);
+        let threads = setup.workers;
+        let (serving, stop_serving) = oneshot::channel::<()>();
+        let api = clients.spawn(api::serve(
+            self.api_port,
+            handle.clone(),
+            self.published,
+            threads,
+            async { _ = stop_serving.await },
+        ));
+        let (old_batches, fetched) = mpsc::channel(WAITING_RUNS);
+        let exits = Exits {
+            outbox: self.outbox,
+            queries: Queries::new(handle.clone(), network.handle().clone(), self.log),
+            old_batches,
+        };
+
+        let outcome = thread::scope(|scope| {
+            let (driving, driver_ended) = oneshot::channel::<()>();
+            let driver = thread::Builder::new().name("driver".into());
+            let driver = driver.spawn_scoped(scope, || {
+                let _driving = driving;
+                let make = |recent, records| Seats::new(setup, recent, records, make);
+                match drive(folder, handle, &exits, threads, make)? {
+                    Ending::Stopped => Ok(()),
+                    Ending::MustRestart => Err(start_afresh()),
+                }
+            })?;
+            let kept_up = network.block_on(async {
+                let upkeep = upkeep::keep_up(handle.clone(), folder.path().into(), fetched);
+                tokio::select! {
+                    () = stop => info!("stopping"),
+                    _ = driver_ended => {}
+                    error = upkeep => return Err(error),
+                }
+                Ok(())
+            });
+            handle.inbox.close();
+            // A name lookup cannot be interrupted, and is not worth waiting for.
+            network.shutdown_background();
+            driver
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            Ok(kept_up?)
+        });
+
+        // The clients that were waiting have been refused by now. Let the API send them those
+        // replies before it stops.
+        drop(serving);
+        clients.block_on(api)?;
+        clients.shutdown_timeout(Duration::from_secs(1));
+        outcome
+    }
+}
+
+/// Replaces this process with a new run of the same command, and returns only if that fails. To the
+/// disk and to the peers, that is the same as a crash and a restart.
+fn start_afresh() -> anyhow::Error {
+    info!("starting afresh, to go on from the rescue");
+    let exec = |program| Command::new(program).args(env::args_os().skip(1)).exec();
+    let error = env::current_exe().map_or_else(|error| error, exec);
+    anyhow!("cannot start afresh after the rescue ({error}): start it again by hand")
+}

@@ -1,0 +1,121 @@
+//! Puts the protocol's questions to the anchor log and to other servers' public APIs, and leaves
+//! the answers in the driver's inbox. The protocol chooses whom to ask and what to believe. This
+//! module only bounds the size of each answer, and the time that it may take.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use tidemark_client::Server as Remote;
+use tidemark_protocol::{Query, Serve, Server, ShellInput};
+use tidemark_types::{Epoch, FinalBatch, News};
+use tokio::runtime;
+
+use crate::Handle;
+
+/// How many batches of a run are downloaded at a time. Each takes requests of its own.
+const AT_ONCE: usize = 4;
+/// A run of small batches ends after this long, so that the protocol need not wait for a full one.
+const LONGEST_RUN: Duration = Duration::from_millis(500);
+
+/// Carries out queries in the background.
+pub struct Queries {
+    handle: Handle,
+    runtime: runtime::Handle,
+    log: Remote,
+    /// The other servers, by URL. They are kept so that their connections are reused.
+    remotes: Mutex<BTreeMap<String, Remote>>,
+    in_flight: Mutex<Vec<(Server, Query)>>,
+}
+
+impl Queries {
+    pub fn new(handle: Handle, runtime: runtime::Handle, log: Remote) -> Arc<Self> {
+        Arc::new(Self {
+            handle,
+            runtime,
+            log,
+            remotes: Mutex::default(),
+            in_flight: Mutex::default(),
+        })
+    }
+
+    /// Starts a query, unless the same one is still unanswered.
+    pub fn ask(self: &Arc<Self>, asked: (Server, Query)) {
+        let mut in_flight = self.in_flight.lock();
+        if in_flight.contains(&asked) {
+            return;
+        }
+        in_flight.push(asked.clone());
+        let this = self.clone();
+        self.runtime.spawn(async move {
+            let answer = this.answer(asked.clone()).await;
+            this.in_flight.lock().retain(|it| *it != asked);
+            answer.into_iter().for_each(|it| this.handle.inbox.news(it));
+        });
+    }
+
+    async fn answer(&self, (server, query): (Server, Query)) -> Option<ShellInput> {
+        match query {
+            Query::News { after } => self.news(server, after).await,
+            Query::Batches(from) => {
+                let batches = self.batches(&server, from).await;
+                Some(ShellInput::Batches(server, from, batches))
+            }
+            Query::Amendments(missing) => {
+                let amendments = self.remote(&server)?.amendments(missing).await;
+                amendments.ok().map(ShellInput::Amendments)
+            }
+        }
+    }
+
+    async fn news(&self, server: Server, after: u64) -> Option<ShellInput> {
+        // The header comes first, so that the handovers reach at least as far as it does.
+        let remote = self.remote(&server)?;
+        let latest = remote.latest_header().await;
+        let handovers = remote.handovers(after).await.ok()?;
+        // A server that may be behind names no latest header. Its handovers are as good as any, but
+        // it has not told us how far the mesh is.
+        let teller = latest.is_ok().then_some(server);
+        let latest = latest.ok().flatten().map(|reply| Arc::new(reply.batch));
+        Some(ShellInput::News(teller, News { handovers, latest }))
+    }
+
+    /// The compact batches from an epoch on, up to the first that the server does not give.
+    async fn batches(&self, server: &Server, from: Epoch) -> Vec<Vec<u8>> {
+        let (started, mut batches) = (Instant::now(), Vec::new());
+        let epochs = (from.0..).take_while(|_| started.elapsed() < LONGEST_RUN);
+        let downloads = stream::iter(epochs).map(|epoch| self.batch(server, Epoch(epoch)));
+        let mut downloads = downloads.buffered(AT_ONCE);
+        while !Serve::is_full(&batches)
+            && let Some(Some(batch)) = downloads.next().await
+        {
+            batches.push(batch);
+        }
+        batches
+    }
+
+    async fn batch(&self, server: &Server, epoch: Epoch) -> Option<Vec<u8>> {
+        let remote = self.remote(server)?;
+        if *server == Server::Log {
+            let reply = remote.batch(epoch).await.ok()?;
+            return Some(FinalBatch::hollow(reply.batch, reply.results?).to_bytes());
+        }
+        // Only a header that a quorum has signed can say how large a download to allow.
+        let signed = remote.header(epoch).await.ok()??.batch;
+        signed.verify(&self.handle.history.genesis()).ok()?;
+        Some(remote.bytes_of(&signed).await.ok()?.into())
+    }
+
+    fn remote(&self, server: &Server) -> Option<Remote> {
+        let Server::Url(url) = server else {
+            return Some(self.log.clone());
+        };
+        let mut remotes = self.remotes.lock();
+        if !remotes.contains_key(url) {
+            remotes.insert(url.clone(), Remote::at(url).ok()?);
+        }
+        remotes.get(url).cloned()
+    }
+}

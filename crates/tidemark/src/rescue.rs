@@ -1,0 +1,165 @@
+//! The `tidemark rescue` commands, by which operators restart a mesh that has lost too many disks.
+//! Each operator runs `sign`, and then anyone runs `submit` on all their files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidemark_types::{Domain, Genesis, Handover, Rescue, SignedRescue};
+
+use crate::config::ValidatorFlags;
+use crate::mesh::MeshArgs;
+use crate::output::{OutputArgs, read, write_json};
+
+/// Restart the mesh from the anchor log, after a third or more of the validators lost their disks
+/// at once.
+#[derive(clap::Subcommand)]
+pub enum RescueCommand {
+    Sign(Box<Sign>),
+    Submit(Submit),
+}
+
+impl RescueCommand {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Sign(args) => args.run().await,
+            Self::Submit(args) => args.run().await,
+        }
+    }
+}
+
+/// Sign the rescue for a stopped validator, which then votes no more until the rescue is submitted.
+#[derive(clap::Args)]
+pub struct Sign {
+    /// The file to write, for whoever submits the rescue.
+    file: PathBuf,
+    /// Which rescue of this network it is.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    number: u64,
+    /// Sign it. Without this, the command only explains what may be lost.
+    #[arg(long)]
+    accept_the_risk: bool,
+    #[command(flatten)]
+    flags: ValidatorFlags,
+    #[command(flatten)]
+    output: OutputArgs,
+}
+
+impl Sign {
+    async fn run(self) -> Result<()> {
+        ensure!(
+            self.accept_the_risk,
+            "a rescue keeps every anchored batch and gives up the rest: a receipt for a later epoch \
+             is honoured only if some disk still has its submission, a batch that was final but not \
+             anchored may be replaced, and a recent submission may be listed again, as late. Once \
+             you sign, this validator votes no more until the rescue happens. Agree on it with the \
+             other operators (docs/operators.md), then repeat this with --accept-the-risk"
+        );
+        let signed = tidemark_node::sign_rescue(&self.flags.resolve()?, self.number).await?;
+        write_json(&self.file, &signed)?;
+        let (next, file) = (signed.rescue.first_epoch(), self.file.display());
+        let text = format!(
+            "Signed the rescue that goes on from epoch {next}. Send {file} to whoever runs \
+             `tidemark rescue submit`."
+        );
+        let json = json!({ "next": next, "era": signed.rescue.era, "file": self.file });
+        self.output.show(&json, text)
+    }
+}
+
+/// Give the operators' files to the anchor log. Once it takes them, the rescue has happened.
+#[derive(clap::Args)]
+pub struct Submit {
+    /// The files from `rescue sign`.
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// Go on with a quorum's signatures, although some operators have not signed.
+    #[arg(long)]
+    without_the_rest: bool,
+    #[command(flatten)]
+    mesh: MeshArgs,
+    #[command(flatten)]
+    output: OutputArgs,
+}
+
+impl Submit {
+    async fn run(self) -> Result<()> {
+        let client = self.mesh.client().await?;
+        let (eras, due) = tidemark_node::draft_rescue(client.anchor(), client.genesis()).await?;
+        let copies = self.files.iter().map(|path| {
+            let copy = serde_json::from_slice::<SignedRescue>(&read(path)?).ok();
+            let is_signed = |copy: &SignedRescue| {
+                let (hash, mut signatures) = (copy.rescue.hash(), copy.signatures.iter());
+                signatures.all(|it| it.key.verify(&eras, Domain::Rescue, &hash, &it.signature))
+            };
+            let invalid = || format!("{} is not a signed rescue of this network", path.display());
+            copy.filter(is_signed).with_context(invalid)
+        });
+        let copies = copies.collect::<Result<Vec<_>>>()?;
+        let is_taken = |rescue: &Rescue| {
+            let mut handovers = eras.handovers_after(0);
+            handovers.any(|it| matches!(it, Handover::Rescue(it) if it.rescue == *rescue))
+        };
+        let rescue = match copies.iter().find(|copy| is_taken(&copy.rescue)) {
+            Some(copy) => copy.rescue.clone(),
+            None => {
+                let signed = self.gather(&eras, due, copies)?;
+                client.anchor().offer_rescue(&signed).await?;
+                signed.rescue
+            }
+        };
+        let next = rescue.first_epoch();
+        let text = format!(
+            "The anchor log has taken the rescue, and the mesh goes on from epoch {next}. Every \
+             operator may now start their validator. Save the log's /v1/handovers."
+        );
+        self.output
+            .show(&json!({ "next": next, "era": rescue.era }), text)
+    }
+
+    /// Joins the signatures on the rescue that is due, if they are enough.
+    fn gather(
+        &self,
+        eras: &Genesis,
+        due: Rescue,
+        copies: Vec<SignedRescue>,
+    ) -> Result<SignedRescue> {
+        let files = self.files.iter().zip(&copies);
+        let stale = files.filter(|(_, copy)| copy.rescue != due);
+        let stale: Vec<_> = stale.map(|(path, _)| path.display().to_string()).collect();
+        ensure!(
+            stale.is_empty(),
+            "the anchor log now needs epoch {}, and has moved on since these were signed: {}. \
+             Their operators must run `tidemark rescue sign` again",
+            due.first_epoch(),
+            stale.join(", ")
+        );
+        let approvals = copies.into_iter().flat_map(|copy| copy.signatures);
+        let approvals: BTreeMap<_, _> = approvals.map(|it| (it.key, it)).collect();
+
+        let oldest = eras.at(due.first_epoch()).number();
+        let at_work = eras.eras().iter().filter(|era| era.number() >= oldest);
+        let members = at_work.flat_map(|era| &era.membership.council().validators);
+        let missing = members.filter(|member| !approvals.contains_key(&member.key));
+        let missing = Vec::from_iter(BTreeSet::from_iter(missing.map(|it| &*it.name))).join(", ");
+
+        let signed = SignedRescue {
+            rescue: due,
+            signatures: approvals.into_values().collect(),
+        };
+        let lacks = signed.lacks(eras)?;
+        ensure!(
+            lacks == 0,
+            "the rescue needs {lacks} more signatures at the least. These have not signed: {missing}"
+        );
+        ensure!(
+            missing.is_empty() || self.without_the_rest,
+            "a quorum has signed, but these have not: {missing}. A final batch that only their \
+             disks hold will be replaced, a receipt whose submission only their disks hold may be \
+             broken, and any of them that lost a disk must recover before it votes. Wait for them, \
+             or repeat this with --without-the-rest"
+        );
+        Ok(signed)
+    }
+}

@@ -1,0 +1,209 @@
+//! Batches that were final but not anchored, and that a rescue replaced. They still bear a quorum's
+//! signatures, and a liar may have kept them.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::Path;
+use axum::http::StatusCode;
+use axum::routing::get;
+use tidemark_client::{Directory, Error, Server};
+use tidemark_lab::mesh::Node;
+use tidemark_types::api::{BatchReply, Offer, RequestCode};
+use tidemark_types::{Epoch, FinalBatch};
+use tokio::time::sleep;
+
+use crate::observer::Observer;
+use crate::rig::{EPOCH, Rig, VALIDATORS, until};
+
+/// The chain of batches as it was before a rescue.
+struct OldChain {
+    batches: Arc<[FinalBatch]>,
+    /// The rescue replaced the batches from this epoch on.
+    replaced_from: Epoch,
+}
+
+impl OldChain {
+    /// Makes some batches final while the anchor log is down, and returns the last epoch of those.
+    async fn outrun_the_anchor_log(rig: &Rig) -> Epoch {
+        rig.save().await;
+        rig.mesh.kill(&[Node::Anchor]);
+        let last = rig.receipt().await.deadline().plus(6);
+        rig.until_final(3, last).await;
+        last
+    }
+
+    /// Three validators lose their disks, and rescue the mesh without the fourth, which alone holds
+    /// the batches up to `last`. No validator is running afterwards.
+    async fn replace(rig: &Rig, last: Epoch) -> Self {
+        let mut batches = Vec::new();
+        for epoch in (0..=last.0).map(Epoch) {
+            let bytes = rig.server(3).batch_bytes(epoch).await.unwrap();
+            batches.push(FinalBatch::from_untrusted(rig.client.genesis(), &bytes).unwrap());
+        }
+        rig.mesh.kill(&VALIDATORS);
+        rig.wipe(&VALIDATORS[..3]);
+        rig.resume_anchor().await;
+        rig.rescue(&VALIDATORS[..3]);
+        let replaced_from = Epoch(rig.anchored().await.len() as u64);
+        assert!(replaced_from.plus(6) <= last);
+        Self {
+            batches: batches.into(),
+            replaced_from,
+        }
+    }
+
+    async fn make(rig: &Rig) -> Self {
+        Self::replace(rig, Self::outrun_the_anchor_log(rig).await).await
+    }
+
+    /// Offers the whole chain to the anchor log, which must take none of the replaced batches.
+    async fn assert_refused_by_the_anchor_log(&self, rig: &Rig) {
+        let (log, offers) = (rig.client.anchor(), self.batches.iter().map(Offer::from));
+        let answer = log.offer(&Vec::from_iter(offers)).await;
+        assert!(
+            matches!(&answer, Err(Error::Problem(it)) if it.is(RequestCode::InvalidBatch)),
+            "{answer:?}"
+        );
+        assert!(!self.has_fooled(log).await);
+        assert_eq!(log.anchor_status().await.unwrap().rivals, 0);
+    }
+
+    /// Whether a server gives any of the replaced batches.
+    async fn has_fooled(&self, server: &Server) -> bool {
+        for batch in &self.batches[self.replaced_from.0 as usize..] {
+            let given = server.header(batch.epoch()).await.ok().flatten();
+            if given.is_some_and(|it| it.batch.header == *batch.header()) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Starts a server that says that this chain is the whole truth, and returns its URL.
+    fn serve(&self) -> String {
+        let batches = self.batches.clone();
+        let find = move |epoch: String| {
+            let batch = epoch
+                .parse()
+                .map_or(batches.last(), |it: usize| batches.get(it));
+            batch.cloned().ok_or(StatusCode::NOT_FOUND)
+        };
+        let (for_header, for_bytes) = (find.clone(), find);
+        let header = async move |Path(epoch)| {
+            let reply = |it: FinalBatch| BatchReply::new((*it.signed).clone(), None);
+            for_header(epoch).map(|it| serde_json::to_string(&reply(it)).unwrap())
+        };
+        let bytes = async move |Path(epoch)| for_bytes(epoch).map(|it| it.to_bytes());
+        let router = Router::new()
+            .route("/v1/handovers", get("[]"))
+            .route("/v1/batches/{epoch}", get(header))
+            .route("/v1/batches/{epoch}/binary", get(bytes));
+        let listener = tidemark_http::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (limits, never) = (Default::default(), std::future::pending());
+        tokio::spawn(tidemark_http::serve(listener, router, limits, drop, never));
+        url
+    }
+}
+
+#[tokio::test]
+async fn they_fool_neither_the_anchor_log_nor_a_validator_that_holds_them_and_did_not_sign() {
+    let rig = Rig::start().await;
+    let old = OldChain::make(&rig).await;
+    old.assert_refused_by_the_anchor_log(&rig).await;
+
+    // It starts first, so that it offers the log its batches before anyone else has any.
+    rig.launch(&VALIDATORS[3..]);
+    sleep(4 * EPOCH).await;
+    rig.resume(&VALIDATORS[..3]).await;
+    rig.mesh.kill(&VALIDATORS[..1]);
+    let last = rig.save().await.deadline();
+    rig.assert_has_history_until(&rig.server(3), last).await;
+    old.assert_refused_by_the_anchor_log(&rig).await;
+    assert_eq!(rig.mesh.deaths(), [""; 0]);
+}
+
+#[tokio::test]
+async fn they_fool_neither_an_observer_that_held_them_nor_a_new_one_that_asks_a_liar_first() {
+    let rig = Rig::start().await;
+    let veteran = Observer::start(&rig, "veteran", &[]).await;
+    let last = OldChain::outrun_the_anchor_log(&rig).await;
+    let held = async || veteran.server.header(last).await.ok()?;
+    until("the observer to hold them", held).await;
+    let old = OldChain::replace(&rig, last).await;
+
+    let novice = Observer::launch(&rig, "novice", &["--from", &old.serve()]);
+    sleep(10 * EPOCH).await;
+    for observer in [&veteran, &novice] {
+        assert!(!old.has_fooled(&observer.server).await);
+    }
+    rig.resume(&VALIDATORS).await;
+    let last = rig.save().await.deadline();
+    for observer in [&veteran, &novice] {
+        observer.until_whole().await;
+        rig.assert_has_history_until(&observer.server, last).await;
+    }
+}
+
+#[tokio::test]
+async fn they_do_not_fool_a_wiped_validator_that_reaches_only_liars_for_a_while() {
+    let rig = Rig::start().await;
+    let old = OldChain::make(&rig).await;
+    rig.resume(&VALIDATORS).await;
+    rig.save().await;
+
+    let liars = rig.folder.path().join("liars.json");
+    let directory = Directory {
+        validators: vec![old.serve(); 4],
+        ..rig.mesh.directory.clone()
+    };
+    directory.save(&liars).unwrap();
+    let others = [Node::Anchor, VALIDATORS[1], VALIDATORS[2], VALIDATORS[3]];
+    let pause = |paused| others.map(|node| rig.mesh.set_paused(node, paused).unwrap());
+    rig.wipe(&VALIDATORS[..1]);
+    pause(true);
+    let settings = [("TIDEMARK_DIRECTORY", liars.as_os_str())];
+    rig.mesh.launch_with(VALIDATORS[0], &settings).unwrap();
+    for _ in 0..10 {
+        sleep(EPOCH).await;
+        assert!(!old.has_fooled(&rig.server(0)).await);
+    }
+
+    pause(false);
+    rig.resume(&[]).await;
+    rig.mesh.kill(&[VALIDATORS[1]]);
+    let last = rig.save().await.deadline();
+    rig.assert_has_history_until(&rig.server(0), last).await;
+}
+
+#[tokio::test]
+async fn a_wiped_anchor_log_is_refilled_across_a_rescue_and_with_saved_handovers_no_liar_is_quicker()
+ {
+    let rig = Rig::start().await;
+    let old = OldChain::make(&rig).await;
+    rig.resume(&VALIDATORS).await;
+    rig.save().await;
+    let (before, saved) = (rig.anchored().await, rig.folder.path().join("saved.json"));
+    let handovers = rig.mesh.get(Node::Anchor, "/v1/handovers").await.unwrap();
+    fs::write(&saved, &handovers).unwrap();
+    let is_refilled = async || rig.anchored().await.starts_with(&before).then_some(());
+
+    rig.wipe(&[Node::Anchor]);
+    rig.resume_anchor().await;
+    until("a refill", is_refilled).await;
+    let refilled = rig.mesh.get(Node::Anchor, "/v1/handovers").await;
+    assert_eq!(refilled.unwrap(), handovers);
+
+    rig.mesh.kill(&VALIDATORS);
+    rig.wipe(&[Node::Anchor]);
+    let settings: [(_, &OsStr); 1] = [("TIDEMARK_HANDOVERS", saved.as_ref())];
+    rig.mesh.launch_with(Node::Anchor, &settings).unwrap();
+    rig.until_ready(Node::Anchor).await;
+    old.assert_refused_by_the_anchor_log(&rig).await;
+    rig.resume(&VALIDATORS).await;
+    until("a refill", is_refilled).await;
+    rig.save().await;
+}

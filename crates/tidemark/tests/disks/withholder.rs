@@ -1,0 +1,140 @@
+//! A lying validator that runs in the test's own process. It follows the protocol, except that it
+//! never offers a batch to the anchor log, and can be told to keep its signatures and its batches
+//! from its peers.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::JoinHandle;
+
+use tidemark_node::Config;
+use tidemark_protocol::{
+    Disk, Input, Machine, MachineStatus, Message, Now, Step, Unsynced, VERSION, Validator, Writes,
+};
+use tidemark_types::api::State;
+use tidemark_types::{Claim, Evidence};
+use tokio::sync::oneshot;
+
+use crate::rig::{Rig, VALIDATORS, until};
+
+pub struct Liar {
+    orders: Arc<Orders>,
+    stop: oneshot::Sender<()>,
+    thread: JoinHandle<()>,
+}
+
+#[derive(Default)]
+struct Orders {
+    withholds: AtomicBool,
+    /// It will begin to withhold when it first signs a run of gaps.
+    waits_for_gaps: AtomicBool,
+}
+
+impl Liar {
+    /// Takes over a validator's key, disk and ports.
+    pub async fn replacing(rig: &Rig, index: u8) -> Self {
+        let node = VALIDATORS[usize::from(index)];
+        rig.mesh.kill(&[node]);
+        let (honest, file) = (rig.config(node), rig.mesh.network.config(node));
+        let config = Config {
+            genesis: file.with_file_name(&honest.genesis),
+            key: file.with_file_name(&honest.key),
+            coin_share: file.with_file_name(&honest.coin_share),
+            data_dir: file.with_file_name(&honest.data_dir),
+            directory: None,
+            anchor: "http://127.0.0.1:9".into(),
+            ..honest
+        };
+        let (orders, (stop, stopped)) = (Arc::<Orders>::default(), oneshot::channel());
+        let shared = orders.clone();
+        let make = move |setup, recent, records| Withholder {
+            validator: Validator::new(setup, recent, records),
+            orders: shared.clone(),
+        };
+        let thread = std::thread::spawn(move || {
+            tidemark_node::run_machine(&config, VERSION, make, async { _ = stopped.await }).unwrap()
+        });
+        let is_ready = async || (rig.state(index).await? == State::Ready).then_some(());
+        until("the liar to start", is_ready).await;
+        Self {
+            orders,
+            stop,
+            thread,
+        }
+    }
+
+    pub fn withhold(&self) {
+        self.orders.withholds.store(true, SeqCst);
+    }
+
+    pub fn withhold_from_the_next_gaps(&self) {
+        self.orders.waits_for_gaps.store(true, SeqCst);
+    }
+
+    pub fn is_withholding(&self) -> bool {
+        self.orders.withholds.load(SeqCst)
+    }
+
+    pub fn stop(self) {
+        drop(self.stop);
+        self.thread.join().unwrap();
+    }
+}
+
+struct Withholder {
+    validator: Validator,
+    orders: Arc<Orders>,
+}
+
+/// Catches a step's writes, so that its output can be changed.
+struct Pocket(Writes);
+
+impl Disk for Pocket {
+    type Error = Infallible;
+
+    fn sync(&mut self, writes: &Writes) -> Result<(), Infallible> {
+        self.0 = writes.clone();
+        Ok(())
+    }
+}
+
+impl Machine for Withholder {
+    fn handle(&mut self, now: Now, input: Input) {
+        self.validator.handle(now, input);
+    }
+
+    fn step(&mut self, now: Now) -> Step {
+        let (step, mut pocket) = (self.validator.step(now), Pocket(Writes::default()));
+        let Ok(mut output) = step.unsynced.sync(&mut pocket);
+        let Orders {
+            withholds,
+            waits_for_gaps,
+        } = &*self.orders;
+        for envelope in &mut output.packets {
+            envelope.packet.messages.retain(|message| {
+                let Message::BatchSignatures(signatures) = message else {
+                    return true;
+                };
+                withholds.fetch_or(signatures.len() > 1 && waits_for_gaps.load(SeqCst), SeqCst);
+                !withholds.load(SeqCst)
+            });
+        }
+        output.serves.retain(|_| !withholds.load(SeqCst));
+        Step {
+            unsynced: Unsynced::new(pocket.0, output),
+            ..step
+        }
+    }
+
+    fn status(&self, now: Now) -> MachineStatus {
+        self.validator.status(now)
+    }
+
+    fn holds(&self, claim: &Claim) -> bool {
+        self.validator.holds(claim)
+    }
+
+    fn evidence(&self) -> Vec<Evidence> {
+        self.validator.evidence()
+    }
+}
