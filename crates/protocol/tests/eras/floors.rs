@@ -26,7 +26,11 @@ fn gaps_that_only_a_liar_holds_do_not_strand_a_validator_that_is_far_behind() {
     world.start(&[1, 2, LIAR]);
     world.run_until(|it| it.hosts[LIAR].data.next() > it.hosts[1].data.next().plus(10));
 
-    // Validator 0 wakes while it can reach only the liar and the anchor log.
+    // Validator 0 wakes while it can reach only the liar and the anchor log. The liar shows its last
+    // gap, and gives only the first of the four that voting would need after that.
+    let end = world.hosts[LIAR].data.next();
+    let is_given = |epoch: &_, _: &mut _| [end.minus(4), end.minus(1)].contains(epoch);
+    world.hosts[LIAR].data.archive.retain(is_given);
     world.stop(&[1, 2]);
     world.start(&[0]);
     world.run_for(5);

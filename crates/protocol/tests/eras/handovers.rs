@@ -26,16 +26,19 @@ fn try_to_revive_the_first_era(next: &[usize]) {
     world.http = false;
     world.wipe(&[wiped]);
     (world.hosts[liar].data, world.hosts[liar].secrets) = liars_copy;
-    // The liar says that it has no batch, and starts whether or not its peers have forgotten.
-    world.tamper = Box::new(move |from, to, message| {
-        if let Message::Recalled(answer) = message {
-            answer.latest.take_if(|_| from == liar);
-            answer.forgotten &= to != liar;
-        }
-        true
-    });
+    // The liar says that it has no batch, and starts whether or not its peers have forgotten. It
+    // gives its batches only once the wiped validator has decided how long to sit out.
     world.start(&[asleep, wiped, liar]);
-    world.run_for(10);
+    for gives_batches in [false, true] {
+        world.tamper = Box::new(move |from, to, message| {
+            if let Message::Recalled(answer) = message {
+                answer.latest.take_if(|_| from == liar);
+                answer.forgotten &= to != liar;
+            }
+            gives_batches || !matches!(message, Message::Batches(_))
+        });
+        world.run_for(5);
+    }
     world.assert_agrees_with_log(asleep);
 }
 
