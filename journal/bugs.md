@@ -273,3 +273,5 @@ What was wrong, how it was found, and what changed.
   beat. The desk packed in order of arrival, and a liar's key always had some waiting. When room is short, it now packs first for those with least in the lane.
 - **The audit took a receipt for one given without a quorum** (1 of a million seeds), when the submission was sent and acked in the millisecond in which the
   quorum was lost. Work must now begin after that millisecond.
+- **A deleted coin share could be rebuilt from the validator's lasting key and the ceremony's public files** (a hostile review, never released).
+  Each ceremony now has a random secret, which is erased when the share is written.

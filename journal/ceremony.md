@@ -22,11 +22,18 @@ and can wait, so a step fails and names who is missing, and no share is ever pub
 then hold up the founding, but only by name, and the rest can start again without them.
 
 The library keeps a dealer's state in memory between steps. Rather than save it, we derive each
-operator's polynomial and sealing key from its one secret key and the set of cards. A step is then a
-pure function of public files: there is no second secret to lose, and a lost share can be computed
-again. The price is that a stolen key also gives away its share, and the polynomial that it dealt;
-the key and the share lie side by side on the validator anyway, and the other dealers' polynomials
-keep the coin secret.
+operator's polynomial and sealing key from one secret and the set of cards, so a step is a pure
+function of that secret and the public files.
+
+**A wrong guess.** At first that secret was the validator's lasting key: there was no second secret to
+lose, and a lost share could be computed again. But then deleting a share ends nothing, and whoever
+later holds a quorum of keys has the coin of every era. Now `ceremony card` makes 32 random bytes.
+
+That secret could be erased with its share, when the era ends, or as soon as the share is written. We
+chose the second. The validator then has one file to erase, and need not know which ceremony made which
+coin. Keeping both would not have made a loss rarer, since they lie in one folder. The share gets its
+name only after the secret is gone, so no crash leaves a validator with both. The price is that a
+share must be backed up.
 
 ## Cost
 

@@ -5,8 +5,8 @@ use commonware_cryptography::ed25519;
 use serde::{Deserialize, Serialize};
 use tidemark_types::{PublicKey, SecretKey, Signature};
 
-use crate::Error;
 use crate::secrets::{self, Secrets};
+use crate::{CeremonySecret, Error};
 
 const TAG: &str = "tidemark/v1/card";
 
@@ -18,7 +18,8 @@ pub struct Card {
     pub name: String,
     /// The validator's Ed25519 key.
     pub key: PublicKey,
-    /// The X25519 key with which other operators encrypt this operator's shares.
+    /// The X25519 key with which other operators encrypt this operator's shares. It is new for
+    /// each ceremony.
     pub sealing_key: PublicKey,
     /// The signature by `key` on the name and the sealing key.
     pub signature: Signature,
@@ -26,9 +27,9 @@ pub struct Card {
 
 impl Card {
     /// Makes and signs the card for the holder of `key`.
-    pub fn new(name: &str, key: &SecretKey) -> Result<Self, Error> {
+    pub fn new(name: &str, key: &SecretKey, secret: &CeremonySecret) -> Result<Self, Error> {
         check_name(name)?;
-        let secrets = Secrets::of(key);
+        let secrets = Secrets::of(key, secret);
         let sealing_key = secrets.sealing_key();
         let signature = secrets.sign(TAG, &(name, sealing_key));
         Ok(Self {

@@ -11,27 +11,30 @@
 //! | [`Operator::deal`] | card | a commitment, and a share encrypted for each operator |
 //! | [`Operator::accept`] | [`Dealing`] | an ack of each dealer's share |
 //! | [`Operator::close`] | [`Acceptance`] | the acks of its own dealing |
-//! | [`Operator::finish`] | [`Dealing`] and [`Closing`] | nothing: it has the coin's public key and its share |
+//! | [`Operator::finish`] | [`Dealing`] and [`Closing`] | nothing: it has its share |
 //!
 //! The library can finish without some operators, by revealing their shares. We never use that,
 //! because founding a network can wait. Instead a step fails and names whose file is missing or
 //! wrong, so no share is ever public.
 //!
-//! Every secret here is derived from the operator's key and the roster. So a step keeps no state,
-//! running it twice gives the same file, and a lost share can be recomputed from the operator's key
-//! and the public files.
+//! Each operator makes one random [`CeremonySecret`] with its card, and derives the rest from that
+//! and the roster. So running a step twice gives the same file. Once that secret is erased, the
+//! operator's key and the public files no longer give its share.
 
 mod card;
+mod fingerprint;
 mod letter;
 mod operator;
 mod roster;
 mod secrets;
 
 pub use card::Card;
+pub use fingerprint::{fingerprint, fingerprint_for};
 pub use letter::{Acceptance, Closing, Dealing, Letter, LetterBody};
-pub use operator::{CeremonyOutput, Operator};
+pub use operator::Operator;
 use rayon::prelude::*;
 pub use roster::Roster;
+pub use secrets::CeremonySecret;
 use tidemark_types::{GenesisError, SecretKey};
 
 /// Why a step cannot be taken.
@@ -44,6 +47,8 @@ pub enum Error {
     Size(#[from] GenesisError),
     #[error("this key is on none of the cards")]
     Stranger,
+    #[error("your card was made with another secret")]
+    OtherSecret,
     #[error("{}", .0.iter().map(Blame::to_string).collect::<Vec<_>>().join("; "))]
     Blame(Vec<Blame>),
 }
@@ -85,6 +90,7 @@ pub struct CeremonyCoin {
 }
 
 /// Runs a whole ceremony in this process. It is for test networks, whose keys are all in one place.
+/// Each key serves as its own ceremony secret, so the same keys always give the same shares.
 ///
 /// # Panics
 ///
@@ -109,23 +115,25 @@ fn rehearse(keys: &[SecretKey]) -> Result<CeremonyCoin, Error> {
 
     let mut keys = keys.to_vec();
     keys.sort_by_key(SecretKey::public);
+    let secret = |key: &SecretKey| CeremonySecret(key.seed());
     let cards = keys
         .iter()
         .enumerate()
-        .map(|(index, key)| Card::new(&index.to_string(), key));
+        .map(|(index, key)| Card::new(&index.to_string(), key, &secret(key)));
     let roster = Roster::new(cards.collect::<Result<_, _>>()?)?;
-    let operators = keys.iter().map(|key| Operator::new(&roster, key));
+    let operators = keys
+        .iter()
+        .map(|key| Operator::new(&roster, key, &secret(key)));
     let operators = operators.collect::<Result<Vec<_>, _>>()?;
 
     let dealings = post(&roster, &operators, |operator| Ok(operator.deal()))?;
     let acceptances = post(&roster, &operators, |operator| operator.accept(&dealings))?;
     let closings = post(&roster, &operators, |operator| operator.close(&acceptances))?;
-    let outcomes = operators
+    let shares = operators
         .par_iter()
         .map(|operator| operator.finish(&dealings, &closings));
-    let outcomes = outcomes.collect::<Result<Vec<_>, _>>()?;
     Ok(CeremonyCoin {
-        public: outcomes[0].coin.clone(),
-        shares: outcomes.into_iter().map(|outcome| outcome.share).collect(),
+        public: roster.coin(&closings)?,
+        shares: shares.collect::<Result<_, _>>()?,
     })
 }

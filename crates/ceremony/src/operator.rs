@@ -4,7 +4,7 @@
 use chacha20poly1305::{Nonce, aead::Aead};
 use commonware_codec::{Copying, DecodeExt, Encode};
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::{
-    self as dkg, Dealer, DealerPrivMsg, DealerPubMsg, Failure, FinalizeError, Logs, Player,
+    Dealer, DealerPrivMsg, DealerPubMsg, Player,
 };
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use commonware_cryptography::ed25519;
@@ -14,7 +14,10 @@ use tidemark_types::{Hash, SecretKey};
 
 use crate::roster::blame;
 use crate::secrets::Secrets;
-use crate::{Acceptance, Closing, Dealing, Error, FileProblem, Letter, LetterBody, Roster, letter};
+use crate::{
+    Acceptance, CeremonySecret, Closing, Dealing, Error, FileProblem, Letter, LetterBody, Roster,
+    letter,
+};
 
 /// One member of a roster, with its secrets.
 pub struct Operator<'a> {
@@ -23,28 +26,24 @@ pub struct Operator<'a> {
     secrets: Secrets,
 }
 
-/// One operator's result of a ceremony.
-pub struct CeremonyOutput {
-    /// The coin's public polynomial, the same for everyone.
-    pub coin: Vec<u8>,
-    /// This operator's secret share.
-    pub share: Vec<u8>,
-}
-
 type Shares = Vec<(ed25519::PublicKey, DealerPrivMsg)>;
 
 impl<'a> Operator<'a> {
-    /// The member of the roster that holds this key.
-    pub fn new(roster: &'a Roster, key: &SecretKey) -> Result<Self, Error> {
-        let index = roster
-            .cards()
-            .iter()
-            .position(|card| card.key == key.public())
-            .ok_or(Error::Stranger)?;
+    /// The member of the roster whose card was made with this key and this secret.
+    pub fn new(
+        roster: &'a Roster,
+        key: &SecretKey,
+        secret: &CeremonySecret,
+    ) -> Result<Self, Error> {
+        let (index, card) = roster.card_of(&key.public())?;
+        let secrets = Secrets::of(key, secret);
+        if secrets.sealing_key() != card.sealing_key {
+            return Err(Error::OtherSecret);
+        }
         Ok(Self {
             roster,
             index,
-            secrets: Secrets::of(key),
+            secrets,
         })
     }
 
@@ -91,25 +90,14 @@ impl<'a> Operator<'a> {
         ))
     }
 
-    /// Step 4: adds up the dealings, to get the coin's public key and this operator's share.
-    pub fn finish(
-        &self,
-        dealings: &[Dealing],
-        closings: &[Closing],
-    ) -> Result<CeremonyOutput, Error> {
+    /// Step 4: adds up the dealings, to get this operator's share of [the coin](Roster::coin).
+    pub fn finish(&self, dealings: &[Dealing], closings: &[Closing]) -> Result<Vec<u8>, Error> {
         let mut player = self.player();
         self.receive(&mut player, dealings)?;
-        let mut logs = Logs::<_, _, N3f1>::new(self.roster.info.clone());
-        for (dealer, Closing(log)) in self.roster.identities.iter().zip(closings) {
-            logs.record(dealer.clone(), log.clone());
-        }
-        match player.finalize(&mut rand::rng(), logs, &Sequential) {
-            Ok((output, share)) => Ok(CeremonyOutput {
-                coin: output.public().encode().to_vec(),
-                share: share.encode().to_vec(),
-            }),
-            Err(error) => Err(self.culprits(&error)),
-        }
+        let (_, share) = player
+            .finalize(&mut rand::rng(), self.roster.logs(closings), &Sequential)
+            .map_err(|error| self.roster.culprits(&error))?;
+        Ok(share.encode().to_vec())
     }
 
     fn dealer(
@@ -183,28 +171,6 @@ impl<'a> Operator<'a> {
             .map(|(dealer, dealing)| ack(dealer, dealing).ok_or(FileProblem::Wrong));
         blame(cards, Dealing::FILE, acks)
     }
-
-    fn culprits(&self, error: &FinalizeError<ed25519::PublicKey>) -> Error {
-        let guilty = |key: &ed25519::PublicKey| match error {
-            FinalizeError::Failure(Failure::InsufficientLogs { faults, .. }) => {
-                faults.get_value(key).is_some()
-            }
-            // The dealer's closing is for a different dealing than the one that it sent us.
-            FinalizeError::Error(dkg::Error::InvalidPersistedDealing { dealer }) => {
-                *dealer == format!("{key:?}")
-            }
-            _ => false,
-        };
-        let verdicts = self.roster.identities.iter().map(|key| {
-            if guilty(key) {
-                Err(FileProblem::Wrong)
-            } else {
-                Ok(())
-            }
-        });
-        blame(self.roster.cards(), Closing::FILE, verdicts)
-            .expect_err("with every letter at hand, only a dealer's fault can stop the last step")
-    }
 }
 
 #[cfg(test)]
@@ -221,11 +187,11 @@ mod tests {
         let cards = ["ash", "birch", "cedar", "elm"]
             .iter()
             .zip(&keys)
-            .map(|(name, key)| Card::new(name, key).unwrap());
+            .map(|(name, key)| Card::new(name, key, &CeremonySecret(key.seed())).unwrap());
         let roster = Roster::new(cards.collect()).unwrap();
         let operators: Vec<_> = keys
             .iter()
-            .map(|key| Operator::new(&roster, key).unwrap())
+            .map(|key| Operator::new(&roster, key, &CeremonySecret(key.seed())).unwrap())
             .collect();
 
         let mut letters: Vec<_> = operators

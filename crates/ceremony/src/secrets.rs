@@ -1,5 +1,5 @@
-//! The secrets that an operator derives from its validator key: one to sign letters, one to encrypt
-//! shares, and one to seed its polynomial.
+//! An operator's secrets in a ceremony. Its lasting key only signs. What encrypts its shares and
+//! seeds its polynomial comes from a [`CeremonySecret`], so the key gives neither away.
 //!
 //! Signatures here cover a tag of their own. They cannot cover the genesis hash as others do,
 //! because there may be no genesis yet.
@@ -13,6 +13,10 @@ use rand_chacha::ChaCha20Rng;
 use tidemark_types::{Hash, PublicKey, SecretKey, Signature, encode};
 use x25519_dalek::StaticSecret;
 
+/// The random secret that an operator makes for one ceremony, and erases once it has its share.
+/// With the public files, it is enough to compute that share.
+pub struct CeremonySecret(pub [u8; 32]);
+
 pub(crate) struct Secrets {
     pub(crate) signer: ed25519::PrivateKey,
     sealing: StaticSecret,
@@ -20,12 +24,11 @@ pub(crate) struct Secrets {
 }
 
 impl Secrets {
-    pub(crate) fn of(key: &SecretKey) -> Self {
-        let seed = key.seed();
+    pub(crate) fn of(key: &SecretKey, CeremonySecret(secret): &CeremonySecret) -> Self {
         Self {
-            signer: DecodeExt::decode(Copying(&seed)).expect("any 32 bytes are a seed"),
-            sealing: Hash::tagged("tidemark/v1/sealing-secret", &seed).0.into(),
-            dealing: Hash::tagged("tidemark/v1/dealing-secret", &seed),
+            signer: DecodeExt::decode(Copying(&key.seed())).expect("any 32 bytes are a seed"),
+            sealing: Hash::tagged("tidemark/v1/sealing-secret", secret).0.into(),
+            dealing: Hash::tagged("tidemark/v1/dealing-secret", secret),
         }
     }
 

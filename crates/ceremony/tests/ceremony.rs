@@ -6,7 +6,9 @@ use commonware_codec::{Copying, Decode, DecodeExt};
 use commonware_cryptography::bls12381::primitives::group::Share;
 use commonware_cryptography::bls12381::primitives::sharing::{ModeVersion, Sharing};
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
-use tidemark_ceremony::{Acceptance, Card, Dealing, Error, Operator, Roster, in_memory};
+use tidemark_ceremony::{
+    Acceptance, Card, CeremonySecret, Dealing, Error, Operator, Roster, in_memory,
+};
 use tidemark_types::{Committee, SecretKey};
 
 fn keys(count: u8) -> Vec<SecretKey> {
@@ -17,17 +19,21 @@ fn keys(count: u8) -> Vec<SecretKey> {
     keys
 }
 
+fn secret(key: &SecretKey) -> CeremonySecret {
+    CeremonySecret(key.seed().map(|byte| !byte))
+}
+
 fn cards(keys: &[SecretKey]) -> Vec<Card> {
     let names = ["ash", "birch", "cedar", "elm", "fir"];
     names
         .iter()
         .zip(keys)
-        .map(|(name, key)| Card::new(name, key).unwrap())
+        .map(|(name, key)| Card::new(name, key, &secret(key)).unwrap())
         .collect()
 }
 
 fn deal(roster: &Roster, key: &SecretKey) -> Option<Vec<u8>> {
-    Some(Operator::new(roster, key).unwrap().deal())
+    Some(Operator::new(roster, key, &secret(key)).unwrap().deal())
 }
 
 #[test]
@@ -94,17 +100,28 @@ fn a_card_whose_sealing_key_was_swapped_is_refused() {
 }
 
 #[test]
+fn the_key_alone_does_not_open_what_was_sealed_for_its_card() {
+    let keys = keys(4);
+    let roster = Roster::new(cards(&keys)).unwrap();
+    let guess = CeremonySecret(keys[0].seed());
+    assert_eq!(
+        Operator::new(&roster, &keys[0], &guess).err(),
+        Some(Error::OtherSecret)
+    );
+}
+
+#[test]
 fn one_key_cannot_take_two_seats() {
     let keys = keys(4);
     let mut cards = cards(&keys);
-    cards.push(Card::new("alias", &keys[1]).unwrap());
+    cards.push(Card::new("alias", &keys[1], &secret(&keys[1])).unwrap());
     assert!(matches!(Roster::new(cards), Err(Error::Blame(both)) if both.len() == 2));
 }
 
 #[test]
 fn a_name_cannot_reach_outside_a_folder() {
     assert_eq!(
-        Card::new("../ash", &keys(1)[0]),
+        Card::new("../ash", &keys(1)[0], &CeremonySecret([0; 32])),
         Err(Error::Name("../ash".into()))
     );
 }

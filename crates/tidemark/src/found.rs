@@ -1,18 +1,16 @@
 //! The commands that found a network: `keygen`, the five steps of `ceremony`, and `genesis`. The
-//! ceremony's cryptography is in the `tidemark-ceremony` crate; this module handles its files.
+//! ceremony's cryptography is in the `tidemark-ceremony` crate.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidemark_ceremony::{
-    Acceptance, Card, CeremonyOutput, Closing, Dealing, Letter, LetterBody, Operator, Roster,
-};
-use tidemark_types::files::{read_genesis, read_key, write_genesis, write_key, write_secret};
-use tidemark_types::{Charter, Genesis, Limits, Member, PublicKey, SecretKey};
+use tidemark_ceremony::{Acceptance, Closing, Dealing, Letter, LetterBody, Operator, Roster};
+use tidemark_types::files::{read_genesis, write_genesis, write_key};
+use tidemark_types::{Charter, Genesis, Limits, PublicKey, SecretKey};
 
+use crate::ceremony_files::{PrivateFiles, PublicFiles};
 use crate::output::{OutputArgs, read, write, write_json};
 
 /// Make a secret key for a validator, a submitter or the registrar, and print its public key.
@@ -40,12 +38,14 @@ impl Keygen {
 /// key to flip a common coin when their votes are split.
 ///
 /// Every operator takes these steps in order. Each of the first four writes a public file: send
-/// yours to the others, and wait for all of theirs before the next step. Any step can be repeated.
-/// To change the validators of a running network, the new ones and those who stay take the first
-/// four steps in a new folder, and then use `tidemark amend`.
+/// yours to the others, and wait for all of theirs before the next step. Any step can be repeated
+/// until your share is written. To change the validators of a running network, the new ones and
+/// those who stay take the first four steps in a new folder, and then use `tidemark amend`.
 #[derive(clap::Subcommand)]
 pub enum Ceremony {
     /// Step 1: write your card, which has your validator's name and public keys.
+    ///
+    /// It also writes this ceremony's secret beside your key. Never send that to anyone.
     Card {
         /// The validator's name: lower-case letters, digits and hyphens.
         #[arg(long)]
@@ -59,7 +59,8 @@ pub enum Ceremony {
     Accept(OperatorArgs),
     /// Step 4: collect the others' signatures on your pieces.
     Close(OperatorArgs),
-    /// Step 5: write the genesis, and your secret share of the coin's key.
+    /// Step 5: write the genesis and your secret share of the coin's key, and erase the ceremony's
+    /// secret.
     Finish(Finish),
 }
 
@@ -145,14 +146,12 @@ impl Ceremony {
 }
 
 impl OperatorArgs {
-    fn files(&self) -> Files<'_> {
-        Files { dir: &self.dir }
+    fn files(&self) -> PublicFiles<'_> {
+        PublicFiles(&self.dir)
     }
 
     fn card(&self, name: &str) -> Result<()> {
-        let card = Card::new(name, &read_key(&self.key)?)?;
-        fs::create_dir_all(&self.dir)
-            .with_context(|| format!("cannot make {}", self.dir.display()))?;
+        let card = PrivateFiles::beside(&self.key)?.card(self.files(), name)?;
         let file = self.files().file(name, "card");
         write_json(&file, &card)?;
         self.output
@@ -165,7 +164,7 @@ impl OperatorArgs {
         take: impl FnOnce(&Roster, &Operator) -> Result<Letter>,
     ) -> Result<()> {
         let roster = self.files().roster()?;
-        let operator = Operator::new(&roster, &read_key(&self.key)?)?;
+        let operator = PrivateFiles::beside(&self.key)?.operator(&roster)?;
         let file = self.files().file(operator.name(), M::FILE);
         write(&file, take(&roster, &operator)?)?;
         let names: Vec<_> = roster
@@ -184,56 +183,6 @@ impl OperatorArgs {
     }
 }
 
-/// A ceremony's public files.
-#[derive(Clone, Copy)]
-struct Files<'a> {
-    dir: &'a Path,
-}
-
-impl Files<'_> {
-    fn roster(self) -> Result<Roster> {
-        let mut cards = Vec::new();
-        for entry in
-            fs::read_dir(self.dir).with_context(|| format!("cannot read {}", self.dir.display()))?
-        {
-            let path = entry?.path();
-            if path
-                .extension()
-                .is_some_and(|extension| extension == "card")
-            {
-                let card = serde_json::from_slice(&read(&path)?);
-                cards.push(card.with_context(|| format!("{} is not a card", path.display()))?);
-            }
-        }
-        Roster::new(cards)
-            .with_context(|| format!("cannot use the cards in {}", self.dir.display()))
-    }
-
-    fn letters<M: LetterBody>(self, roster: &Roster) -> Result<Vec<M>> {
-        let files = roster
-            .cards()
-            .iter()
-            .map(|card| self.file(&card.name, M::FILE));
-        let letters = files.map(|file| file.exists().then(|| read(&file)).transpose());
-        Ok(roster.open(&letters.collect::<Result<Vec<_>>>()?)?)
-    }
-
-    fn file(self, name: &str, kind: &str) -> PathBuf {
-        self.dir.join(name).with_extension(kind)
-    }
-}
-
-/// Reads a ceremony in which every operator has taken the `close` step. Returns its validators, and
-/// the outcome for the holder of `key`: the coin's public key and that operator's share.
-pub fn finish_ceremony(dir: &Path, key: &SecretKey) -> Result<(Vec<Member>, CeremonyOutput)> {
-    let (files, roster) = (Files { dir }, Files { dir }.roster()?);
-    let operator = Operator::new(&roster, key)?;
-    Ok((
-        roster.members(),
-        operator.finish(&files.letters(&roster)?, &files.letters(&roster)?)?,
-    ))
-}
-
 fn what_next(file: &Path, step: &str) -> String {
     format!(
         "Send {} to every operator. When you have all of theirs: tidemark ceremony {step}",
@@ -250,7 +199,7 @@ impl Finish {
             .transpose()?
             .unwrap_or_default();
         let desk = &self.desk;
-        let (validators, outcome) = finish_ceremony(&desk.dir, &read_key(&desk.key)?)?;
+        let (validators, coin) = desk.files().outcome()?;
         let genesis = Genesis::new(Charter {
             start_ms: self
                 .start
@@ -260,7 +209,7 @@ impl Finish {
             epoch_ms: self.epoch_ms,
             limits: Limits::for_network(validators.len(), submitters.len()),
             validators,
-            coin: outcome.coin,
+            coin,
             projects: self.projects,
             submitters,
             described: Vec::new(),
@@ -272,17 +221,18 @@ impl Finish {
             "{} already holds another genesis: move it aside if this one is to replace it",
             self.genesis.display()
         );
-        // If the genesis file exists already, the operator is repeating this step to recover a lost
-        // share, so a start time in the past is expected.
+        // If the genesis file exists already, the operator is repeating this step, so a start time
+        // in the past is expected.
         if !self.allow_past_start && !self.genesis.exists() {
             refuse_past_start(self.start, self.epoch_ms)?;
         }
-        write_secret(&self.coin_share, &outcome.share)?;
+        PrivateFiles::beside(&desk.key)?.keep_share(desk.files(), &self.coin_share)?;
         write_genesis(&self.genesis, genesis.charter())?;
         show(
             &desk.output,
             &genesis,
-            "\nCheck that every operator has this hash. Then write validator.toml, and run: tidemark init",
+            "\nCheck that every operator has this hash. Then back up your key and your share, write \
+             validator.toml, and run: tidemark init",
         )
     }
 }

@@ -3,6 +3,7 @@
 
 mod amend;
 mod batch;
+mod ceremony_files;
 mod config;
 mod found;
 mod mesh;

@@ -16,6 +16,8 @@ pub enum FileError {
     Read(PathBuf, io::Error),
     #[error("cannot write {0}: {1}")]
     Write(PathBuf, io::Error),
+    #[error("cannot erase {0}: {1}")]
+    Erase(PathBuf, io::Error),
     #[error("{0} is not a valid genesis: {1}")]
     NotGenesis(PathBuf, String),
     #[error("{0} does not hold the kind of secret that is needed here")]
@@ -65,13 +67,34 @@ pub fn write_secret(path: &Path, secret: &[u8]) -> Result<(), FileError> {
             .mode(0o600)
             .open(path)?;
         writeln!(file, "{}", const_hex::encode(secret))?;
-        file.sync_all()
+        file.sync_all()?;
+        sync_folder_of(path)
     };
     write().or_else(|why| match why.kind() {
         io::ErrorKind::AlreadyExists if read_secret(path).is_ok_and(|old| old == secret) => Ok(()),
         io::ErrorKind::AlreadyExists => Err(FileError::Taken(path.into())),
         _ => Err(FileError::Write(path.into(), why)),
     })
+}
+
+/// Deletes a secret's file, so that a power cut does not bring it back. It may be gone already.
+pub fn erase_secret(path: &Path) -> Result<(), FileError> {
+    match fs::remove_file(path) {
+        Err(why) if why.kind() != io::ErrorKind::NotFound => Err(why),
+        _ => sync_folder_of(path),
+    }
+    .map_err(|why| FileError::Erase(path.into(), why))
+}
+
+/// The folder that a file is in.
+pub fn folder_of(file: &Path) -> &Path {
+    let folder = file.parent().filter(|it| !it.as_os_str().is_empty());
+    folder.unwrap_or(Path::new("."))
+}
+
+/// Makes it durable that this file was created, renamed or deleted.
+pub fn sync_folder_of(file: &Path) -> io::Result<()> {
+    fs::File::open(folder_of(file))?.sync_all()
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, FileError> {

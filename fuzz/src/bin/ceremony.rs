@@ -6,13 +6,15 @@ use std::sync::LazyLock;
 
 use commonware_codec::{Copying, DecodeExt};
 use libfuzzer_sys::fuzz_target;
-use tidemark_ceremony::{Acceptance, Card, Closing, Dealing, Letter, LetterBody, Operator, Roster};
+use tidemark_ceremony::{
+    Acceptance, Card, CeremonySecret, Closing, Dealing, Letter, LetterBody, Operator, Roster,
+};
 use tidemark_fuzz::network::KEYS;
 use tidemark_fuzz::{binary, json, sow, to_json};
-use tidemark_types::{Hash, Signature, decode, encode};
+use tidemark_types::{Hash, SecretKey, Signature, decode, encode};
 
 static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
-    let card = |(index, key): (usize, _)| Card::new(&index.to_string(), key).unwrap();
+    let card = |(index, key): (usize, _)| Card::new(&index.to_string(), key, &secret(key)).unwrap();
     Roster::new(KEYS.iter().enumerate().map(card).collect()).unwrap()
 });
 
@@ -20,7 +22,7 @@ static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
 static LETTERS: LazyLock<[Vec<Option<Letter>>; 3]> = LazyLock::new(|| {
     let post = |step: &dyn Fn(Operator) -> Letter| -> Vec<_> {
         KEYS.iter()
-            .map(|key| Some(step(Operator::new(&ROSTER, key).unwrap())))
+            .map(|key| Some(step(Operator::new(&ROSTER, key, &secret(key)).unwrap())))
             .collect()
     };
     let dealt = post(&|operator| operator.deal());
@@ -30,6 +32,10 @@ static LETTERS: LazyLock<[Vec<Option<Letter>>; 3]> = LazyLock::new(|| {
 });
 
 fuzz_target!(init: sow("ceremony", seeds()), |bytes: &[u8]| check(bytes));
+
+fn secret(key: &SecretKey) -> CeremonySecret {
+    CeremonySecret(key.seed())
+}
 
 fn check(bytes: &[u8]) {
     if let Some(card) = json::<Card>(bytes) {
@@ -50,7 +56,7 @@ fn check(bytes: &[u8]) {
     let Some(parts) = binary::<Vec<Vec<u8>>>(bytes) else {
         return;
     };
-    let victim = Operator::new(&ROSTER, &KEYS[1]).unwrap();
+    let victim = Operator::new(&ROSTER, &KEYS[1], &secret(&KEYS[1])).unwrap();
     if let Some(dealings) = with::<Dealing>(0, &parts) {
         let _ = victim.accept(&dealings);
     }

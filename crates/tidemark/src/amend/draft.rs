@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tidemark_client::unix_ms;
-use tidemark_types::files::read_key;
 use tidemark_types::{Change, Contact, Council, Limits, PublicKey, SignedAmendment};
 
 use super::report::AmendmentReport;
-use crate::found::finish_ceremony;
+use crate::ceremony_files::PublicFiles;
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, create_json};
 
@@ -23,14 +22,6 @@ pub struct DraftCommand {
     /// its `close` step. The next committee is those who have a card in that folder.
     #[arg(long, value_name = "DIR")]
     ceremony: Option<PathBuf>,
-    /// The secret key of any validator that took part in that ceremony.
-    #[arg(
-        long,
-        env = "TIDEMARK_KEY",
-        value_name = "FILE",
-        default_value = "validator.key"
-    )]
-    key: PathBuf,
     /// A validator's name, its address for other validators, and its URL for clients. Give this
     /// once for each new validator, and for any that has moved.
     #[arg(long, value_name = "NAME=HOST:PORT,URL", value_parser = contact)]
@@ -85,8 +76,7 @@ impl DraftCommand {
 
     fn changed(&self, mut council: Council) -> Result<Council> {
         if let Some(folder) = &self.ceremony {
-            let (validators, outcome) = finish_ceremony(folder, &read_key(&self.key)?)?;
-            (council.validators, council.coin) = (validators, outcome.coin);
+            (council.validators, council.coin) = PublicFiles(folder).outcome()?;
         }
         let Council {
             validators,

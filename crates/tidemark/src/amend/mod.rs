@@ -10,13 +10,13 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidemark_types::files::{read_key, write_secret};
+use tidemark_types::files::read_key;
 use tidemark_types::{Change, Council, SignedAmendment};
 
 use self::draft::DraftCommand;
 use self::report::AmendmentReport;
+use crate::ceremony_files::{PrivateFiles, PublicFiles};
 use crate::config::ValidatorFlags;
-use crate::found::finish_ceremony;
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, read, write_json};
 
@@ -148,12 +148,7 @@ impl Sign {
         let (present, next) = (&known.newest().membership, council_of(&signed)?);
         let future = present.apply(&signed.amendment)?;
         if future.validator_with(&key.public()).is_some() {
-            ready::keep_share(
-                &config,
-                &key,
-                (present.council(), next),
-                self.ceremony.as_deref(),
-            )?;
+            ready::keep_share(&config, (present.council(), next), self.ceremony.as_deref())?;
             ready::check(&client, &config, &key, &future)
                 .await
                 .context("not signed")?;
@@ -178,11 +173,11 @@ impl Sign {
 impl ShareCommand {
     fn run(self) -> Result<()> {
         let config = self.flags.resolve()?;
-        let (_, outcome) = finish_ceremony(&self.ceremony, &read_key(&config.key)?)?;
-        let file = config.share_of(&outcome.coin);
-        write_secret(&file, &outcome.share)?;
+        let public = PublicFiles(&self.ceremony);
+        let file = config.share_of(&public.outcome()?.1);
+        PrivateFiles::beside(&config.key)?.keep_share(public, &file)?;
         let text = format!(
-            "Wrote {}. A running validator finds it by itself.",
+            "Wrote {}. Back it up. A running validator finds it by itself.",
             file.display()
         );
         self.output.show(&json!({ "file": file }), text)

@@ -8,31 +8,28 @@ use anyhow::{Context, Result, bail, ensure};
 use tidemark_client::{Client, Server};
 use tidemark_node::Config;
 use tidemark_types::api::State;
-use tidemark_types::files::write_secret;
 use tidemark_types::{Council, Membership, SecretKey};
 
-use crate::found::finish_ceremony;
+use crate::ceremony_files::{PrivateFiles, PublicFiles};
 
 /// If the next council has a new coin, checks that the coin and the validators are those of the
 /// ceremony, and writes this validator's share of the coin to disk.
 pub fn keep_share(
     config: &Config,
-    key: &SecretKey,
     (present, next): (&Council, &Council),
     ceremony: Option<&Path>,
 ) -> Result<()> {
-    let file = config.share_of(&next.coin);
-    if next.coin == present.coin || file.exists() {
+    if next.coin == present.coin {
         return Ok(());
     }
     let ceremony = ceremony.context("it has a new coin: name its folder with --ceremony")?;
-    let (validators, outcome) = finish_ceremony(ceremony, key)?;
+    let (validators, coin) = PublicFiles(ceremony).outcome()?;
     ensure!(
-        (&validators, &outcome.coin) == (&next.validators, &next.coin),
+        (&validators, &coin) == (&next.validators, &next.coin),
         "its committee or its coin is not that of the ceremony in {}",
         ceremony.display()
     );
-    Ok(write_secret(&file, &outcome.share)?)
+    PrivateFiles::beside(&config.key)?.keep_share(PublicFiles(ceremony), &config.share_of(&coin))
 }
 
 /// Checks that this operator's validator could vote from the first epoch of the `future` era. If it

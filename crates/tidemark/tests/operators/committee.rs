@@ -155,7 +155,9 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
     );
     processes.push(network.spawn(fir, "validator"));
     eventually("the newcomer has caught up", || {
-        fir.attempt("amend sign 1.json").status.success()
+        fir.attempt("amend sign 1.json --ceremony next")
+            .status
+            .success()
     });
     outsider.write("fir.json", fir.read("1.json"));
     outsider.run(&format!("amend show {agreed} fir.json"));

@@ -53,6 +53,13 @@ impl Desk {
         assert!(before == contents(&self.folder), "{line} changed the disk");
     }
 
+    /// The files in this folder that have `part` in their names.
+    pub fn files_named(&self, part: &str) -> Vec<String> {
+        let entries = fs::read_dir(&self.folder).unwrap();
+        let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+        names.filter(|name| name.contains(part)).collect()
+    }
+
     pub fn read(&self, file: &str) -> String {
         fs::read_to_string(self.folder.join(file)).unwrap()
     }

@@ -83,13 +83,55 @@ fn a_step_names_who_is_missing_or_wrong_and_can_be_taken_again() {
 }
 
 #[test]
-fn a_lost_share_comes_back_from_the_key_and_the_public_files() {
+fn a_deleted_share_cannot_be_rebuilt_from_the_key_and_the_public_files() {
     let network = Network::founded();
     let ash = &network.operators[0];
-    let share = ash.read("coin.share");
-    fs::remove_file(ash.folder.join("coin.share")).unwrap();
+    assert_eq!(ash.files_named(".secret"), [""; 0]);
     ash.run(&network.finish);
-    assert_eq!(ash.read("coin.share"), share);
+    fs::remove_file(ash.folder.join("coin.share")).unwrap();
+    for line in [
+        &network.finish,
+        "amend share --ceremony ceremony",
+        "ceremony card --name ash",
+    ] {
+        ash.refuses(line, "is gone");
+    }
+}
+
+#[test]
+fn a_card_keeps_its_secret_when_repeated_and_each_ceremony_has_a_new_one() {
+    let network = Network::introduced();
+    let ash = &network.operators[0];
+    let before = contents(&ash.folder);
+    ash.run("ceremony card --name ash");
+    assert!(before == contents(&ash.folder));
+
+    ash.refuses("ceremony card --name ash --dir .", "your key is in it");
+    ash.run("ceremony card --name ash --dir next");
+    assert_ne!(ash.read("next/ash.card"), ash.read("ceremony/ash.card"));
+    assert_eq!(ash.files_named(".secret").len(), 2);
+}
+
+#[test]
+fn the_last_step_can_be_repeated_after_a_crash_at_any_point() {
+    let network = Network::introduced();
+    for step in ["ceremony deal", "ceremony accept", "ceremony close"] {
+        network.everyone(step);
+    }
+    let ash = &network.operators[0];
+    let secret_file = ash.files_named(".secret").remove(0);
+    let secret = (&*secret_file, &*ash.read(&secret_file));
+    ash.run(&network.finish);
+    let (share, finished) = (ash.read("coin.share"), contents(&ash.folder));
+
+    let unfinished = |length| ("coin.unfinished", &share[..length]);
+    let whole = unfinished(share.len());
+    for left in [&[secret, unfinished(10)][..], &[secret, whole], &[whole]] {
+        fs::remove_file(ash.folder.join("coin.share")).unwrap();
+        left.iter().for_each(|(file, text)| ash.write(file, text));
+        ash.run(&network.finish);
+        assert!(finished == contents(&ash.folder));
+    }
 }
 
 #[test]
@@ -116,7 +158,6 @@ fn a_start_long_past_is_refused_unless_it_is_meant_or_the_network_exists() {
         "ceremony finish --submitters registry.txt --projects 1 --start 2020-01-01T00:00:00Z";
     ash.refuses(finish, "empty batches");
     ash.run(&format!("{finish} --allow-past-start"));
-    fs::remove_file(ash.folder.join("coin.share")).unwrap();
     ash.run(finish);
 }
 
