@@ -2,14 +2,15 @@
 //! works out each peer's address from the configuration and the council.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{Access, access};
 use tidemark_protocol::subset::CoinKey;
-use tidemark_types::files::{read_genesis, read_key, read_secret};
-use tidemark_types::{Council, Genesis, Hash, Membership, PublicKey, SecretKey, ValidatorId};
+use tidemark_types::files::{folder_of, read_genesis, read_key, read_secret};
+use tidemark_types::{Council, Genesis, Hash, PublicKey, SecretKey, ValidatorId};
 
 use crate::Config;
 
@@ -23,6 +24,7 @@ impl Identity {
     pub fn read(config: &Config) -> Result<Self> {
         let genesis = Arc::new(read_genesis(&config.genesis)?);
         let key = read_key(&config.key)?;
+        config.check_key_folder()?;
         if config.newcomer {
             return Ok(Self { genesis, key });
         }
@@ -99,20 +101,29 @@ impl Config {
         Ok(())
     }
 
-    /// Checks that the holder of `key` has a valid share of an era's coin, in a file where the
-    /// validator will look for it.
-    pub fn check_share(&self, era: &Membership, key: &PublicKey) -> Result<()> {
-        let me = era
-            .validator_with(key)
-            .context("this key is not in that committee")?;
-        let is_good = read_shares(self)
-            .iter()
-            .any(|share| CoinKey::new(era, me, share).is_ok());
+    /// Checks that the validator could erase its shares, that they would outlast its data folder, and
+    /// that root will not fill that folder with files that the validator cannot open.
+    fn check_key_folder(&self) -> Result<()> {
+        let owner = self.key.metadata()?.uid();
         ensure!(
-            is_good,
-            "{} is not a good share",
-            self.share_of(&era.council().coin).display()
+            owner == 0 || !rustix::process::geteuid().is_root(),
+            "{} belongs to user {owner}: run this as that user, not as root",
+            self.key.display()
         );
+        for file in [&self.key, &self.coin_share] {
+            let (folder, file) = (folder_of(file), file.display());
+            access(folder, Access::READ_OK | Access::WRITE_OK).with_context(|| {
+                format!("to erase old shares, the validator must be able to write in the folder of {file}")
+            })?;
+            let folder = folder.canonicalize()?;
+            ensure!(
+                !self
+                    .data_dir
+                    .canonicalize()
+                    .is_ok_and(|data| folder.starts_with(data)),
+                "move {file} out of the data folder, which may be wiped or restored from a backup"
+            );
+        }
         Ok(())
     }
 
@@ -123,19 +134,4 @@ impl Config {
         self.coin_share
             .with_file_name(format!("coin-{}.share", &name[..8]))
     }
-}
-
-/// The share in `coin_share`, and those of later coins. A file that cannot be read is left out.
-pub fn read_shares(config: &Config) -> Vec<Vec<u8>> {
-    let folder = fs::read_dir(Path::new(".").join(config.coin_share.with_file_name("")));
-    let files = folder
-        .into_iter()
-        .flatten()
-        .flatten()
-        .map(|entry| entry.path());
-    let later = files.filter(|path| path.extension().is_some_and(|it| it == "share"));
-    later
-        .chain([config.coin_share.clone()])
-        .filter_map(|path| read_secret(&path).ok())
-        .collect()
 }

@@ -26,6 +26,7 @@ mod handle;
 mod history;
 mod identity;
 mod inbox;
+mod keys;
 mod metrics;
 mod observer;
 mod outbox;

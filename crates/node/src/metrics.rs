@@ -48,6 +48,8 @@ metrics! {
     protocol_version: Gauge,
     /// 1 if the validator cannot take a seat, for want of its coin share or of a newer program.
     seat_untaken: Gauge,
+    /// How many files in the key folder cannot be read, written or erased. The log names them.
+    key_folder_faults: Gauge,
     /// The first epoch that is not final here.
     next_epoch: Gauge,
     /// The epoch in progress.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidemark_protocol::{self as protocol, Event, Phase, ProcessStatus, SeatObstacle};
 use tidemark_types::api::{EpochSummary, HistoryStatus, PeerStatus, State, Status};
 use tidemark_types::{
-    BatchHeader, BusyReason, Epoch, Era, Evidence, Genesis, JamProof, PublicKey, RefusalCode,
+    BatchHeader, BusyReason, Epoch, Era, Evidence, Genesis, Hash, JamProof, PublicKey, RefusalCode,
     ValidatorId, ValidatorSet,
 };
 use tokio::time::{Instant, sleep};
@@ -27,7 +27,7 @@ const RECENT: usize = 50;
 /// How long a validator that has just started may take to reach a quorum before it warns.
 const TIME_TO_CONNECT: Duration = Duration::from_secs(15);
 
-const STATES: [(State, &str); 7] = [
+const STATES: [(State, &str); 8] = [
     (State::Starting, "starting"),
     (State::Recovering, "recovering"),
     (State::Behind, "behind"),
@@ -35,6 +35,7 @@ const STATES: [(State, &str); 7] = [
     (State::Voting, "voting"),
     (State::Ready, "ready"),
     (State::Observing, "observing"),
+    (State::Benched, "benched"),
 ];
 
 /// The latest status and metrics of a validator or observer, which all its threads share.
@@ -47,8 +48,6 @@ pub struct Report {
     recent: Mutex<VecDeque<EpochSummary>>,
     /// If this is an observer, the newest evidence that it has verified against each validator.
     observed_forks: Option<Mutex<BTreeMap<ValidatorId, Evidence>>>,
-    /// The era of a seat that this process cannot take, and the reason.
-    obstacle: Mutex<Option<(u64, SeatObstacle)>>,
 }
 
 impl Report {
@@ -69,6 +68,8 @@ impl Report {
             version: env!("CARGO_PKG_VERSION").into(),
             genesis: genesis.hash(),
             state: State::Starting,
+            obstacle: None,
+            shares: Vec::new(),
             epoch: Epoch(0),
             next: Epoch(0),
             anchor_next: None,
@@ -92,14 +93,19 @@ impl Report {
             metrics,
             status: Mutex::new(status),
             recent: Mutex::default(),
-            obstacle: Mutex::default(),
             jam: Mutex::default(),
             observed_forks: None,
         }
     }
 
-    pub fn lacks_share(&self) -> bool {
-        matches!(*self.obstacle.lock(), Some((_, SeatObstacle::Share)))
+    /// Records the fingerprints of the shares that the protocol has been given.
+    pub fn holds_shares(&self, fingerprints: Vec<Hash>) {
+        self.status.lock().shares = fingerprints;
+    }
+
+    /// Why this validator cannot take its seat in a committee, if it cannot.
+    pub fn obstacle(&self) -> Option<String> {
+        self.status.lock().obstacle.clone()
     }
 
     /// Loads summaries of the last batches in the archive, so that the status can show them
@@ -253,10 +259,12 @@ impl Report {
                 }
                 if process.has_forgotten {
                     State::Recovering
-                } else if process.is_current {
-                    State::Observing
-                } else {
+                } else if !process.is_current {
                     State::Behind
+                } else if process.obstacle.is_some() {
+                    State::Benched
+                } else {
+                    State::Observing
                 }
             }
         };
@@ -275,17 +283,13 @@ impl Report {
         }
     }
 
-    /// Records why a seat cannot be taken, and logs any change. A missing coin share is not a
-    /// warning, because a share's file is read only once it is found to be missing.
+    /// Records why a seat cannot be taken, and logs any change.
     fn note_obstacle(&self, obstacle: Option<(u64, SeatObstacle)>) {
         self.metrics.seat_untaken.set(obstacle.is_some().into());
-        let before = std::mem::replace(&mut *self.obstacle.lock(), obstacle);
-        match obstacle.filter(|_| obstacle != before) {
-            Some((era, SeatObstacle::Share)) => {
-                info!(era, "looking for this validator's share of the new coin")
-            }
-            Some((era, why)) => warn!(era, "this validator cannot take its seat: {why}"),
-            None => {}
+        let why = obstacle.map(|(_, why)| why.to_string());
+        let before = std::mem::replace(&mut self.status.lock().obstacle, why.clone());
+        if let Some((era, why)) = obstacle.filter(|_| why != before) {
+            warn!(era, "this validator cannot take its seat: {why}");
         }
     }
 

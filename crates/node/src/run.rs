@@ -5,20 +5,19 @@ use std::net::UdpSocket;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tidemark_client::{Directory, Server};
 use tidemark_protocol::{
-    HistorySetup, Machine, ProcessSetup, Record, Setup, ShellInput, Tuning, VERSION, Validator,
+    HistorySetup, Machine, ProcessSetup, Record, Setup, Tuning, VERSION, Validator,
 };
 use tidemark_types::FinalBatch;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::sleep;
 use tracing::info;
 
 use crate::disk::{self, Writer};
-use crate::identity::{Identity, read_shares};
+use crate::identity::Identity;
+use crate::keys::{self, Survey};
 use crate::outbox::Outbox;
 use crate::peers::Switchboard;
 use crate::process::{Process, Runtimes, listen};
@@ -105,7 +104,7 @@ pub fn run_machine<M: Machine + 'static>(
     let setup = ProcessSetup {
         genesis: history.genesis(),
         key: Some(key.clone()),
-        shares: read_shares(config),
+        shares: Survey::of(config).shares.into_values().collect(),
         ended_before: 0,
         history: HistorySetup {
             founders,
@@ -126,7 +125,7 @@ pub fn run_machine<M: Machine + 'static>(
     let outbox = runtimes.network.block_on(async {
         tokio::spawn(anchoring::fill(&config.anchor, &handle)?);
         tokio::spawn(handle.report.clone().warn_until_connected());
-        tokio::spawn(find_shares(handle.clone(), config.clone()));
+        tokio::spawn(keys::watch(config.clone(), handle.clone()));
         let peers = Switchboard::start(key, peer_port)?;
         anyhow::Ok(Outbox::start(peers, &handle, config))
     })?;
@@ -142,15 +141,4 @@ pub fn run_machine<M: Machine + 'static>(
         published,
     };
     process.run(stop)
-}
-
-/// Reads the coin share files again whenever a seat lacks its share, since a new era's share is
-/// made after the process has started.
-async fn find_shares(handle: Handle, config: Config) {
-    loop {
-        sleep(Duration::from_millis(250)).await;
-        if handle.report.lacks_share() {
-            handle.inbox.news(ShellInput::Shares(read_shares(&config)));
-        }
-    }
 }

@@ -90,17 +90,15 @@ impl StatusCommand {
             "\nEpoch {epoch}: {ready} of {} validators are ready, and {quorum} are needed.",
             members.len()
         ));
-        lines.extend(
-            members
-                .iter()
-                .zip(&validators)
-                .filter_map(|(member, answer)| match answer {
-                    StatusOrError::Given(status) => {
-                        duplicate_key_warning(&member.name, status, members)
-                    }
-                    StatusOrError::Failed { .. } => None,
-                }),
-        );
+        for (Member { name, .. }, answer) in members.iter().zip(&validators) {
+            if let StatusOrError::Given(status) = answer {
+                lines.extend(duplicate_key_warning(name, status, members));
+                lines.extend(status.obstacle.iter().map(|why| {
+                    format!("WARNING: {name} cannot take its seat: {why}.")
+                        .replace(char::is_control, " ")
+                }));
+            }
+        }
         let (era, known) = (roster.era.number(), client.eras());
         if era > 0 {
             lines.push(format!(
@@ -133,7 +131,8 @@ impl<T> StatusOrError<T> {
     }
 }
 
-async fn validator(client: &Client, member: &Member, server: &Server) -> Result<api::Status> {
+/// A validator's status, if the server is that validator.
+pub async fn validator(client: &Client, member: &Member, server: &Server) -> Result<api::Status> {
     let status = server.status().await?;
     same_network(client, status.genesis)?;
     ensure!(
@@ -178,6 +177,7 @@ fn row(status: &api::Status) -> String {
         State::Voting => "voting",
         State::Ready => "ready",
         State::Observing => "observing",
+        State::Benched => "benched",
     };
     let peers = status.peers.iter().filter(|peer| peer.reachable).count();
     let lag = status.recent.last().and_then(|epoch| epoch.lag_ms);

@@ -63,6 +63,7 @@ impl BatchSource for Handle {
             api::State::Ready
             | api::State::Voting
             | api::State::Observing
+            | api::State::Benched
             | api::State::NoQuorum => Ok(()),
             api::State::Starting | api::State::Recovering | api::State::Behind => {
                 Err(RefusalCode::Recovering.retry_after(1000).into())

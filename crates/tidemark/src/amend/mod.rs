@@ -14,6 +14,7 @@ use tidemark_types::files::read_key;
 use tidemark_types::{Change, Council, SignedAmendment};
 
 use self::draft::DraftCommand;
+use self::ready::Bench;
 use self::report::AmendmentReport;
 use crate::ceremony_files::{PrivateFiles, PublicFiles};
 use crate::config::ValidatorFlags;
@@ -27,13 +28,20 @@ use crate::output::{OutputArgs, read, write_json};
 #[derive(clap::Subcommand)]
 pub enum Amend {
     Draft(DraftCommand),
-    /// Show what an amendment does, and whose signatures it still lacks.
+    /// Show what an amendment does, whose signatures it still lacks, and whom it would bench.
     ///
     /// Exits with 0 if it can be submitted, and 1 otherwise.
     Show(Copies),
     Sign(Box<Sign>),
     /// Send a signed amendment to the validators, and wait until a batch has applied it.
-    Submit(Copies),
+    Submit {
+        #[command(flatten)]
+        copies: Copies,
+        /// Go on although some validators of the next committee could not take their seats, for want
+        /// of their new coin share or of a newer program.
+        #[arg(long)]
+        allow_benching: bool,
+    },
     Share(Box<ShareCommand>),
 }
 
@@ -51,9 +59,10 @@ pub struct Copies {
 
 /// Add this operator's signature to an amendment.
 ///
-/// If your validator is in the next committee, your signature also says that it is ready. So this
-/// command first checks that it is running, is up to date and supports the protocol's version. If
-/// the amendment has a new coin key, your share of it is written next to your present share.
+/// If your validator is in the next committee, your signature also says that it is ready. So the
+/// validator must be running, and must itself say that it is up to date, speaks the protocol's
+/// version and holds its share of the coin. If the amendment has a new coin, that share is first
+/// written next to your present one.
 #[derive(clap::Args)]
 pub struct Sign {
     /// The amendment's file. The signature is added to it.
@@ -88,7 +97,10 @@ impl Amend {
             Self::Show(copies) => return copies.show().await,
             Self::Sign(sign) => sign.run().await?,
             Self::Share(share) => share.run()?,
-            Self::Submit(copies) => copies.submit().await?,
+            Self::Submit {
+                copies,
+                allow_benching,
+            } => copies.submit(allow_benching).await?,
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -96,7 +108,9 @@ impl Amend {
 
 impl Copies {
     async fn show(self) -> Result<ExitCode> {
-        let report = AmendmentReport::of(&self.mesh.client().await?, &self.merged()?)?;
+        let (client, signed) = (self.mesh.client().await?, self.merged()?);
+        let mut report = AmendmentReport::of(&client, &signed)?;
+        report.bench = Some(Bench::of(&client, &signed).await?);
         self.output.show(&report, &report)?;
         Ok(if report.obstacle.is_none() {
             ExitCode::SUCCESS
@@ -105,13 +119,16 @@ impl Copies {
         })
     }
 
-    async fn submit(self) -> Result<()> {
+    async fn submit(self, allow_benching: bool) -> Result<()> {
         let (client, signed) = (self.mesh.client().await?, self.merged()?);
         client
             .eras()
             .newest()
             .membership
             .judge(&signed, client.current_epoch())?;
+        if !allow_benching && let Some(warning) = Bench::of(&client, &signed).await?.warning() {
+            bail!("{warning}: wait until they are ready, or add --allow-benching");
+        }
         let (era, first) = (signed.amendment.number, client.amend(&signed).await?);
         let text = format!(
             "Applied. Era {era} is in force in epoch {first}. A validator that is leaving may be stopped \

@@ -1,16 +1,26 @@
-//! The checks that `tidemark amend sign` makes before an operator signs. The signature promises
-//! that the operator's validator is ready to vote in the next committee, so these make sure of it.
+//! Whether validators are ready to vote in the next committee. Only a running validator knows what
+//! it can read and which versions it speaks, so every check here goes by its status.
 
 use std::net::Ipv4Addr;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use serde::Serialize;
+use tidemark_ceremony::fingerprint_for;
 use tidemark_client::{Client, Server};
 use tidemark_node::Config;
-use tidemark_types::api::State;
-use tidemark_types::{Council, Membership, SecretKey};
+use tidemark_types::api::{State, Status};
+use tidemark_types::{
+    Committee, Council, Member, Membership, PublicKey, SecretKey, SignedAmendment,
+};
+use tokio::time::{Instant, sleep};
 
 use crate::ceremony_files::{PrivateFiles, PublicFiles};
+
+/// How long a validator is given to find a share that has just been written. It looks once a second.
+const TIME_TO_FIND_A_SHARE: Duration = Duration::from_secs(5);
 
 /// If the next council has a new coin, checks that the coin and the validators are those of the
 /// ceremony, and writes this validator's share of the coin to disk.
@@ -40,24 +50,34 @@ pub async fn check(
     key: &SecretKey,
     future: &Membership,
 ) -> Result<()> {
-    config.check_share(future, &key.public())?;
     config.check_addresses(future.council(), &key.public())?;
 
     let mut api = config.api_listen;
     if api.ip().is_unspecified() {
         api.set_ip(Ipv4Addr::LOCALHOST.into());
     }
-    let status = Server::at(&format!("http://{api}"))?.status().await;
-    let status = status.context("your validator must be running")?;
-    ensure!(
-        (status.key, status.genesis) == (Some(key.public()), future.genesis_hash()),
-        "the validator at {api} has another key or genesis"
-    );
-    let (spoken, wanted) = (status.protocol, future.council().version);
-    ensure!(
-        spoken >= wanted,
-        "your validator speaks protocol {spoken}, not {wanted}: upgrade it"
-    );
+    let server = Server::at(&format!("http://{api}"))?;
+    let give_up_at = Instant::now() + TIME_TO_FIND_A_SHARE;
+    let status = loop {
+        let status = server
+            .status()
+            .await
+            .context("your validator must be running")?;
+        ensure!(
+            (status.key, status.genesis) == (Some(key.public()), future.genesis_hash()),
+            "the validator at {api} has another key or genesis"
+        );
+        match obstacle(&status, future.council(), &key.public()) {
+            None => break status,
+            Some(Obstacle::Share) if Instant::now() < give_up_at => {
+                sleep(TIME_TO_FIND_A_SHARE / 50).await
+            }
+            Some(why @ Obstacle::Share) => {
+                bail!("your validator {why}: its log names any file that it cannot read")
+            }
+            Some(why) => bail!("your validator {why}: upgrade it"),
+        }
+    };
     match status.state {
         State::Recovering if status.validator.is_none() => {
             bail!("a newcomer needs a data folder on which `tidemark init` has been run")
@@ -75,4 +95,80 @@ pub async fn check(
         ),
     }
     Ok(())
+}
+
+/// What would keep a validator from its seat.
+#[derive(Debug, thiserror::Error)]
+enum Obstacle {
+    #[error("has no share of that coin")]
+    Share,
+    #[error("speaks protocol {spoken}, not {wanted}")]
+    Version { spoken: u32, wanted: u32 },
+    #[error("has not signed, and does not answer")]
+    Silent,
+}
+
+fn obstacle(status: &Status, next: &Council, key: &PublicKey) -> Option<Obstacle> {
+    let (spoken, wanted) = (status.protocol, next.version);
+    if spoken < wanted {
+        return Some(Obstacle::Version { spoken, wanted });
+    }
+    let has_share = fingerprint_for(next, key).is_some_and(|it| status.shares.contains(&it));
+    (!has_share).then_some(Obstacle::Share)
+}
+
+/// The validators of the next committee that could not take their seats, if an amendment were
+/// submitted now. Each would count among that committee's faults.
+#[derive(Serialize)]
+pub struct Bench {
+    /// Each one's name, and why.
+    benched: Vec<(String, String)>,
+    /// How many faults the next committee can bear, these included.
+    faults: usize,
+}
+
+impl Bench {
+    /// Asks each validator that stays. Newcomers need no asking, since every one of them must sign.
+    pub async fn of(client: &Client, signed: &SignedAmendment) -> Result<Self> {
+        let (roster, next) = (client.roster(), super::council_of(signed)?);
+        let present = roster.era.membership.council();
+        let needs_more = (&next.coin, next.version) != (&present.coin, present.version);
+        let ask = async |(member, server): (&Member, _)| {
+            let why = match crate::status::validator(client, member, server).await {
+                Ok(status) => obstacle(&status, next, &member.key)?,
+                Err(_) if needs_more && !signed.is_signed_by(&member.key) => Obstacle::Silent,
+                Err(_) => return None,
+            };
+            Some((member.name.clone(), why.to_string()))
+        };
+        let staying = roster
+            .validators()
+            .filter(|(member, _)| next.validators.contains(member));
+        Ok(Self {
+            benched: join_all(staying.map(ask))
+                .await
+                .into_iter()
+                .flatten()
+                .collect(),
+            faults: Committee::new(next.validators.len()).map_or(0, Committee::faults),
+        })
+    }
+
+    /// A sentence that says who would be benched and what that would cost, if anyone would.
+    pub fn warning(&self) -> Option<String> {
+        let named = |(name, why): &(String, String)| {
+            format!("{name} ({why})").replace(char::is_control, " ")
+        };
+        let (names, faults) = (Vec::from_iter(self.benched.iter().map(named)), self.faults);
+        let cost = match faults.checked_sub(names.len()) {
+            Some(left) => format!("could bear {left} more faults, and not {faults}"),
+            None => "would have no quorum".into(),
+        };
+        (!names.is_empty()).then(|| {
+            format!(
+                "this would bench {}, so the next committee {cost}",
+                names.join(", ")
+            )
+        })
+    }
 }

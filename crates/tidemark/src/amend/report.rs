@@ -8,6 +8,8 @@ use serde::Serialize;
 use tidemark_client::Client;
 use tidemark_types::{Committee, Council, Epoch, Hash, Member, PublicKey, SignedAmendment};
 
+use super::ready::Bench;
+
 #[derive(Serialize)]
 pub struct AmendmentReport {
     hash: Hash,
@@ -27,6 +29,9 @@ pub struct AmendmentReport {
     newcomers_not_ready: Vec<String>,
     /// Why the validators would refuse the amendment if it were submitted now.
     pub obstacle: Option<String>,
+    /// Whom it would bench, if the validators have been asked.
+    #[serde(flatten)]
+    pub bench: Option<Bench>,
 }
 
 impl AmendmentReport {
@@ -58,6 +63,7 @@ impl AmendmentReport {
                 .judge(signed, client.current_epoch())
                 .err()
                 .map(|it| it.to_string()),
+            bench: None,
         })
     }
 }
@@ -146,6 +152,8 @@ impl fmt::Display for AmendmentReport {
                 names.join(", ")
             ));
         }
+        let warning = self.bench.as_ref().and_then(Bench::warning);
+        lines.extend(warning.map(|it| format!("For now, {it}.")));
         lines.push(match &self.obstacle {
             Some(obstacle) => format!("It cannot be submitted: {obstacle}."),
             None => "It has all that it needs. Next: tidemark amend submit".into(),

@@ -17,13 +17,20 @@ use crate::network::{Network, get, terminate};
 const HASH: &str = "b94d27b9934d3e08a52e52d7da7dabfac484efe37a5380ee9088f7ace2efcde9";
 
 /// Gives each operator the outsider's `mesh.json`, and has its validator use it.
-fn share_the_directory(network: &Network) {
+pub fn share_the_directory(network: &Network) {
     for desk in &network.operators {
         desk.write("mesh.json", network.outsider.read("mesh.json"));
         desk.write(
             "validator.toml",
             "directory = 'mesh.json'\n".to_owned() + &desk.read("validator.toml"),
         );
+    }
+}
+
+/// Takes a ceremony in `next/` through its `close` step.
+pub fn hold_ceremony(desks: &[&Desk]) {
+    for step in ["card --name NAME", "deal", "accept", "close"] {
+        take_step(desks, step);
     }
 }
 
@@ -67,7 +74,7 @@ fn prepare_newcomer(network: &Network) -> Desk {
 /// As [`Desk::refuses`], for a desk whose validator or anchor log is running, and so keeps writing
 /// in its data folder.
 #[track_caller]
-fn refuses(desk: &Desk, line: &str, words: &str) {
+pub fn refuses(desk: &Desk, line: &str, words: &str) {
     let files = || {
         let paths = fs::read_dir(&desk.folder)
             .unwrap()
@@ -104,9 +111,7 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
     let fir = &prepare_newcomer(&network);
     let (peer, api) = (network.ports.peer(4), network.ports.api(4));
     let next = [ash, birch, cedar, fir];
-    ["card --name NAME", "deal", "accept", "close"]
-        .into_iter()
-        .for_each(|it| take_step(&next, it));
+    hold_ceremony(&next);
     refuses(
         ash,
         "amend draft 1.json --ceremony next",
@@ -243,9 +248,7 @@ fn a_newcomer_a_new_disk_and_an_observer_each_skip_a_long_history_and_then_fill_
     await_whole_history(4, "observing", fir);
 
     let next = [ash, birch, cedar, fir];
-    ["card --name NAME", "deal", "accept", "close"]
-        .into_iter()
-        .for_each(|it| take_step(&next, it));
+    hold_ceremony(&next);
     let (peer, api) = (network.ports.peer(4), network.ports.api(4));
     ash.run(&format!(
         "amend draft 1.json --ceremony next --address fir={peer},http://{api}"
@@ -353,7 +356,12 @@ fn an_upgrade_is_rolled_out_one_validator_at_a_time_and_switches_with_no_pause()
         .map(|it| it["protocol"].as_u64());
     assert_eq!(speaks.flatten().sum::<u64>(), 2 + 2 + 2 + 1);
 
-    let first = outsider.json("amend submit 1.json")["in_force"]
+    refuses(
+        outsider,
+        "amend submit 1.json",
+        "bench elm (speaks protocol 1, not 2)",
+    );
+    let first = outsider.json("amend submit 1.json --allow-benching")["in_force"]
         .as_u64()
         .unwrap();
     let batch = |epoch| outsider.attempt(&format!("batch {epoch}"));

@@ -2,11 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tidemark");
+const NOBODY: u32 = 65534;
 
 pub struct Desk {
     pub name: &'static str,
@@ -20,8 +25,47 @@ impl Desk {
         Self { name, folder }
     }
 
+    /// If the tests run as root, gives this folder to another user, as the guide does for a service.
+    pub fn give_to_a_user_of_its_own(&self) {
+        if rustix::process::geteuid().is_root() {
+            // That user may have no way into the folder where the program was built.
+            let copy = self.folder.with_file_name("program");
+            if !copy.exists() && fs::hard_link(PROGRAM, &copy).is_err() {
+                assert!(
+                    Command::new("cp")
+                        .arg(PROGRAM)
+                        .arg(copy)
+                        .status()
+                        .unwrap()
+                        .success()
+                );
+            }
+            for path in contents(&self.folder).keys().chain([&self.folder]) {
+                chown(path, Some(NOBODY), Some(NOBODY)).unwrap();
+            }
+        }
+    }
+
+    pub fn has_a_user_of_its_own(&self) -> bool {
+        self.folder.metadata().unwrap().uid() != rustix::process::geteuid().as_raw()
+    }
+
+    /// A command that is run by the folder's owner.
+    pub fn service(&self, line: &str) -> Command {
+        if !self.has_a_user_of_its_own() {
+            return self.command(line);
+        }
+        let mut command = self.command_of(&self.folder.with_file_name("program"), line);
+        command.uid(NOBODY).gid(NOBODY);
+        command
+    }
+
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark"));
+        self.command_of(PROGRAM.as_ref(), line)
+    }
+
+    fn command_of(&self, program: &Path, line: &str) -> Command {
+        let mut command = Command::new(program);
         command
             .args(line.split_whitespace())
             .current_dir(&self.folder)

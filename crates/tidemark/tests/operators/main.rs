@@ -8,5 +8,6 @@ mod desk;
 #[path = "../../../client/examples/snapshotter.rs"]
 mod example;
 mod founding;
+mod key_folder;
 mod network;
 mod settings;

@@ -132,7 +132,7 @@ impl Network {
     /// Starts a server, whose output goes to [`Self::log`].
     pub fn spawn(&self, desk: &Desk, line: &str) -> Process {
         self.tether
-            .spawn(&mut desk.command(line), &desk.folder.with_extension("log"))
+            .spawn(&mut desk.service(line), &desk.folder.with_extension("log"))
             .unwrap()
     }
 
@@ -184,9 +184,15 @@ pub fn terminate(process: &mut Process) -> ExitStatus {
 
 /// The body of a successful GET.
 pub fn get(server: SocketAddr, route: &str) -> Option<String> {
+    let reply = whole_reply(server, route)?;
+    let (head, body) = reply.split_once("\r\n\r\n")?;
+    head.starts_with("HTTP/1.0 200").then(|| body.into())
+}
+
+/// The reply to a GET, with its headers, whatever its status.
+pub fn whole_reply(server: SocketAddr, route: &str) -> Option<String> {
     let (mut stream, mut reply) = (TcpStream::connect(server).ok()?, String::new());
     write!(stream, "GET {route} HTTP/1.0\r\n\r\n").ok()?;
     stream.read_to_string(&mut reply).ok()?;
-    let (head, body) = reply.split_once("\r\n\r\n")?;
-    head.starts_with("HTTP/1.0 200").then(|| body.into())
+    Some(reply)
 }

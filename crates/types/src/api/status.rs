@@ -23,6 +23,10 @@ json! {
         pub genesis: Hash,
         /// Whether it can give receipts.
         pub state: State,
+        /// Why it cannot take its seat in a committee that has its key. Null if nothing stops it.
+        pub obstacle: Option<String>,
+        /// The fingerprints of the coin shares that it has read, which are public.
+        pub shares: Vec<Hash>,
         /// The epoch in progress by its clock.
         pub epoch: Epoch,
         /// The epoch after its last final batch.
@@ -61,6 +65,9 @@ json! {
         Ready,
         /// It is not in the committee. It only fetches and verifies the batches.
         Observing,
+        /// It is in the committee, but only observes, for want of its coin share or of a newer
+        /// program.
+        Benched,
     }
 
     /// How much of the history a server holds.

@@ -14,6 +14,7 @@ const STATES = {
   recovering: ["warn", "This validator’s disk was empty, old or damaged. It does not vote yet."],
   no_quorum: ["bad", "This validator cannot reach a quorum, so it gives no receipts."],
   observing: ["warn", "This validator is not in the committee. It only follows the batches."],
+  benched: ["bad", "This validator is in the committee, but lacks its coin share or needs a newer program. Its log says which."],
   unreachable: ["bad", "This validator is not answering. What is shown may be out of date."],
 };
 
