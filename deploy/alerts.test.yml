@@ -130,6 +130,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'tidemark_key_folder_faults{instance="ash"}', values: 0x19 1x40 }
+    alert_rule_test:
+      - { alertname: TidemarkKeyFolder, eval_time: 20m }
+      - alertname: TidemarkKeyFolder
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash }
+            exp_annotations:
+              summary: "ash cannot read, write or erase a file beside its key. Its log names the file."
+
+  - interval: 1m
+    input_series:
       - { series: 'tidemark_lag_seconds_bucket{instance="ash", le="4.0"}', values: 0+10x20 200+0x40 }
       - { series: 'tidemark_lag_seconds_bucket{instance="ash", le="8.0"}', values: 0+10x60 }
       - { series: 'tidemark_lag_seconds_bucket{instance="ash", le="+Inf"}', values: 0+10x60 }

@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is in the new committee but cannot vote. It lacks its share of the new coin key, or its program needs an upgrade."
 
+      - alert: TidemarkKeyFolder
+        expr: tidemark_key_folder_faults > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot read, write or erase a file beside its key. Its log names the file."
+
       - alert: TidemarkSlowBatches
         expr: histogram_quantile(0.9, rate(tidemark_lag_seconds_bucket[10m])) > 4
         for: 10m

@@ -275,3 +275,7 @@ What was wrong, how it was found, and what changed.
   quorum was lost. Work must now begin after that millisecond.
 - **A deleted coin share could be rebuilt from the validator's lasting key and the ceremony's public files** (a hostile review, never released).
   Each ceremony now has a random secret, which is erased when the share is written.
+- **`amend sign` as root wrote a share that the validator could not read, and the mesh stopped at the handover with no word of why** (a hostile
+  review, never released). The command checked the file itself. It now gives the file to the key's owner, and signs only if the running validator
+  lists that share's fingerprint. The validator names a file that it cannot read, and says `benched`, where it said that it was not in the committee.
+- **Submitting with the fewest signatures benched the other validators in silence** (the same review). `amend submit` now asks them first.

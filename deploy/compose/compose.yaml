@@ -1,5 +1,5 @@
 # A small network to try: four validators, the anchor log, three snapshotters, Prometheus and Grafana.
-# One script makes every key and all share one volume, so this is no way to run a real network.
+# One script makes every key and all keys and data share one volume, so this is no way to run a real network.
 #
 #   docker compose up --build
 #   docker compose run --rm client status

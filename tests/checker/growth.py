@@ -193,7 +193,8 @@ class Growth(Scenes):
         async with mesh.change(f"hand over from {len(old)} to {len(new)}, {len(newcomers)} new"):
             if orders:
                 self.readers.meanwhile(self.in_time(asyncio.to_thread(mesh.order, orders)))
-        self.applied.append(await self.in_time(asyncio.to_thread(mesh.submit, signers)))
+        benching = not {*new} <= {*signers}
+        self.applied.append(await self.in_time(asyncio.to_thread(mesh.submit, signers, benching)))
         self.committee = new
 
     async def in_time(self, command: Awaitable[Json]) -> Json:

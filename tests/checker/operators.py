@@ -156,13 +156,14 @@ class Operators(Mesh):
         self.each([s for s in signers if s in committee], *command, "--ceremony", ceremony)
         self.each([s for s in signers if s not in committee], *command)
 
-    def submit(self, signers: list[int]) -> Json:
+    def submit(self, signers: list[int], benching: bool) -> Json:
         """Step 5, by somebody who runs no validator. Returns the amendment with all its signatures."""
         copies = [self.registrar / f"{name(signer)}.json" for signer in signers]
         for signer, copy in zip(signers, copies, strict=True):
             shutil.copyfile(self.home(signer) / "change.json", copy)
         self.do(self.registrar, "amend", "show", *(copy.name for copy in copies))
-        self.do(self.registrar, "amend", "submit", *(copy.name for copy in copies))
+        options = ["--allow-benching"] if benching else []
+        self.do(self.registrar, "amend", "submit", *(copy.name for copy in copies), *options)
         signed = [json.loads(copy.read_text()) for copy in copies]
         approvals = [approval for each in signed for approval in each["signatures"]]
         return signed[0] | {"signatures": sorted(approvals, key=lambda each: each["key"])}
