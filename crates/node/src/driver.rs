@@ -19,12 +19,14 @@ use tidemark_store::Folder;
 use tidemark_types::{FinalBatch, Receipt, Refusal};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tracing::warn;
 
 use crate::Handle;
 use crate::commit::{Committer, Sink, with_committer};
 use crate::disk::Writer;
 use crate::fair::PeerQueues;
 use crate::inbox::{Arrivals, QuestionCallback};
+use crate::keys::KeyFolder;
 use crate::outbox::Outbox;
 use crate::queries::Queries;
 
@@ -38,6 +40,8 @@ const URGENT_WORKERS: usize = 2;
 pub struct Exits {
     /// The links to peers. An observer has none.
     pub outbox: Option<Outbox>,
+    /// Where erasures are carried out. An observer has no key.
+    pub key_folder: Option<Arc<KeyFolder>>,
     pub queries: Arc<Queries>,
     /// The queue of old batches for the archive.
     pub old_batches: mpsc::Sender<Vec<OldBatch>>,
@@ -353,6 +357,12 @@ impl Disk for Outlet<'_> {
         let report = &self.handle.report;
         let start = Instant::now();
         self.writer.sync(writes)?;
+        // The same fault may meet every validator at once, and so must not stop them.
+        if let (Some(erasure), Some(key_folder)) = (&writes.erasure, &self.exits.key_folder)
+            && let Err(error) = key_folder.end(erasure)
+        {
+            warn!(%error, "cannot end an era in the key folder, and will keep trying");
+        }
         report
             .metrics
             .sync_seconds

@@ -2,32 +2,46 @@
 //! works out each peer's address from the configuration and the council.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::{Access, access};
 use tidemark_protocol::subset::CoinKey;
-use tidemark_types::files::{folder_of, read_genesis, read_key, read_secret};
+use tidemark_types::files::{read_genesis, read_key, read_secret};
 use tidemark_types::{Council, Genesis, Hash, PublicKey, SecretKey, ValidatorId};
 
 use crate::Config;
+use crate::keys::KeyFolder;
 
-/// A validator's secret key, and the genesis of its network.
+/// A validator's secret key, the folder that it is in, and the genesis of its network.
 pub struct Identity {
     pub genesis: Arc<Genesis>,
     pub key: SecretKey,
+    pub key_folder: Arc<KeyFolder>,
 }
 
 impl Identity {
     pub fn read(config: &Config) -> Result<Self> {
         let genesis = Arc::new(read_genesis(&config.genesis)?);
         let key = read_key(&config.key)?;
-        config.check_key_folder()?;
-        if config.newcomer {
-            return Ok(Self { genesis, key });
+        let key_folder = Arc::new(KeyFolder::open(config, genesis.hash())?);
+        let identity = Self {
+            genesis,
+            key,
+            key_folder,
+        };
+        if !config.newcomer {
+            identity.check_founder(config)?;
         }
+        Ok(identity)
+    }
+
+    fn check_founder(&self, config: &Config) -> Result<()> {
+        let Self {
+            genesis,
+            key,
+            key_folder,
+        } = self;
         let genesis_file = config.genesis.display();
         let me = genesis.validator_with(&key.public()).with_context(|| {
             let key = config.key.display();
@@ -36,14 +50,20 @@ impl Identity {
                  or set `newcomer = true` if it is to join by an amendment"
             )
         })?;
-        let share = read_secret(&config.coin_share)?;
-        CoinKey::new(&genesis, me, &share).ok().with_context(|| {
+        let share = match read_secret(&config.coin_share) {
+            // The first share is erased once a later coin has taken over.
+            Err(_) if key_folder.ended_before() > 0 || !key_folder.survey().shares.is_empty() => {
+                return Ok(());
+            }
+            share => share?,
+        };
+        CoinKey::new(genesis, me, &share).ok().with_context(|| {
             let share = config.coin_share.display();
             format!(
                 "{share} is not this validator's coin share for {genesis_file}: check both paths"
             )
         })?;
-        Ok(Self { genesis, key })
+        Ok(())
     }
 
     /// Checks that there is an address for every other validator of the newest committee that is
@@ -96,32 +116,6 @@ impl Config {
                 matches!(port, Some(Ok(_))),
                 "the validator {} needs an address: add it under `peers`, as host:port",
                 council.validators[peer.index()].name
-            );
-        }
-        Ok(())
-    }
-
-    /// Checks that the validator could erase its shares, that they would outlast its data folder, and
-    /// that root will not fill that folder with files that the validator cannot open.
-    fn check_key_folder(&self) -> Result<()> {
-        let owner = self.key.metadata()?.uid();
-        ensure!(
-            owner == 0 || !rustix::process::geteuid().is_root(),
-            "{} belongs to user {owner}: run this as that user, not as root",
-            self.key.display()
-        );
-        for file in [&self.key, &self.coin_share] {
-            let (folder, file) = (folder_of(file), file.display());
-            access(folder, Access::READ_OK | Access::WRITE_OK).with_context(|| {
-                format!("to erase old shares, the validator must be able to write in the folder of {file}")
-            })?;
-            let folder = folder.canonicalize()?;
-            ensure!(
-                !self
-                    .data_dir
-                    .canonicalize()
-                    .is_ok_and(|data| folder.starts_with(data)),
-                "move {file} out of the data folder, which may be wiped or restored from a backup"
             );
         }
         Ok(())

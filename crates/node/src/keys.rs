@@ -1,50 +1,157 @@
-//! The *key folder* holds a validator's key and its shares of coins. Operators add shares to it
-//! while the validator runs, so the validator keeps reading it, and says what it has found.
+//! The *key folder* holds a validator's key, its shares of coins, and its record of which eras are
+//! over. That record is kept here because the data folder may be lost or rolled back, while the key
+//! lives on.
+//!
+//! The record is an empty file with a number in its name, and the highest number counts. So it
+//! cannot be half written, and a backup that is copied over the folder cannot lower it.
 
-use std::collections::BTreeMap;
-use std::fs;
-use std::path::PathBuf;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_protocol::ShellInput;
-use tidemark_types::files::{FileError, folder_of, read_secret};
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use rustix::fs::{Access, access};
+use tidemark_protocol::{Erasure, ShellInput};
+use tidemark_types::Hash;
+use tidemark_types::files::{FileError, erase_secret, folder_of, read_secret, sync_folder_of};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use tracing::warn;
+use tracing::{info, warn};
 
 use crate::{Config, Handle};
 
+/// How often the folder is read again, for the shares that operators add.
 const POLL: Duration = Duration::from_secs(1);
 
-/// The shares in the key folder, by file, and a sentence for each thing that is wrong there.
+pub struct KeyFolder {
+    key: PathBuf,
+    coin_share: PathBuf,
+    /// The name of a record, up to its number.
+    record_prefix: String,
+    ended: Mutex<Ended>,
+}
+
+#[derive(Default)]
+struct Ended {
+    /// The eras before this one are over.
+    before: u64,
+    /// The last value of `before` whose record was synced.
+    recorded: u64,
+    /// The hashes of the shares to erase.
+    shares: BTreeSet<Hash>,
+}
+
+/// The shares in the folder, by file, and a sentence for each thing that is wrong there.
 #[derive(Default, PartialEq)]
 pub struct Survey {
     pub shares: BTreeMap<PathBuf, Vec<u8>>,
     faults: Vec<String>,
 }
 
-impl Survey {
+impl KeyFolder {
+    /// Checks that the folder can do its work, and reads its record. This writes nothing.
+    pub fn open(config: &Config, genesis: Hash) -> Result<Self> {
+        check(config)?;
+        let record_prefix = format!("network-{}.ended-before-", &genesis.to_string()[..8]);
+        let number = |file: &PathBuf| {
+            file.file_name()?
+                .to_str()?
+                .strip_prefix(&record_prefix)?
+                .parse()
+                .ok()
+        };
+        let before = files_beside(&config.key)?.iter().filter_map(number).max();
+        Ok(Self {
+            key: config.key.clone(),
+            coin_share: config.coin_share.clone(),
+            record_prefix,
+            ended: Mutex::new(Ended {
+                before: before.unwrap_or(0),
+                ..Ended::default()
+            }),
+        })
+    }
+
+    pub fn ended_before(&self) -> u64 {
+        self.ended.lock().before
+    }
+
     /// Reads `coin_share`, and every `*.share` beside it.
-    pub fn of(config: &Config) -> Self {
-        let (folder, mut survey) = (folder_of(&config.coin_share), Self::default());
-        let files = fs::read_dir(folder).and_then(|it| it.map(|it| Ok(it?.path())).collect());
-        let files: Vec<_> = files.unwrap_or_else(|why| {
-            survey
-                .faults
-                .push(FileError::Read(folder.into(), why).to_string());
-            Vec::new()
-        });
+    pub fn survey(&self) -> Survey {
+        let mut survey = Survey::default();
         let is_share = |file: &PathBuf| {
             file.extension().is_some_and(|it| it == "share")
-                || file.file_name() == config.coin_share.file_name()
+                || file.file_name() == self.coin_share.file_name()
         };
-        for file in files.into_iter().filter(is_share) {
-            match read_secret(&file) {
-                Ok(share) => _ = survey.shares.insert(file, share),
-                Err(why) => survey.faults.push(why.to_string()),
+        let files = survey.note(files_beside(&self.coin_share));
+        for file in files.into_iter().flatten().filter(is_share) {
+            if let Some(share) = survey.note(read_secret(&file)) {
+                survey.shares.insert(file, share);
             }
         }
         survey
+    }
+
+    /// Records that some eras are over, and then erases their shares. If that fails,
+    /// [`watch`](Self::watch) keeps trying.
+    pub fn end(&self, erasure: &Erasure) -> Result<(), FileError> {
+        let ended = &mut *self.ended.lock();
+        ended.before = ended.before.max(erasure.ended_before);
+        ended
+            .shares
+            .extend(erasure.shares.iter().map(|it| Hash::of(it)));
+        self.carry_out(ended, &mut self.survey())
+    }
+
+    fn carry_out(&self, ended: &mut Ended, survey: &mut Survey) -> Result<(), FileError> {
+        let record = self
+            .key
+            .with_file_name(format!("{}{}", self.record_prefix, ended.before));
+        if ended.before > 0 && (ended.before > ended.recorded || !record.exists()) {
+            let file = File::open(&record).or_else(|_| File::create(&record));
+            let written = file
+                .and_then(|it| it.sync_all())
+                .and_then(|()| sync_folder_of(&record));
+            written.map_err(|why| FileError::Write(record, why))?;
+            ended.recorded = ended.before;
+        }
+        let is_spent = |_: &_, share: &mut Vec<u8>| ended.shares.contains(&Hash::of(share));
+        for (file, _) in survey.shares.extract_if(.., is_spent) {
+            erase_secret(&file)?;
+            info!(file = %file.display(), "erased the share of a coin that is no longer used");
+        }
+        Ok(())
+    }
+
+    /// Publishes the folder's contents whenever they change, and finishes any erasure that failed.
+    pub async fn watch(self: Arc<Self>, handle: Handle) {
+        let mut known = Survey::default();
+        loop {
+            let this = self.clone();
+            let look = move || {
+                let (ended, mut survey) = (&mut this.ended.lock(), this.survey());
+                let outcome = this.carry_out(ended, &mut survey);
+                survey.note(outcome);
+                survey
+            };
+            if let Ok(found) = spawn_blocking(look).await
+                && found != known
+            {
+                found.publish(&handle);
+                known = found;
+            }
+            sleep(POLL).await;
+        }
+    }
+}
+
+impl Survey {
+    fn note<T>(&mut self, result: Result<T, FileError>) -> Option<T> {
+        result.map_err(|why| self.faults.push(why.to_string())).ok()
     }
 
     /// Gives the shares to the protocol and their fingerprints to the status, and logs the faults.
@@ -65,17 +172,31 @@ impl Survey {
     }
 }
 
-/// Publishes the key folder's contents whenever they change.
-pub async fn watch(config: Config, handle: Handle) {
-    let mut known = Survey::default();
-    loop {
-        let config = config.clone();
-        if let Ok(found) = spawn_blocking(move || Survey::of(&config)).await
-            && found != known
-        {
-            found.publish(&handle);
-            known = found;
-        }
-        sleep(POLL).await;
+/// Checks that the validator can write beside its key and its shares, that they would outlast its data
+/// folder, and that root is not about to write files that the validator could not open.
+fn check(config: &Config) -> Result<()> {
+    let owner = config.key.metadata()?.uid();
+    ensure!(
+        owner == 0 || !rustix::process::geteuid().is_root(),
+        "{} belongs to user {owner}: run this as that user, not as root",
+        config.key.display()
+    );
+    for file in [&config.key, &config.coin_share] {
+        let (folder, file) = (folder_of(file), file.display());
+        access(folder, Access::READ_OK | Access::WRITE_OK).with_context(|| {
+            format!("to end old eras, the validator must be able to write in the folder of {file}")
+        })?;
+        let (folder, data) = (folder.canonicalize()?, config.data_dir.canonicalize());
+        ensure!(
+            !data.is_ok_and(|data| folder.starts_with(data)),
+            "move {file} out of the data folder, which may be wiped or restored from a backup"
+        );
     }
+    Ok(())
+}
+
+fn files_beside(file: &Path) -> Result<Vec<PathBuf>, FileError> {
+    let folder = folder_of(file);
+    let files = fs::read_dir(folder).and_then(|all| all.map(|it| Ok(it?.path())).collect());
+    files.map_err(|why| FileError::Read(folder.into(), why))
 }

@@ -83,6 +83,7 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
         setup,
         make: Box::new(|_, _, _| unreachable!("a process with no key has no seat")),
         outbox: None,
+        key_folder: None,
         log,
         api_port,
         published: Some(addresses),

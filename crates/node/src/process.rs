@@ -4,6 +4,7 @@
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{env, io, thread};
 
@@ -18,6 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tracing::info;
 
 use crate::driver::{Ending, Exits, drive};
+use crate::keys::KeyFolder;
 use crate::outbox::{Outbox, nap};
 use crate::queries::Queries;
 use crate::{Handle, api, upkeep};
@@ -70,6 +72,7 @@ pub struct Process {
     pub make: MakeSeat<Box<dyn Machine>>,
     /// The links to peers. An observer has none.
     pub outbox: Option<Outbox>,
+    pub key_folder: Option<Arc<KeyFolder>>,
     pub log: Server,
     pub api_port: TcpListener,
     /// The URLs that the API publishes.
@@ -93,6 +96,7 @@ impl Process {
         let (old_batches, fetched) = mpsc::channel(WAITING_RUNS);
         let exits = Exits {
             outbox: self.outbox,
+            key_folder: self.key_folder,
             queries: Queries::new(handle.clone(), network.handle().clone(), self.log),
             old_batches,
         };

@@ -4,8 +4,9 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use tidemark_ceremony::{fingerprint, fingerprint_for};
 use tidemark_client::Server;
-use tidemark_protocol::Record;
+use tidemark_protocol::{Erasure, Record};
 use tidemark_types::{Era, Genesis, Rescue, SignedRescue, Teller};
 
 use crate::disk::{self, Writer};
@@ -16,11 +17,15 @@ use crate::{Config, anchoring};
 const NO_LOG: &str = "cannot use the anchor log";
 
 /// Signs the network's rescue with this number, counting from 1, for a stopped validator. From then
-/// on its data folder takes part in no era before that rescue. This is safe to repeat.
+/// on it takes part in no era before that rescue. This is safe to repeat.
 ///
 /// The number keeps an operator who comes late from beginning a second rescue by mistake.
 pub async fn sign_rescue(config: &Config, number: u64) -> Result<SignedRescue> {
-    let Identity { genesis, key } = Identity::read(config)?;
+    let Identity {
+        genesis,
+        key,
+        key_folder,
+    } = Identity::read(config)?;
     let log = Server::at(&config.anchor)?;
     let (folder, history) = disk::open(config, &genesis, key.public())?;
     anchor_surplus(&log, &history).await?;
@@ -40,10 +45,25 @@ pub async fn sign_rescue(config: &Config, number: u64) -> Result<SignedRescue> {
             .any(is_member),
         "this validator is not in the present committee, so it has nothing to sign"
     );
+    // A rescue cannot be taken back, and one into an era whose shares are erased would never resume.
+    let needed = fingerprint_for(
+        eras.at(rescue.first_epoch()).membership.council(),
+        &key.public(),
+    );
+    let mut shares = key_folder.survey().shares.into_values();
+    ensure!(
+        needed.is_none() || shares.any(|it| fingerprint(&it) == needed),
+        "this validator has no share of the coin of era {oldest}, where the anchor log ends: restore \
+         the share, or refill the log if it has lost later batches"
+    );
     let (mut writer, _) = Writer::open(&folder, history)?;
     for era in rescue.eras(&eras) {
         writer.write(Record::first_start().in_era(era))?;
     }
+    key_folder.end(&Erasure {
+        ended_before: rescue.era,
+        shares: Vec::new(),
+    })?;
     let signatures = vec![rescue.approve(&eras, &key)];
     Ok(SignedRescue { rescue, signatures })
 }

@@ -17,7 +17,6 @@ use tracing::info;
 
 use crate::disk::{self, Writer};
 use crate::identity::Identity;
-use crate::keys::{self, Survey};
 use crate::outbox::Outbox;
 use crate::peers::Switchboard;
 use crate::process::{Process, Runtimes, listen};
@@ -90,7 +89,11 @@ pub fn run_machine<M: Machine + 'static>(
         .collect();
     let published = directory.map(Into::into);
     let identity = Identity::read(config)?;
-    let Identity { genesis, key } = &identity;
+    let Identity {
+        genesis,
+        key,
+        key_folder,
+    } = &identity;
     if !config.data_dir.exists() {
         identity.check_addresses(config, genesis)?;
     }
@@ -99,13 +102,14 @@ pub fn run_machine<M: Machine + 'static>(
     let api_port = runtimes.listen(config.api_listen, "api_listen")?;
     let (folder, history) = disk::open(config, genesis, key.public())?;
     identity.check_addresses(config, &history.genesis())?;
-    info!(key = %key.public(), genesis = %genesis.hash(), next = %history.next(), "starting");
+    let (next, ended_before) = (history.next(), key_folder.ended_before());
+    info!(key = %key.public(), genesis = %genesis.hash(), %next, ended_before, "starting");
 
     let setup = ProcessSetup {
         genesis: history.genesis(),
         key: Some(key.clone()),
-        shares: Survey::of(config).shares.into_values().collect(),
-        ended_before: 0,
+        shares: key_folder.survey().shares.into_values().collect(),
+        ended_before,
         history: HistorySetup {
             founders,
             preferred: Vec::new(),
@@ -125,7 +129,7 @@ pub fn run_machine<M: Machine + 'static>(
     let outbox = runtimes.network.block_on(async {
         tokio::spawn(anchoring::fill(&config.anchor, &handle)?);
         tokio::spawn(handle.report.clone().warn_until_connected());
-        tokio::spawn(keys::watch(config.clone(), handle.clone()));
+        tokio::spawn(key_folder.clone().watch(handle.clone()));
         let peers = Switchboard::start(key, peer_port)?;
         anyhow::Ok(Outbox::start(peers, &handle, config))
     })?;
@@ -136,6 +140,7 @@ pub fn run_machine<M: Machine + 'static>(
         setup,
         make: Box::new(move |setup, recent, records| Box::new(make(setup, recent, records))),
         outbox: Some(outbox),
+        key_folder: Some(key_folder.clone()),
         log,
         api_port,
         published,

@@ -79,12 +79,12 @@ pub async fn check(
         }
     };
     match status.state {
-        State::Recovering if status.validator.is_none() => {
+        State::Recovering if status.name.is_empty() => {
             bail!("a newcomer needs a data folder on which `tidemark init` has been run")
         }
-        // A newcomer is `behind` whenever the mesh is slow, so only its last epoch counts.
-        State::Starting | State::Recovering | State::Behind | State::NoQuorum
-            if status.validator.is_some() =>
+        // A process with no seat is `behind` whenever the mesh is slow, so only its last epoch counts.
+        State::Recovering | State::Starting | State::Behind | State::NoQuorum
+            if status.validator.is_some() || status.state == State::Recovering =>
         {
             bail!("your validator is not ready: see `tidemark status`")
         }

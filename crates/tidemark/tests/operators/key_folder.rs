@@ -1,13 +1,16 @@
-//! The shares beside a validator's key: who can read them, and who says so.
+//! The shares beside a validator's key: who can read them, who says so, and when they are erased.
 //!
 //! If the tests run as root, each validator runs as another user, and its operator is root.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use tidemark_lab::mesh::Process;
 
 use crate::committee::{hold_ceremony, refuses, share_the_directory};
-use crate::desk::{Desk, error_of, eventually};
-use crate::network::{Network, get, whole_reply};
+use crate::desk::{Desk, contents, error_of, eventually};
+use crate::network::{Network, get, terminate, whole_reply};
 
 const SIGN: &str = "amend sign 1.json --ceremony next";
 
@@ -164,4 +167,172 @@ fn a_validator_starts_only_as_the_keys_owner_with_a_writable_key_folder_outside_
     let error = error_of(&mut ash.service("validator"));
     set_mode(ash, ".", 0o700);
     assert!(error.contains("must be able to write"), "{error}");
+}
+
+fn has_ended_era_0(desk: &Desk) -> bool {
+    !desk.files_named(".ended-before-1").is_empty()
+}
+
+fn has_first_share(desk: &Desk) -> bool {
+    desk.folder.join("coin.share").exists()
+}
+
+fn stop_and_lose_the_data(desks: &[Desk], processes: &mut [Process]) {
+    for (desk, process) in desks.iter().zip(processes) {
+        terminate(process);
+        fs::remove_dir_all(desk.folder.join("data")).unwrap();
+    }
+}
+
+/// Starts every validator, and checks that none takes a seat within three epochs.
+fn assert_nobody_sits(network: &Network) {
+    let _processes = network
+        .operators
+        .each_ref()
+        .map(|desk| network.spawn(desk, "validator"));
+    (0..4).for_each(|seat| await_words(network, seat, "/livez", "200 OK"));
+    std::thread::sleep(Duration::from_secs(6));
+    for seat in 0..4 {
+        let status = get(network.ports.api(seat), "/v1/status").unwrap();
+        assert!(status.starts_with(r#"{"validator":null"#), "{status}");
+    }
+}
+
+#[test]
+fn an_old_share_is_erased_for_good_and_a_failure_to_erase_is_loud_and_stops_nothing() {
+    let network = installed();
+    let mut processes = network.start();
+    draft_a_new_coin(&network);
+    pass_round(&network, &network.operators, SIGN);
+    let [ash, birch, cedar, elm] = &network.operators;
+    let backup = ash.read("coin.share");
+    for desk in [cedar, elm] {
+        set_mode(desk, ".", 0o500);
+    }
+    put_in_force(&network, "");
+    eventually("they have erased it", || {
+        !has_first_share(ash) && !has_first_share(birch)
+    });
+    assert!(has_ended_era_0(ash) && ash.files_named(".secret").is_empty());
+
+    // There is no quorum without the two that cannot write.
+    await_words(&network, 3, "/metrics", "tidemark_key_folder_faults 1");
+    assert!(
+        network
+            .log(elm)
+            .contains("ended-before-1: Permission denied")
+    );
+    network
+        .outsider
+        .run("submit --key 0.key --project 0 --file mesh.json --wait");
+    set_mode(elm, ".", 0o700);
+    eventually("it tries again", || {
+        has_ended_era_0(elm) && !has_first_share(elm)
+    });
+    await_words(&network, 3, "/metrics", "tidemark_key_folder_faults 0");
+
+    // Cedar dies before it has done either, and birch starts with its first share gone. Ash gets its
+    // share back from a backup, which is also what a crash between the two would leave.
+    processes.truncate(1);
+    set_mode(cedar, ".", 0o700);
+    ash.write("coin.share", backup);
+    processes.extend(
+        network
+            .operators
+            .iter()
+            .map(|desk| network.spawn(desk, "validator")),
+    );
+    (0..4).for_each(|seat| await_words(&network, seat, "/readyz", "200 OK"));
+    eventually("all have erased it", || {
+        network
+            .operators
+            .iter()
+            .all(|desk| has_ended_era_0(desk) && !has_first_share(desk))
+    });
+
+    // An anchor log that has lost its disk must not take a rescue to where nobody has a share.
+    processes.clear();
+    fs::remove_dir_all(network.outsider.folder.join("anchor-data")).unwrap();
+    fs::remove_dir_all(ash.folder.join("data")).unwrap();
+    let _log = network.spawn(&network.outsider, "anchor");
+    eventually("the log is up", || {
+        get(network.ports.anchor(), "/livez").is_some()
+    });
+    let error = error_of(&mut ash.service("rescue sign rescue.json --accept-the-risk"));
+    assert!(error.contains("no share of the coin of era 0"), "{error}");
+}
+
+#[test]
+fn an_era_whose_coin_lives_on_is_not_revived_by_copying_back_every_backup() {
+    let network = installed();
+    let backups = network
+        .operators
+        .each_ref()
+        .map(|desk| contents(&desk.folder));
+    let mut processes = network.start();
+    network
+        .outsider
+        .run("amend draft 1.json --limit submitter_quota=9");
+    pass_round(&network, &network.operators, "amend sign 1.json");
+    put_in_force(&network, "");
+    eventually("all know", || network.operators.iter().all(has_ended_era_0));
+    network
+        .outsider
+        .run("submit --key 0.key --project 0 --file mesh.json --wait");
+    assert!(network.operators.iter().all(has_first_share));
+
+    terminate(&mut processes[0]);
+    stop_and_lose_the_data(&network.operators, &mut processes[1..]);
+    for (path, bytes) in backups.iter().flatten() {
+        let is_folder = path.extension().is_none() && bytes.is_empty();
+        if !is_folder {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    network
+        .operators
+        .iter()
+        .for_each(Desk::give_to_a_user_of_its_own);
+    assert_nobody_sits(&network);
+}
+
+#[test]
+fn a_rescue_that_replaces_a_handover_finds_the_old_shares_and_its_signers_never_go_back() {
+    let network = installed();
+    let mut processes = network.start();
+    let (desks, outsider) = (&network.operators, &network.outsider);
+    draft_a_new_coin(&network);
+    pass_round(&network, desks, SIGN);
+    terminate(&mut processes[0]);
+    outsider.run("amend submit 1.json");
+    eventually("the new committee has signed a batch", || {
+        desks.iter().all(has_ended_era_0)
+    });
+
+    stop_and_lose_the_data(desks, &mut processes[1..]);
+    let _log = network.spawn(outsider, "anchor");
+    eventually("the log is up", || {
+        get(network.ports.anchor(), "/livez").is_some()
+    });
+    for desk in desks {
+        let signed = desk
+            .service("rescue sign rescue.json --accept-the-risk")
+            .output()
+            .unwrap();
+        assert!(signed.status.success(), "{signed:?}");
+        assert_eq!(desk.files_named(".ended-before-1000000").len(), 1);
+    }
+    let files = desks
+        .each_ref()
+        .map(|desk| format!("../{}/rescue.json", desk.name));
+    outsider.run(&format!("rescue submit {}", files.join(" ")));
+    let _processes = desks
+        .each_ref()
+        .map(|desk| network.spawn(desk, "validator"));
+    eventually("the rescued mesh keeps a promise", || {
+        let submit = "submit --key 0.key --project 0 --file mesh.json --wait";
+        outsider.attempt(submit).status.success()
+    });
+    assert!(desks.iter().all(has_first_share));
 }
