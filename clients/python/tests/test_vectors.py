@@ -1,5 +1,6 @@
 """The package against `docs/vectors.json`, which the Rust code pins."""
 
+import contextlib
 import json
 from collections.abc import Callable
 from hashlib import sha256
@@ -8,18 +9,21 @@ from typing import Any, TypeVar
 
 import pytest
 
-from tidemark import Batch, Claim, Genesis, Invalid, SecretKey, dump, load, load_receipt
+from tidemark import Batch, Claim, Genesis, Invalid, Replaced, SecretKey, dump, load, load_receipt
 from tidemark.codec import U32, encode
 from tidemark.hashes import check_path, merkle_root, parse_hash, tagged, to_cid
 from tidemark.keys import is_valid
 from tidemark.shapes import (
+    Amendment,
     BatchHeader,
     Charter,
     FateProof,
     Page,
     ParcelHeader,
     ProjectResult,
+    Rescue,
     SignedHeader,
+    load_handovers,
 )
 from tidemark.verify import proven_result
 
@@ -45,6 +49,8 @@ def verdict(check: Callable[[], T]) -> T | type[Invalid]:
         ("genesis", Charter, "genesis"),
         ("parcel_headers", ParcelHeader, "parcel-header"),
         ("batch_headers", BatchHeader, "batch-header"),
+        ("amendments", Amendment, "amendment-hash"),
+        ("rescue_records", Rescue, "rescue-hash"),
     ],
 )
 def test_values_encode_and_hash_as_published(section: str, shape: type, tag: str) -> None:
@@ -133,3 +139,26 @@ def test_each_epoch_is_held_to_its_own_committee(case: Any) -> None:
         reader.verify_header(load(SignedHeader, case["batch"]))
 
     assert (verdict(check) is not Invalid) == case["valid"]
+
+
+@each("rescues")
+def test_a_rescue_is_believed_only_from_the_log_or_with_proof_and_voids_what_it_replaced(
+    case: Any,
+) -> None:
+    reader = Genesis(GENESIS.charter)
+    for told in case["told"]:
+        latest = told["latest"] and load(SignedHeader, told["latest"])
+        with contextlib.suppress(Invalid):
+            reader.believe(load_handovers(told["handovers"]), told["from_log"], latest)
+    known = [(era.number, era.first_epoch, era.hash.hex()) for era in reader.eras]
+    assert known == [(era["number"], era["first_epoch"], era["hash"]) for era in case["eras"]]
+    for shown in case["shown"]:
+        try:
+            if "batch" in shown:
+                reader.verify_header(load(SignedHeader, shown["batch"]))
+            else:
+                reader.verify_receipt(load_receipt(shown["receipt"]))
+            outcome = "valid"
+        except Invalid as failure:
+            outcome = "replaced" if isinstance(failure, Replaced) else "invalid"
+        assert outcome == shown["verdict"]

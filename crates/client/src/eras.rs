@@ -21,7 +21,7 @@ use crate::{Server, unix_ms};
 /// The longest that the client waits for news from the anchor log.
 const QUICK_LOOK: Duration = Duration::from_secs(2);
 /// For how long after its cutoff a batch is believed without asking the anchor log, and for how long
-/// the log is then left alone. Snapshotters read only fresh batches, so they cost the log nothing.
+/// the log is then left alone. Snapshotters mostly read fresh batches, so they spare the log.
 const FRESH: Duration = Duration::from_secs(20);
 
 /// The genesis, with the eras that have been learned so far.

@@ -125,6 +125,9 @@ impl Rescue {
                 Schedule::at_genesis(&genesis.eras()[0].membership),
             ),
         };
+        if schedule.open.is_empty() {
+            return Err(Invalid::Contents);
+        }
         schedule.floor = epoch;
         for terms in &mut schedule.open {
             let place = renewed.iter().rposition(|it| it.first_epoch <= terms.epoch);

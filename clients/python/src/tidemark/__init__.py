@@ -21,7 +21,7 @@ from .shapes import (
     load_receipt,
 )
 from .transport import Refused, Unavailable
-from .verify import Genesis
+from .verify import Genesis, Replaced
 
 __all__ = [
     "AckedReceipt",
@@ -37,6 +37,7 @@ __all__ = [
     "ProjectResult",
     "Receipt",
     "Refused",
+    "Replaced",
     "SecretKey",
     "Submission",
     "Submitter",

@@ -14,26 +14,30 @@ from urllib.parse import quote
 
 from . import reading
 from .codec import Invalid, dump, load
-from .hashes import parse_hash
+from .hashes import parse_hash, tagged
 from .keys import SecretKey
 from .roster import Roster
 from .shapes import (
+    Amendment,
     Batch,
+    BatchHeader,
     Charter,
     Claim,
     Fate,
     FateProof,
+    HeaderReply,
     Outcomes,
     Page,
     Project,
     ProjectResult,
     Receipt,
     Registration,
+    RegistryChange,
     SignedHeader,
     Submission,
 )
 from .submitting import MAX_SUBMISSIONS, Answer, Submitting
-from .transport import FAILURES, Http, Unavailable
+from .transport import Http, Refused, Unavailable
 from .verify import Genesis, proven_result
 
 T = TypeVar("T")
@@ -46,8 +50,6 @@ PATIENCE_S = 15
 _POLL_S = 0.25
 # How long after the cutoff a validator may wait for the batch before the next is asked as well.
 _BATCH_HEDGE_S = 3
-# When no validator answers, how long to wait for the anchor log to name a new committee.
-_QUICK_LOOK_S = 1
 # The most claims in one request for outcomes.
 _MAX_CLAIMS = 64
 
@@ -61,6 +63,11 @@ class _FateReply:
 class _Addresses:
     validators: list[str]
     anchor: str
+
+
+@dataclass(frozen=True)
+class _SignedAmendment:
+    amendment: Amendment
 
 
 @dataclass(frozen=True)
@@ -89,7 +96,7 @@ class AsyncClient:
         self.names = {url.rstrip("/"): name for url, name in (names or {}).items()}
         self._rosters: dict[int, Roster] = {}
         self.anchor = anchor.rstrip("/")
-        self._http = Http(genesis)
+        self._http = Http(genesis, self.anchor)
         self._projects = {p.name: p.project for p in genesis.charter.described if p.name}
 
     @property
@@ -98,10 +105,11 @@ class AsyncClient:
         return self._roster().urls
 
     def _roster(self, at_least: int = 0) -> Roster:
-        number = max(at_least, self.genesis.era_at(self.genesis.current_epoch()).number)
-        if number not in self._rosters:
-            self._rosters[number] = Roster(self.genesis.eras[number], self._founders, self.names)
-        return self._rosters[number]
+        at_least = max(at_least, self.genesis.era_at(self.genesis.current_epoch()).number)
+        era = next(era for era in self.genesis.eras if era.number >= at_least)
+        if era.number not in self._rosters:
+            self._rosters[era.number] = Roster(era, self._founders, self.names)
+        return self._rosters[era.number]
 
     @classmethod
     def _spread(cls, genesis: Genesis, urls: list[str] | dict[str, str], anchor: str) -> Self:
@@ -156,18 +164,26 @@ class AsyncClient:
                 url = f"{server}/v1/projects/{quote(project, safe='')}"
                 return load(Project, await self._http.fetch(url)).project
 
+            def find(change: RegistryChange) -> list[int]:
+                return [it.project for it in change.projects if it.name == project]
+
             # A project's name never changes, so the answer can be cached.
-            self._projects[project] = await self._agreed(ask, timeout)
+            self._projects[project] = await self._agreed(ask, find, timeout)
         return self._projects[project]
 
     async def submitter_number(self, key: bytes, timeout: float = 30) -> int:
         """The number of the submitter that has this public key, or once had it."""
+        if key in self.genesis.charter.submitters:
+            return self.genesis.charter.submitters.index(key)
 
         async def ask(server: str) -> int:
             url = f"{server}/v1/submitters/{key.hex()}"
             return load(Registration, await self._http.fetch(url)).submitter
 
-        return await self._agreed(ask, timeout)
+        def find(change: RegistryChange) -> list[int]:
+            return [it.submitter for it in change.submitters if it.key == key]
+
+        return await self._agreed(ask, find, timeout)
 
     async def send(self, submission: Submission, timeout: float = PATIENCE_S) -> Receipt:
         """Gets a verified receipt, failing over between validators as needed.
@@ -207,9 +223,7 @@ class AsyncClient:
 
     async def _has_moved_on_from(self, era: int) -> bool:
         """Asks the anchor log for handovers, and returns whether a later era has begun."""
-        with contextlib.suppress(*FAILURES):
-            async with asyncio.timeout(_QUICK_LOOK_S):
-                await self._http.fetch(f"{self.anchor}/v1/handovers?after={era}")
+        await self._http.ask_log()
         return self._roster().era.number > era
 
     async def fate(self, claim: Claim, timeout: float = 30) -> Fate:
@@ -244,6 +258,7 @@ class AsyncClient:
             reply = load(_ResultReply, await self._http.fetch(url))
             if reply.batch.header.epoch != epoch:
                 raise Invalid("the proof is from another epoch")
+            await self._http.before_believing(epoch)
             self.genesis.verify_header(reply.batch)
             return proven_result(reply.batch.header, number, reply.proof)
 
@@ -252,23 +267,80 @@ class AsyncClient:
         return result
 
     def follow(self, epoch: int) -> AsyncGenerator[Batch, None]:
-        """Every batch from `epoch` on, for ever: from the anchor log, or else a validator."""
-        return reading.follow(
-            self.genesis, self._http, lambda: [self.anchor, *self.validators], epoch
-        )
+        """Every batch from `epoch` on, for ever: from the anchor log, or else a validator.
 
-    async def _agreed(self, ask: Callable[[str], Coroutine[Any, Any, T]], timeout: float) -> T:
+        Raises `Replaced` if a rescue replaces batches that it gave. Follow again from its `epoch`.
+        """
+        return reading.follow(self.genesis, self._http, self._servers, epoch)
+
+    def _servers(self) -> list[str]:
+        return [self.anchor, *self.validators]
+
+    async def _agreed(
+        self,
+        ask: Callable[[str], Coroutine[Any, Any, int]],
+        find: Callable[[RegistryChange], list[int]],
+        timeout: float,
+    ) -> int:
+        """The number that f + 1 validators give, if a recent header shows them to be in office.
+
+        The URLs of a committee that has retired may be in anyone's hands. So without such a header,
+        `find` looks for the number in the amendments that an older header proves.
+        """
+        limits = self.genesis.charter.limits
+        recent = self.genesis.current_epoch() - limits.window - limits.late_window
         try:
             async with asyncio.timeout(timeout):
-                # Learn the present committee first, since the known validators may all have left.
-                await self._has_moved_on_from(self._roster().era.number)
-                return await reading.agreed_answer(self.validators, ask, self.genesis.faults)
+                in_office = await self._header_since(recent) or recent <= 0
+                # A URL that has no name may be that of a founder who has left.
+                all_named = all(url in self.names for url in self._founders)
+                if in_office and (all_named or self._roster().era.number == 0):
+                    return await reading.agreed_answer(self.validators, ask, self.genesis.faults)
+                header = await self._header_since(0)
+                last = header.schedule.open[-1].editions.registry.hash if header else None
+                while last and last != self.genesis.hash:
+                    for amendment in await self._amendments(last):
+                        if amendment.change.registry and (found := find(amendment.change.registry)):
+                            return found[0]
+                        last = amendment.previous
         except TimeoutError:
             raise Unavailable("too few validators gave the same answer in time") from None
+        raise Unavailable("no server has a recent batch, and older ones do not show the answer")
+
+    async def _header_since(self, epoch: int) -> BatchHeader | None:
+        """Some server's latest header, if it is no older than this epoch."""
+
+        async def ask(server: str) -> BatchHeader | None:
+            url = f"{server}/v1/batches/latest?results=false"
+            signed = load(HeaderReply, await self._http.fetch(url)).batch
+            self.genesis.verify_header(signed)
+            return signed.header if signed.header.epoch >= epoch else None
+
+        try:
+            return await reading.first_answer(self._servers(), ask, self.genesis.faults)
+        except (Refused, Unavailable):
+            return None
+
+    async def _amendments(self, last: bytes) -> list[Amendment]:
+        """The amendment with this hash and some of those before it, newest first."""
+
+        async def ask(server: str) -> list[Amendment]:
+            reply = await self._http.fetch(f"{server}/v1/amendments/{last.hex()}?after=0")
+            chain = [signed.amendment for signed in load(list[_SignedAmendment], reply)]
+            hashes = [tagged("amendment-hash", amendment) for amendment in chain]
+            if hashes != [last, *(amendment.previous for amendment in chain[:-1])]:
+                raise Invalid("these are not the amendments that were asked for")
+            return chain
+
+        chain = await reading.first_answer(self._servers(), ask, self.genesis.faults)
+        if not chain:
+            raise Unavailable("no server has the registry's amendments")
+        return chain
 
     async def _fate_at(self, server: str, claim: Claim) -> Fate | None:
         path = f"{claim.epoch}/{claim.project}/{claim.submitter}/{claim.hash.hex()}"
         reply = load(_FateReply, await self._http.fetch(f"{server}/v1/submissions/{path}"))
+        await self._http.before_believing(claim.epoch)
         fate = self.genesis.verify_fate(claim, reply.proofs)
         return None if fate == Fate.PENDING else fate
 
@@ -278,6 +350,7 @@ class AsyncClient:
 
         async def ask(server: str) -> dict[Claim, Fate] | None:
             reply = load(Outcomes, await self._http.fetch(f"{server}/v1/outcomes", request))
+            await self._http.before_believing(claims[0].epoch)
             fates = dict(zip(claims, self.genesis.verify_outcomes(claims, reply), strict=True))
             for claim, proofs in zip(claims, reply.proofs, strict=True):
                 if fates[claim] == Fate.PENDING and claim.epoch + len(proofs) <= wait_for:

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 from .codec import Invalid, load
 from .shapes import Batch
 from .transport import FAILURES, Http, Refused, Unavailable
-from .verify import Genesis
+from .verify import Genesis, Replaced
 
 T = TypeVar("T")
 
@@ -104,7 +104,8 @@ async def follow(
 
     It reads one server's stream. When a batch is overdue it opens streams to more servers, and
     keeps the first that delivers. So a server that withholds batches, or sends them slowly, delays
-    the reader once and is then dropped.
+    the reader once and is then dropped. It raises `Replaced` on learning that a rescue has replaced
+    batches that it gave.
     """
 
     async def batches(server: str, epoch: int) -> AsyncGenerator[Batch, None]:
@@ -113,6 +114,7 @@ async def follow(
                 batch = load(Batch, line)
                 if batch.epoch != epoch:
                     raise Invalid("the stream skips or repeats a batch")
+                await http.before_believing(epoch)
                 genesis.verify_batch(batch)
                 # A stream names the newest era only when it begins, so later handovers must be
                 # learned from the batches themselves.
@@ -131,7 +133,7 @@ async def follow(
             del streams[server]
             raise
 
-    winner = None
+    winner, first, last = None, epoch, None
     try:
         while True:
             servers = sorted(sources(), key=lambda server: server != winner)
@@ -140,8 +142,10 @@ async def follow(
             winner, batch = await _race(servers, read, grace, enough=genesis.faults + 2)
             for loser in set(streams) - {winner}:
                 await streams.pop(loser).aclose()
+            if last and (replaced := genesis.replaced_from(last)) is not None:
+                raise Replaced(max(first, replaced))
             yield batch
-            epoch += 1
+            epoch, last = epoch + 1, batch.batch.header
     finally:
         for stream in streams.values():
             await stream.aclose()

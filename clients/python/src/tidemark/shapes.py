@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from enum import StrEnum, auto
 from typing import Any, Generic, TypeVar
 
-from .codec import U8, U32, U64, Bytes32, Bytes64, ValidatorSet, load
+from .codec import U8, U32, U64, Bytes32, Bytes64, Invalid, ValidatorSet, load
 
 T = TypeVar("T")
 
@@ -193,6 +193,7 @@ class Bar:
 @dataclass(frozen=True)
 class Schedule:
     agreements: U64
+    floor: U64
     open: list[Terms]
     order: list[U8]
     handicaps_ms: list[U32]
@@ -236,6 +237,65 @@ class BatchHeader:
 class SignedHeader:
     header: BatchHeader
     signatures: Quorum
+
+
+@dataclass(frozen=True)
+class Rescue:
+    """The operators' restart of a mesh, from the anchor log's `last` header. It begins an era."""
+
+    era: U64
+    previous: Bytes32
+    last: BatchHeader | None
+
+
+@dataclass(frozen=True)
+class Approval:
+    key: Bytes32
+    signature: Bytes64
+
+
+@dataclass(frozen=True)
+class SignedRescue:
+    rescue: Rescue
+    signatures: list[Approval]
+
+
+Handover = SignedHeader | SignedRescue
+
+
+def load_handovers(json: Any) -> list[Handover]:
+    """Reads a reply of `/v1/handovers` from parsed JSON, without verifying it."""
+    if not isinstance(json, list) or not all(isinstance(item, dict) for item in json):
+        raise Invalid("not a list of handovers")
+    return [load(SignedRescue, it) if "rescue" in it else load(SignedHeader, it) for it in json]
+
+
+@dataclass(frozen=True)
+class RegistryChange:
+    projects: list[Project]
+    submitters: list[Registration]
+
+
+@dataclass(frozen=True)
+class Change:
+    """Only a change to the registry is read. It is encoded just as a value that is present."""
+
+    registry: RegistryChange | None
+
+
+@dataclass(frozen=True)
+class Amendment:
+    number: U64
+    previous: Bytes32
+    expires: U64
+    change: Change
+
+
+@dataclass(frozen=True)
+class HeaderReply:
+    """A batch without its results."""
+
+    batch: SignedHeader
 
 
 @dataclass(frozen=True)

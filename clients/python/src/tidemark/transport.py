@@ -5,6 +5,7 @@ deadline on every wait, so a server cannot prolong one by sending a byte at a ti
 """
 
 import asyncio
+import contextlib
 import json
 import time
 from collections import defaultdict
@@ -14,7 +15,7 @@ from typing import Any
 import aiohttp
 
 from .codec import Invalid, load
-from .shapes import SignedHeader
+from .shapes import HeaderReply, SignedRescue, load_handovers
 from .verify import Genesis
 
 MAX_REPLY_BYTES = 32 << 20
@@ -24,6 +25,11 @@ _MAX_HANDOVERS_BYTES = 1 << 20
 # How long to stop asking a server for handovers after it named a new era and did not prove it.
 # Otherwise a liar could make us fetch and parse megabytes with every receipt.
 _ERA_DISBELIEF_S = 20
+# The longest that the client waits for news from the anchor log.
+_QUICK_LOOK_S = 1
+# For how long after its cutoff a batch is believed without asking the anchor log, and for how long
+# the log is then left alone. Snapshotters mostly read fresh batches, so they spare the log.
+_FRESH_S = 20
 # Servers close a connection that has been idle for 60 s.
 _KEEP_OPEN_S = 50
 # A stream sends a blank line every five seconds, so this much silence means that it is dead.
@@ -62,17 +68,23 @@ class Http:
     """A pool of connections, each opened when it is first needed.
 
     Every reply names the newest era that its server knows. If `genesis` does not know that era, the
-    handovers are fetched from the same server before the reply is read.
+    handovers are fetched from the same server before the reply is read. If those do not lead to
+    that era, the `anchor` log is asked, since some rescues are believed only from it.
     """
 
-    def __init__(self, genesis: Genesis | None = None) -> None:
-        self._genesis = genesis
+    def __init__(self, genesis: Genesis | None = None, anchor: str = "") -> None:
+        self._genesis, self._anchor = genesis, anchor
+        # The last asking of the log on account of an old batch, and when the next may begin.
+        self._asking_log: asyncio.Task[None] | None = None
+        self._ask_log_after = 0.0
         # Held while a server's handovers are fetched, so that many replies cause one request.
         self._learning: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._disbelieved_until: dict[str, float] = {}
         self._session: aiohttp.ClientSession | None = None
 
     async def aclose(self) -> None:
+        if self._asking_log:
+            self._asking_log.cancel()
         if self._session:
             await self._session.close()
 
@@ -104,6 +116,28 @@ class Http:
                     raise Invalid("a line is too long")
         raise ConnectionError("the stream ended")
 
+    async def ask_log(self) -> None:
+        """Learns all that the anchor log knows of the eras, if it answers in time."""
+        genesis, known = self._genesis, None
+        with contextlib.suppress(*FAILURES):
+            async with asyncio.timeout(_QUICK_LOOK_S):
+                while genesis and known != (known := genesis.eras[-1].number):
+                    news = await self._news(f"{self._anchor}/v1/handovers?after={known}")
+                    genesis.believe(load_handovers(news), from_log=True)
+
+    async def before_believing(self, epoch: int) -> None:
+        """Asks the log about rescues if an epoch is old, since a liar may keep quiet about one."""
+        if self._genesis and time.time() > self._genesis.cutoff(epoch) + _FRESH_S:
+            if not self._asking_log or time.monotonic() > self._ask_log_after:
+                self._ask_log_after = time.monotonic() + _FRESH_S
+                self._asking_log = asyncio.create_task(self.ask_log())
+            await asyncio.shield(self._asking_log)
+
+    async def _news(self, url: str) -> Any:
+        """GETs a small reply, whatever its status, and ignores the era that it names."""
+        async with await self._request(url, None) as reply:
+            return _parse(await _read(reply, _MAX_HANDOVERS_BYTES))
+
     async def _open(self, url: str, body: Any) -> aiohttp.ClientResponse:
         """The reply if it is a success. Otherwise this raises the problem that it states."""
         reply = await self._request(url, body)
@@ -121,23 +155,29 @@ class Http:
     async def _learn(self, server: str, era: str) -> None:
         """Fetches and verifies a server's handovers, until `era` is known or none is new."""
         genesis = self._genesis
-        while genesis and era.isdecimal() and len(genesis.eras) <= int(era[:20]):
-            known = len(genesis.eras)
+        while genesis and era.isdecimal() and (known := genesis.eras[-1].number) < int(era[:20]):
             async with self._learning[server]:
-                if len(genesis.eras) > known:
+                if genesis.eras[-1].number > known:
                     continue
                 if time.monotonic() < self._disbelieved_until.get(server, 0):
                     return
-                url = f"{server}/v1/handovers?after={known - 1}"
+                url = f"{server}/v1/handovers?after={known}"
                 async with await self._request(url, None) as reply:
                     # An honest server may be busy, so it is asked again after its next reply.
                     if reply.status != 200:
                         return
                     self._disbelieved_until[server] = time.monotonic() + _ERA_DISBELIEF_S
-                    headers = _parse(await _read(reply, _MAX_HANDOVERS_BYTES))
-                for header in load(list[SignedHeader], headers):
-                    genesis.follow(header)
-                if len(genesis.eras) > known:
+                    news = _parse(await _read(reply, _MAX_HANDOVERS_BYTES))
+                with contextlib.suppress(Invalid):
+                    handovers, latest = load_handovers(news), None
+                    if handovers and isinstance(handovers[-1], SignedRescue):
+                        news = await self._news(f"{server}/v1/batches/latest?results=false")
+                        with contextlib.suppress(Invalid):
+                            latest = load(HeaderReply, news).batch
+                    genesis.believe(handovers, from_log=False, latest=latest)
+                if genesis.eras[-1].number == known:
+                    await self.ask_log()
+                if genesis.eras[-1].number > known:
                     del self._disbelieved_until[server]
 
     async def _request(self, url: str, body: Any) -> aiohttp.ClientResponse:

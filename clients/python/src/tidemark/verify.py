@@ -1,17 +1,19 @@
 """Signs submissions, and verifies receipts, batches and proofs. Nothing here uses the network."""
 
+import copy
 import json
 import time
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, replace
 from itertools import pairwise
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Annotated, Any, TypeVar
 
 from .codec import U32, U64, Invalid, encode, load
 from .hashes import check_path, merkle_root, tagged
 from .keys import SecretKey, is_valid
 from .shapes import (
+    AckedParcel,
     AckedReceipt,
     Batch,
     BatchHeader,
@@ -22,6 +24,7 @@ from .shapes import (
     Entry,
     Fate,
     FateProof,
+    Handover,
     JamProof,
     Listing,
     Member,
@@ -31,12 +34,24 @@ from .shapes import (
     Quorum,
     Receipt,
     SignedHeader,
+    SignedRescue,
     Submission,
+    load_handovers,
 )
 
 T = TypeVar("T")
 _PAGE = 16
 _JAM_BELIEVED_FOR_S = 3
+# The number of a rescue's era is the next multiple of this.
+_RESCUE_STRIDE = 1_000_000
+
+
+class Replaced(Invalid):
+    """A rescue has replaced the history from `epoch` on, to which this receipt or batch belongs."""
+
+    def __init__(self, epoch: int) -> None:
+        super().__init__(f"a rescue has replaced what was signed from epoch {epoch} on")
+        self.epoch = epoch
 
 
 @dataclass(frozen=True)
@@ -45,10 +60,17 @@ class Era:
 
     number: int
     first_epoch: int
-    # What its validators' signatures cover: the hash of its amendment, or of the genesis.
+    # What its validators' signatures cover: a hash of the genesis, an amendment or a rescue.
     hash: bytes
     validators: list[Member]
     contacts: list[Contact]
+    # If a rescue began it, the epochs that the rescue found open.
+    reopened: tuple[int, ...] = ()
+
+    @property
+    def follows_rescue(self) -> bool:
+        """Whether it is the first era after a rescue."""
+        return self.number > 0 and self.number % _RESCUE_STRIDE == 0
 
     @property
     def faults(self) -> int:
@@ -66,11 +88,15 @@ class Genesis:
         self.charter = charter
         self.hash = tagged("genesis", charter)
         self.eras = [Era(0, 0, self.hash, charter.validators, [])]
-        """The eras that are known. `follow` adds to them."""
+        """The eras that are known. `follow` and `believe` change them."""
 
     @classmethod
-    def read(cls, path: str | Path) -> "Genesis":
-        return cls(load(Charter, json.loads(Path(path).read_bytes())))
+    def read(cls, path: str | Path, handovers: str | Path | None = None) -> "Genesis":
+        """Reads a genesis file, and perhaps a saved reply of the anchor log's `/v1/handovers`."""
+        genesis = cls(load(Charter, json.loads(Path(path).read_bytes())))
+        if handovers:
+            genesis.believe(load_handovers(json.loads(Path(handovers).read_bytes())), from_log=True)
+        return genesis
 
     @property
     def faults(self) -> int:
@@ -79,10 +105,10 @@ class Genesis:
 
     def era_at(self, epoch: int) -> Era:
         """The era of an epoch, as far as is known."""
-        return next(era for era in reversed(self.eras) if era.first_epoch <= epoch)
+        return _era_at(self.eras, epoch)
 
     def follow(self, signed: SignedHeader) -> None:
-        """Learns the next era, if this header announces it. `/v1/handovers` lists such headers."""
+        """Learns the next era, if this header announces it."""
         header, newest = signed.header, self.eras[-1]
         if header.handover and header.epoch >= newest.first_epoch:
             self.verify_header(signed)
@@ -94,6 +120,76 @@ class Genesis:
             self.eras.append(
                 Era(edition.number, first, edition.hash, council.validators, council.contacts)
             )
+
+    def believe(
+        self, handovers: Sequence[Handover], from_log: bool, latest: SignedHeader | None = None
+    ) -> None:
+        """Follows a list of handovers, and raises `Invalid` at the first that may not be believed.
+
+        The anchor log decides whether a rescue happens. From anyone else a rescue must drop no known
+        era, and must be followed by something that was signed in its era: the next handover, or
+        else the teller's `latest` header.
+        """
+        for handover, proof in pairwise([*handovers, latest]):
+            if isinstance(handover, SignedHeader):
+                self.follow(handover)
+            elif handover and handover.rescue.era > self.eras[-1].number:
+                rescued = self._rescued_by(handover)
+                if not from_log and not (self.eras[-1] in rescued.eras and rescued._is_in(proof)):
+                    raise Invalid("this rescue can be believed only from the anchor log")
+                self.eras = rescued.eras
+
+    def _rescued_by(self, signed: SignedRescue) -> "Genesis":
+        """Verifies a rescue, and gives a copy that has the eras as they are after it."""
+        rescue, rescue_hash = signed.rescue, tagged("rescue-hash", signed.rescue)
+        named = [era.number for era in self.eras if era.hash == rescue.previous]
+        if not named or rescue.era != (named[0] // _RESCUE_STRIDE + 1) * _RESCUE_STRIDE:
+            raise Invalid("the rescue does not follow an era that is known")
+        kept = [era for era in self.eras if era.number <= named[0]]
+        first, reopened = 0, tuple(range(self.charter.limits.window))
+        if last := rescue.last:
+            first, reopened = last.epoch + 1, tuple(terms.epoch for terms in last.schedule.open)
+        at_work = kept[kept.index(_era_at(kept, first)) :]
+
+        signers = {approval.key for approval in signed.signatures}
+        committees = [{member.key for member in era.validators} for era in at_work]
+        if len(signers) < len(signed.signatures) or signers.difference(*committees):
+            raise Invalid("the rescue is signed twice by one key, or by a stranger")
+        for era, keys in zip(at_work, committees, strict=True):
+            if len(keys - signers) > era.faults:
+                raise Invalid("the rescue is not signed by a quorum of each committee")
+        message = self.message("rescue", rescue_hash)
+        if not all(is_valid(it.key, message, it.signature) for it in signed.signatures):
+            raise Invalid("a signature on the rescue does not verify")
+
+        rescued = copy.copy(self)
+        rescued.eras = kept + [
+            replace(
+                era,
+                number=rescue.era + place,
+                first_epoch=max(era.first_epoch, first),
+                hash=tagged("rescued-era", rescue_hash + encode(place, U64), Annotated[bytes, 40]),
+                reopened=reopened,
+            )
+            for place, era in enumerate(at_work)
+        ]
+        return rescued
+
+    def _is_in(self, signed: Handover | None) -> bool:
+        """Whether a header or a rescue was signed after the last known rescue."""
+        newest = next(era for era in reversed(self.eras) if era.follows_rescue)
+        if isinstance(signed, SignedRescue):
+            return signed.rescue.era > newest.number and bool(self._rescued_by(signed))
+        if signed:
+            self.verify_header(signed)
+        return signed is not None and signed.header.epoch >= newest.first_epoch
+
+    def replaced_from(self, header: BatchHeader) -> int | None:
+        """If a rescue has replaced this header, the first epoch that it replaced."""
+        named = header.schedule.open[-1].editions.committee.number
+        rescues = (era for era in self.eras if era.follows_rescue and era.number > named)
+        rescue = next(rescues, None)
+        return rescue.first_epoch if rescue and rescue.first_epoch <= header.epoch else None
 
     def current_epoch(self) -> int:
         """The epoch in progress by this machine's clock."""
@@ -115,12 +211,13 @@ class Genesis:
         if isinstance(receipt, AckedReceipt):
             header = receipt.parcel.header
             _check_inclusion(receipt)
-            acks = receipt.parcel.acks
-            checkers, era = set(acks.checkers), self.era_at(header.epoch)
-            if len(checkers) <= era.faults or not checkers <= set(acks.signers):
-                raise Invalid("too few validators say that the parcel is valid")
-            domains = ["ack" if signer in checkers else "stored" for signer in acks.signers]
-            self._verify_quorum(era, acks, domains, tagged("parcel-header", header))
+            # A rescue reopens epochs, but their acks are those of the era that first opened them.
+            openers = [era for era in self.eras if header.epoch not in era.reopened]
+            self._verify_in(
+                _era_at(openers, header.epoch),
+                header.epoch,
+                lambda era: self._verify_acks(era, receipt.parcel),
+            )
         else:
             self.verify_header(receipt.batch)
             if _entry(receipt.batch.header, receipt.claim, receipt.proof) is None:
@@ -139,8 +236,12 @@ class Genesis:
 
     def verify_header(self, signed: SignedHeader) -> None:
         domains = ["batch"] * len(signed.signatures.signers)
-        era = self.era_at(signed.header.epoch)
-        self._verify_quorum(era, signed.signatures, domains, tagged("batch-header", signed.header))
+        epoch, signed_hash = signed.header.epoch, tagged("batch-header", signed.header)
+        self._verify_in(
+            self.era_at(epoch),
+            epoch,
+            lambda era: self._verify_quorum(era, signed.signatures, domains, signed_hash),
+        )
 
     def verify_jam(self, proof: JamProof) -> None:
         """Checks that a quorum of validators have just said that they are overloaded."""
@@ -199,6 +300,30 @@ class Genesis:
                 return Fate.NO_CONSENSUS
         return Fate.PENDING
 
+    def _verify_in(self, era: Era, epoch: int, verify: Callable[[Era], None]) -> None:
+        """Verifies signatures of an epoch in its era. If they fail, this says what may be why."""
+        try:
+            verify(era)
+        except Invalid as failure:
+            for place, rescue in enumerate(self.eras):
+                if rescue.follows_rescue and rescue.first_epoch <= epoch:
+                    try:
+                        verify(_era_at(self.eras[:place], epoch))
+                    except Invalid:
+                        continue
+                    raise Replaced(rescue.first_epoch) from None
+            raise Invalid(
+                f"{failure}. If the network has gone past era {self.eras[-1].number}, give"
+                " Genesis.read a saved reply of the anchor log's /v1/handovers"
+            ) from None
+
+    def _verify_acks(self, era: Era, parcel: AckedParcel) -> None:
+        acks, checkers = parcel.acks, set(parcel.acks.checkers)
+        if len(checkers) <= era.faults or not checkers <= set(acks.signers):
+            raise Invalid("too few validators say that the parcel is valid")
+        domains = ["ack" if signer in checkers else "stored" for signer in acks.signers]
+        self._verify_quorum(era, acks, domains, tagged("parcel-header", parcel.header))
+
     def _verify_quorum(self, era: Era, quorum: Quorum, domains: list[str], signed: bytes) -> None:
         """Checks that a quorum signed a hash, each signer in its own domain."""
         members = era.validators
@@ -218,6 +343,10 @@ def proven_result(
     """The result that a proof shows under a header that the caller has verified."""
     found = _find(header.results, proof, lambda result: result.project, project)
     return found or ProjectResult(project, None, 0, 0)
+
+
+def _era_at(eras: list[Era], epoch: int) -> Era:
+    return next(era for era in reversed(eras) if era.first_epoch <= epoch)
 
 
 def _check_inclusion(receipt: AckedReceipt) -> None:

@@ -29,7 +29,7 @@ pub const NOW: Epoch = Epoch(5);
 #[derive(Clone)]
 pub struct Asked {
     pub server: usize,
-    /// How many requests the whole mesh had had before it.
+    /// How many requests the whole mesh had had before it, apart from those for handovers.
     pub turn: usize,
     /// The path and the query, after `/v1/`.
     pub route: String,
@@ -42,8 +42,8 @@ pub enum Reply {
     Binary(Vec<u8>),
     /// `busy`, with this as proof that all are.
     Jammed(JamProof),
-    /// Good answers, from a server that says that it knows of this era.
-    InEra(u64, Vec<Result<Receipt, Refusal>>),
+    /// A reply from a server that says that it knows of this era.
+    InEra(u64, Box<Reply>),
     Hang,
 }
 
@@ -95,6 +95,59 @@ impl Network {
             genesis: Arc::new(Genesis::new(charter).unwrap()),
             keys,
         }
+    }
+
+    /// The same keys, in a network that started so many epochs earlier.
+    pub fn later_by(self, epochs: u64) -> Self {
+        let mut charter = self.genesis.charter().clone();
+        charter.start_ms -= epochs * u64::from(charter.epoch_ms);
+        let genesis = Genesis::new(charter).unwrap().into();
+        Self { genesis, ..self }
+    }
+
+    /// Takes the validators of another network out of this one's genesis.
+    pub fn dismiss(&mut self, other: &Self) {
+        let mut charter = self.genesis.charter().clone();
+        (charter.validators).retain(|it| other.genesis.validator_with(&it.key).is_none());
+        self.genesis = Genesis::new(charter).unwrap().into();
+    }
+
+    /// Follows a batch of `epoch` that hands over to another network's validators from `first` on.
+    pub fn hand_over_to(&mut self, next: &Self, epoch: Epoch, first: Epoch) -> BatchHeader {
+        let mut header = BatchHeader {
+            epoch,
+            handover: Some(next.genesis.council().clone().into()),
+            ..self.chain(&[&[]])[0].header().clone()
+        };
+        let open = &mut header.schedule.open;
+        (open[1].epoch, open[2].epoch) = (first.minus(1), first);
+        open[2].editions.committee = Edition {
+            number: 1,
+            hash: next.genesis.hash(),
+        };
+        let signed = self.sign(header);
+        Arc::make_mut(&mut self.genesis).follow(&signed).unwrap();
+        signed.header
+    }
+
+    /// A rescue that goes on from this header, and the network that signs in its era.
+    pub fn rescued(&self, last: BatchHeader) -> (Handover, Self) {
+        let rescue = Rescue::after(&self.genesis, Some(last));
+        let signatures = self
+            .keys
+            .iter()
+            .map(|key| rescue.approve(&self.genesis, key))
+            .collect();
+        let handover = Handover::Rescue(SignedRescue { rescue, signatures }.into());
+        let (mut genesis, keys) = (Genesis::clone(&self.genesis), self.keys.clone());
+        genesis.restore(&handover).unwrap();
+        let genesis = genesis.in_era(genesis.newest()).into();
+        (handover, Self { genesis, keys })
+    }
+
+    pub fn sign(&self, header: BatchHeader) -> SignedHeader {
+        let signatures = self.quorum(Domain::Batch, header.hash());
+        SignedHeader { header, signatures }
     }
 
     fn quorum(&self, domain: Domain, hash: Hash) -> Quorum {
@@ -304,36 +357,38 @@ async fn answer(
         let mut log = shared.log.lock();
         let asked = Asked {
             server,
-            turn: log.len(),
+            turn: (log.iter().filter(|it| !it.route.starts_with("handovers"))).count(),
             route,
             submit,
         };
         log.push(asked.clone());
         asked
     };
-    match (shared.script)(&shared.network, &asked) {
-        Reply::Body(status, body) => Ok(Response::builder()
+    Ok(respond((shared.script)(&shared.network, &asked), &asked).await)
+}
+
+async fn respond(reply: Reply, asked: &Asked) -> Response<Full<Bytes>> {
+    match reply {
+        Reply::Body(status, body) => Response::builder()
             .status(status)
             .body(body.into())
-            .unwrap()),
+            .unwrap(),
         Reply::Answers(answers) => {
             let reply = CompactReply::new(&asked.submit.submissions, answers);
-            Ok(Response::new(encode(&reply).into()))
+            Response::new(encode(&reply).into())
         }
-        Reply::InEra(era, answers) => {
-            let reply = encode(&CompactReply::new(&asked.submit.submissions, answers));
-            Ok(Response::builder()
-                .header(ERA_HEADER, era)
-                .body(reply.into())
-                .unwrap())
+        Reply::InEra(era, reply) => {
+            let mut response = Box::pin(respond(*reply, asked)).await;
+            response.headers_mut().insert(ERA_HEADER, era.into());
+            response
         }
-        Reply::Binary(body) => Ok(Response::new(body.into())),
+        Reply::Binary(body) => Response::new(body.into()),
         Reply::Jammed(proof) => {
             let problem = serde_json::to_string(&Problem::from(RefusalCode::Busy.retry_after(400)));
             let reply = Response::builder()
                 .status(503)
                 .header(JAM_HEADER, proof.to_header());
-            Ok(reply.body(problem.unwrap().into()).unwrap())
+            reply.body(problem.unwrap().into()).unwrap()
         }
         Reply::Hang => std::future::pending().await,
     }

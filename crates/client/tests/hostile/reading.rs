@@ -7,21 +7,21 @@ use tokio::time::timeout;
 
 use crate::mesh::{ANCHOR, Asked, Mesh, Network, Reply, submitter_key};
 
-const CLAIM: Claim = Claim {
+pub const CLAIM: Claim = Claim {
     project: ProjectId(3),
     epoch: Epoch(1),
     submitter: SubmitterId(0),
     hash: Hash([7; 32]),
 };
 /// What batches 0 to 3 list.
-const ON_TIME: &[&[Claim]] = &[&[], &[CLAIM], &[], &[]];
-const LATE: &[&[Claim]] = &[&[], &[], &[CLAIM], &[]];
+pub const ON_TIME: &[&[Claim]] = &[&[], &[CLAIM], &[], &[]];
+pub const LATE: &[&[Claim]] = &[&[], &[], &[CLAIM], &[]];
 
 fn network() -> Network {
     Network::new(7, 300_000)
 }
 
-fn whole(batch: &FinalBatch) -> BatchReply {
+pub fn whole(batch: &FinalBatch) -> BatchReply {
     BatchReply::new(
         SignedHeader::clone(&batch.signed),
         Some(batch.results.to_vec()),
@@ -57,12 +57,14 @@ fn result(batch: &FinalBatch) -> ResultReply {
 }
 
 /// What an honest server says, if its batches list these claims.
-fn honest(network: &Network, listed: &[&[Claim]], asked: &Asked) -> Reply {
+pub fn honest(network: &Network, listed: &[&[Claim]], asked: &Asked) -> Reply {
     let chain = network.chain(listed);
     let not_final = || Reply::problem(&Problem::new(RequestCode::NotFinal, "not yet"));
     let batch = |epoch: &str| chain.get(epoch.parse::<usize>().unwrap());
     match asked.route.split(['/', '?', '=']).collect::<Vec<_>>()[..] {
         ["stream", "from", from] => stream(chain.iter().skip(from.parse().unwrap()).map(whole)),
+        ["handovers", ..] => Reply::Body(200, "[]".into()),
+        ["batches", "latest", ..] => Reply::json(&whole(chain.last().unwrap())),
         ["submissions", ..] => Reply::json(&fate(network, &chain)),
         ["batches", epoch, "results", "3"] => Reply::json(&result(batch(epoch).unwrap())),
         ["batches", epoch, ..] => batch(epoch).map_or_else(not_final, |b| Reply::json(&whole(b))),

@@ -405,7 +405,7 @@ async fn a_liar_that_names_an_era_with_every_receipt_is_asked_to_show_it_once() 
     let mesh = Mesh::start(network(4), &[], |network, asked| {
         match &asked.submit.submissions[..] {
             [] => Reply::Body(200, "[]".into()),
-            sent => Reply::InEra(1, network.receipts(sent, NOW).into_iter().map(Ok).collect()),
+            _ => Reply::InEra(1, sound(network, asked).into()),
         }
     });
     let submitter = mesh.submitter();
@@ -434,14 +434,19 @@ async fn one_liar_that_outlives_its_committee_does_not_keep_us_from_asking_who_i
 }
 
 #[tokio::test]
+async fn a_newcomer_whose_era_has_not_begun_sends_the_client_on_at_once() {
+    let mesh = Mesh::start(network(4), &[], |network, asked| match asked.server {
+        0 => refuse(asked, RefusalCode::Recovering.retry_after(5_000)),
+        _ => sound(network, asked),
+    });
+    let (answer, wait) = submit_one(&mesh.submitter()).await;
+    assert!(answer.is_ok() && wait < AT_ONCE);
+}
+
+#[tokio::test]
 async fn submitters_spread_over_a_committee_that_has_outgrown_its_genesis() {
     let mut small = network(4);
-    let mut handover = SignedHeader::clone(&small.chain(&[&[]])[0].signed);
-    handover.header.handover = Some(Arc::new(network(25).genesis.council().clone()));
-    handover.header.schedule.open[2].editions.committee.number = 1;
-    Arc::make_mut(&mut small.genesis)
-        .follow_trusted(&handover)
-        .unwrap();
+    small.hand_over_to(&network(25), Epoch(0), Epoch(2));
 
     let client = Mesh::start(small, &[], sound).client;
     let home = |_| {

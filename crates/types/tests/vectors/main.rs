@@ -3,9 +3,12 @@
 //! Each case states its verdict by hand, and is written only if this crate agrees. After a
 //! deliberate change of format, run with `UPDATE_VECTORS=1` and update `docs/formats.md`.
 
+mod chain;
 mod eras;
+mod forgers;
 mod network;
 mod proofs;
+mod rescues;
 mod zip215;
 
 use borsh::BorshSerialize;
@@ -89,6 +92,8 @@ fn sections() -> Vec<(&'static str, Vec<Value>)> {
         ("results", proofs::results(&network)),
         ("fates", proofs::fates(&network)),
         ("eras", eras::vectors(&network)),
+        ("rescue_records", rescues::records()),
+        ("rescues", rescues::vectors()),
     ]
 }
 

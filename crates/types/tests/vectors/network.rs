@@ -256,6 +256,7 @@ fn batch(
         digests: [0, 2, 3].map(ValidatorId).into_iter().collect(),
         schedule: Schedule {
             agreements: epoch.0 + 1,
+            floor: Epoch(0),
             open: (1..=3).map(terms).collect(),
             order: [2, 0, 3, 1].map(ValidatorId).into(),
             handicaps_ms: vec![0, 1250, 0, 700],

@@ -1,0 +1,174 @@
+"""Clients that have missed a rescue or a handover, among servers that play the test vectors."""
+
+import asyncio
+import contextlib
+import json
+import time
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from tidemark import (
+    AsyncClient,
+    Genesis,
+    Invalid,
+    Replaced,
+    Submission,
+    Unavailable,
+    load,
+    load_receipt,
+)
+from tidemark.shapes import Charter, load_handovers
+
+VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_bytes())
+CHARTER = load(Charter, VECTORS["genesis"][0]["value"])
+CASES = {case["why"]: case for case in VECTORS["rescues"]}
+PLAIN = CASES["a rescue from the anchor log"]
+RESCUE = PLAIN["told"][0]["handovers"]
+# Epoch 10 as the rescue replaced it, and as it was made anew.
+OLD, NEW = (shown["batch"] for shown in PLAIN["shown"][1:3])
+
+# Gives the reply to a route, from the first word after `/v1/`.
+Script = Callable[[str], web.Response]
+
+
+def says(era: int = 0, **routes: Any) -> Script:
+    def reply(route: str) -> web.Response:
+        line = json.dumps(routes.get(route, {})) + "\n"
+        return web.Response(text=line, headers={"Tidemark-Era": str(era)})
+
+    return reply
+
+
+def down(_: str) -> web.Response:
+    return web.Response(status=502)
+
+
+def has(batch: Any, era: int = 0) -> Script:
+    reply = {"batch": batch, "results": [], "proof": []}
+    return says(era, handovers=RESCUE if era else [], batches=reply, stream=reply)
+
+
+@contextlib.asynccontextmanager
+async def mesh(log: Script, *validators: Script) -> AsyncIterator[AsyncClient]:
+    async def start(script: Script) -> str:
+        async def answer(request: web.BaseRequest) -> web.Response:
+            return script(request.path.split("/")[2])
+
+        return str((await stack.enter_async_context(RawTestServer(answer))).make_url(""))
+
+    async with contextlib.AsyncExitStack() as stack:
+        urls = [await start(script) for script in validators]
+        yield await stack.enter_async_context(AsyncClient(Genesis(CHARTER), urls, await start(log)))
+
+
+def set_clock(monkeypatch: pytest.MonkeyPatch, epoch: int) -> None:
+    monkeypatch.setattr(time, "time", lambda: Genesis(CHARTER).cutoff(epoch) - 1)
+
+
+@pytest.fixture(autouse=True)
+def long_afterwards(monkeypatch: pytest.MonkeyPatch) -> None:
+    set_clock(monkeypatch, 100)
+
+
+def test_a_new_client_is_not_fooled_by_validators_that_keep_quiet_about_a_rescue() -> None:
+    async def read() -> None:
+        async with mesh(has(NEW, 1_000_000), *[has(OLD)] * 4) as client:
+            await client.result(10, 0, timeout=0.5)
+
+    with pytest.raises(Unavailable, match="a rescue has replaced"):
+        asyncio.run(read())
+
+
+@pytest.mark.parametrize(("latest", "era"), [(NEW, 1_000_000), (OLD, 0)])
+def test_without_the_log_a_rescue_is_believed_only_with_a_header_of_its_era(
+    latest: Any, era: int
+) -> None:
+    async def read() -> None:
+        async with mesh(down, *[has(latest, 1_000_000)] * 4) as client:
+            await client.result(10, 0)
+            assert client.genesis.eras[-1].number == era
+
+    asyncio.run(read())
+
+
+def test_a_handover_that_a_rescue_replaced_is_dropped_as_soon_as_a_validator_names_it(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    set_clock(monkeypatch, 11)
+    misleading = CASES["a rescue that replaces a handover"]["told"][0]["handovers"]
+
+    async def read() -> None:
+        async with mesh(*[has(NEW, 1_000_000)] * 5) as client:
+            founders = set(client.validators)
+            client.genesis.believe(load_handovers(misleading), from_log=False)
+            await client.result(10, 0, timeout=1)
+            assert [era.number for era in client.genesis.eras] == [0, 1_000_000]
+            assert set(client.validators) == founders
+
+    asyncio.run(read())
+
+
+def test_a_follower_is_told_which_batches_a_rescue_replaced() -> None:
+    renewed = CASES["a rescue that replaces a handover"]["shown"]
+    eleventh = next(s["batch"] for s in renewed if s["batch"]["header"]["epoch"] == 11)
+    script = [has(OLD)]
+
+    async def read() -> None:
+        async with mesh(lambda route: script[-1](route)) as client:
+            batches = client.follow(10)
+            await anext(batches)
+            script.append(has(eleventh, 1_000_000))
+            await anext(batches)
+
+    with pytest.raises(Replaced) as replaced:
+        asyncio.run(read())
+    assert replaced.value.epoch == 10
+
+
+def test_a_name_is_taken_on_the_word_of_validators_only_if_a_recent_batch_shows_them_in_office(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    last = next(c for c in VECTORS["batches"] if c["valid"] and c["batch"]["header"]["epoch"] == 1)
+    seven = {"project": 7, "name": "any", "access": "open"}
+    amendments = [{"amendment": VECTORS["amendments"][0]["value"]}]
+
+    async def look_up(name: str) -> int:
+        liars = [says(batches=last, projects=seven, amendments=amendments)] * 4
+        async with mesh(down, *liars) as client:
+            return await client.project(name)
+
+    set_clock(monkeypatch, 6)
+    assert asyncio.run(look_up("btc-usd")) == 20
+    with pytest.raises(Unavailable):
+        asyncio.run(look_up("other"))
+    set_clock(monkeypatch, 5)
+    assert asyncio.run(look_up("other")) == 7
+
+
+def test_a_newcomer_whose_era_has_not_begun_sends_the_client_on_at_once() -> None:
+    listed = next(c["receipt"] for c in VECTORS["receipts"] if c["receipt"]["kind"] == "listed")
+    not_yet = says(submissions={"outcomes": [{"refused": {"retry_after_ms": 5000}}], "parcels": []})
+    serving = says(submissions={"outcomes": [{"listed": listed}], "parcels": []})
+
+    async def send() -> None:
+        async with mesh(down, not_yet, serving, serving, serving) as client:
+            await client.send(Submission(load_receipt(listed).claim, bytes(64)), timeout=0.6)
+
+    asyncio.run(send())
+
+
+def test_a_receipt_of_a_later_era_asks_for_the_handovers_and_verifies_with_them(
+    tmp_path: Path,
+) -> None:
+    genesis, handovers = tmp_path / "genesis.json", tmp_path / "handovers.json"
+    genesis.write_text(json.dumps(VECTORS["genesis"][0]["value"]))
+    handovers.write_text(json.dumps(RESCUE))
+    receipt = load_receipt(PLAIN["shown"][-1]["receipt"])
+    with pytest.raises(Invalid, match="/v1/handovers"):
+        Genesis.read(genesis).verify_receipt(receipt)
+    Genesis.read(genesis, handovers).verify_receipt(receipt)

@@ -1,0 +1,199 @@
+//! Clients that have missed a rescue or a handover, among servers that exploit that.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use tidemark_client::{Client, Error, Verdict};
+use tidemark_types::*;
+
+use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply, submitter_key};
+use crate::reading::{CLAIM, LATE, ON_TIME, honest, whole};
+
+/// A rescue after batch 0, and the history that follows it, in which the claim is late. The batches
+/// that it replaced had the claim on time.
+struct Rescued {
+    handover: Handover,
+    network: Network,
+}
+
+impl Rescued {
+    fn new(old: &Network) -> Self {
+        let (handover, network) = old.rescued(old.chain(LATE)[0].header().clone());
+        Self { handover, network }
+    }
+
+    /// What an honest server says after the rescue.
+    fn says(&self, asked: &Asked) -> Reply {
+        let reply = match asked.route.split('?').next().unwrap() {
+            "handovers" => Reply::json(&[&self.handover]),
+            _ => honest(&self.network, LATE, asked),
+        };
+        Reply::InEra(Rescue::STRIDE, reply.into())
+    }
+}
+
+fn network() -> Network {
+    Network::new(4, 300_000)
+}
+
+fn newest(client: &Client) -> u64 {
+    client.eras().newest().number()
+}
+
+#[tokio::test]
+async fn a_new_client_is_not_fooled_by_validators_that_keep_quiet_about_a_rescue() {
+    let mesh = Mesh::start(network(), &[], |old, asked| match asked.server {
+        ANCHOR => Rescued::new(old).says(asked),
+        _ => honest(old, ON_TIME, asked),
+    });
+    let fate = mesh.client.fate(&CLAIM).await;
+    assert!(matches!(fate, Err(Error::Invalid(Invalid::Replaced))));
+}
+
+#[tokio::test]
+async fn a_log_that_hangs_delays_only_one_read_and_a_validator_can_prove_the_rescue() {
+    let mesh = Mesh::start(network(), &[], |old, asked| match asked.server {
+        ANCHOR => Reply::Hang,
+        _ => Rescued::new(old).says(asked),
+    });
+    let start = Instant::now();
+    for _ in 0..5 {
+        assert_eq!(mesh.client.fate(&CLAIM).await.unwrap().fate, Fate::Late);
+    }
+    assert!(start.elapsed() < Duration::from_millis(3500));
+}
+
+#[tokio::test]
+async fn a_rescue_that_the_log_did_not_take_is_not_believed_from_validators() {
+    let mesh = Mesh::start(network(), &[], |old, asked| {
+        let reply = match asked.route.starts_with("handovers") && asked.server != ANCHOR {
+            true => Reply::json(&[Rescued::new(old).handover]),
+            false => honest(old, ON_TIME, asked),
+        };
+        Reply::InEra(u64::MAX, reply.into())
+    });
+    assert_eq!(mesh.client.fate(&CLAIM).await.unwrap().fate, Fate::Backed);
+    assert_eq!(newest(&mesh.client), 0);
+}
+
+#[tokio::test]
+async fn a_handover_that_a_rescue_replaced_is_dropped_with_its_validators() {
+    let mut misled = network();
+    let rescued = Rescued::new(&misled);
+    misled.hand_over_to(&Network::new(7, 0), Epoch(1), Epoch(4));
+    let mesh = Mesh::start(misled, &[], move |_, asked| rescued.says(asked));
+    let founder = mesh.client.founders().server(ValidatorId(0)).clone();
+    assert_eq!(mesh.client.roster().committee().size(), 7);
+
+    founder.latest_header().await.unwrap();
+    assert_eq!(mesh.client.roster().committee().size(), 4);
+    assert_eq!(mesh.client.validator(ValidatorId(0)).url(), founder.url());
+}
+
+#[tokio::test]
+async fn founders_who_are_leaving_keep_their_urls_through_a_rescue_during_the_handover() {
+    let mut network = network();
+    let mut successors = Network::new(11, 0);
+    successors.dismiss(&network);
+    let last = network.hand_over_to(&successors, NOW.minus(2), NOW.next());
+    let rescue = Rescue::after(&network.genesis, Some(last));
+    let signatures = Vec::new();
+    let rescue = Handover::Rescue(SignedRescue { rescue, signatures }.into());
+    Arc::make_mut(&mut network.genesis)
+        .restore(&rescue)
+        .unwrap();
+
+    let client = Mesh::start(network, &[], |_, _| Reply::Hang).client;
+    assert_eq!(client.roster().era.number(), Rescue::STRIDE);
+    for (founder, same) in (client.founders().validators()).zip(client.roster().validators()) {
+        assert_eq!(founder.1.url(), same.1.url());
+    }
+}
+
+/// A mesh that is rescued when the flag is set.
+fn mesh_before_a_rescue(network: Network) -> (Mesh, Arc<AtomicBool>) {
+    let flag = Arc::new(AtomicBool::new(false));
+    let is_rescued = flag.clone();
+    let mesh = Mesh::start(network, &[], move |old, asked| {
+        if is_rescued.load(Ordering::Relaxed) {
+            Rescued::new(old).says(asked)
+        } else {
+            honest(old, &ON_TIME[..3], asked)
+        }
+    });
+    (mesh, flag)
+}
+
+#[tokio::test]
+async fn a_follower_is_told_which_batches_a_rescue_replaced_and_goes_back_to_them() {
+    let (mesh, is_rescued) = mesh_before_a_rescue(network());
+    let mut follower = mesh.client.follow(Epoch(0));
+    for _ in 0..3 {
+        follower.next().await.unwrap();
+    }
+    is_rescued.store(true, Ordering::Relaxed);
+    assert!(matches!(
+        follower.next().await,
+        Err(Error::Replaced(Epoch(1)))
+    ));
+    let again = follower.next().await.unwrap();
+    assert_eq!((again.epoch, again.results), (Epoch(1), Some(Vec::new())));
+}
+
+#[tokio::test]
+async fn a_receipt_of_a_reopened_epoch_still_binds_and_a_later_one_is_called_replaced() {
+    let network = network();
+    let submission = CLAIM.sign(&network.genesis, &submitter_key());
+    let [reopened, later] = [2, 3].map(|it| network.receipts(&[submission], Epoch(it)).remove(0));
+    let (mesh, is_rescued) = mesh_before_a_rescue(network);
+    let check = async |receipt| mesh.client.check_promise(receipt).await.unwrap();
+    let kept = |epoch, fate| Verdict::Kept {
+        epoch: Epoch(epoch),
+        fate,
+        anchored: true,
+    };
+    // This leaves the receipt in the client's cache of what it has verified.
+    assert_eq!(check(&later).await, kept(1, Fate::Backed));
+
+    is_rescued.store(true, Ordering::Relaxed);
+    assert_eq!(check(&later).await, Verdict::Replaced);
+    assert_eq!(check(&reopened).await, kept(2, Fate::Late));
+}
+
+/// A mesh whose log is down, and whose last batch names project 1000 `real`. Its validators' URLs
+/// say that every project is number 7.
+fn mesh_that_lies_about_names(last: Epoch) -> Mesh {
+    let project = |number, name: &str| Project {
+        project: ProjectId(number),
+        name: Some(name.into()),
+        access: Access::Open,
+    };
+    Mesh::start(network().later_by(10), &[ANCHOR], move |network, asked| {
+        let change = Change::Registry(RegistryChange {
+            projects: vec![project(1000, "real")],
+            submitters: Vec::new(),
+        });
+        let amendment = network.genesis.draft(change, last);
+        let mut batch = network.chain(&[&[]]).remove(0);
+        let mut header = batch.header().clone();
+        header.epoch = last;
+        header.schedule.open[2].editions = network.genesis.apply(&amendment).unwrap().editions();
+        batch.signed = network.sign(header).into();
+        match asked.route.split(['/', '?']).next().unwrap() {
+            "batches" => Reply::json(&whole(&batch)),
+            "amendments" => Reply::json(&[amendment.sign(&network.genesis, [])]),
+            _ => Reply::json(&project(7, "any")),
+        }
+    })
+}
+
+#[tokio::test]
+async fn a_name_is_taken_on_the_word_of_validators_only_if_a_recent_batch_shows_them_in_office() {
+    let retired = mesh_that_lies_about_names(Epoch(7)).client;
+    assert_eq!(retired.project("real").await.unwrap(), ProjectId(1000));
+    assert!(matches!(retired.project("other").await, Err(Error::Stale)));
+
+    let in_office = mesh_that_lies_about_names(Epoch(8)).client;
+    assert_eq!(in_office.project("other").await.unwrap(), ProjectId(7));
+}
