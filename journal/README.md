@@ -18,6 +18,7 @@ won, and our wrong guesses.
 | [libraries.md](libraries.md) | what we did not write |
 | [storage.md](storage.md) | our own journal against a key-value store |
 | [history.md](history.md) | voting before the history is there, keeping less, and observers |
+| [readers-and-rescues.md](readers-and-rescues.md) | when a reader asks the anchor log whether a batch was replaced |
 | [ceremony.md](ceremony.md) | a coin key with no dealer |
 | [links.md](links.md) | delays, cuts and processes without root |
 | [baseline.md](baseline.md) | the first version that did the job, and its figures |

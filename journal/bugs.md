@@ -279,3 +279,9 @@ What was wrong, how it was found, and what changed.
   review, never released). The command checked the file itself. It now gives the file to the key's owner, and signs only if the running validator
   lists that share's fingerprint. The validator names a file that it cannot read, and says `benched`, where it said that it was not in the committee.
 - **Submitting with the fewest signatures benched the other validators in silence** (the same review). `amend submit` now asks them first.
+- **With the anchor log down, a client that had missed a handover believed names from f+1 retired URLs** (by reading). It now takes their word
+  only if a recent header shows them in office, and otherwise looks in the amendments. In Python, a URL with no name has no say after era 0.
+- **After a change of committee, a good receipt was "not valid" offline** (a new user). Acks do not name their era, so `verify --offline` and the Python
+  package now say which era they know, and how to give them the handovers.
+- **A rescue whose last header had no open epoch would have crashed whoever followed it** (`no_field_of_a_rescue_makes_a_reader_panic`, never released).
+  It took a quorum's signatures. Such a rescue is now refused.

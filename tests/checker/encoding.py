@@ -43,7 +43,7 @@ STRUCTS = {
         "Contact": "name:string peer:string api:string",
         "Commitment": "count:u32 root:Hash",
         "Totals": "late:u32 conflict:u32 no_consensus:u32",
-        "Schedule": "agreements:u64 open:[Terms] order:[u8] handicaps_ms:[u32] bars:[Bar]",
+        "Schedule": "agreements:u64 floor:u64 open:[Terms] order:[u8] handicaps_ms:[u32] bars:[Bar]",
         "Terms": "epoch:u64 barred:Set editions:Editions",
         "Editions": "committee:Edition registry:Edition",
         "Edition": "number:u64 hash:Hash",
