@@ -85,7 +85,7 @@ impl Verify {
                 if client.is_none() =>
             {
                 bail!(
-                    "cannot verify {}: {why}.\nIf the network has gone past era {}, save the anchor \
+                    "cannot verify {}: {why}. If the network has gone past era {}, save the anchor \
                      log's /v1/handovers, and pass it with --handovers.",
                     self.file.display(),
                     genesis.newest().number()

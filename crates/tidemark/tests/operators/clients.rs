@@ -239,3 +239,30 @@ async fn the_rust_clients_example_gets_a_receipt_and_learns_its_fate() {
     // It is late if the epoch happened to end just then.
     assert!(matches!(fate, Fate::Backed | Fate::Late), "{fate:?}");
 }
+
+#[test]
+fn offline_a_rescue_replaces_only_the_receipts_of_epochs_that_it_did_not_reopen() {
+    let vectors: Value =
+        serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
+    let (case, root) = (&vectors["rescues"][0], tempfile::tempdir().unwrap());
+    let desk = Desk::new(root.path(), "reader");
+    desk.write("genesis.json", vectors["genesis"][0]["value"].to_string());
+    desk.write("log.json", case["told"][0]["handovers"].to_string());
+    let verify = "verify receipt.json --offline genesis.json --handovers log.json";
+
+    let shown = case["shown"].as_array().unwrap().iter();
+    for shown in shown.filter(|it| it["receipt"].is_object()) {
+        desk.write("receipt.json", shown["receipt"].to_string());
+        let output = desk.attempt(&format!("{verify} --json"));
+        let printed = serde_json::from_slice(&output.stdout).unwrap_or(Value::Null);
+        let verdict = printed["verdict"].as_str().unwrap_or("invalid");
+        assert_eq!(verdict, shown["verdict"]);
+        assert_eq!(output.status.success(), verdict == "valid");
+    }
+
+    desk.write(
+        "log.json",
+        desk.read("log.json").replace("1000000", "2000000"),
+    );
+    desk.refuses(verify, "does not list this network's handovers");
+}

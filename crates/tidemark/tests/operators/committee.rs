@@ -187,7 +187,7 @@ fn three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify() {
     refuses(
         outsider,
         "verify new.json --offline genesis.json",
-        "is not valid",
+        "pass it with --handovers",
     );
     outsider.write(
         "handovers.json",
