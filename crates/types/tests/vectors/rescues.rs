@@ -151,7 +151,7 @@ fn plain() -> Vec<Value> {
             .case("the same again, and then a rival"),
         refused("too few sign", &|it| it.signatures.truncate(2)),
         refused("one signs twice", &|it| {
-            it.signatures.push(it.signatures[0].clone())
+            it.signatures.push(it.signatures[0])
         }),
         refused("a stranger signs too", &|it| {
             it.signatures.push(it.rescue.approve(&old.0, &stranger))
