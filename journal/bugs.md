@@ -285,3 +285,17 @@ What was wrong, how it was found, and what changed.
   package now say which era they know, and how to give them the handovers.
 - **A rescue whose last header had no open epoch would have crashed whoever followed it** (`no_field_of_a_rescue_makes_a_reader_panic`, never released).
   It took a quorum's signatures. Such a rescue is now refused.
+- **A finished era could be revived** (a hostile review, never released). A validator on an empty or old disk took its old seat again, and with a removed liar
+  and a sleeper it signed a second batch for an epoch. The end of an era is now recorded beside the key: `a_validator_with_a_new_disk_signs_nothing_more_in_an_era_that_is_over`.
+- **A batch that a rescue had replaced could fool the anchor log, observers and wiped validators** (by reading, never released), since its signatures still
+  verified. A rescue now begins a new era: `a_rescue_that_replaces_a_handover_is_followed_by_those_who_held_it`.
+- **A newcomer was `ready` before its era began** (a hostile review, never released). It made a timely vote late, and refused a valid one as `too_late`. It now
+  observes until then: `a_newcomer_takes_no_vote_and_reports_no_seat_before_its_era_begins`.
+- **One liar could choose where a sleeper skipped to, and so stop the mesh for good** (a hostile review, never released). A signed header does not show that an honest
+  validator holds the batches before it. A process now skips only to a floor: `gaps_that_only_a_liar_holds_do_not_strand_a_validator_that_is_far_behind`.
+- **A validator that kept little deleted batches that its peers still needed** (21 of a million seeds, with the stalls after a rescue). Nothing at or above the floor
+  is deleted now: `a_validator_that_keeps_little_keeps_the_gaps_that_its_peers_still_need`.
+- **At any time after a rescue, one liar could stop the mesh with positions from before it** (a hostile review, never released). They no longer verify:
+  `positions_from_before_a_rescue_do_not_stop_the_mesh_long_after_it`.
+- **A validator said that it had recovered, and then sat out again in the next era** (a hostile review, never released), so an operator who followed the guide lost
+  the quorum: `a_validator_that_says_it_has_recovered_just_before_a_new_era_votes_in_that_era`.

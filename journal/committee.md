@@ -61,12 +61,10 @@ a second and with no delays on the links. Under a load average of 150 the same t
 ## What is not done
 
 - A handover has not been timed under the whole of `quarry`.
-- The simulator's handovers have no twins, stepped clocks or rescues, and work costs no time in them.
 - No test needs the rule that a new seat counts its sitting out from the old era's last batch. It rests on the proof alone.
 - Readiness is a word given when signing. A validator that dies between then and the handover counts among the f.
 - The ceremony needs every member of the next committee. One that is down must be left out, and added again later under a new name and key.
 - No amendment is applied between a handover and the new era's first batch, so a change to the registry may wait `window` epochs longer.
-- A validator that has slept through a handover finds the present committee only through the anchor log, or through the URLs in its `directory`.
 - Every release so far speaks version 1. The switch is tested with the same code under the number 2.
 
 ## A handover under full load

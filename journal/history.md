@@ -1,5 +1,7 @@
 # Voting before the history is there
 
+The rules for skipping, and for batches that a rescue replaced, turned out to be wrong. [eras.md](eras.md) has what replaced them.
+
 ## The problem
 
 A validator with a new disk fetched every batch from epoch 0, in order, at about 10 MB a second, and counted among the f until
@@ -55,19 +57,3 @@ history of full batches, nor what it does to receipts meanwhile.
 
 - Each volume holds two files open. By default that is 40 files a year.
 - That a disk is to be read back is not written down, so a restart in the middle ends the reading.
-- A long gap is filled only while the anchor log answers. Asking f + 1 peers for a header would do without it, but not if fewer keep that epoch.
-- A validator that does not know of a rescue, because its disk is new, still trusts signatures alone when it catches up. So do an observer
-  and a newcomer while the anchor log is down. [docs/faults.md](../docs/faults.md#what-is-not-promised) lists what a replaced batch can then do.
-  Only signatures that name the rescue would end that, and every reader would need a proof of each rescue to check them.
-- After `--without-entries`, a stretch whose first batch no peer has is taken from the anchor log 16,384 epochs at a time, although
-  a peer that keeps less may have the entries of its later part.
-
-## Across a change of committee
-
-A skip may pass over the batch that announced a new committee, and the validator would then take the next honest answer for a forgery.
-So a skip lands only on a batch whose open epochs all belong to eras that are known, and an answer from an unknown era is nobody's
-fault. The shell learns the handover over HTTP within a second, and the validator asks again. A rescue and an observer learn all the
-handovers first.
-
-A newcomer skips as well. In a committee of newcomers no peer would have the old batches, so a process whose backfill stands still
-for an epoch fetches them from the APIs of the last two committees, with the observer's code.
