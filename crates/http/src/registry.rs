@@ -29,10 +29,12 @@ impl BatchReader {
     pub fn schedule(&self) -> Result<Arc<Schedule>> {
         let (next, mut cached) = (*self.next().borrow(), self.schedule.lock());
         if cached.0 < next {
-            *cached = (
-                next,
-                Arc::new(self.source.outline(next.minus(1))?.batch.header.schedule),
-            );
+            // Just after a rescue, a server may lack that batch.
+            let schedule = match self.eras().last_restart() {
+                Some(restart) if restart.epoch == next => restart.schedule.clone(),
+                _ => self.source.outline(next.minus(1))?.batch.header.schedule,
+            };
+            *cached = (next, Arc::new(schedule));
         }
         Ok(cached.1.clone())
     }

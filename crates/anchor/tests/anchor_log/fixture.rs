@@ -1,6 +1,7 @@
 //! A network whose batches the tests sign themselves, and an anchor log for it.
 
 use std::net::TcpListener;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -66,7 +67,17 @@ impl Network {
 
     /// Batches from epoch 0 on, each with a result for the first `projects` even projects.
     pub fn chain(&self, epochs: u64, projects: u32) -> Vec<Offer> {
-        let mut previous = self.genesis.hash();
+        self.chain_in(&self.genesis, self.genesis.hash(), 0..epochs, projects)
+    }
+
+    /// The same for these epochs, signed in the era that `era` dereferences to.
+    pub fn chain_in(
+        &self,
+        era: &Genesis,
+        mut previous: Hash,
+        epochs: Range<u64>,
+        projects: u32,
+    ) -> Vec<Offer> {
         let batch = |epoch: u64| {
             let result = |i: u32| ProjectResult {
                 project: ProjectId(2 * i),
@@ -83,7 +94,7 @@ impl Network {
                 entries: Commitment::of::<Entry>(&[]),
                 totals: Totals::default(),
                 digests: ValidatorSet::EMPTY,
-                schedule: Schedule::at_genesis(&self.genesis),
+                schedule: Schedule::at_genesis(era),
             };
             previous = header.hash();
             let signers = self
@@ -94,7 +105,7 @@ impl Network {
             let sign = |id: ValidatorId| {
                 (
                     id,
-                    self.keys[id.index()].sign(&self.genesis, Domain::Batch, &previous),
+                    self.keys[id.index()].sign(era, Domain::Batch, &previous),
                 )
             };
             let signatures = Quorum::gather(&self.genesis, &signers.map(sign).collect()).unwrap();
@@ -103,7 +114,17 @@ impl Network {
                 results,
             }
         };
-        (0..epochs).map(batch).collect()
+        epochs.map(batch).collect()
+    }
+
+    /// The first rescue, from this batch, signed by the first few validators.
+    pub fn rescue(&self, last: &Offer, signers: usize) -> SignedRescue {
+        let rescue = Rescue::after(&self.genesis, Some(last.batch.header.clone()));
+        let keys = self.keys[..signers].iter();
+        SignedRescue {
+            signatures: keys.map(|key| rescue.approve(&self.genesis, key)).collect(),
+            rescue,
+        }
     }
 
     /// Runs the log in this process.
@@ -187,6 +208,13 @@ impl Client {
             .send()
             .await?;
         Ok(parse(response).await?.map(|AnchorReply { next }| next.0))
+    }
+
+    pub async fn rescue(&self, signed: &SignedRescue) -> Result<u64, Problem> {
+        let request = self.http.post(format!("{}/v1/rescues", self.url));
+        let response = request.body(serde_json::to_vec(signed).unwrap()).send();
+        let reply = parse(response.await.unwrap()).await.unwrap();
+        reply.map(|AnchorReply { next }| next.0)
     }
 
     pub async fn offer(&self, offers: &[Offer]) -> Result<u64, Problem> {

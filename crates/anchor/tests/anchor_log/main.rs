@@ -4,3 +4,4 @@ mod durability;
 mod fixture;
 mod offering;
 mod reading;
+mod rescues;

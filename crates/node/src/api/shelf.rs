@@ -57,7 +57,7 @@ impl BatchLender {
             let _turn = self.provers.wait(account, claims as u32).await?;
             yield_now().await;
             let recent = self.validator.history.latest();
-            if recent.first().is_none_or(|oldest| oldest.epoch() <= first) {
+            if recent.first().is_some_and(|oldest| oldest.epoch() <= first) {
                 return prove(&|epoch| recent.iter().find(|it| it.epoch() == epoch).cloned());
             }
         }

@@ -57,7 +57,9 @@ impl History {
     pub fn missing(&self) -> Vec<Range<u64>> {
         let mut damaged = self.damaged.lock();
         damaged.retain(|epoch| self.archive.holds(epoch.0));
+        let (next, end) = (self.next().0, self.archive.end());
         let mut missing = self.archive.gaps();
+        missing.extend((end < next).then_some(end..next));
         missing.extend(damaged.iter().map(|epoch| epoch.0..epoch.0 + 1));
         missing.sort_by_key(|range| range.start);
         missing

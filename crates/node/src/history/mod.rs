@@ -82,6 +82,11 @@ impl History {
             unchecked: Mutex::default(),
         };
         history.load_recent()?;
+        // The chain goes on from the last rescue, even if the archive ends before it.
+        if let Some(restart) = eras.last_restart().filter(|it| it.epoch > history.next()) {
+            history.recent.get_mut().clear();
+            history.next.send_replace(restart.epoch);
+        }
         history.found_until = history.next();
         Ok(history)
     }
@@ -151,7 +156,7 @@ impl History {
         self.handovers.genesis()
     }
 
-    /// The epoch after the last batch.
+    /// The first epoch that is not known to be final.
     pub fn next(&self) -> Epoch {
         *self.next.borrow()
     }

@@ -72,6 +72,12 @@ impl Shelf {
             .unwrap();
     }
 
+    fn rescue_after(&self, epoch: usize) -> Handover {
+        let rescue = Rescue::after(&self.genesis, Some(self.chain[epoch].header().clone()));
+        let signatures = Vec::new();
+        Handover::Rescue(Arc::new(SignedRescue { rescue, signatures }))
+    }
+
     fn copies(&self, epochs: Range<usize>) -> Vec<OldBatch> {
         self.chain[epochs]
             .iter()
@@ -149,10 +155,7 @@ fn the_batches_that_a_rescue_replaced_are_cut_off_at_the_next_start_and_so_are_t
     let history = shelf.open(None);
     history.restore(&shelf.copies(20..21)).unwrap();
     assert!(history.bytes(Epoch(20)).is_some());
-    let rescue = Rescue::after(&shelf.genesis, Some(shelf.chain[9].header().clone()));
-    let signatures = Vec::new();
-    let rescue = Handover::Rescue(Arc::new(SignedRescue { rescue, signatures }));
-    history.handovers.add(&rescue).unwrap();
+    history.handovers.add(&shelf.rescue_after(9)).unwrap();
 
     let history = shelf.open(None);
     assert_eq!(history.latest(), shelf.chain[8..10]);
@@ -167,6 +170,20 @@ fn the_batches_that_a_rescue_replaced_are_cut_off_at_the_next_start_and_so_are_t
         (history.next(), history.bytes(Epoch(20))),
         (Epoch(100), None)
     );
+}
+
+#[test]
+fn an_archive_that_ends_before_a_rescue_is_not_complete_until_it_reaches_it() {
+    let shelf = Shelf::with_chain_of(10);
+    let history = shelf.open(None);
+    history.append(&shelf.chain[..3]).unwrap();
+    history.handovers.add(&shelf.rescue_after(9)).unwrap();
+
+    let history = shelf.open(None);
+    assert_eq!((history.next(), history.status().missing), (Epoch(10), 7));
+    assert_eq!(history.not_held(Epoch(9)), Some(NotHeld::NotFetched));
+    history.restore(&shelf.copies(3..10)).unwrap();
+    assert!(history.status().complete);
 }
 
 #[test]

@@ -1,0 +1,132 @@
+//! Tests of which rescues the anchor log takes, and of its store of handovers.
+
+use std::fs;
+
+use tidemark_types::api::{Offer, Problem, RequestCode};
+use tidemark_types::{Handover, SignedRescue};
+
+use crate::fixture::Network;
+
+#[track_caller]
+fn assert_refused(answer: Result<u64, Problem>, code: RequestCode) {
+    assert_eq!(answer.map_err(|it| it.code), Err(code.into()));
+}
+
+/// Five batches that go on from a rescue.
+fn chain_after(network: &Network, signed: &SignedRescue) -> Vec<Offer> {
+    let mut eras = network.genesis.clone();
+    eras.restore(&Handover::Rescue(signed.clone().into()))
+        .unwrap();
+    let (restart, era) = (eras.last_restart().unwrap(), eras.in_era(eras.newest()));
+    let first = restart.epoch.0;
+    network.chain_in(&era, restart.previous, first..first + 5, 3)
+}
+
+/// Names a file with this one rescue in the log's settings.
+fn save(network: &mut Network, signed: &SignedRescue) {
+    let path = network.config.genesis.with_file_name("handovers.json");
+    fs::write(&path, serde_json::to_vec(&[signed]).unwrap()).unwrap();
+    network.config.handovers = vec![path];
+}
+
+async fn reason_for_not_starting(network: &Network) -> String {
+    let run = tidemark_anchor::run(&network.config, async {});
+    run.await.unwrap_err().to_string()
+}
+
+#[tokio::test]
+async fn a_rescue_is_taken_only_from_the_last_batch_and_only_from_a_quorum() {
+    let network = Network::new(4);
+    let chain = network.chain(10, 3);
+    let (log, _running) = network.start().await;
+    log.offer(&chain[..5]).await.unwrap();
+
+    let mut forged = network.rescue(&chain[4], 3);
+    forged.signatures[0].signature = forged.signatures[1].signature;
+    for (signed, code) in [
+        (network.rescue(&chain[3], 4), RequestCode::Stale),
+        (network.rescue(&chain[5], 4), RequestCode::Stale),
+        (network.rescue(&chain[4], 2), RequestCode::TooFewSignatures),
+        (forged, RequestCode::Unauthorized),
+    ] {
+        assert_refused(log.rescue(&signed).await, code);
+    }
+    assert_eq!(log.offer(&chain[5..]).await, Ok(10));
+}
+
+#[tokio::test]
+async fn once_a_rescue_is_taken_only_its_era_extends_the_log_and_it_may_be_offered_again() {
+    let network = Network::new(4);
+    let chain = network.chain(10, 3);
+    let signed = network.rescue(&chain[4], 3);
+    let (log, running) = network.start().await;
+    log.offer(&chain[..5]).await.unwrap();
+    assert_eq!(log.rescue(&signed).await, Ok(5));
+    running.stop().await;
+
+    let (log, _running) = network.start().await;
+    assert_refused(log.offer(&chain).await, RequestCode::InvalidBatch);
+    assert_eq!(log.offer(&chain_after(&network, &signed)).await, Ok(10));
+    assert_eq!(log.rescue(&network.rescue(&chain[4], 4)).await, Ok(10));
+    assert_eq!(log.get("/v1/handovers").await, Ok(vec![signed]));
+}
+
+#[tokio::test]
+async fn saved_handovers_keep_replaced_batches_and_abandoned_rescues_out_of_an_empty_log() {
+    let mut network = Network::new(4);
+    let chain = network.chain(10, 3);
+    let signed = network.rescue(&chain[4], 3);
+    let (log, running) = network.start().await;
+    assert_eq!(log.offer(&chain).await, Ok(10));
+    running.stop().await;
+
+    save(&mut network, &signed);
+    let reason = reason_for_not_starting(&network).await;
+    assert!(reason.contains("a rescue replaced"), "{reason}");
+    fs::remove_dir_all(&network.config.data_dir).unwrap();
+    let (log, _running) = network.start().await;
+    log.offer(&chain[..3]).await.unwrap();
+    let abandoned = network.rescue(&chain[2], 4);
+    assert_refused(log.rescue(&abandoned).await, RequestCode::Stale);
+    assert_refused(log.offer(&chain).await, RequestCode::InvalidBatch);
+    assert_eq!(log.offer(&chain_after(&network, &signed)).await, Ok(10));
+}
+
+#[tokio::test]
+async fn a_damaged_rescue_stops_the_log_until_it_is_given_a_copy_although_no_batch_follows_it() {
+    let mut network = Network::new(4);
+    let chain = network.chain(10, 3);
+    let signed = network.rescue(&chain[4], 3);
+    let (log, running) = network.start().await;
+    log.offer(&chain[..5]).await.unwrap();
+    log.rescue(&signed).await.unwrap();
+    running.stop().await;
+
+    let records = network.config.data_dir.join("handovers.records");
+    let mut bytes = fs::read(&records).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&records, bytes).unwrap();
+    for _ in 0..2 {
+        let reason = reason_for_not_starting(&network).await;
+        assert!(reason.contains("is damaged: save"), "{reason}");
+    }
+    save(&mut network, &signed);
+    let (log, _running) = network.start().await;
+    assert_refused(log.offer(&chain).await, RequestCode::InvalidBatch);
+}
+
+#[tokio::test]
+async fn a_log_whose_batches_name_an_era_that_it_has_lost_does_not_start() {
+    let network = Network::new(4);
+    let chain = network.chain(5, 3);
+    let signed = network.rescue(&chain[4], 3);
+    let (log, running) = network.start().await;
+    log.offer(&chain).await.unwrap();
+    log.rescue(&signed).await.unwrap();
+    log.offer(&chain_after(&network, &signed)).await.unwrap();
+    running.stop().await;
+
+    fs::remove_file(network.config.data_dir.join("handovers.records")).unwrap();
+    let reason = reason_for_not_starting(&network).await;
+    assert!(reason.contains("handovers are missing"), "{reason}");
+}
