@@ -299,3 +299,5 @@ What was wrong, how it was found, and what changed.
   `positions_from_before_a_rescue_do_not_stop_the_mesh_long_after_it`.
 - **A validator said that it had recovered, and then sat out again in the next era** (a hostile review, never released), so an operator who followed the guide lost
   the quorum: `a_validator_that_says_it_has_recovered_just_before_a_new_era_votes_in_that_era`.
+- **Only the data folder remembered that an era was over** (a hostile review, never released). With every backup copied back, four validators were
+  `ready` in era 0 again. The end of an era is now recorded beside the key, and its share is erased.

@@ -35,6 +35,26 @@ coin. Keeping both would not have made a loss rarer, since they lie in one folde
 name only after the secret is gone, so no crash leaves a validator with both. The price is that a
 share must be backed up.
 
+## Ending an era in the key folder
+
+Erasing a share does not end an era whose coin lives on, as after a change of limits, and must wait
+for the anchor log, since a rescue may go back to that coin. So the validator first records the
+number of the oldest era that is not over.
+
+| where and how | why not |
+|---|---|
+| in the data folder | its loss is the fault that we are curing |
+| inside the key's file | rewriting the one file that cannot be replaced, and a restored backup lowers it |
+| a number in a file beside the key | it needs a checksum and a rename, and a restored backup lowers it too |
+| **an empty file with the number in its name** | chosen. The highest counts, so copying a backup over the folder lowers nothing |
+
+A failure to write it does not stop the validator, unlike a failure in the data folder. A wrong unit
+file would meet every validator at the same handover, and halt the mesh to prevent a fault that
+still needs a lost disk.
+
+Signing a rescue writes the record too. It refuses without the share of the era where the anchor log
+ends: if the log had lost batches, the rescue would renew a coin that everyone has erased, for good.
+
 ## Cost
 
 All operators' steps in one process, as `tidemark layout` runs them. One run each of the development
