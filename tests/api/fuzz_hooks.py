@@ -1,16 +1,18 @@
-"""Adjusts the requests that Schemathesis makes for test_schema.py."""
+"""Adjusts how Schemathesis makes its requests for test_schema.py. It changes none of them."""
 
 from typing import Any
 
 import schemathesis
 
+#: How many seconds a validator may wait for the batch that `wait_for` names.
+LONGEST_WAIT = 30
+#: After how many more seconds a request counts as hung. This is the fuzzer's usual limit.
+PATIENCE = 10
+
 
 @schemathesis.hook
-def before_call(_context: object, case: Any, **_options: object) -> None:
-    """Names a past epoch in `wait_for`, in place of any other well-formed one.
-
-    A validator rightly waits 30 s for an epoch that is far off, which the fuzzer takes for a hang.
-    """
+def before_call(_context: object, case: Any, kwargs: dict[str, Any]) -> None:
+    """Allows for the documented wait, only in a request that asks for one."""
     epoch = case.body.get("wait_for") if isinstance(case.body, dict) else None
     if type(epoch) is int and 0 <= epoch < 2**64:
-        case.body["wait_for"] = 0
+        kwargs["timeout"] = LONGEST_WAIT + PATIENCE

@@ -7,10 +7,13 @@ import json
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
 import pytest
+import schemathesis
 
 from conftest import Devnet
+from fuzz_hooks import LONGEST_WAIT, PATIENCE
 
 CHECKS = (
     "not_a_server_error,status_code_conformance,"
@@ -43,3 +46,24 @@ def test_replies_about_a_real_submission_match_the_description(
 ) -> None:
     entries = devnet.get(f"/v1/batches/{devnet.busy_epoch()}/entries")["entries"]
     fuzz(url, tmp_path, next(e["claim"] for e in entries if e["listing"] == "counted"), examples=5)
+
+
+def test_a_wait_ends_with_its_batch_or_at_the_limit_and_gets_a_described_reply(
+    devnet: Devnet,
+) -> None:
+    """The fuzzer seldom makes a request that is sound enough to wait, so here are some."""
+    schema = schemathesis.openapi.from_url(f"{devnet.validators[0]}/openapi.json")
+    claim = devnet.get(f"/v1/batches/{devnet.busy_epoch()}/entries")["entries"][0]["claim"]
+
+    def seconds_until(epoch: int) -> float:
+        body: Any = {"claims": [claim], "wait_for": epoch}
+        case = schema["/v1/outcomes"]["POST"].Case(body=body, media_type="application/json")
+        response = case.call_and_validate()
+        assert response.status_code == 200
+        return float(response.elapsed)
+
+    assert seconds_until(0) < PATIENCE
+    soon = devnet.get("/v1/status")["next"] + 1
+    assert seconds_until(soon) < PATIENCE
+    assert devnet.get("/v1/status")["next"] > soon
+    assert LONGEST_WAIT <= seconds_until(2**64 - 1) < LONGEST_WAIT + PATIENCE
