@@ -15,9 +15,11 @@ tests:
             exp_annotations:
               summary: "Prometheus gets no answer from ash."
 
+  # Every peer is reachable, but eight are recovering, and then nine.
   - interval: 1m
     input_series:
-      - { series: 'tidemark_peers_reachable{instance="ash"}', values: 16x19 15x40 }
+      - { series: 'tidemark_peers_reachable{instance="ash"}', values: 24x60 }
+      - { series: 'tidemark_validators_voting{instance="ash"}', values: 17x19 16x40 }
       - { series: 'tidemark_quorum_size{instance="ash"}', values: 17x60 }
     alert_rule_test:
       - { alertname: TidemarkNoQuorum, eval_time: 19m }
@@ -26,7 +28,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, instance: ash }
             exp_annotations:
-              summary: "ash cannot reach a quorum (over two thirds) of the validators, so it refuses all submissions."
+              summary: "ash cannot reach a quorum (over two thirds) of validators that vote, so it refuses all submissions."
 
   - interval: 1m
     input_series:
@@ -67,10 +69,14 @@ tests:
             exp_annotations:
               summary: "A second process is using the key of ash, according to 2 of its peers."
 
+  # Seven are recovering, and then eight. Fir only observes, and needs no quorum.
   - interval: 1m
     input_series:
-      - { series: 'tidemark_peers_reachable{instance="ash"}', values: 17x19 16x40 }
+      - { series: 'tidemark_peers_reachable{instance="ash"}', values: 24x60 }
+      - { series: 'tidemark_validators_voting{instance="ash"}', values: 18x19 17x40 }
       - { series: 'tidemark_quorum_size{instance="ash"}', values: 17x60 }
+      - { series: 'tidemark_validators_voting{instance="fir"}', values: 0x60 }
+      - { series: 'tidemark_quorum_size{instance="fir"}', values: 0x60 }
     alert_rule_test:
       - { alertname: TidemarkNoMargin, eval_time: 19m }
       - alertname: TidemarkNoMargin
@@ -78,7 +84,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: ash }
             exp_annotations:
-              summary: "ash reaches only just enough validators for a quorum. If it loses one more, it will refuse all submissions."
+              summary: "ash reaches only just enough voting validators for a quorum. If it loses one more, it will refuse all submissions."
 
   - interval: 1m
     input_series:

@@ -11,11 +11,11 @@ groups:
           summary: "Prometheus gets no answer from {{ $labels.instance }}."
 
       - alert: TidemarkNoQuorum
-        expr: tidemark_peers_reachable + 1 < tidemark_quorum_size
+        expr: tidemark_validators_voting < tidemark_quorum_size
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} cannot reach a quorum (over two thirds) of the validators, so it refuses all submissions."
+          summary: "{{ $labels.instance }} cannot reach a quorum (over two thirds) of validators that vote, so it refuses all submissions."
 
       - alert: TidemarkStalled
         expr: tidemark_clock_epoch - tidemark_next_epoch > 3
@@ -37,11 +37,11 @@ groups:
           summary: "A second process is using the key of {{ $labels.instance }}, according to {{ $value }} of its peers."
 
       - alert: TidemarkNoMargin
-        expr: tidemark_peers_reachable + 1 == tidemark_quorum_size
+        expr: tidemark_validators_voting == (tidemark_quorum_size > 0)
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} reaches only just enough validators for a quorum. If it loses one more, it will refuse all submissions."
+          summary: "{{ $labels.instance }} reaches only just enough voting validators for a quorum. If it loses one more, it will refuse all submissions."
 
       - alert: TidemarkPeerUnreachable
         expr: tidemark_peer_reachable == 0

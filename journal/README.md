@@ -37,6 +37,7 @@ won, and our wrong guesses.
 | [simulated-costs.md](simulated-costs.md) | charging for work and bytes in the simulator, and searching for the worst attack |
 | [separate-machines.md](separate-machines.md) | real networks and real power loss |
 | [transport.md](transport.md) | QUIC against striped TCP, on paths that lose packets |
+| [introductions.md](introductions.md) | finding a validator that missed a handover, and what strangers can cost the peer port |
 | [load-generator.md](load-generator.md) | a load that does not get in its own way |
 | [reduction.md](reduction.md) | sorting during the epoch, and what is left of the lag |
 | [cost.md](cost.md) | slow disks, fair turns, and where the CPU goes |

@@ -301,3 +301,11 @@ What was wrong, how it was found, and what changed.
   the quorum: `a_validator_that_says_it_has_recovered_just_before_a_new_era_votes_in_that_era`.
 - **Only the data folder remembered that an era was over** (a hostile review, never released). With every backup copied back, four validators were
   `ready` in era 0 again. The end of an era is now recorded beside the key, and its share is erased.
+- **One liar could pin 2.2 GB in a validator in 7 s** (a hostile review). Each of its 512 calls was sent a whole window, and never opened its second
+  stream. A call now has a window of 32 KiB until it becomes a link.
+- **Any caller could make a validator keep its closed connections for 98 s** (by reading the QUIC library), outside every limit and with all that they had
+  buffered. A connection is now freed 100 ms after we drop it.
+- **A validator that missed a handover could be found only through `directory` or the anchor log** (a hostile review). Its peers now
+  [introduce](introductions.md) themselves.
+- **The alerts for a lost quorum and for no margin, and the dashboard's "validators to spare", counted recovering validators as if they voted** (a hostile
+  review). They now use `tidemark_validators_voting`.

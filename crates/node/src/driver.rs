@@ -295,12 +295,13 @@ impl Sink for Outlet<'_> {
             replies,
             serves,
             queries,
-            introductions: _,
+            introductions,
             old_batches,
             muted,
         } = output;
         self.handle.inbox.mute(muted);
         if let Some(outbox) = &self.exits.outbox {
+            outbox.introduce(introductions);
             outbox.send(packets);
             serves.into_iter().for_each(|serve| outbox.serve(serve));
         }

@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidemark_protocol::{Done, Machine, Message, Packet, Seats, ShellInput};
-use tidemark_types::{Receipt, Refusal, SignedAmendment, Submission, ValidatorId, ValidatorSet};
+use tidemark_types::{
+    News, Receipt, Refusal, SignedAmendment, Submission, ValidatorId, ValidatorSet,
+};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 /// The most submissions that may wait for the driver.
@@ -24,6 +26,7 @@ const CALL_DELAY: Duration = Duration::from_millis(50);
 /// anyway.
 const PACKET_DELAY: Duration = Duration::from_millis(3);
 const MAX_AMENDMENTS: usize = 4;
+const MAX_NEWS: usize = 256;
 const MAX_QUESTIONS: usize = 1024;
 
 /// Identifies a peer by an era, and its number in that era's committee.
@@ -117,6 +120,13 @@ impl Inbox {
     /// Queues what the shell has found out. This needs no limit, since the protocol asked for it.
     pub fn news(&self, news: ShellInput) {
         self.put(|state| state.turn.news.push(news));
+    }
+
+    /// Queues the news of a caller, or drops it if the driver is far behind.
+    pub fn introduction(&self, news: News) {
+        if self.state.lock().turn.news.len() < MAX_NEWS {
+            self.news(ShellInput::News(None, news));
+        }
     }
 
     /// Queues a call, or drops it if too many wait.

@@ -82,6 +82,8 @@ metrics! {
     peer_protocol_version: ByLabel<Gauge>,
     /// How many peers are reachable.
     peers_reachable: Gauge,
+    /// How many vote, of this validator and its reachable peers. One that is starting or recovering does not.
+    validators_voting: Gauge,
     /// 1 for each peer that is being ignored, for having sent what no honest validator sends.
     peer_muted: ByLabel<Gauge>,
     /// The usual round trip to each peer, queues included.

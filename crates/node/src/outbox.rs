@@ -1,6 +1,6 @@
 //! Connects the protocol to the peer links, in both directions. It sends the packets of each synced
-//! step, answers peers' requests for batches from the archive, and decodes incoming messages into
-//! the driver's inbox.
+//! step, answers peers' requests for batches from the archive, makes introductions, and decodes
+//! incoming messages into the driver's inbox.
 //!
 //! Each message is sent in a frame of its own, and not as part of a packet. So a link's limits
 //! count messages, and a peer cannot get a million small ones through for the flow-control credit
@@ -13,13 +13,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_protocol::{Envelope, Message, Packet, Serve};
-use tidemark_types::Genesis;
+use tidemark_types::{Genesis, Handover, News, SignedHeader, decode, encode};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
+use tracing::debug;
 
 use crate::history::History;
 use crate::inbox::Peer;
-use crate::peers::{Arrival, Deliver, Switchboard};
+use crate::peers::{Arrival, Deliver, Host, MOST_NEWS, Switchboard};
 use crate::{Config, Handle};
 
 /// How many steps the driver may run ahead of the network's thread.
@@ -88,6 +89,66 @@ fn deliver_to(handle: Handle, genesis: Genesis) -> Deliver {
     })
 }
 
+impl Host for Handle {
+    fn newest_era(&self) -> u64 {
+        self.history.genesis().newest().number()
+    }
+
+    fn hear(&self, news: &[u8]) {
+        match decode(news) {
+            Ok(news) => self.inbox.introduction(news),
+            Err(error) => debug!(%error, "a caller's news is malformed"),
+        }
+    }
+}
+
+/// Calls each peer that the protocol names, and tells it the news.
+async fn introduce(
+    switchboard: Arc<Switchboard>,
+    mut unheard: mpsc::Receiver<Vec<Peer>>,
+    handle: Handle,
+    config: Config,
+) {
+    let key = handle.status().key.expect("only a validator has peers");
+    while let Some(peers) = unheard.recv().await {
+        let known = handle.history.genesis();
+        let address = |(era, peer): Peer| {
+            let council = known.numbered(era)?.membership.council();
+            config.addresses(council, &key).remove(&peer)
+        };
+        for address in peers.into_iter().filter_map(address) {
+            let (switchboard, history) = (switchboard.clone(), handle.history.clone());
+            let news_after = move |era| {
+                let latest = history.latest().pop().map(|batch| batch.signed.clone());
+                encode(&first_news(history.genesis().handovers_after(era), latest))
+            };
+            tokio::spawn(async move {
+                if let Err(error) = switchboard.introductions.send(&address, news_after).await {
+                    debug!(address, %error, "an introduction failed");
+                }
+            });
+        }
+    }
+}
+
+/// As much news as fits in one introduction. The next will go on from where this one ends.
+fn first_news<'a>(
+    handovers: impl Iterator<Item = &'a Handover>,
+    latest: Option<Arc<SignedHeader>>,
+) -> News {
+    let mut news = News {
+        handovers: Vec::new(),
+        latest,
+    };
+    let mut size = encode(&news).len();
+    news.handovers
+        .extend(handovers.cloned().take_while(|handover| {
+            size += encode(handover).len();
+            size <= MOST_NEWS
+        }));
+    news
+}
+
 /// The handle through which the driver sends to its peers.
 #[derive(Clone)]
 pub struct Outbox {
@@ -96,6 +157,7 @@ pub struct Outbox {
     network: Thread,
     serves: Arc<BatchRequests>,
     seats: watch::Sender<Vec<u64>>,
+    unheard: mpsc::Sender<Vec<Peer>>,
 }
 
 /// The waiting requests for batches. Each peer's last two are kept, since it may be catching up and
@@ -118,6 +180,13 @@ impl Outbox {
             handle.clone(),
             config.clone(),
         ));
+        let (unheard, named) = mpsc::channel(1);
+        tokio::spawn(introduce(
+            peers.clone(),
+            named,
+            handle.clone(),
+            config.clone(),
+        ));
         let (steps, mut released) = mpsc::channel::<Vec<Envelope>>(STEPS);
         tokio::spawn(serve_in_turn(serves.clone(), peers.clone(), history));
         tokio::spawn(async move {
@@ -130,6 +199,7 @@ impl Outbox {
             network: thread::current(),
             serves,
             seats,
+            unheard,
         }
     }
 
@@ -146,6 +216,14 @@ impl Outbox {
             // This fails only while the validator stops.
             let _ = self.steps.blocking_send(envelopes);
             self.network.unpark();
+        }
+    }
+
+    /// Has these peers told the news. If the network's thread is behind they are dropped, since the
+    /// protocol soon names them again.
+    pub fn introduce(&self, peers: Vec<Peer>) {
+        if !peers.is_empty() {
+            let _ = self.unheard.try_send(peers);
         }
     }
 
@@ -193,5 +271,20 @@ async fn serve_in_turn(serves: Arc<BatchRequests>, peers: Arc<Switchboard>, hist
             let answer = move || post(&peers, &serve.answer(|epoch| history.bytes(epoch)));
             let _ = spawn_blocking(answer).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::peers::tests::header;
+
+    #[test]
+    fn a_long_list_of_handovers_is_cut_to_what_an_introduction_holds() {
+        let latest = Arc::new(header(0));
+        let handover = Handover::Batch(latest.clone());
+        let news = first_news(std::iter::repeat_n(&handover, 10_000), Some(latest));
+        let room = MOST_NEWS.checked_sub(encode(&news).len());
+        assert!(room.is_some_and(|room| room < encode(&handover).len()));
     }
 }

@@ -312,6 +312,10 @@ impl Report {
             backlog: peer.backlog,
             lane_source: peer.lane_source,
         };
+        let reachable = now.peers.iter().filter(|peer| peer.reachable);
+        let phases = reachable.filter_map(|peer| peer.phase).chain([now.phase]);
+        let voting = phases.filter(|phase| *phase == Phase::Serving).count();
+        self.metrics.validators_voting.set(voting as i64);
         self.metrics.waiting_submissions.set(now.waiting as i64);
         self.metrics
             .clock_correction_seconds

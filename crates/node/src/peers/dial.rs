@@ -6,13 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use quinn::Connection;
 use tidemark_types::ValidatorId;
-use tokio::net::lookup_host;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{debug, warn};
 
-use super::quic::{Port, Session};
+use super::leash::Leashed;
+use super::quic::{Port, Session, look_up};
 use super::{HANDSHAKE, RETRY};
 
 /// The timeout of a brief call. It is enough for a handshake's one round trip between any two
@@ -56,7 +55,7 @@ impl Dialer {
         timeout(BRIEF, call).await.ok()?.ok()
     }
 
-    async fn persist(&self, patience: Duration) -> Connection {
+    async fn persist(&self, patience: Duration) -> Leashed {
         let Self { address, peer, .. } = self;
         let mut attempt = 0;
         loop {
@@ -68,7 +67,7 @@ impl Dialer {
                         && attempt >= TOLERATED
                         && !self.warned.swap(true, Ordering::Relaxed) =>
                 {
-                    warn!(%peer, address, %error, "a peer's address is wrong, or what answers there has another key, genesis or version");
+                    warn!(%peer, address, %error, "a peer's address is wrong, or what answers there has another key, genesis or version, or has yet to take its seat");
                 }
                 Err(error) => debug!(%peer, address, %error, "a call to a peer failed"),
             }
@@ -77,18 +76,8 @@ impl Dialer {
         }
     }
 
-    /// Makes one call. The host name is looked up afresh, and successive attempts take turns among
-    /// those of its addresses that our socket can reach.
-    async fn call(&self, attempt: usize, patience: Duration) -> io::Result<Connection> {
-        let has_ipv6 = self.port.endpoint.local_addr()?.is_ipv6();
-        let found = lookup_host(&self.address).await?;
-        let found: Vec<_> = found
-            .filter(|address| has_ipv6 || address.is_ipv4())
-            .collect();
-        let turn = attempt.checked_rem(found.len()).ok_or(io::Error::new(
-            io::ErrorKind::InvalidData,
-            "it has only IPv6 addresses, and `peer_listen` is an IPv4 one",
-        ))?;
-        timeout(patience, self.port.call(found[turn], self.peer)).await?
+    async fn call(&self, attempt: usize, patience: Duration) -> io::Result<Leashed> {
+        let address = look_up(&self.port.endpoint, &self.address, attempt).await?;
+        timeout(patience, self.port.call(address, self.peer)).await?
     }
 }

@@ -12,7 +12,7 @@ use tidemark_types::{Genesis, SecretKey, ValidatorId};
 
 use super::oversize::Oversize;
 use super::pipe::Pipe;
-use super::tls::Tls;
+use super::tls::{Tls, links_in};
 use super::wire::Encoder;
 use super::{Arrival, Deliver};
 use crate::metrics::Metrics;
@@ -66,7 +66,10 @@ impl FuzzedPort {
 /// One validator's side of a TLS handshake. QUIC encrypts even its first packet, so mutated packets
 /// would be dropped unread. The fuzzer mutates the TLS messages inside them instead, which an
 /// attacker could encrypt for itself.
-pub struct Handshake(Tls);
+pub struct Handshake {
+    tls: Tls,
+    protocol: Vec<u8>,
+}
 
 /// A side of a handshake.
 #[derive(Clone, Copy, Debug)]
@@ -82,16 +85,19 @@ pub enum Side {
 pub enum Reached {
     /// It was turned away early, or stopped talking.
     Nothing,
-    /// It showed a validator's key, and could not sign with it.
+    /// It showed a key, and could not sign with it.
     Proof,
-    /// It was taken for a validator.
+    /// It was taken for the holder of a key.
     Admission,
 }
 
 impl Handshake {
     /// The handshakes of the validator with this key.
     pub fn new(genesis: &Genesis, key: &SecretKey) -> Self {
-        Self(Tls::new(genesis, key))
+        Self {
+            tls: Tls::new(key),
+            protocol: links_in(genesis),
+        }
     }
 
     /// The bytes that the caller sends in a correct handshake, and those that the other side sends.
@@ -119,11 +125,12 @@ impl Handshake {
         let name = "tidemark".try_into().expect("it is a name");
         let connection = match side {
             Side::Caller => {
-                ClientConnection::new(self.0.client().into(), version, name, parameters)
+                let client = self.tls.client(self.protocol.clone());
+                ClientConnection::new(client.into(), version, name, parameters)
                     .map(Connection::from)
             }
             Side::Called => {
-                let server = Tls::server(&[&self.0]).expect("it has a seat");
+                let server = self.tls.server(vec![self.protocol.clone()]);
                 ServerConnection::new(server.into(), version, parameters).map(Connection::from)
             }
         };

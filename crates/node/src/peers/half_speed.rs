@@ -60,7 +60,7 @@ impl Runtime for HalfSpeed {
     }
 
     fn spawn(&self, task: Pin<Box<dyn Future<Output = ()> + Send>>) {
-        TokioRuntime.spawn(task);
+        TokioRuntime.spawn(super::leash::attach(task));
     }
 
     fn wrap_udp_socket(&self, socket: UdpSocket) -> io::Result<Arc<dyn AsyncUdpSocket>> {

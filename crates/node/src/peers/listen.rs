@@ -1,21 +1,23 @@
 //! Accepts incoming calls on the peer port, and hands each to its link once the caller has proved
-//! that it holds a validator's key.
+//! that it holds a validator's key and has chosen that connection.
 //!
-//! Until then, a call takes one of a fixed number of slots, and may be evicted by a later call. So
-//! strangers can neither use up our memory nor keep validators out.
+//! Until then, a call takes one of a fixed number of slots, and may be evicted by a later call. An
+//! [introduction](super::introductions) takes one for as long as it lasts. So strangers can neither
+//! use up our memory nor keep validators out.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use quinn::Connecting;
 use tidemark_types::ValidatorId;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tracing::debug;
 
+use super::introductions::Line;
+use super::leash::{Leashed, leashed};
 use super::quic::Session;
 use super::{HANDSHAKE, Switchboard};
 
@@ -26,12 +28,20 @@ pub const SLOTS: usize = 512;
 /// The links whose peers call us, each with the channel on which it takes new connections.
 pub type Callers = HashMap<ValidatorId, mpsc::Sender<Session>>;
 
+/// A call that takes a slot.
+struct Unproven {
+    from: IpAddr,
+    /// Shared by all the calls from that address.
+    line: Arc<Line>,
+    task: AbortHandle,
+}
+
 pub async fn listen(switchboard: Arc<Switchboard>) {
-    let mut unproven: VecDeque<(IpAddr, AbortHandle)> = VecDeque::new();
+    let mut unproven = VecDeque::<Unproven>::new();
     while let Some(call) = switchboard.endpoint.accept().await {
         // Yield after each call, so that a flood of callers cannot starve the connected peers.
         tokio::task::yield_now().await;
-        unproven.retain(|(_, task)| !task.is_finished());
+        unproven.retain(|it| !it.task.is_finished());
         // Anyone can forge a packet's source address. So when slots run short, a caller must first
         // show that it can receive at its address (a QUIC retry), which costs us no memory and no
         // signature.
@@ -42,36 +52,43 @@ pub async fn listen(switchboard: Arc<Switchboard>) {
         if unproven.len() == SLOTS {
             evict(&mut unproven);
         }
-        let from = call.remote_address();
-        let Ok(call) = call.accept() else { continue };
-        let switchboard = switchboard.clone();
+        let from = call.remote_address().ip();
+        let Ok(call) = leashed(|| call.accept()) else {
+            continue;
+        };
+        let neighbour = unproven.iter().find(|it| it.from == from);
+        let line = neighbour.map(|it| it.line.clone()).unwrap_or_default();
+        let (switchboard, its_line) = (switchboard.clone(), line.clone());
         let task = tokio::spawn(async move {
-            if let Ok(Err(error)) = timeout(HANDSHAKE, admit(call, &switchboard)).await {
+            let admission = async { admit(call.await?, &its_line, &switchboard).await };
+            if let Ok(Err(error)) = timeout(HANDSHAKE, admission).await {
                 debug!(%from, %error, "turned a caller away");
             }
         });
-        unproven.push_back((from.ip(), task.abort_handle()));
+        let task = task.abort_handle();
+        unproven.push_back(Unproven { from, line, task });
     }
 }
 
 /// Ends the oldest call from the address that has the most.
-fn evict(unproven: &mut VecDeque<(IpAddr, AbortHandle)>) {
+fn evict(unproven: &mut VecDeque<Unproven>) {
     let mut calls = HashMap::<IpAddr, usize>::new();
     unproven
         .iter()
-        .for_each(|(address, _)| *calls.entry(*address).or_default() += 1);
+        .for_each(|it| *calls.entry(it.from).or_default() += 1);
     let most = calls.values().max();
-    let oldest = unproven
-        .iter()
-        .position(|(address, _)| calls.get(address) == most);
-    if let Some((_, task)) = oldest.and_then(|index| unproven.remove(index)) {
-        task.abort();
+    let oldest = unproven.iter().position(|it| calls.get(&it.from) == most);
+    if let Some(oldest) = oldest.and_then(|index| unproven.remove(index)) {
+        oldest.task.abort();
     }
 }
 
-async fn admit(call: Connecting, switchboard: &Switchboard) -> io::Result<()> {
-    let connection = call.await?;
-    let link = switchboard.link_for(&connection)?;
+async fn admit(connection: Leashed, line: &Line, switchboard: &Switchboard) -> io::Result<()> {
+    if switchboard.introductions.is_meant_by(&connection) {
+        return switchboard.introductions.receive(connection, line).await;
+    }
+    let link = switchboard.link_for(&connection);
+    let link = link.ok_or(io::Error::other("no link waits for a call from its key"))?;
     let session = Session::accept(connection).await?;
     link.try_send(session)
         .map_err(|_| io::Error::other("it calls too often"))

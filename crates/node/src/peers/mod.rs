@@ -15,8 +15,8 @@
 //! From the top down: the [`switchboard`] holds the links of each era. A [`link`] keeps a
 //! connection to one peer, which it gets from [`dial`] or [`listen`] and watches through
 //! [`health`]. For each channel it has a [`pipe`], which turns the messages in a [`queue`] into the
-//! bytes of [`wire`], and back. [`quic`], [`tls`], [`congestion`] and [`half_speed`] set up the
-//! QUIC library underneath.
+//! bytes of [`wire`], and back. [`introductions`] reach a validator that has no links yet.
+//! [`quic`], [`tls`], [`congestion`], [`leash`] and [`half_speed`] set up the QUIC library underneath.
 
 mod congestion;
 mod dial;
@@ -25,6 +25,8 @@ mod duplicate;
 pub mod fuzzing;
 mod half_speed;
 mod health;
+mod introductions;
+mod leash;
 mod link;
 mod listen;
 mod oversize;
@@ -33,7 +35,7 @@ mod queue;
 mod quic;
 mod switchboard;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod tls;
 mod wire;
 
@@ -49,6 +51,7 @@ use tokio::time::Instant;
 
 use self::dial::Dialer;
 use self::health::Gauges;
+pub use self::introductions::{Host, MOST_NEWS};
 use self::link::{ConnectionSource, Link, LinkState};
 use self::oversize::Oversize;
 use self::pipe::Pipe;

@@ -10,21 +10,24 @@ use std::time::Duration;
 use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn::{
     AckFrequencyConfig, ClientConfig, Connection, Endpoint, EndpointConfig, RecvStream, SendStream,
-    ServerConfig, TransportConfig,
+    ServerConfig, TransportConfig, VarInt,
 };
 use quinn_proto::RandomConnectionIdGenerator;
-use rustls::pki_types::CertificateDer;
 use socket2::SockRef;
 use tidemark_types::{Genesis, SecretKey, ValidatorId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::lookup_host;
 
 use super::congestion;
 use super::half_speed::{HalfSpeed, to_quic};
-use super::tls::Tls;
+use super::leash::{Leashed, leashed};
+use super::tls::{self, Tls};
 
 /// How far a peer may send on one channel beyond what we have read. It allows 100 Mbit/s across the
 /// world.
 const STREAM_WINDOW: u32 = 4 << 20;
+/// How far anyone may send beyond what we have read, until the connection becomes a [`Session`].
+const FIRST_WINDOW: u32 = 32 << 10;
 /// The size that we request for the socket's buffers. Many kernels grant only a twentieth of it,
 /// which also works.
 const SOCKET_BUFFER: usize = 4 << 20;
@@ -41,17 +44,16 @@ const WAITING_BYTES: u64 = 16 << 10;
 const ACK_AFTER_PACKETS: u32 = 16;
 const ACK_AFTER: Duration = Duration::from_millis(50);
 
-/// A validator's UDP port, with the TLS settings for one era. The validator both calls and is
-/// called on this port.
+/// A validator's UDP port, with the settings for its calls in one era.
 pub struct Port {
     pub(super) endpoint: Endpoint,
-    tls: Tls,
+    genesis: Genesis,
     client: ClientConfig,
 }
 
 /// A connection on which both sides have proved their keys, and which the caller has chosen to use.
 pub struct Session {
-    pub connection: Connection,
+    pub connection: Leashed,
     /// The two streams, indexed by channel.
     pub streams: [(SendStream, RecvStream); 2],
 }
@@ -68,81 +70,100 @@ pub(super) fn endpoint(socket: UdpSocket) -> io::Result<Endpoint> {
     Endpoint::new(config, None, socket, Arc::new(HalfSpeed::new()))
 }
 
-/// Has an endpoint answer the calls for these ports' eras, and no others.
-pub(super) fn answer_for(endpoint: &Endpoint, ports: &[&Port]) {
-    let eras: Vec<_> = ports.iter().map(|port| &port.tls).collect();
-    let server = Tls::server(&eras).map(|tls| {
-        let crypto = QuicServerConfig::try_from(tls).expect("it is TLS 1.3");
-        let mut server = ServerConfig::with_crypto(Arc::new(crypto));
-        server.transport_config(transport(2)).migration(false);
-        server
-            .max_incoming(WAITING_CALLS)
-            .incoming_buffer_size(WAITING_BYTES);
-        server
-    });
-    endpoint.set_server_config(server);
+/// Has an endpoint answer the calls for these protocols, and no others.
+pub(super) fn answer_for(endpoint: &Endpoint, tls: &Tls, protocols: Vec<Vec<u8>>) {
+    let crypto = QuicServerConfig::try_from(tls.server(protocols)).expect("it is TLS 1.3");
+    let mut server = ServerConfig::with_crypto(Arc::new(crypto));
+    server.transport_config(transport(2)).migration(false);
+    server
+        .max_incoming(WAITING_CALLS)
+        .incoming_buffer_size(WAITING_BYTES);
+    endpoint.set_server_config(Some(server));
+}
+
+/// The settings with which to call for a protocol.
+pub(super) fn client(tls: &Tls, protocol: Vec<u8>) -> ClientConfig {
+    let crypto = QuicClientConfig::try_from(tls.client(protocol)).expect("it is TLS 1.3");
+    let mut client = ClientConfig::new(Arc::new(crypto));
+    client.transport_config(transport(0));
+    client
+}
+
+/// Looks up a `host:port` afresh. Successive attempts take turns among those of its addresses that
+/// the endpoint's socket can reach.
+pub(super) async fn look_up(
+    endpoint: &Endpoint,
+    address: &str,
+    attempt: usize,
+) -> io::Result<SocketAddr> {
+    let has_ipv6 = endpoint.local_addr()?.is_ipv6();
+    let found = lookup_host(address).await?;
+    let found = Vec::from_iter(found.filter(|address| has_ipv6 || address.is_ipv4()));
+    let turn = attempt.checked_rem(found.len()).ok_or(io::Error::new(
+        io::ErrorKind::InvalidData,
+        "it has only IPv6 addresses, and `peer_listen` is an IPv4 one",
+    ))?;
+    Ok(found[turn])
+}
+
+/// Calls whoever is at this address. The error is `InvalidData` if it refuses the protocol.
+pub(super) async fn call(
+    endpoint: &Endpoint,
+    client: &ClientConfig,
+    address: SocketAddr,
+) -> io::Result<Leashed> {
+    let call = leashed(|| endpoint.connect_with(client.clone(), address, "tidemark"));
+    let answer = call.map_err(io::Error::other)?.await;
+    answer.map_err(|error| match error {
+        _ if is_from_tls(&error) => io::Error::new(io::ErrorKind::InvalidData, error),
+        _ => error.into(),
+    })
+}
+
+/// The protocol for which a call was made.
+pub(super) fn protocol_of(call: &Connection) -> Option<Vec<u8>> {
+    let handshake = call.handshake_data()?.downcast::<HandshakeData>().ok()?;
+    handshake.protocol
 }
 
 impl Port {
-    /// Starts to serve `socket` on the current runtime, for one era only.
+    /// Starts to serve `socket` on the current runtime, only to make calls in one era.
     pub fn new(genesis: &Genesis, key: &SecretKey, socket: UdpSocket) -> io::Result<Self> {
-        let mut port = Self::on(endpoint(socket)?, genesis, key);
-        port.endpoint.set_default_client_config(port.client.clone());
-        answer_for(&port.endpoint, &[&port]);
-        Ok(port)
+        Ok(Self::on(endpoint(socket)?, genesis, &Tls::new(key)))
     }
 
-    pub(super) fn on(endpoint: Endpoint, genesis: &Genesis, key: &SecretKey) -> Self {
-        let tls = Tls::new(genesis, key);
-        let crypto = QuicClientConfig::try_from(tls.client()).expect("it is TLS 1.3");
-        let mut client = ClientConfig::new(Arc::new(crypto));
-        client.transport_config(transport(0));
+    pub(super) fn on(endpoint: Endpoint, genesis: &Genesis, tls: &Tls) -> Self {
         Self {
             endpoint,
-            tls,
-            client,
+            genesis: genesis.clone(),
+            client: client(tls, tls::links_in(genesis)),
         }
     }
 
     /// Calls `peer` at this address, and fails unless it is that validator who answers. The error
-    /// is `InvalidData` if whatever answered has another key, genesis or version.
-    pub async fn call(&self, address: SocketAddr, peer: ValidatorId) -> io::Result<Connection> {
-        let call = self
-            .endpoint
-            .connect_with(self.client.clone(), address, "tidemark");
-        let call = call.map_err(io::Error::other)?;
-        let mismatch = |error| io::Error::new(io::ErrorKind::InvalidData, error);
-        let connection = call.await.map_err(|error| match error {
-            _ if is_from_tls(&error) => mismatch(error.to_string()),
-            _ => error.into(),
-        })?;
-        if self.other_side(&connection)? != peer {
-            return Err(mismatch("another validator answered".into()));
-        }
-        Ok(connection)
+    /// is `InvalidData` if whatever answered has another key or version, or no seat in this era.
+    pub async fn call(&self, address: SocketAddr, peer: ValidatorId) -> io::Result<Leashed> {
+        let connection = call(&self.endpoint, &self.client, address).await?;
+        let mismatch = io::Error::new(io::ErrorKind::InvalidData, "another key answered");
+        (self.other_side(&connection) == Some(peer))
+            .then_some(connection)
+            .ok_or(mismatch)
     }
 
-    /// Whether a call that has been answered is for this port's era.
-    pub(super) fn is_meant_by(&self, call: &Connection) -> bool {
-        let handshake = call
-            .handshake_data()
-            .and_then(|data| data.downcast::<HandshakeData>().ok());
-        handshake.is_some_and(|it| it.protocol.as_ref() == Some(&self.tls.protocol))
+    pub(super) fn protocol(&self) -> Vec<u8> {
+        tls::links_in(&self.genesis)
     }
 
-    /// The validator at the other end of a connection.
-    pub(super) fn other_side(&self, connection: &Connection) -> io::Result<ValidatorId> {
-        let keys = connection.peer_identity();
-        let keys = keys.and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
-        let peer = keys.and_then(|keys| self.tls.validator_with(keys.first()?));
-        peer.ok_or(io::Error::other("it showed no validator's key"))
+    /// The validator at the other end of a connection, unless it is a stranger.
+    pub(super) fn other_side(&self, connection: &Connection) -> Option<ValidatorId> {
+        self.genesis.validator_with(&tls::key_of(connection)?)
     }
 }
 
 impl Session {
     /// Opens the streams on a connection that we called, which tells the other side that we have
     /// chosen it. One byte is sent on each, since QUIC announces a stream only with its first byte.
-    pub async fn open(connection: Connection) -> io::Result<Self> {
+    pub async fn open(connection: Leashed) -> io::Result<Self> {
         let mut streams = [connection.open_bi().await?, connection.open_bi().await?];
         for (writer, _) in &mut streams {
             writer.write_u8(0).await?;
@@ -151,7 +172,7 @@ impl Session {
     }
 
     /// Waits until the caller has chosen this connection.
-    pub async fn accept(connection: Connection) -> io::Result<Self> {
+    pub async fn accept(connection: Leashed) -> io::Result<Self> {
         let mut streams = [connection.accept_bi().await?, connection.accept_bi().await?];
         for (_, reader) in &mut streams {
             reader.read_u8().await?;
@@ -159,11 +180,13 @@ impl Session {
         Self::new(connection, streams)
     }
 
-    fn new(connection: Connection, streams: [(SendStream, RecvStream); 2]) -> io::Result<Self> {
+    fn new(connection: Leashed, streams: [(SendStream, RecvStream); 2]) -> io::Result<Self> {
         let [(control, _), _] = &streams;
         // The control channel has priority, so votes go in the next packet however many parcels are
         // waiting.
         control.set_priority(1)?;
+        // From now on each stream has only its own window, so that parcels cannot hold up votes.
+        connection.set_receive_window(VarInt::MAX);
         Ok(Self {
             connection,
             streams,
@@ -184,6 +207,7 @@ fn transport(streams: u8) -> Arc<TransportConfig> {
         .max_idle_timeout(Some(to_quic(IDLE).try_into().expect("it is short enough")))
         .max_concurrent_bidi_streams(streams.into())
         .max_concurrent_uni_streams(0u8.into())
+        .receive_window(FIRST_WINDOW.into())
         .stream_receive_window(STREAM_WINDOW.into())
         // The two channels share this window, so it must be larger than parcels alone can fill.
         .send_window(3 * u64::from(STREAM_WINDOW))

@@ -1,6 +1,6 @@
 //! Shares one UDP port among all of a process's seats. Around a handover, a process may have a seat
 //! in two eras. A call names its era in the handshake, so each era has its own connections, which
-//! exist only between validators that both have a seat in it.
+//! exist only between validators that both have a seat in it. Introductions need no seat.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,18 +9,22 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use quinn::{Connection, Endpoint};
-use tidemark_types::{Genesis, SecretKey, ValidatorId};
+use tidemark_types::{Genesis, PublicKey, SecretKey, ValidatorId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::introductions::{Host, Introductions};
 use super::listen::{Callers, listen};
 use super::quic::{self, Port, Session};
+use super::tls::Tls;
 use super::{Deliver, PeerLinks};
 use crate::metrics::Metrics;
 
 pub struct Switchboard {
+    pub introductions: Introductions,
     pub(super) endpoint: Endpoint,
-    key: SecretKey,
+    key: PublicKey,
+    tls: Tls,
     eras: RwLock<BTreeMap<u64, EraLinks>>,
 }
 
@@ -34,13 +38,21 @@ struct EraLinks {
 
 impl Switchboard {
     /// Starts to serve `socket` on the current runtime, and ends with it.
-    pub fn start(key: &SecretKey, socket: UdpSocket) -> io::Result<Arc<Self>> {
-        let (endpoint, key) = (quic::endpoint(socket)?, key.clone());
+    pub fn start(
+        genesis: &Genesis,
+        key: &SecretKey,
+        socket: UdpSocket,
+        host: impl Host,
+    ) -> io::Result<Arc<Self>> {
+        let (endpoint, tls) = (quic::endpoint(socket)?, Tls::new(key));
         let switchboard = Arc::new(Self {
+            introductions: Introductions::new(endpoint.clone(), genesis, &tls, host),
             endpoint,
-            key,
+            key: key.public(),
+            tls,
             eras: RwLock::default(),
         });
+        switchboard.keep_only(&[]);
         tokio::spawn(listen(switchboard.clone()));
         Ok(switchboard)
     }
@@ -54,9 +66,9 @@ impl Switchboard {
         metrics: &Metrics,
     ) -> Arc<PeerLinks> {
         let me = genesis
-            .validator_with(&self.key.public())
+            .validator_with(&self.key)
             .expect("we have a seat in this era");
-        let port = Arc::new(Port::on(self.endpoint.clone(), genesis, &self.key));
+        let port = Arc::new(Port::on(self.endpoint.clone(), genesis, &self.tls));
         let (peers, callers, _tasks) =
             PeerLinks::start(genesis, me, addresses, &port, deliver, metrics);
         let peers = Arc::new(peers);
@@ -81,19 +93,17 @@ impl Switchboard {
     }
 
     /// Finds the link that should take over a call that has just been answered.
-    pub(super) fn link_for(&self, call: &Connection) -> io::Result<mpsc::Sender<Session>> {
-        let eras = self.eras.read();
-        let lines = eras.values().find(|lines| lines.port.is_meant_by(call));
-        let lines = lines.ok_or(io::Error::other("our seat in its era has ended"))?;
-        let link = lines.callers.get(&lines.port.other_side(call)?);
-        link.cloned()
-            .ok_or(io::Error::other("it is for us to call"))
+    pub(super) fn link_for(&self, call: &Connection) -> Option<mpsc::Sender<Session>> {
+        let (eras, protocol) = (self.eras.read(), quic::protocol_of(call)?);
+        let lines = eras.values().find(|it| it.port.protocol() == protocol)?;
+        lines.callers.get(&lines.port.other_side(call)?).cloned()
     }
 
     fn change(&self, change: impl FnOnce(&mut BTreeMap<u64, EraLinks>)) {
         let mut eras = self.eras.write();
         change(&mut eras);
-        let ports: Vec<_> = eras.values().map(|lines| &*lines.port).collect();
-        quic::answer_for(&self.endpoint, &ports);
+        let links = eras.values().map(|lines| lines.port.protocol());
+        let protocols = links.chain([self.introductions.protocol.clone()]);
+        quic::answer_for(&self.endpoint, &self.tls, protocols.collect());
     }
 }

@@ -1,10 +1,9 @@
-//! Authenticates validators to each other, using TLS 1.3 with raw public keys (RFC 7250). Each side
-//! proves that it holds the key of a member of the committee, so there are no certificates to issue
-//! or to expire.
+//! Has each side of a call prove its key, using TLS 1.3 with raw public keys (RFC 7250). So there
+//! are no certificates to issue or to expire. Any key gets through the handshake, and whoever uses
+//! the connection must then see [whose it is](key_of).
 //!
-//! The application protocol (ALPN) names the wire format's version and the era. An era is named by
-//! the hash of the amendment that began it, or of the genesis. Two sides that differ on either
-//! never finish a handshake.
+//! The application protocol (ALPN) names the wire format's version, and either an era or the
+//! network's introductions. Two sides that differ on these never finish a handshake.
 
 use std::sync::Arc;
 
@@ -16,79 +15,71 @@ use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
-    SignatureScheme,
+    ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
 };
-use tidemark_types::{Genesis, SecretKey, ValidatorId};
+use tidemark_types::{Genesis, PublicKey, SecretKey};
 
 /// The version of the framing and of the packets. Raise it with any change to either.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 /// What DER puts before the 32 bytes of an Ed25519 public key, and of a secret one (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// One validator's TLS settings for one era, as both client and server.
-pub struct Tls {
-    members: Arc<Members>,
-    identity: Arc<CertifiedKey>,
-    pub protocol: Vec<u8>,
+/// The protocol of the links in the era that `genesis` dereferences to.
+pub fn links_in(genesis: &Genesis) -> Vec<u8> {
+    format!("tidemark/{FORMAT}/{}", genesis.editions().committee.hash).into()
 }
 
+/// The protocol of a network's introductions.
+pub fn introductions_in(genesis: &Genesis) -> Vec<u8> {
+    format!("tidemark/{FORMAT}/news/{}", genesis.hash()).into()
+}
+
+/// The key that the other side of a connection has proved.
+pub fn key_of(connection: &quinn::Connection) -> Option<PublicKey> {
+    let keys = connection.peer_identity()?;
+    let key = keys.downcast_ref::<Vec<CertificateDer>>()?.first()?;
+    Some(PublicKey(key.strip_prefix(PUBLIC_PREFIX)?.try_into().ok()?))
+}
+
+/// One process's TLS settings, as both client and server.
+pub struct Tls(Arc<CertifiedKey>);
+
 impl Tls {
-    pub fn new(genesis: &Genesis, key: &SecretKey) -> Self {
+    pub fn new(key: &SecretKey) -> Self {
         let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, &key.seed()].concat());
         let signer =
             aws_lc_rs::sign::any_eddsa_type(&secret).expect("any 32 bytes are a secret key");
         let public = [PUBLIC_PREFIX, &key.public().0].concat();
-        let identity = Arc::new(CertifiedKey::new(vec![public.into()], signer));
-        let keys = genesis
-            .council()
-            .validators
-            .iter()
-            .map(|member| [PUBLIC_PREFIX, &member.key.0].concat());
-        let members = Arc::new(Members(keys.collect()));
-        let protocol =
-            format!("tidemark/{FORMAT}/{}", genesis.editions().committee.hash).into_bytes();
-        Self {
-            members,
-            identity,
-            protocol,
-        }
+        Self(Arc::new(CertifiedKey::new(vec![public.into()], signer)))
     }
 
-    /// The server's settings, which accept calls for all of these eras. Returns `None` if there are
-    /// no eras.
-    pub fn server(eras: &[&Self]) -> Option<ServerConfig> {
-        let identity = AlwaysResolvesServerRawPublicKeys::new(eras.first()?.identity.clone());
-        let members = Members(eras.iter().flat_map(|era| era.members.0.clone()).collect());
+    /// The settings with which to answer calls for any of these protocols.
+    pub fn server(&self, protocols: Vec<Vec<u8>>) -> ServerConfig {
+        let identity = AlwaysResolvesServerRawPublicKeys::new(self.0.clone());
         let mut server = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
-            .with_client_cert_verifier(Arc::new(members))
+            .with_client_cert_verifier(Arc::new(AnyKey))
             .with_cert_resolver(Arc::new(identity));
-        server.alpn_protocols = eras.iter().map(|era| era.protocol.clone()).collect();
+        server.alpn_protocols = protocols;
         server.send_tls13_tickets = 0;
-        Some(server)
+        server
     }
 
-    /// The client's settings.
-    pub fn client(&self) -> ClientConfig {
-        let identity = AlwaysResolvesClientRawPublicKeys::new(self.identity.clone());
+    /// The settings with which to call for this protocol.
+    pub fn client(&self, protocol: Vec<u8>) -> ClientConfig {
+        let identity = AlwaysResolvesClientRawPublicKeys::new(self.0.clone());
         let mut client = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(self.members.clone())
+            .with_custom_certificate_verifier(Arc::new(AnyKey))
             .with_client_cert_resolver(Arc::new(identity));
-        client.alpn_protocols = vec![self.protocol.clone()];
+        client.alpn_protocols = vec![protocol];
         client.resumption = Resumption::disabled();
         client
-    }
-
-    /// The validator whose key the other side of a handshake has proved.
-    pub fn validator_with(&self, key: &CertificateDer) -> Option<ValidatorId> {
-        self.members.find(key).ok()
     }
 }
 
@@ -96,18 +87,9 @@ fn provider() -> Arc<CryptoProvider> {
     Arc::new(aws_lc_rs::default_provider())
 }
 
-/// The validators' keys as TLS presents them, in the order of the committee.
+/// Accepts whichever key the other side shows, if it can sign with it.
 #[derive(Debug)]
-struct Members(Vec<Vec<u8>>);
-
-impl Members {
-    fn find(&self, key: &CertificateDer) -> Result<ValidatorId, Error> {
-        let index = self.0.iter().position(|member| member == key.as_ref());
-        Ok(ValidatorId(
-            index.ok_or(CertificateError::UnknownIssuer)? as u8
-        ))
-    }
-}
+struct AnyKey;
 
 /// The methods that the verifiers of clients and of servers have in common.
 macro_rules! ed25519_raw_keys_only {
@@ -142,22 +124,22 @@ macro_rules! ed25519_raw_keys_only {
     };
 }
 
-impl ServerCertVerifier for Members {
+impl ServerCertVerifier for AnyKey {
     ed25519_raw_keys_only!();
 
     fn verify_server_cert(
         &self,
-        key: &CertificateDer,
+        _: &CertificateDer,
         _: &[CertificateDer],
         _: &ServerName,
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.find(key).map(|_| ServerCertVerified::assertion())
+        Ok(ServerCertVerified::assertion())
     }
 }
 
-impl ClientCertVerifier for Members {
+impl ClientCertVerifier for AnyKey {
     ed25519_raw_keys_only!();
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
@@ -166,10 +148,10 @@ impl ClientCertVerifier for Members {
 
     fn verify_client_cert(
         &self,
-        key: &CertificateDer,
+        _: &CertificateDer,
         _: &[CertificateDer],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.find(key).map(|_| ClientCertVerified::assertion())
+        Ok(ClientCertVerified::assertion())
     }
 }

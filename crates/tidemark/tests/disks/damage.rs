@@ -25,6 +25,30 @@ async fn a_sound_mesh_logs_no_warning() {
 }
 
 #[tokio::test]
+async fn the_metric_behind_the_quorum_alerts_counts_nobody_who_is_recovering() {
+    let rig = Rig::start().await;
+    let all_say = async |voting: usize| {
+        let lines = [
+            "tidemark_peers_reachable 3".into(),
+            format!("tidemark_validators_voting {voting}"),
+        ];
+        for node in VALIDATORS {
+            until("the count to be right", async || {
+                let page = rig.mesh.get(node, "/metrics").await.ok()?;
+                let has = |line: &String| page.lines().any(|it| it == line);
+                lines.iter().all(has).then_some(())
+            })
+            .await;
+        }
+    };
+    all_say(4).await;
+    // With two disks lost there is no quorum, so both stay recovering.
+    rig.wipe(&VALIDATORS[..2]);
+    rig.launch(&VALIDATORS[..2]);
+    all_say(2).await;
+}
+
+#[tokio::test]
 async fn a_full_disk_stops_a_validator_with_a_sentence_and_it_goes_on_once_there_is_room() {
     let rig = Rig::start().await;
     let receipt = rig.save().await;

@@ -153,6 +153,24 @@ async fn a_quorum_resumes_without_the_anchor_log_although_one_of_them_slept_thro
     assert_resumes(&rig, &VALIDATORS[..3]).await;
 }
 
+/// It knows only the genesis, and half of its peers are not in that.
+#[tokio::test]
+async fn a_new_disk_with_no_directory_is_found_by_its_peers_without_the_anchor_log() {
+    let (rig, node) = (
+        Rig::start_with_newcomers(vec![2, 3], |_| {}).await,
+        VALIDATORS[0],
+    );
+    rig.mesh.replace(&[2, 3]).await.unwrap();
+    change_a_limit(&rig).await;
+    rig.mesh.kill(&[Node::Anchor]);
+    rig.wipe(&[node]);
+    drop_directory(&rig, node);
+    rig.launch(&[node]);
+    rig.until_ready(node).await;
+    rig.mesh.kill(&VALIDATORS[1..2]);
+    assert_resumes(&rig, &[node, VALIDATORS[2], VALIDATORS[3]]).await;
+}
+
 #[tokio::test]
 async fn a_new_disk_serves_the_registry_again_after_a_handover_although_it_has_no_directory() {
     let (rig, node) = (Rig::start().await, VALIDATORS[0]);

@@ -1,0 +1,120 @@
+//! Tells a validator of eras that it has missed, so that it can take its seat.
+//!
+//! A validator that slept through a handover, or lost its disk, has no links in the present era, and
+//! may know none of its committee. So its peers call it outside any era. It tells the caller the
+//! newest era that it knows, and the caller sends the news from there on.
+//!
+//! Anyone may call, since the news proves itself. So each introduction is small, and waits in one of
+//! the [`SLOTS`] for its turn to be checked. The callers' addresses take turns, so a flood from one
+//! address delays the others by only one turn.
+
+use std::collections::HashSet;
+use std::io;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quinn::{ClientConfig, Connection, Endpoint};
+use tidemark_types::Genesis;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{sleep, timeout};
+
+use super::HANDSHAKE;
+use super::leash::Leashed;
+use super::listen::SLOTS;
+use super::quic;
+use super::tls::{self, Tls};
+
+/// The most bytes of news in one introduction. Two of the largest handovers fit.
+pub const MOST_NEWS: usize = 128 << 10;
+/// How long a call waits for an answer. After that QUIC tries so seldom that a new call is quicker.
+const RINGING: Duration = Duration::from_secs(4);
+/// The least time between two introductions that are passed on. Checking one takes a millisecond or
+/// two.
+pub const TURN: Duration = Duration::from_millis(25);
+// Even if every slot has a caller from another address, the last has its turn before it times out.
+const _: () = assert!(TURN.as_millis() * (SLOTS as u128) < HANDSHAKE.as_millis());
+
+/// Introductions wait for this in the order in which they came.
+pub type Line = tokio::sync::Mutex<()>;
+
+/// The process to which others introduce themselves. Neither method may block.
+pub trait Host: Send + Sync + 'static {
+    /// The newest era that it knows of.
+    fn newest_era(&self) -> u64;
+    /// Takes in news from anyone, not yet decoded.
+    fn hear(&self, news: &[u8]);
+}
+
+pub struct Introductions {
+    pub(super) protocol: Vec<u8>,
+    endpoint: Endpoint,
+    client: ClientConfig,
+    host: Box<dyn Host>,
+    /// The addresses that we are calling.
+    calling: Mutex<HashSet<String>>,
+    /// The line of addresses, which holds one introduction from each.
+    line: Line,
+}
+
+impl Introductions {
+    pub(super) fn new(endpoint: Endpoint, genesis: &Genesis, tls: &Tls, host: impl Host) -> Self {
+        let protocol = tls::introductions_in(genesis);
+        Self {
+            client: quic::client(tls, protocol.clone()),
+            protocol,
+            endpoint,
+            host: Box::new(host),
+            calling: Mutex::default(),
+            line: Line::default(),
+        }
+    }
+
+    /// Calls the process at a `host:port` once, unless such a call is under way, and sends it the
+    /// news after its newest era. The news is public, so it does not matter whose key answers.
+    pub async fn send(&self, to: &str, news_after: impl FnOnce(u64) -> Vec<u8>) -> io::Result<()> {
+        if !self.calling.lock().insert(to.to_owned()) {
+            return Ok(());
+        }
+        let outcome = self.call(to, news_after).await;
+        self.calling.lock().remove(to);
+        outcome
+    }
+
+    async fn call(&self, to: &str, news_after: impl FnOnce(u64) -> Vec<u8>) -> io::Result<()> {
+        let address = quic::look_up(&self.endpoint, to, rand::random::<u8>().into()).await?;
+        let connection =
+            timeout(RINGING, quic::call(&self.endpoint, &self.client, address)).await??;
+        let introduction = async {
+            let (mut writer, mut reader) = connection.open_bi().await?;
+            // QUIC announces a stream only with its first byte.
+            writer.write_u8(0).await?;
+            let news = news_after(reader.read_u64_le().await?);
+            writer.write_all(&news).await?;
+            writer.finish()?;
+            // It hangs up once it has read everything.
+            connection.closed().await;
+            Ok(())
+        };
+        timeout(HANDSHAKE, introduction).await?
+    }
+
+    pub(super) fn is_meant_by(&self, call: &Connection) -> bool {
+        quic::protocol_of(call).as_ref() == Some(&self.protocol)
+    }
+
+    /// Reads a caller's news, and passes it on in its turn. `line` is that of the caller's address.
+    pub(super) async fn receive(&self, connection: Leashed, line: &Line) -> io::Result<()> {
+        let (mut writer, mut reader) = connection.accept_bi().await?;
+        reader.read_u8().await?;
+        writer.write_u64_le(self.host.newest_era()).await?;
+        let mut news = Vec::new();
+        reader.take(MOST_NEWS as u64).read_to_end(&mut news).await?;
+        drop((writer, connection));
+
+        let _turn = (line.lock().await, self.line.lock().await);
+        // The pause comes first, so that a caller cannot skip it by being evicted.
+        sleep(TURN).await;
+        self.host.hear(&news);
+        Ok(())
+    }
+}

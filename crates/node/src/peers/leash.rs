@@ -1,0 +1,68 @@
+//! Frees a connection's memory as soon as we have no more use for it.
+//!
+//! QUIC keeps a closed connection, with all that it has buffered, for as long as the other side's
+//! last packets may take to come. The other side says how long that is, and can make it minutes. So
+//! we end the library's task for the connection ourselves.
+
+use std::cell::Cell;
+use std::ops::Deref;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quinn::{Connecting, Connection, ConnectionError};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+/// The time that the task is given to tell the other side that the connection is closed.
+const PARTING: Duration = Duration::from_millis(100);
+
+type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+thread_local! {
+    /// The leash for the task that the library is about to spawn. It gives us no other way to know
+    /// which task belongs to which connection.
+    static NEXT: Cell<Option<oneshot::Receiver<()>>> = const { Cell::new(None) };
+}
+
+/// A connection that is freed when the last clone of this is dropped.
+#[derive(Clone)]
+pub struct Leashed {
+    connection: Connection,
+    _leash: Arc<oneshot::Sender<()>>,
+}
+
+impl Deref for Leashed {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.connection
+    }
+}
+
+/// Makes or answers a call with `start`, and returns its handshake. Dropping that frees it too.
+pub fn leashed<E>(
+    start: impl FnOnce() -> Result<Connecting, E>,
+) -> Result<impl Future<Output = Result<Leashed, ConnectionError>> + 'static, E> {
+    let (leash, dropped) = oneshot::channel();
+    NEXT.set(Some(dropped));
+    let handshake = start();
+    NEXT.take();
+    handshake.map(|handshake| async {
+        let (connection, _leash) = (handshake.await?, Arc::new(leash));
+        Ok(Leashed { connection, _leash })
+    })
+}
+
+/// Puts a task that the library spawns on its leash, if it is a connection's.
+pub fn attach(task: Task) -> Task {
+    let Some(dropped) = NEXT.take() else {
+        return task;
+    };
+    Box::pin(async {
+        tokio::select! {
+            () = task => {}
+            () = async { _ = dropped.await; sleep(PARTING).await } => {}
+        }
+    })
+}
