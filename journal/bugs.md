@@ -309,3 +309,5 @@ What was wrong, how it was found, and what changed.
   [introduce](introductions.md) themselves.
 - **The alerts for a lost quorum and for no margin, and the dashboard's "validators to spare", counted recovering validators as if they voted** (a hostile
   review). They now use `tidemark_validators_voting`.
+- **A validator waited 14 s for a batch that its peers held** (2 of the first 1,000 seeds with the follower, never released). It had set its timeout by round
+  trips that it measured in the storm. A search's wait is now never longer than one that began at this moment would be.

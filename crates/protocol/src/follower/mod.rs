@@ -456,7 +456,9 @@ impl Follower {
         let wait_ms = u64::from(seating.is_voting && is_close) * seating.patience_ms;
         let search = self
             .catching_up
-            .get_or_insert_with(|| Search::new(next, ms + wait_ms));
+            .get_or_insert_with(|| Search::new(next, u64::MAX));
+        let timeout_ms = 2 * seating.patience_ms;
+        search.wait_at_most(ms, wait_ms, timeout_ms);
         // The aim moves only when a request has failed. If it moved with every new header, a
         // process on a slow link would never finish fetching a batch.
         let floor = self.shown.as_ref().map(|it| it.header.schedule.floor);
@@ -466,7 +468,7 @@ impl Follower {
             *search = Search::new(floor, ms);
         }
         let holders = self.sources.holders(ms, search.epoch, !seating.is_voting);
-        for source in search.next_wave(ms, holders, 2 * seating.patience_ms, faults + 1) {
+        for source in search.next_wave(ms, holders, timeout_ms, faults + 1) {
             self.sources.ask(ms, source, search.epoch, &mut self.out);
         }
         if search.due_at() > ms {

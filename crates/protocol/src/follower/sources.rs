@@ -345,6 +345,16 @@ impl Search {
         self.due_at
     }
 
+    /// Shortens the wait, for the first wave or for an answer, to what it would be if it began now.
+    /// Round trips that were measured in a slow spell must not hold us up long after it.
+    pub fn wait_at_most(&mut self, now_ms: u64, first_ms: u64, timeout_ms: u64) {
+        let wait_ms = match self.waves {
+            0 => first_ms,
+            waves => timeout_ms << (waves - 1).min(MOST_DOUBLINGS),
+        };
+        self.due_at = self.due_at.min(now_ms + wait_ms);
+    }
+
     pub fn pass_over(&mut self, source: &Source) {
         self.awaited.remove(source);
     }
