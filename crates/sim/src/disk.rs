@@ -3,12 +3,11 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_protocol::{Disk, Output, Position, Record, Unsynced, Writes};
-use tidemark_types::{
-    AmendmentLog, Epoch, FinalBatch, Genesis, SignedAmendment, SignedHeader, ValidatorId,
-};
+use tidemark_types::{AmendmentLog, Epoch, FinalBatch, Genesis, ValidatorId};
 
 use crate::dice::Dice;
 
@@ -46,7 +45,18 @@ pub(crate) struct SimDisk {
     pub genesis: Arc<Genesis>,
     /// It has gaps where the validator has skipped, and lacks what its operator does not keep.
     pub archive: BTreeMap<Epoch, Arc<FinalBatch>>,
+    /// The archive has deleted the batches before this epoch.
+    pub first_kept: Epoch,
     pub wal: Vec<Record>,
+    pub keys: KeyFolder,
+}
+
+/// What changes in the folder that holds the validator's key. It outlasts the data folder.
+#[derive(Clone, Default)]
+pub(crate) struct KeyFolder {
+    pub ended_before: u64,
+    /// The shares of coins that have been deleted.
+    pub erased: Vec<Vec<u8>>,
 }
 
 impl SimDisk {
@@ -54,7 +64,9 @@ impl SimDisk {
         Self {
             genesis: genesis.clone(),
             archive: BTreeMap::new(),
+            first_kept: Epoch(0),
             wal: Vec::new(),
+            keys: KeyFolder::default(),
         }
     }
 
@@ -86,24 +98,30 @@ impl SimDisk {
         })
     }
 
-    /// Stores a header, if it is a handover that is not here yet.
-    pub fn learn(&mut self, header: &SignedHeader) {
-        if self.genesis.is_news(header) {
-            let followed = Arc::make_mut(&mut self.genesis).follow_trusted(header);
-            followed.expect("it is the next handover");
-        }
-    }
-
-    /// The amendments that its last batch names, if it has them all.
-    pub fn amendments_named(&self) -> Vec<Arc<SignedAmendment>> {
+    pub fn amendments(&self) -> AmendmentLog {
         let mut log = AmendmentLog::default();
         let stored = self.wal.iter().filter_map(Record::amendment);
         stored.for_each(|it| _ = log.insert(it));
-        let last = self.last_batch();
-        let named = last.map(|it| it.header().schedule.newest().editions);
-        named
-            .and_then(|named| log.path(self.genesis.editions(), named).ok())
-            .unwrap_or_default()
+        log
+    }
+
+    /// Cuts off the batches that a rescue has replaced, as the shell does at each start.
+    pub fn cut_replaced(&mut self) {
+        let last = self.last_batch().map(|it| it.header());
+        if let Some(first) = last.and_then(|it| self.genesis.replaced_from(it)) {
+            self.archive.split_off(&first);
+        }
+    }
+
+    pub fn read(&self, epoch: Epoch) -> Option<Vec<u8>> {
+        self.archive.get(&epoch).map(|batch| batch.to_bytes())
+    }
+
+    /// The first of the batches that a peer may still need.
+    pub fn floor(&self) -> Epoch {
+        let rescued_at = self.genesis.last_restart().map(|it| it.epoch);
+        let floor = self.last_batch().map(|it| it.header().schedule.floor);
+        floor.max(rescued_at).unwrap_or_default()
     }
 
     /// How many agreements its archive holds.
@@ -133,25 +151,14 @@ impl SimDisk {
         recent
     }
 
-    /// The first epoch of each gap in its archive.
-    pub fn gaps(&self) -> Vec<Epoch> {
+    /// The gaps in its archive.
+    pub fn missing(&self) -> Vec<Range<u64>> {
         let after_each = self.archive.keys().map(|epoch| epoch.next());
-        let expected = [Epoch(0)]
-            .into_iter()
-            .chain(after_each)
-            .zip(self.archive.keys());
-        expected
-            .filter(|(expected, found)| expected != *found)
-            .map(|(first, _)| first)
-            .collect()
-    }
-
-    pub fn keep<'a>(&mut self, batches: impl IntoIterator<Item = &'a Arc<FinalBatch>>) {
-        self.archive.extend(
-            batches
-                .into_iter()
-                .map(|batch| (batch.epoch(), batch.clone())),
-        );
+        let expected = [self.first_kept].into_iter().chain(after_each);
+        let gaps = expected
+            .zip(self.archive.keys())
+            .map(|(from, to)| from.0..to.0);
+        gaps.filter(|gap| !gap.is_empty()).collect()
     }
 
     /// The latest position of a peer that is recorded on this disk.
@@ -173,20 +180,35 @@ impl SimDisk {
             self.wal
                 .retain(|record| is_needed(record) || !dice.percent(zeal));
         }
-        writes.batches.iter().for_each(|it| self.learn(&it.signed));
-        self.keep(&writes.batches);
+        for handover in &writes.handovers {
+            let restored = Arc::make_mut(&mut self.genesis).restore(handover);
+            restored.expect("it is the next handover");
+        }
+        let batches = writes.batches.iter().map(|it| (it.epoch(), it.clone()));
+        self.archive.extend(batches);
         self.wal.extend_from_slice(&writes.records);
+        if let Some(erasure) = &writes.erasure {
+            self.keys.ended_before = erasure.ended_before;
+            self.keys.erased.extend_from_slice(&erasure.shares);
+        }
     }
 
     /// A torn write: the random prefix of a sync that reached the disk before the power failed.
     pub fn torn(mut writes: Writes, dice: &mut Dice) -> Writes {
-        let kept = dice.roll(0..=(writes.batches.len() + writes.records.len()) as u64) as usize;
+        let lengths = [
+            writes.handovers.len(),
+            writes.batches.len(),
+            writes.records.len(),
+        ];
+        let kept = dice.roll(0..=lengths.iter().sum::<usize>() as u64) as usize;
+        writes.handovers.truncate(kept);
+        writes.batches.truncate(kept.saturating_sub(lengths[0]));
         writes
             .records
-            .truncate(kept.saturating_sub(writes.batches.len()));
-        writes.batches.truncate(kept);
+            .truncate(kept.saturating_sub(lengths[0] + lengths[1]));
         Writes {
             prune_below: None,
+            erasure: None,
             ..writes
         }
     }

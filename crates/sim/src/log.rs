@@ -5,7 +5,7 @@ use std::fmt;
 
 use tidemark_lab::audit::Kind;
 use tidemark_protocol::{Message, Packet};
-use tidemark_types::ValidatorId;
+use tidemark_types::{News, ValidatorId};
 
 /// Something that must hold in every run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,6 +98,16 @@ impl<'a> RunLog<'a> {
     }
 }
 
+/// News without its signatures.
+pub(crate) struct BriefNews<'a>(pub &'a News);
+
+impl fmt::Display for BriefNews<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let latest = self.0.latest.as_ref().map(|signed| signed.header.epoch);
+        write!(f, "News({} handovers, {latest:?})", self.0.handovers.len())
+    }
+}
+
 /// A packet without its signatures and payloads.
 pub(crate) struct Brief<'a>(pub &'a Packet);
 
@@ -115,6 +125,7 @@ impl fmt::Display for Brief<'_> {
                     write!(f, "BatchSignatures({} from {first:?})", signatures.len())
                 }
                 Message::Batches(batches) => write!(f, "Batches({})", batches.len()),
+                Message::News(news) => write!(f, "{}", BriefNews(news)),
                 Message::Recalled(recalled) => {
                     let latest = recalled.latest.as_ref().map(|signed| signed.header.epoch);
                     write!(f, "Recalled({:?}, {latest:?})", recalled.positions)

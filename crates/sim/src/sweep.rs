@@ -10,7 +10,7 @@ use std::{fmt, thread};
 use parking_lot::Mutex;
 use tidemark_protocol::Mark;
 
-use crate::{BrokenRule, Rule, RunOutcome, Scenario};
+use crate::{BrokenRule, RescueCount, Rule, RunOutcome, Scenario};
 
 /// The totals of many runs.
 #[derive(Clone, Debug, Default)]
@@ -27,6 +27,8 @@ pub struct Sweep {
     pub batches: usize,
     /// How many of them changed the committee.
     pub handovers: usize,
+    /// How many rescues there were.
+    pub rescues: RescueCount,
 }
 
 /// One thread for each core.
@@ -94,6 +96,7 @@ impl Sweep {
         self.receipts += outcome.receipts;
         self.batches += outcome.batches;
         self.handovers += outcome.handovers;
+        self.rescues.add(outcome.rescues);
     }
 }
 
@@ -112,6 +115,15 @@ impl fmt::Display for Sweep {
             self.receipts, self.batches
         )?;
         writeln!(f, "{:>9} handovers", self.handovers)?;
+        let RescueCount {
+            all,
+            of_batches,
+            of_handovers,
+        } = self.rescues;
+        writeln!(
+            f,
+            "{all:>9} rescues, of which {of_batches} replaced a batch and {of_handovers} a handover"
+        )?;
         for (mark, runs) in &self.marks {
             writeln!(f, "{runs:>9} runs reached {mark:?}")?;
         }

@@ -13,7 +13,7 @@ use tidemark_lab::mesh::SPARE_SUBMITTERS;
 use tidemark_lab::workload::submitter_key;
 use tidemark_node::Config;
 use tidemark_protocol::{Input, Machine, MachineStatus, Now, Setup, Step};
-use tidemark_sim::liar::{Attack, AttackPlan, Liar, Plot};
+use tidemark_sim::liar::{Attack, AttackPlan, Liar, Plot, Relics};
 use tidemark_types::api::{BINARY, MAX_SUBMISSIONS, SubmitRequest};
 use tidemark_types::{
     Claim, Epoch, Evidence, Genesis, Member, PublicKey, SecretKey, Submission, SubmitterId, encode,
@@ -77,6 +77,7 @@ fn main() -> Result<()> {
     // Relative paths in the configuration file start from the folder that holds the file.
     std::env::set_current_dir(path.parent().context("the configuration is not a file")?)?;
     let apis = Arc::new(Apis::find(Path::new("../mesh.json"))?);
+    let relics = Relics::default();
     let make = move |setup: Setup, recent, records| {
         let keys = args.accomplices.iter().map(|it| it.key(&setup.genesis));
         let plot = Plot {
@@ -85,6 +86,7 @@ fn main() -> Result<()> {
             from: args.from_epoch,
             submitters: spare_submitters(&setup.genesis, args.seed),
             plan: args.plan.clone(),
+            relics: relics.clone(),
         };
         RealLiar {
             urls: apis.urls_in(&setup.genesis),

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use tidemark_protocol::{Message, Position, SignedPosition};
-use tidemark_types::{Domain, Epoch, FinalBatch, ValidatorSet};
+use tidemark_protocol::{Message, Position, ShellInput, SignedPosition};
+use tidemark_types::{Domain, Epoch, FinalBatch, Handover, News, SignedRescue, ValidatorSet};
 
 use super::kit::{Kit, Mail, PeerMessage};
 use super::{digests, noise};
+use crate::dice::Dice;
 
 /// Reports a false time. All the liars err in the same direction, to move the mesh's clock or make
 /// it skip epochs.
@@ -84,25 +85,101 @@ pub(super) fn serve_false_batches(kit: &mut Kit, mail: &mut Mail) {
     for letter in mail.extract_if(.., |letter| {
         matches!(letter.message, Message::AskBatches(_))
     }) {
-        let kind = kit.dice.roll(0..=4);
-        let falsify = |batch: &Arc<FinalBatch>| {
-            let (mut signed, mut results) = ((*batch.signed).clone(), batch.results.to_vec());
-            match kind {
-                0 => {}
-                1 => results.iter_mut().for_each(|result| result.backers += 1),
-                2 => signed.header.totals.late += 1,
-                3 => {
-                    signed.header.previous = signed.header.hash();
-                    signed.header.epoch = signed.header.epoch.next();
-                }
-                _ => return vec![0xff; 64],
-            }
-            FinalBatch::hollow(signed, results).to_bytes()
-        };
-        let batches = kit.batches.iter().map(falsify).collect();
+        let kind = kit.dice.roll(0..=LAST_FALSEHOOD);
+        let batches = kit.batches.iter().map(|it| falsify(it, kind)).collect();
         kit.replies
             .push(PeerMessage::new(letter.peer, Message::Batches(batches)));
     }
+}
+
+const LAST_FALSEHOOD: u64 = 4;
+
+/// A batch that is stripped of its entries, and may be false in one more way.
+fn falsify(batch: &FinalBatch, kind: u64) -> Vec<u8> {
+    let (mut signed, mut results) = ((*batch.signed).clone(), batch.results.to_vec());
+    match kind {
+        0 => {}
+        1 => results.iter_mut().for_each(|result| result.backers += 1),
+        2 => signed.header.totals.late += 1,
+        3 => {
+            signed.header.previous = signed.header.hash();
+            signed.header.epoch = signed.header.epoch.next();
+        }
+        _ => return vec![0xff; 64],
+    }
+    FinalBatch::hollow(signed, results).to_bytes()
+}
+
+/// What a liar's server gives in place of an answer, if anything. `untaken` is a rescue that a
+/// quorum signed, and that the anchor log did not take.
+pub(crate) fn falsify_answer(
+    dice: &mut Dice,
+    mut answer: ShellInput,
+    untaken: Option<&Arc<SignedRescue>>,
+) -> Option<ShellInput> {
+    match (&mut answer, dice.roll(0..=5)) {
+        (_, 0) => return None,
+        (_, 1) => {}
+        (ShellInput::News(_, news), 2) => news.handovers.clear(),
+        (ShellInput::News(_, news), 3) => {
+            for latest in news.latest.iter_mut().map(Arc::make_mut) {
+                latest.header.epoch = latest.header.epoch.plus(200);
+                latest.header.schedule.floor = latest.header.epoch;
+            }
+        }
+        (ShellInput::News(_, news), _) => {
+            news.handovers.retain(|it| matches!(it, Handover::Batch(_)));
+            news.handovers
+                .extend(untaken.cloned().map(Handover::Rescue));
+        }
+        (ShellInput::Batches(.., run), 2) => run.truncate(1),
+        (ShellInput::Batches(.., run), 3) => _ = run.drain(..run.len().min(1)),
+        (ShellInput::Batches(.., run), _) => {
+            let (first, kind) = (
+                dice.magnitude(run.len() as u64),
+                dice.magnitude(LAST_FALSEHOOD),
+            );
+            for bytes in &mut run[first as usize..] {
+                *bytes = falsify(&FinalBatch::from_bytes(bytes).expect("it is ours"), kind);
+            }
+        }
+        (ShellInput::Amendments(found), _) => {
+            for signed in found.iter_mut().map(Arc::make_mut) {
+                signed.amendment.expires = Epoch(dice.roll(0..=9));
+            }
+        }
+        (ShellInput::Missing(_) | ShellInput::Shares(_), _) => {}
+    }
+    Some(answer)
+}
+
+/// From the moment that an honest validator is so far behind that it might skip, the others cannot
+/// finish a batch without it.
+pub(super) fn withhold_signatures(kit: &mut Kit, mail: &mut Mail) {
+    let floor = kit.schedule.floor;
+    let is_far_behind = |peer| kit.next_epochs.get(&peer).copied().unwrap_or_default() < floor;
+    kit.signs_nothing |= kit.honest().iter().any(is_far_behind);
+    if kit.signs_nothing {
+        mail.retain(|letter| !matches!(letter.message, Message::BatchSignatures(_)));
+    }
+}
+
+pub(super) fn show_only_the_header(kit: &mut Kit, mail: &mut Mail) {
+    mail.retain(|letter| {
+        let Message::AskBatches(first) = letter.message else {
+            return true;
+        };
+        let news = News {
+            handovers: Vec::new(),
+            latest: kit.batches.back().map(|it| it.signed.clone()),
+        };
+        kit.tell(
+            ValidatorSet::of(letter.peer),
+            &Message::News(Box::new(news)),
+        );
+        kit.tell(ValidatorSet::of(letter.peer), &Message::NoBatches(first));
+        false
+    });
 }
 
 /// The period at which this attack expects a validator to repeat its request for batches. An

@@ -3,7 +3,7 @@
 use tidemark_types::{Epoch, PublicKey, SecretKey, SubmitterId, ValidatorId, ValidatorSet};
 
 use super::Attack::{self, *};
-use super::Tactics;
+use super::{Relics, Tactics};
 
 /// All that liars need in order to collude.
 #[derive(Clone, Debug)]
@@ -18,6 +18,8 @@ pub struct Plot {
     pub submitters: Vec<(SubmitterId, SecretKey)>,
     /// Which liar makes which attacks.
     pub plan: AttackPlan,
+    /// What this liar has kept from earlier eras.
+    pub relics: Relics,
 }
 
 /// Which liar makes which attacks.

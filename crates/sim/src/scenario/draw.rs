@@ -4,8 +4,10 @@
 //! uses plenty of those that remain. If every run had a little of everything, the faults would mask
 //! each other, and no run would reach the rare states of any one.
 
+use std::ops::Range;
+
 use tidemark_protocol::{Channel, Tuning};
-use tidemark_types::{Committee, ValidatorSet};
+use tidemark_types::{Committee, ValidatorId, ValidatorSet};
 
 use super::handovers::{MOST_OPERATORS, terms};
 use super::{
@@ -29,13 +31,29 @@ impl Scenario {
     /// The scenario of a seed, for a mesh of this size.
     pub fn draw(size: usize, seed: u64) -> Self {
         let dice = &mut Dice::new("handovers", (size as u64, seed));
-        let scenario = if size < MOST_OPERATORS && dice.percent(30) {
-            let storm_epochs = dice.pick(&[4, 5, 6, 9]);
-            let (terms, operators) = terms(dice, size, storm_epochs);
-            Self::draw_storm(dice, (operators, seed), terms, storm_epochs, Attack::ALL)
-        } else {
-            Self::draw_among(size, seed, Attack::ALL)
+        let (storm_epochs, is_small) = (dice.pick(&[4, 5, 6, 8]), size < MOST_OPERATORS);
+        let mut scenario = match dice.roll(0..=9) {
+            0..=2 if is_small => {
+                let (terms, operators) = terms(dice, size, storm_epochs);
+                Self::draw_storm(dice, (operators, seed), terms, storm_epochs, Attack::ALL)
+            }
+            3 if is_small => {
+                let founders = Term {
+                    at: 0,
+                    members: (0..size as u8).map(ValidatorId).collect(),
+                    limits: 0,
+                };
+                Self::draw_storm(
+                    dice,
+                    (size + 1, seed),
+                    vec![founders],
+                    storm_epochs,
+                    Attack::ALL,
+                )
+            }
+            _ => Self::draw_among(size, seed, Attack::ALL),
         };
+        scenario.add_trouble_with_history(dice);
         let needs_registrar = |role: &Role| matches!(role, Role::Liar(attacks) if attacks.contains(&Attack::Trespass) || attacks.contains(&Attack::Invent));
         let amending =
             Dice::new("amending", seed).percent(30) || scenario.roles.iter().any(needs_registrar);
@@ -84,18 +102,47 @@ impl Scenario {
             calm_at: storm_epochs * EPOCH_MS + dice.roll(0..=EPOCH_MS),
             ..quiet
         };
-        if !scenario.terms.is_empty() && dice.percent(40) {
-            scenario.add_sleeper(dice);
-        }
         if dice.percent(15) {
             scenario.add_clock_steps(dice, storm_epochs);
         }
         if dice.percent(12) {
             scenario.add_outage(dice, committee, storm_epochs);
-        } else if scenario.terms.is_empty() && dice.percent(4) {
-            scenario.add_rescue(dice, committee, storm_epochs);
         }
         scenario
+    }
+
+    /// Adds the faults that concern old batches, the anchor log, and the end of an era.
+    fn add_trouble_with_history(&mut self, dice: &mut Dice) {
+        let (everyone, has_handovers) = (self.everyone(), self.terms.len() > 1);
+        self.has_directory = dice.percent(60);
+        self.without_entries =
+            dice.up_to(everyone, 2) & dice.pick(&[ValidatorSet::EMPTY, everyone]);
+        if has_handovers {
+            self.teach_liars(dice, Attack::Reminisce);
+            match dice.roll(0..=9) {
+                0..=2 => self.add_sleeper(dice),
+                3 => self.add_revival(dice),
+                _ => {}
+            }
+        }
+        for _ in 0..dice.pick(&[0, 0, 0, 1, 4]) {
+            let at = self.calm_at - 1 - dice.magnitude(self.calm_at / 2);
+            self.deal(at..at, Harm::Rot(dice.one_of(everyone)));
+        }
+        let start = dice.roll(0..=self.calm_at);
+        if dice.percent(if has_handovers { 25 } else { 6 }) {
+            self.add_rescue(dice, start);
+            if dice.percent(15) {
+                self.add_rescue(dice, self.calm_at + 1);
+            }
+        } else if dice.percent(25) {
+            let end = dice.pick(&[(start + self.calm_at) / 2, self.calm_at, u64::MAX]);
+            self.deal(start..end, Harm::StopAnchorLog);
+        }
+    }
+
+    pub(super) fn deal(&mut self, span: Range<u64>, harm: Harm) {
+        self.blows.push(Blow { span, harm });
     }
 
     /// Up to so many more operators that may be faulty, besides those that already are.
@@ -140,20 +187,30 @@ impl Scenario {
         }
     }
 
-    /// Has more than f validators lose their disks, and be rescued. No other machine fails.
-    fn add_rescue(&mut self, dice: &mut Dice, committee: Committee, storm_epochs: u64) {
-        self.blows
-            .retain(|blow| matches!(blow.harm, Harm::Partition(_) | Harm::Choke(_)));
-        let start = moment(dice, storm_epochs - 1);
-        // By then nothing that was sent before the rescue is still on its way.
-        let end = start + dice.roll(5 * EPOCH_MS..=8 * EPOCH_MS);
-        let count = dice.roll(committee.faults() as u64 + 1..=committee.size() as u64);
-        let lost = dice.some_of(committee.everyone(), count as usize);
-        self.blows.push(Blow {
-            span: start..end,
-            harm: Harm::Rescue(lost),
-        });
-        self.calm_at = end + dice.roll(0..=2 * EPOCH_MS);
+    /// Has any number of validators lose their disks, and be rescued. The anchor log has often been
+    /// down for a while, so that the rescue replaces batches that were final.
+    fn add_rescue(&mut self, dice: &mut Dice, earliest: u64) {
+        let (validators, committees) = (self.validators(), self.committees());
+        let start = earliest.max(earliest - earliest % EPOCH_MS + moment(dice, 2));
+        // The reopened epochs give no receipts, so the calm begins only once they have ended.
+        let (ended, sooner) = (start + 5 * EPOCH_MS, dice.magnitude(5 * EPOCH_MS));
+        let end = dice.pick(&[ended, ended - sooner]);
+        let some = dice.up_to(validators, validators.len());
+        let lost = dice.pick(&[some, validators - some, validators]);
+        let absent = dice.up_to(validators, 2);
+        let is_affordable = dice.percent(40) && tolerates(&committees, absent);
+        let absent = if is_affordable {
+            absent
+        } else {
+            ValidatorSet::EMPTY
+        };
+        self.deal(start..end, Harm::Rescue { lost, absent });
+        if dice.percent(70) {
+            let down_at = start.saturating_sub(dice.roll(0..=5 * EPOCH_MS));
+            self.deal(down_at..end, Harm::StopAnchorLog);
+        }
+        self.calm_at = self.calm_at.max(ended + 1) + dice.roll(0..=2 * EPOCH_MS) * dice.roll(0..=1);
+        self.teach_liars(dice, Attack::Reminisce);
     }
 
     /// Stops the mesh for longer than its open epochs last, and moves the rest of the storm back.
@@ -312,8 +369,13 @@ fn ambush(dice: &mut Dice, committee: Committee) -> Harm {
     Harm::Ambush(dice.one_of(committee.everyone()), trigger, aftermath)
 }
 
-fn lost_disk(dice: &mut Dice) -> Aftermath {
-    dice.pick(&[Aftermath::Wiped, Aftermath::RolledBack, Aftermath::Damaged])
+pub(super) fn lost_disk(dice: &mut Dice) -> Aftermath {
+    dice.pick(&[
+        Aftermath::Wiped,
+        Aftermath::RolledBack,
+        Aftermath::Restored,
+        Aftermath::Damaged,
+    ])
 }
 
 fn pause(dice: &mut Dice, committee: Committee) -> Harm {

@@ -2,9 +2,11 @@
 
 use tidemark_types::{ValidatorId, ValidatorSet};
 
-use super::{Aftermath, Blow, Harm, Scenario};
+use super::draw::lost_disk;
+use super::{Aftermath, Harm, Role, Scenario};
 use crate::dice::Dice;
 use crate::founding::{EPOCH_MS, Founding};
+use crate::liar::Attack;
 
 /// One committee of a run. Its members are identified by their indexes in [`Scenario::roles`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +53,10 @@ pub(super) fn terms(dice: &mut Dice, founders: usize, storm_epochs: u64) -> (Vec
             }
             _ => dice.some_of(everyone, size),
         };
+        // Ceremonies are shared, so a committee that came back would have the coin that it erased.
+        if members != last.members && terms.iter().any(|term| term.members == members) {
+            continue;
+        }
         terms.push(Term {
             at: last.at + dice.magnitude(storm_epochs * EPOCH_MS / 2),
             members,
@@ -72,9 +78,42 @@ impl Scenario {
             Harm::Partition(sleeper),
         ]);
         let end = self.calm_at - dice.magnitude(2 * EPOCH_MS);
-        self.blows.push(Blow {
-            span: start..end.max(start),
-            harm,
-        });
+        self.deal(start..end.max(start), harm);
+        self.teach_liars(dice, Attack::Beckon);
+    }
+
+    /// Ends the storm with all that it would take to revive the first era. Some founders have slept
+    /// since before the handover, another loses its disk, and the liars go back. They are then cut
+    /// off from everyone who could tell them that the era is over.
+    pub(super) fn add_revival(&mut self, dice: &mut Dice) {
+        let honest = self.founders() - self.faulty();
+        let sleepers = dice.some_of(honest, (self.founders().len() - 1) / 3);
+        let (loser, asleep_at) = (
+            dice.some_of(honest - sleepers, 1),
+            dice.magnitude(2 * EPOCH_MS),
+        );
+        for term in &mut self.terms[1..] {
+            term.at += 2 * EPOCH_MS;
+        }
+        let at = self.calm_at.max(self.terms[1].at + 5 * EPOCH_MS);
+        self.calm_at = at + dice.roll(EPOCH_MS..=3 * EPOCH_MS);
+        self.deal(asleep_at..at, Harm::Crash(sleepers, Aftermath::Intact));
+        self.deal(
+            at..self.calm_at,
+            Harm::Partition(sleepers | loser | self.liars()),
+        );
+        self.deal(at..at, Harm::Linger);
+        self.deal(at..at + 1, Harm::Crash(loser, lost_disk(dice)));
+    }
+
+    /// Often adds an attack that suits a blow to those that the liars make.
+    pub(super) fn teach_liars(&mut self, dice: &mut Dice, attack: Attack) {
+        let (is_taught, is_alone) = (dice.percent(60), dice.percent(50));
+        for role in self.roles.iter_mut().filter(|_| is_taught) {
+            if let Role::Liar(attacks) = role {
+                attacks.retain(|known| !is_alone && *known != attack);
+                attacks.push(attack);
+            }
+        }
     }
 }

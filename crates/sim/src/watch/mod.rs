@@ -87,11 +87,14 @@ impl Watch {
         self.genesis.era().number()
     }
 
-    /// Learns of the parcels that were stored before it began to watch.
-    pub fn inherit<'a>(&mut self, disks: impl Iterator<Item = &'a SimDisk>) {
-        let era = self.era();
-        for record in disks.flat_map(|disk| disk.records(era)) {
-            if let Record::Parcel(parcel) = record {
+    /// Learns of the parcels on a disk that a rescue has passed on to this era.
+    pub fn inherit(&mut self, disk: &SimDisk) {
+        let restart = self.genesis.era().restart.iter();
+        let reopened = Vec::from_iter(restart.flat_map(|it| &it.schedule.open).map(|it| it.epoch));
+        for (_, record) in disk.wal.iter().map(with_era) {
+            if let Record::Parcel(parcel) = record
+                && reopened.contains(&parcel.header().epoch)
+            {
                 self.parcels.keep(parcel);
             }
         }

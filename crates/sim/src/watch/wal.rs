@@ -6,7 +6,7 @@ use tidemark_protocol::{Record, Tip};
 use tidemark_types::{Epoch, Hash, Height, ParcelHeader, ValidatorId};
 
 use super::ballots::BallotPart;
-use crate::disk::SimDisk;
+use crate::disk::{SimDisk, with_era};
 
 #[derive(Clone, Copy)]
 pub(super) struct EpochRecords<'a> {
@@ -22,10 +22,20 @@ impl<'a> EpochRecords<'a> {
     }
 
     fn parcels(self) -> impl Iterator<Item = &'a ParcelHeader> {
-        self.records().filter_map(|record| match record {
-            Record::Parcel(parcel) => Some(parcel.header()),
+        // If a rescue has reopened the epoch, the parcels of earlier eras count too.
+        let first_era = self
+            .disk
+            .genesis
+            .lanes_of(self.epoch)
+            .editions()
+            .committee
+            .number;
+        let all = self.disk.wal.iter().rev().map(with_era);
+        all.filter_map(move |(era, record)| match record {
+            Record::Parcel(parcel) if era >= first_era => Some(parcel.header()),
             _ => None,
         })
+        .filter(move |header| header.epoch == self.epoch)
     }
 
     /// The parcels in one place: more than one, if the lane forked.

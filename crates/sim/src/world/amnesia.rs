@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_protocol::{Event, Mark, Phase, Position};
+use tidemark_protocol::{Event, Mark, Phase, ProcessStatus};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
 use super::World;
-use crate::disk::SimDisk;
+use super::era::SimEra;
+use crate::disk::{KeyFolder, SimDisk};
 use crate::log::Rule;
 use crate::scenario::{Aftermath, tolerates};
 
@@ -25,45 +26,94 @@ pub(super) struct EraAmnesia {
     reach: BTreeMap<ValidatorId, u64>,
 }
 
+impl EraAmnesia {
+    fn unrecovered(&self) -> ValidatorSet {
+        self.reach.keys().copied().collect()
+    }
+}
+
 impl World<'_> {
     /// The operators that count among the f just now.
     pub(super) fn unsound(&self) -> ValidatorSet {
-        let at_work = self.eras[self.oldest_at_work()..].iter();
-        let recovering = at_work.flat_map(|era| era.amnesia.reach.keys().copied());
-        self.scenario.faulty() | self.forgetful | recovering.collect()
+        let at_work = self.eras.range(self.oldest_at_work()..);
+        let unrecovered = at_work.flat_map(|(_, era)| era.amnesia.unrecovered().iter());
+        self.scenario.faulty() | self.forgetful | unrecovered.collect()
     }
 
-    /// Whether no committee would have more than its f, if this operator lost its disk.
-    pub(super) fn can_afford_to_lose(&self, id: ValidatorId) -> bool {
-        let committees = self.scenario.committees();
-        tolerates(&committees, self.unsound() | ValidatorSet::of(id))
+    /// Whether an operator may lose its disk, and perhaps be left with these `keys`, within the
+    /// fault model. That bounds the faults in each committee, until its era is over and so many of
+    /// its members have noted that beside their keys that the others are no quorum.
+    fn can_afford_to_lose(&self, id: ValidatorId, keys: &KeyFolder) -> bool {
+        let (loser, oldest) = (ValidatorSet::of(id), self.oldest_at_work());
+        let needed = &self.scenario.committees()[self.eras[&oldest].term()..];
+        let survives = |(number, era): (&u64, &SimEra)| {
+            let has_ended = |it: &ValidatorId| {
+                let own = &self.hosts[it.index()].disk.keys;
+                (if *it == id { keys } else { own }).ended_before > *number
+            };
+            let ended = (era.members - self.liars)
+                .iter()
+                .filter(has_ended)
+                .collect();
+            let faulty = self.scenario.faulty() | era.amnesia.unrecovered() | loser;
+            (era.members - ended).len() < era.genesis.committee().quorum()
+                || tolerates(&[era.members], faulty - ended)
+        };
+        tolerates(needed, self.unsound() | loser) && self.eras.range(..oldest).all(survives)
     }
 
-    pub(super) fn make_forget(&mut self, id: ValidatorId, aftermath: Aftermath) {
-        let host = &mut self.hosts[id.index()];
-        let reach = host.disk.agreements() + u64::from(self.genesis.limits().window);
+    /// Gives a crash its aftermath, if the fault model allows.
+    pub(super) fn lose_disk(&mut self, id: ValidatorId, aftermath: Aftermath) {
+        if aftermath != Aftermath::Intact && !self.liars.contains(id) {
+            let disk = self.disk_after(id, aftermath);
+            if self.can_afford_to_lose(id, &disk.keys) {
+                self.make_forget(id, disk);
+            }
+        }
+    }
+
+    pub(super) fn disk_after(&mut self, id: ValidatorId, aftermath: Aftermath) -> SimDisk {
+        let host = &self.hosts[id.index()];
+        let mut disk = host.disk.clone();
         match aftermath {
-            Aftermath::RolledBack => host.disk = self.dice.pick(&host.backups),
+            Aftermath::Intact => {}
+            Aftermath::Restored => return self.dice.pick(&host.backups),
+            Aftermath::RolledBack => disk = self.dice.pick(&host.backups),
             Aftermath::Damaged if self.dice.percent(30) => {
-                let kept = self.dice.roll(0..=host.disk.next_epoch().0);
-                host.disk.archive.retain(|epoch, _| epoch.0 < kept);
+                let kept = self.dice.roll(0..=disk.next_epoch().0);
+                disk.archive.retain(|epoch, _| epoch.0 < kept);
+                disk.first_kept = disk.first_kept.min(disk.next_epoch());
             }
             Aftermath::Damaged => {
-                let lost = self.dice.magnitude(host.disk.wal.len() as u64) as usize;
-                host.disk.wal.truncate(host.disk.wal.len() - lost);
+                let lost = self.dice.magnitude(disk.wal.len() as u64) as usize;
+                disk.wal.truncate(disk.wal.len() - lost);
             }
-            _ => host.disk = SimDisk::empty(&self.founding.genesis),
+            Aftermath::Wiped => disk = SimDisk::empty(&self.founding.genesis),
         }
-        let next = host.disk.next_epoch();
-        self.log
-            .note(id, format_args!("is {aftermath:?}, back to epoch {next}"));
+        SimDisk {
+            keys: host.disk.keys.clone(),
+            ..disk
+        }
+    }
 
-        for number in 0..self.eras.len() {
-            if !self.eras[number].amnesia.seated.contains(id) {
-                continue;
-            }
+    /// Puts another disk in the place of an operator's own.
+    pub(super) fn make_forget(&mut self, id: ValidatorId, disk: SimDisk) {
+        let (next, ended_before) = (disk.next_epoch(), disk.keys.ended_before);
+        self.log.note(id, format_args!(
+            "loses its disk, and has {} records, the batches before {next} and no era before {ended_before}",
+            disk.wal.len()
+        ));
+        let lost = std::mem::replace(&mut self.hosts[id.index()].disk, disk);
+        let reach = lost.agreements() + u64::from(self.genesis.limits().window);
+
+        // An era that has ended beside its key excuses nothing.
+        let seated = self
+            .eras
+            .range(ended_before..)
+            .filter(|(_, it)| it.amnesia.seated.contains(id));
+        for number in Vec::from_iter(seated.map(|(number, _)| *number)) {
             let must_notice = self.must_notice(number, id);
-            let era = &mut self.eras[number];
+            let era = self.era_mut(number);
             let known = era.amnesia.reach.entry(id).or_default();
             *known = reach.max(*known);
             era.amnesia.unaware.insert(id);
@@ -79,52 +129,76 @@ impl World<'_> {
 
     /// A restarting validator may not hear from f peers, and up to f - 1 more answers may come from
     /// faulty ones. It is sure to notice only if more peers than that remember.
-    fn must_notice(&self, number: usize, id: ValidatorId) -> bool {
-        let (era, disk) = (&self.eras[number], &self.hosts[id.index()].disk);
-        let left: Position = disk.position(number as u64).unwrap_or_default();
+    fn must_notice(&self, number: u64, id: ValidatorId) -> bool {
+        let (era, disk) = (&self.eras[&number], &self.hosts[id.index()].disk);
+        let left = disk.position(number).unwrap_or_default();
         let others = (self.unsound() & era.members) - ValidatorSet::of(id);
         let remembers = |peer: &ValidatorId| {
             let disk = &self.hosts[peer.index()].disk;
-            disk.witnessed(number as u64, era.seat_of(id)) > Some(left)
+            disk.witnessed(number, era.seat_of(id)) > Some(left)
         };
         let witnesses = (era.members - others).iter().filter(remembers);
         disk.is_blank() || witnesses.count() + others.len() >= 2 * era.genesis.committee().faults()
     }
 
     /// A rollback that goes unnoticed counts among the f for the rest of its era, as a lie would.
-    pub(super) fn follow_recovery(&mut self, id: ValidatorId, number: usize, event: Event) {
-        let next_era = self.eras.get(number + 1).map(|it| it.era());
-        let era_ends_at = next_era.map(|it| it.agreements_before);
-        let is_trusted = self.eras[number].trusts(id);
-        let EraAmnesia {
-            unaware,
-            warned,
-            reach,
-            ..
-        } = &mut self.eras[number].amnesia;
-        let has_lost = self.forgetful.contains(id) || reach.contains_key(&id);
-        let mut fail = |what| self.log.fail(Rule::Recovery, format_args!("v{id} {what}"));
-        match event {
-            Event::Mark(Mark::Forgot) if !has_lost && is_trusted => {
-                fail("says it forgot, but did not");
+    pub(super) fn follow_recovery(&mut self, id: ValidatorId, number: u64, event: Event) {
+        let (is_trusted, is_forgetful) =
+            (self.eras[&number].trusts(id), self.forgetful.contains(id));
+        let amnesia = &mut self.era_mut(number).amnesia;
+        let has_lost = is_forgetful || amnesia.reach.contains_key(&id);
+        let wrong = match event {
+            Event::Mark(Mark::Forgot) | Event::Phase(Phase::Recovering)
+                if !has_lost && is_trusted =>
+            {
+                "recovers, though it has lost nothing since it last said that it votes"
             }
-            Event::Mark(Mark::Forgot) => unaware.remove(id),
+            Event::Mark(Mark::Forgot) => return amnesia.unaware.remove(id),
             // The `Forgot` mark may be lost in a crash, so this phase also counts as noticing.
-            Event::Phase(Phase::Recovering) if warned.contains(id) => unaware.remove(id),
-            Event::Phase(Phase::Serving) if (*unaware & *warned).contains(id) => {
-                fail("serves, though it forgot");
+            Event::Phase(Phase::Recovering) if amnesia.warned.contains(id) => {
+                return amnesia.unaware.remove(id);
             }
-            Event::Phase(Phase::Serving) if !unaware.contains(id) => {
-                let reach = reach.remove(&id).unwrap_or(0);
-                let agreements = self.hosts[id.index()].disk.agreements();
-                if is_trusted && agreements < reach.min(era_ends_at.unwrap_or(reach)) {
-                    fail("serves in an epoch it forgot");
-                }
-                if era_ends_at.is_none() {
-                    self.forgetful.remove(id);
-                }
+            Event::Phase(Phase::Serving) if (amnesia.unaware & amnesia.warned).contains(id) => {
+                "serves, though it forgot"
             }
-            _ => {}
+            Event::Phase(Phase::Serving) => return self.recover_in(id, number),
+            _ => return,
+        };
+        self.log.fail(
+            Rule::Recovery,
+            format_args!("v{id} {wrong}, in era {number}"),
+        );
+    }
+
+    /// Operators go by a process's status. Once that says that it votes, they may take another
+    /// validator's disk.
+    pub(super) fn follow_status(&mut self, id: ValidatorId, status: &ProcessStatus) {
+        if let Some((acting, seat)) = &status.seat
+            && seat.phase == Phase::Serving
+            && self.forgetful.contains(id)
+            && self.knows_of_every_rescue(id.index())
+        {
+            self.forgetful.remove(id);
+            let known = self.hosts[id.index()].disk.genesis.newest().number();
+            for number in Vec::from_iter(self.eras.range(acting..=&known).map(|(it, _)| *it)) {
+                self.recover_in(id, number);
+            }
+        }
+    }
+
+    /// Takes a validator's word that it has recovered in an era, if it had noticed its loss.
+    fn recover_in(&mut self, id: ValidatorId, number: u64) {
+        let disk = &self.hosts[id.index()].disk;
+        let next_era = disk.genesis.eras().iter().find(|it| it.number() > number);
+        let (agreements, end) = (disk.agreements(), next_era.map(|it| it.agreements_before));
+        let era = self.era_mut(number);
+        if !era.amnesia.unaware.contains(id)
+            && let Some(reach) = era.amnesia.reach.remove(&id)
+            && era.trusts(id)
+            && agreements < reach.min(end.unwrap_or(reach))
+        {
+            let evidence = format_args!("v{id} serves in an epoch of era {number} that it forgot");
+            self.log.fail(Rule::Recovery, evidence);
         }
     }
 }

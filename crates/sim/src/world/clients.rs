@@ -93,6 +93,8 @@ pub(super) struct SimClients {
     /// The hashes of the certificates and signed headers that have been verified.
     verified: BTreeSet<Hash>,
     receipted: BTreeSet<Claim>,
+    /// The parcel of each send that has a receipt by acks.
+    parcels: BTreeMap<usize, Hash>,
     unheeded: u64,
     pub sends: Vec<Sent>,
     pub receipts: usize,
@@ -113,6 +115,7 @@ impl SimClients {
             calm_at: scenario.calm_at,
             last_errand_at: scenario.last_errand_at(),
             receipted: BTreeSet::new(),
+            parcels: BTreeMap::new(),
             unheeded: UNHEEDED,
             is_untroubled: scenario.is_untroubled(),
             faulty: scenario.faulty(),
@@ -370,6 +373,9 @@ impl SimClients {
                 Err(_) if self.liars.contains(call.to) => {}
                 Err(why) => log.fail(Rule::Replies, format_args!("{ticket:?} got {why}")),
             }
+            if let (Ok(Receipt::Acked { parcel, .. }), Scale::Toy) = (answer, self.scale) {
+                self.parcels.insert(index, parcel.header.hash());
+            }
             self.receipts += usize::from(answer.is_ok());
             self.receipted.extend(answer.iter().map(Receipt::claim));
             if let Err(Refusal {
@@ -463,6 +469,26 @@ impl SimClients {
                 ..call
             },
         ))
+    }
+
+    /// Drops the receipts that a rescue need not honour: those for this epoch or a later one, unless
+    /// their parcels have `survived`.
+    pub fn forgive(&mut self, first: Epoch, survived: &BTreeSet<Hash>) {
+        for (index, sent) in self.sends.iter_mut().enumerate() {
+            if matches!(sent.outcome, SendOutcome::Receipt { deadline, .. } if deadline >= first)
+                && !self
+                    .parcels
+                    .get(&index)
+                    .is_some_and(|it| survived.contains(it))
+            {
+                sent.outcome = SendOutcome::Unanswered;
+            }
+        }
+    }
+
+    /// Gives up on a request whose reply may speak of what a rescue has replaced.
+    pub fn disregard(&mut self, ticket: Ticket) {
+        self.open.remove(&ticket);
     }
 
     /// Gives up on the requests that a host had when it went down.

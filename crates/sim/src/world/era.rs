@@ -23,9 +23,8 @@ pub(super) struct SimEra {
 }
 
 impl SimEra {
-    /// The newest era of a genesis.
-    pub fn newest(genesis: &Genesis, founding: &Founding, liars: ValidatorSet) -> Self {
-        let genesis = Arc::new(genesis.in_era(genesis.newest()));
+    fn new(genesis: Genesis, founding: &Founding, liars: ValidatorSet) -> Self {
+        let genesis = Arc::new(genesis);
         let members = founding.operators(&genesis);
         let keys = members.iter().map(|it| founding.keys[it.index()].clone());
         Self {
@@ -38,6 +37,11 @@ impl SimEra {
 
     pub fn era(&self) -> &Era {
         self.genesis.era()
+    }
+
+    /// Which of the scenario's committees it has. Each speaks the next version of the protocol.
+    pub fn term(&self) -> usize {
+        self.genesis.council().version as usize - 1
     }
 
     pub fn seat_of(&self, operator: ValidatorId) -> ValidatorId {
@@ -69,17 +73,40 @@ fn seats(members: ValidatorSet, operators: ValidatorSet) -> ValidatorSet {
 }
 
 impl super::World<'_> {
+    /// Adds the eras that a genesis is the first to know of. Those that a rescue has replaced stay,
+    /// since a validator that has not heard of the rescue may still act in them.
+    pub(super) fn follow(&mut self, genesis: &Arc<Genesis>) {
+        for era in genesis.eras() {
+            let new = || SimEra::new(genesis.in_era(era), &self.founding, self.liars);
+            self.eras.entry(era.number()).or_insert_with(new);
+        }
+        if genesis.newest().number() > self.genesis.newest().number() {
+            self.genesis = genesis.clone();
+            self.clients.follow(genesis);
+        }
+    }
+
+    pub(super) fn era_mut(&mut self, number: u64) -> &mut SimEra {
+        self.eras.get_mut(&number).expect("the era is known")
+    }
+
     pub(super) fn newest_era(&self) -> &SimEra {
-        self.eras.last().expect("there is always era 0")
+        &self.eras[&self.genesis.newest().number()]
     }
 
     pub(super) fn era_at(&self, epoch: Epoch) -> &SimEra {
-        &self.eras[self.genesis.at(epoch).number() as usize]
+        &self.eras[&self.genesis.at(epoch).number()]
     }
 
-    /// The era whose committee signed the last anchored batch. Earlier ones are no longer needed.
-    pub(super) fn oldest_at_work(&self) -> usize {
-        let last = Epoch(self.anchor_log.len() as u64).minus(1);
-        self.genesis.at(last).number() as usize
+    /// The era that signed the last final batch, or that the last rescue began. Earlier ones are no
+    /// longer needed.
+    pub(super) fn oldest_at_work(&self) -> u64 {
+        oldest_at_work(&self.genesis, Epoch(self.chain.len() as u64))
     }
+}
+
+/// The oldest era that a chain still needs, if it lacks this epoch.
+pub(super) fn oldest_at_work(genesis: &Genesis, next_epoch: Epoch) -> u64 {
+    let rescued = genesis.last_restart().map_or(0, |it| it.era);
+    rescued.max(genesis.at(next_epoch.minus(1)).number())
 }

@@ -1,76 +1,128 @@
-//! Simulates how a real node backfills the gaps in its archive and prunes old batches, and checks
-//! the result.
+//! Keeps each host's archive as a real shell does, and checks what goes into it and out of it.
 
 use std::sync::Arc;
 
-use tidemark_protocol::OldBatch;
+use tidemark_protocol::{OldBatch, ShellInput};
 use tidemark_types::{Epoch, FinalBatch, ValidatorId};
 
 use super::World;
-use super::host::Local;
+use super::host::{Host, Local};
 use super::inbox::Arrival;
 use crate::dice::Dice;
 use crate::founding::Founding;
 use crate::log::Rule;
 use crate::scenario::Scenario;
 
-/// In one run of four, about half of the operators keep little more than voting needs.
+/// In one run of four, about half of the operators keep little more than voting needs, or try to
+/// keep even less.
 pub(super) fn keep_epochs(
     scenario: &Scenario,
     founding: &Founding,
     id: ValidatorId,
-) -> Option<u32> {
+) -> Option<u64> {
     let mut dice = Dice::new("keep", scenario.seed);
-    let thrifty =
-        (dice.percent(25) && scenario.terms.is_empty()).then(|| dice.roll(0..=u64::MAX))?;
-    (thrifty >> (id.0 % 64) & 1 == 1).then(|| founding.genesis.limits().late_window + 2)
+    let thrifty = dice.percent(25).then(|| dice.roll(0..=u64::MAX))?;
+    let keep = dice.pick(&[1, founding.genesis.limits().late_window + 2]);
+    (thrifty >> (id.0 % 64) & 1 == 1).then_some(keep.into())
 }
 
 impl World<'_> {
-    /// Drops the batches that a host's operator does not keep, or else has its gaps fetched.
-    pub(super) fn tend_archive(&mut self, index: usize) {
-        let host = &mut self.hosts[index];
-        if let Some(keep) = host.keep_epochs {
-            let first = host.disk.next_epoch().minus(keep);
-            host.disk.archive.retain(|epoch, _| *epoch >= first);
-        } else if let gaps @ [_, ..] = &host.disk.gaps()[..] {
-            let input = Local::Input(Arrival::WantOldBatches(gaps.to_vec()));
+    /// Tells a process which batches its archive lacks, if that has changed.
+    pub(super) fn report_missing(&mut self, index: usize) {
+        let missing = self.hosts[index].disk.missing();
+        if let Some(process) = &mut self.hosts[index].process
+            && process.missing != missing
+        {
+            process.missing.clone_from(&missing);
+            let input = Local::Input(Arrival::Shell(ShellInput::Missing(missing)));
             self.later(self.agenda.now(), index, input);
         }
     }
 
-    /// Archives old batches that a validator has fetched. They must be the anchored ones, and
-    /// whole.
+    /// Deletes the batches that a process has let go of. Neither a peer nor the anchor log may have
+    /// any need of them.
+    pub(super) fn prune(&mut self, index: usize, keep_from: Epoch) {
+        let Host { id, disk, .. } = &mut self.hosts[index];
+        if keep_from <= disk.first_kept {
+            return;
+        }
+        if keep_from > disk.floor().min(self.anchor_log.next_epoch) {
+            let evidence = format_args!("v{id} deletes the batches before {keep_from}, too soon");
+            self.log.fail(Rule::Recovery, evidence);
+        }
+        disk.first_kept = keep_from;
+        disk.archive = disk.archive.split_off(&keep_from);
+        self.report_missing(index);
+    }
+
+    /// Damages one of the batches that a host keeps only for readers.
+    pub(super) fn rot(&mut self, index: usize) {
+        let Host { id, disk, .. } = &mut self.hosts[index];
+        let old = disk
+            .archive
+            .range(..disk.floor().min(self.anchor_log.next_epoch));
+        let old = Vec::from_iter(
+            old.map(|(epoch, _)| *epoch)
+                .filter(|it| it.next() < disk.next_epoch()),
+        );
+        if !old.is_empty() {
+            let epoch = self.dice.pick(&old);
+            self.log
+                .note(*id, format_args!("cannot read batch {epoch}"));
+            disk.archive.remove(&epoch);
+            self.report_missing(index);
+        }
+    }
+
+    /// Archives old batches that a process has fetched. They must be the final ones, and whole
+    /// unless their entries may really be lost.
     pub(super) fn fill_gap(&mut self, index: usize, run: &[OldBatch]) {
-        let host = &mut self.hosts[index];
-        let (id, next) = (host.id, host.disk.next_epoch());
-        for old in run.iter().take_while(|old| old.epoch() < next) {
+        let Host { id, disk, .. } = &self.hosts[index];
+        let (id, kept) = (*id, disk.first_kept..disk.next_epoch());
+        let is_judged = !self.liars.contains(id) && self.knows_of_every_rescue(index);
+        for old in run.iter().filter(|old| kept.contains(&old.epoch())) {
             let batch = Arc::new(FinalBatch::from_bytes(&old.bytes).expect("it was checked"));
-            let anchored = self
-                .anchor_log
-                .get(batch.epoch().0 as usize)
+            let header = batch.header();
+            let real = self
+                .chain
+                .get(header.epoch.0 as usize)
                 .map(|it| it.header());
-            if !self.liars.contains(id) && (anchored != Some(batch.header()) || batch.is_hollow()) {
-                let header = batch.header();
+            if is_judged
+                && (real != Some(header) || batch.is_hollow() && !self.may_be_hollow(header.epoch))
+            {
                 self.log.fail(
                     Rule::Recovery,
                     format_args!("v{id} fills a gap with {header:?}"),
                 );
             }
-            host.disk.keep([&batch]);
+            self.hosts[index]
+                .disk
+                .archive
+                .entry(header.epoch)
+                .or_insert(batch);
         }
-        self.tend_archive(index);
+        self.report_missing(index);
+    }
+
+    /// A batch's entries may be given up only after a rescue, and only on some honest operator's
+    /// word.
+    fn may_be_hollow(&self, epoch: Epoch) -> bool {
+        let rescued_at = self.genesis.last_restart().map(|it| it.epoch);
+        !self.scenario.without_entries.is_empty() && Some(epoch) < rescued_at
     }
 
     /// A validator that has skipped must not serve until it has all the batches that a reduction
     /// reads.
     pub(super) fn begins_to_serve(&mut self, index: usize) {
-        let (host, late_window) = (
-            &self.hosts[index],
-            self.founding.genesis.limits().late_window,
-        );
-        let (id, needed) = (host.id, host.disk.next_epoch().0.min(late_window.into()));
-        if (host.disk.recent(late_window).len() as u64) < needed {
+        let Host { id, disk, .. } = &self.hosts[index];
+        let (id, late_window) = (*id, self.genesis.limits().late_window);
+        let rescued_at = disk.genesis.last_restart().map_or(0, |it| it.epoch.0);
+        let needed = disk
+            .next_epoch()
+            .0
+            .saturating_sub(rescued_at)
+            .min(late_window.into());
+        if (disk.recent(late_window).len() as u64) < needed {
             self.log.fail(
                 Rule::Recovery,
                 format_args!("v{id} serves without its last batches"),
@@ -85,12 +137,18 @@ impl World<'_> {
         }
     }
 
-    /// A batch that an honest validator wants and lacks, although another has it.
+    /// A batch that an honest host wants and lacks, although an honest validator has it whole.
     pub(super) fn unfilled_gap(&self) -> Option<(ValidatorId, Epoch)> {
         let members = self.newest_era().members - self.liars;
-        let honest = || self.hosts.iter().filter(|host| members.contains(host.id));
-        let is_held = |epoch: &Epoch| honest().any(|host| host.disk.archive.contains_key(epoch));
-        let mut keeping_all = honest().filter(|host| host.keep_epochs.is_none());
-        keeping_all.find_map(|host| Some((host.id, host.disk.gaps().into_iter().find(is_held)?)))
+        let is_held = |epoch: &Epoch| {
+            let mut held = members
+                .iter()
+                .filter_map(|it| self.hosts[it.index()].disk.archive.get(epoch));
+            held.any(|batch| !batch.is_hollow())
+        };
+        self.followers().iter().find_map(|id| {
+            let missing = self.hosts[id.index()].disk.missing().into_iter();
+            Some((id, missing.flatten().map(Epoch).find(is_held)?))
+        })
     }
 }

@@ -2,18 +2,19 @@
 //! power.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_protocol::{
-    Event, Input, Machine, MachineStatus, Now, Output, ProcessStatus, Seats, Step, Unsynced,
-    Validator, Writes,
+    Event, Input, Machine, MachineStatus, Now, Output, ProcessStatus, Query, Seats, Server,
+    ShellInput, Step, Unsynced, Validator, Writes,
 };
 use tidemark_types::{Claim, Evidence, Genesis, ValidatorId, ValidatorSet};
 
 use super::inbox::{Arrival, SimInbox};
 use super::processor::Threads;
 use crate::disk::SimDisk;
-use crate::liar::Liar;
+use crate::liar::{Liar, Relics};
 use crate::scenario::{Aftermath, Trigger};
 
 pub(super) struct Host {
@@ -23,7 +24,7 @@ pub(super) struct Host {
     pub reach: Option<ValidatorSet>,
     pub disk: SimDisk,
     /// How many of the latest batches its operator keeps, if not all.
-    pub keep_epochs: Option<u32>,
+    pub keep_epochs: Option<u64>,
     /// Earlier states of the disk, to roll back to.
     pub backups: Vec<SimDisk>,
     /// What its clock showed when epoch 0 began.
@@ -40,14 +41,23 @@ pub(super) struct Host {
     /// When it was suspended, if it is.
     pub suspended_at: Option<u64>,
     pub ambush: Option<(Trigger, Aftermath)>,
-    /// Whether it is a removed liar that has gone back to its old era, and wants no news.
+    /// Whether it is a liar that keeps to an old era, and wants no news.
     pub lingers: bool,
+    /// A liar's disk as it was at the last rescue, and what its seats have kept.
+    pub replaced: Option<SimDisk>,
+    pub relics: Relics,
 }
 
 pub(super) struct SimProcess {
     pub seats: Seats<Program>,
     /// The eras for which it has links.
     pub linked: Vec<u64>,
+    /// The queries that are on their way.
+    pub asking: Vec<(Server, Query)>,
+    /// What it was last told that its archive lacks.
+    pub missing: Vec<Range<u64>>,
+    /// When its status is next looked at, by its steady clock, if nothing happens sooner.
+    pub status_due: u64,
     pub inbox: SimInbox,
     pub threads: Threads,
     /// When its steady clock showed zero. Time spent suspended moves this on.
@@ -110,22 +120,33 @@ impl Machine for Program {
 /// One step, or consecutive steps that will share a sync.
 pub(super) struct Steps {
     pub unsynced: Unsynced,
-    pub events: Vec<(u64, Event)>,
+    pub notes: Vec<Note>,
+}
+
+/// What a process shows of a step, once the step is synced.
+pub(super) enum Note {
+    /// Of the seat in an era.
+    Event(u64, Event),
+    Status(Box<ProcessStatus>),
 }
 
 /// Steps whose writes are on their way to the disk.
 pub(super) struct Syncing {
     pub writes: Writes,
-    pub events: Vec<(u64, Event)>,
+    pub notes: Vec<Note>,
     pub output: Output,
 }
 
 /// Something that happens inside one process.
 pub(super) enum Local {
     Input(Arrival),
+    /// A query has had its answer, or has failed.
+    Answered((Server, Query), Option<ShellInput>),
     Step,
     Computed,
     Synced,
+    /// It has learned of a rescue.
+    Restart,
 }
 
 impl Host {
@@ -145,6 +166,8 @@ impl Host {
             suspended_at: None,
             ambush: None,
             lingers: false,
+            replaced: None,
+            relics: Relics::default(),
         }
     }
 
@@ -155,6 +178,10 @@ impl Host {
             (None, Some(reach)) => reach.contains(self.id),
             (Some(ours), Some(theirs)) => ours == theirs,
         }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some() && self.pauses == 0
     }
 
     /// The state of its process, unless that is down or frozen.

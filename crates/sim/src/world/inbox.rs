@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_protocol::{Channel, Input, Request, ShellInput};
-use tidemark_types::{Epoch, SignedAmendment, ValidatorId};
+use tidemark_types::{SignedAmendment, ValidatorId};
 
 use super::network::{Bounds, Transit};
 use super::processor::{BYTE_NS, ITEM_NS};
@@ -19,8 +19,7 @@ pub(super) enum Arrival {
     InEra(u64, Input),
     Submit(Request),
     Amendment(Arc<SignedAmendment>),
-    WantOldBatches(Vec<Epoch>),
-    News(ShellInput),
+    Shell(ShellInput),
 }
 
 #[derive(Default)]

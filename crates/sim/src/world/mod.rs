@@ -3,6 +3,7 @@
 
 mod agenda;
 mod amnesia;
+mod anchor_log;
 mod clients;
 mod era;
 mod history;
@@ -16,6 +17,7 @@ mod processor;
 mod registrar;
 mod replay;
 mod rescue;
+mod servers;
 mod shell;
 mod verdict;
 mod wire;
@@ -24,10 +26,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_lab::record::RunRecord;
-use tidemark_protocol::Mark;
-use tidemark_types::{Epoch, FinalBatch, Genesis, Schedule, ValidatorSet, meter};
+use tidemark_protocol::{Mark, Query, Server};
+use tidemark_types::{FinalBatch, Genesis, Schedule, SignedRescue, ValidatorSet, meter};
 
 use self::agenda::Agenda;
+use self::anchor_log::SimAnchorLog;
 use self::clients::{PlannedCall, SimClients};
 use self::era::SimEra;
 use self::host::{Host, Local};
@@ -35,11 +38,12 @@ use self::inbox::Arrival;
 use self::nemesis::AuditedFault;
 use self::network::{SimNetwork, Transit};
 use self::registrar::Registrar;
+pub use self::rescue::RescueCount;
 use crate::dice::Dice;
 use crate::founding::Founding;
 use crate::log::{BrokenRule, RunLog};
 use crate::pace::Pace;
-use crate::scenario::{Role, Scenario};
+use crate::scenario::{Harm, Role, Scenario};
 
 /// How a run went.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -56,6 +60,8 @@ pub struct RunOutcome {
     pub batches: usize,
     /// How many of them changed the committee.
     pub handovers: usize,
+    /// How many rescues there were.
+    pub rescues: RescueCount,
     /// The longest that an honest validator took to answer a client.
     pub longest_wait_ms: u64,
     /// The longest that one step occupied an honest validator's voting thread.
@@ -87,6 +93,8 @@ enum Due {
     Local(usize, u64, Local),
     /// A packet reaches a host.
     Arrival(usize, Transit),
+    /// A query that a host sent in one of its lives reaches its server.
+    Query(usize, u64, (Server, Query)),
     /// A blow begins, or ends.
     Begin(usize),
     End(usize),
@@ -104,9 +112,10 @@ enum Due {
 struct World<'a> {
     scenario: &'a Scenario,
     founding: Arc<Founding>,
-    /// The genesis, with every era that an anchored batch has announced.
+    /// The genesis, with every era of the chain.
     genesis: Arc<Genesis>,
-    eras: Vec<SimEra>,
+    /// By number. They include those that a rescue has replaced.
+    eras: BTreeMap<u64, SimEra>,
     liars: ValidatorSet,
     dice: Dice,
     agenda: Agenda<Due>,
@@ -122,11 +131,14 @@ struct World<'a> {
     faults: Vec<AuditedFault>,
     /// What the audit will see.
     record: RunRecord,
-    anchor_log: Vec<Arc<FinalBatch>>,
+    /// Every batch that is final anywhere, unless a rescue has replaced it.
+    chain: Vec<Arc<FinalBatch>>,
+    anchor_log: SimAnchorLog,
     /// When the anchor log would have had each batch, had the liars offered it none.
     anchored_ms: Vec<u64>,
-    /// The epoch from which a rescued mesh went on.
-    rescued_at: Option<Epoch>,
+    rescues: RescueCount,
+    /// A rescue that a quorum signed, and that the anchor log did not take.
+    untaken_rescue: Option<Arc<SignedRescue>>,
     marks: BTreeMap<Mark, u64>,
     longest_step_ms: u64,
     longest_start_ms: u64,
@@ -141,11 +153,7 @@ impl<'a> World<'a> {
         let mut dice = Dice::new("world", scenario.seed);
         Self {
             genesis: founding.genesis.clone(),
-            eras: vec![SimEra::newest(
-                &founding.genesis,
-                &founding,
-                scenario.liars(),
-            )],
+            eras: BTreeMap::new(),
             agenda: Agenda::new(),
             network: SimNetwork::new(scenario),
             hosts: hosts(scenario, &founding, &mut dice),
@@ -156,9 +164,11 @@ impl<'a> World<'a> {
             faults: Vec::new(),
             record: verdict::blank_record(scenario, &founding),
             liars: scenario.liars(),
-            anchor_log: Vec::new(),
+            chain: Vec::new(),
+            anchor_log: SimAnchorLog::new(&founding.genesis),
             anchored_ms: Vec::new(),
-            rescued_at: None,
+            rescues: RescueCount::default(),
+            untaken_rescue: None,
             marks: BTreeMap::new(),
             longest_step_ms: 0,
             longest_start_ms: 0,
@@ -171,12 +181,16 @@ impl<'a> World<'a> {
     }
 
     fn run(mut self) -> RunOutcome {
+        self.follow(&self.genesis.clone());
         (0..self.hosts.len()).for_each(|host| self.start(host));
         for (index, blow) in self.scenario.blows.iter().enumerate() {
             if blow.span.start < self.scenario.calm_at {
                 self.agenda.add(blow.span.start, Due::Begin(index));
-                self.agenda
-                    .add(blow.span.end.min(self.scenario.calm_at), Due::End(index));
+                let end = match blow.harm {
+                    Harm::StopAnchorLog => blow.span.end,
+                    _ => blow.span.end.min(self.scenario.calm_at),
+                };
+                self.agenda.add(end, Due::End(index));
             }
         }
         self.agenda
@@ -184,7 +198,7 @@ impl<'a> World<'a> {
         if self.scenario.amending {
             self.agenda.add(0, Due::Amend);
         }
-        if !self.scenario.terms.is_empty() {
+        if self.scenario.terms.len() > 1 {
             self.agenda.add(0, Due::Operate);
         }
         self.agenda.add(self.scenario.calm_at, Due::Inspection);
@@ -196,6 +210,7 @@ impl<'a> World<'a> {
             match due {
                 Due::Local(host, life, local) => self.happen(host, life, local),
                 Due::Arrival(host, transit) => self.arrive(host, transit),
+                Due::Query(host, life, question) => self.serve(host, life, question),
                 Due::Begin(blow) => self.begin(&self.scenario.blows[blow].harm),
                 Due::End(blow) => self.end(&self.scenario.blows[blow].harm),
                 Due::Revive(host) => self.revive(host),
@@ -210,11 +225,8 @@ impl<'a> World<'a> {
         let guest_votes = self.judge_amendments();
         self.judge();
         let first = Schedule::at_genesis(&self.founding.genesis);
-        let later = self.anchor_log.iter().map(|batch| &batch.header().schedule);
-        let schedules = [&first]
-            .into_iter()
-            .chain(later)
-            .take(self.anchor_log.len());
+        let later = self.chain.iter().map(|batch| &batch.header().schedule);
+        let schedules = [&first].into_iter().chain(later).take(self.chain.len());
         RunOutcome {
             longest_wait_ms: self.clients.longest_wait_ms,
             longest_step_ms: self.longest_step_ms,
@@ -222,7 +234,7 @@ impl<'a> World<'a> {
             overflows: self.overflows,
             lying_favourites: schedules
                 .map(|it| {
-                    self.eras[it.newest().era() as usize]
+                    self.eras[&it.newest().era()]
                         .seats_of(self.liars)
                         .contains(it.order[0])
                 })
@@ -233,7 +245,8 @@ impl<'a> World<'a> {
             guest_votes,
             receipts: self.clients.receipts,
             batches: self.record.batches.len(),
-            handovers: self.eras.len() - 1,
+            handovers: self.eras[&self.genesis.newest().number()].term(),
+            rescues: self.rescues,
         }
     }
 

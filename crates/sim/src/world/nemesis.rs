@@ -43,8 +43,17 @@ impl World<'_> {
                 self.tell_audit(victims, |validators| Action::Pause { validators });
             }
             Harm::StepClock(victims, by_ms) => self.step_clocks(victims, by_ms),
-            Harm::Rescue(_) => {
-                (0..self.hosts.len()).for_each(|host| self.crash(host, Aftermath::Intact))
+            Harm::Rescue { absent, .. } => {
+                self.hosts_of(self.scenario.validators() - absent)
+                    .into_iter()
+                    .for_each(|host| self.crash(host, Aftermath::Intact));
+            }
+            Harm::StopAnchorLog => self.anchor_log.outages += 1,
+            Harm::Rot(victim) => self.rot(victim.index()),
+            Harm::Linger => {
+                self.hosts_of(self.liars)
+                    .into_iter()
+                    .for_each(|host| self.linger(host));
             }
             Harm::Partition(side) => {
                 self.network.partitions.push(side);
@@ -64,10 +73,13 @@ impl World<'_> {
             }
             Harm::Ambush(victim, ..) => self.hosts[victim.index()].ambush = None,
             Harm::StepClock(victims, by_ms) => self.step_clocks(victims, -by_ms),
-            Harm::Rescue(lost) => {
-                self.rescue(lost);
-                (0..self.hosts.len()).for_each(|host| self.revive(host));
+            Harm::Rescue { lost, absent } => {
+                self.rescue(lost, absent);
+                self.hosts_of(self.scenario.validators() - absent)
+                    .into_iter()
+                    .for_each(|host| self.revive(host));
             }
+            Harm::StopAnchorLog => self.anchor_log.outages -= 1,
             Harm::Pause(victims) | Harm::Suspend(victims) => {
                 self.hosts_of(victims)
                     .into_iter()
@@ -80,8 +92,9 @@ impl World<'_> {
                 partitions.remove(place.expect("the partition began"));
                 self.tell_audit(side, |_| Action::Heal);
             }
-            Harm::Choke(_) => {}
+            Harm::Choke(_) | Harm::Rot(_) | Harm::Linger => {}
         }
+        self.fill_anchor_log();
     }
 
     pub(super) fn hosts_of(&self, validators: ValidatorSet) -> Vec<usize> {
@@ -127,7 +140,7 @@ impl World<'_> {
         let triggers = |record: &Record| match with_era(record) {
             (_, Record::Parcel(_)) => trigger == Trigger::Parcel,
             (era, Record::Digest(signed)) => {
-                let owner = self.eras[era as usize].operator_of(signed.digest.owner);
+                let owner = self.eras[&era].operator_of(signed.digest.owner);
                 trigger == Trigger::Digest && owner == host.id
             }
             (_, Record::Note(..)) => trigger == Trigger::Votes,
@@ -170,10 +183,7 @@ impl World<'_> {
                 validators,
             });
         }
-        if aftermath != Aftermath::Intact && self.can_afford_to_lose(id) && !self.liars.contains(id)
-        {
-            self.make_forget(id, aftermath);
-        }
+        self.lose_disk(id, aftermath);
     }
 
     pub(super) fn revive(&mut self, index: usize) {

@@ -7,11 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_protocol::Record;
 use tidemark_types::{
-    Access, Amendment, Change, Claim, Edition, Epoch, FinalBatch, Genesis, Hash, Membership,
-    Project, ProjectId, Registration, Registry, RegistryChange, Schedule, SignedAmendment,
-    SubmitterId, ValidatorSet,
+    Access, Amendment, AmendmentLog, Change, Claim, Edition, Epoch, FinalBatch, Genesis, Hash,
+    Membership, Project, ProjectId, Registration, Registry, RegistryChange, Schedule,
+    SignedAmendment, SubmitterId, ValidatorSet,
 };
 
 use super::clients::PlannedCall;
@@ -156,6 +155,17 @@ impl Registrar {
         signed
     }
 
+    /// The amendments that a batch names, which the anchor log keeps with it.
+    pub fn named_by(&self, batch: Option<&Arc<FinalBatch>>) -> AmendmentLog {
+        let find = |hash: Hash| self.editions.get(&hash)?.amendment.clone();
+        let last = batch.and_then(|it| find(it.header().schedule.newest().editions.registry.hash));
+        let mut log = AmendmentLog::default();
+        for signed in std::iter::successors(last, |it| find(it.amendment.previous)) {
+            log.insert(signed);
+        }
+        log
+    }
+
     /// An amendment that would be the next, had the registrar signed it.
     fn forge(&mut self, genesis: &Genesis, after: Hash) -> Arc<SignedAmendment> {
         let SignedEdition {
@@ -181,7 +191,7 @@ impl Registrar {
 impl World<'_> {
     fn newest_edition(&self) -> Edition {
         let newest = self
-            .anchor_log
+            .chain
             .last()
             .map(|batch| batch.header().schedule.newest().editions);
         newest.unwrap_or(self.founding.genesis.editions()).registry
@@ -267,19 +277,10 @@ impl World<'_> {
             .filter(|it| *it != self.newest_edition())
     }
 
-    /// What a rescue takes from the anchor log besides its batches: the amendments that they name.
-    pub(super) fn anchored_amendments(&self) -> Vec<Record> {
-        let find = |hash: Hash| self.registrar.editions.get(&hash)?.amendment.clone();
-        let chain = std::iter::successors(find(self.newest_edition().hash), |it| {
-            find(it.amendment.previous)
-        });
-        chain.map(Record::Amendment).collect()
-    }
-
     /// The edition of each epoch that the anchored batches have opened.
     fn editions_by_epoch(&self) -> impl Iterator<Item = (Epoch, &SignedEdition)> {
         let terms = self
-            .anchor_log
+            .chain
             .iter()
             .flat_map(|batch| &batch.header().schedule.open);
         terms.filter_map(|it| {
@@ -309,7 +310,7 @@ impl World<'_> {
             0,
             Vec::new(),
         );
-        for batch in &self.anchor_log {
+        for batch in &self.chain {
             let (epoch, after) = (batch.epoch(), batch.header().schedule.newest().editions);
             if after.registry != before.registry
                 && !self.may_apply(batch, before.registry, after.registry)

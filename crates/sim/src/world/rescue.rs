@@ -1,63 +1,165 @@
-//! Simulates `tidemark rescue`, which restarts a mesh from the anchor log after more than f
-//! validators have lost their disks.
+//! Simulates the operators' part in a rescue, which restarts a mesh from the anchor log after more
+//! than f validators have lost their disks.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use tidemark_lab::record::SendOutcome;
+use tidemark_lab::audit::Kind;
+use tidemark_lab::record::EpochReport;
 use tidemark_protocol::Record;
-use tidemark_types::{Epoch, ValidatorSet};
+use tidemark_types::{FinalBatch, Handover, Hash, Rescue, SignedRescue, Teller, ValidatorSet};
 
 use super::World;
-use super::era::SimEra;
-use crate::disk::SimDisk;
+use crate::disk::with_era;
 use crate::log::Rule;
+use crate::scenario::{Aftermath, Role};
 
 impl World<'_> {
-    /// Changes the disks of a stopped mesh as `tidemark rescue` does, and relaxes the checks by
-    /// exactly what a rescue is documented to give up.
-    pub(super) fn rescue(&mut self, lost: ValidatorSet) {
-        let amendments = self.anchored_amendments();
-        let next = Epoch(self.anchor_log.len() as u64);
-        // The real one fetches more than this, but voting must not depend on that.
-        let late_window = self.founding.genesis.limits().late_window;
-        for host in &mut self.hosts {
-            if lost.contains(host.id) {
-                host.disk = SimDisk::empty(&self.founding.genesis);
-            }
-            host.disk.archive.retain(|epoch, _| *epoch < next);
-            host.disk
-                .keep(&self.anchor_log[next.minus(late_window).0 as usize..]);
-            host.disk.wal.extend_from_slice(&amendments);
-            host.disk.wal.push(Record::Rescued);
-            host.backups = vec![host.disk.clone()];
-        }
-        self.rescued_at = Some(next);
-        for sent in &mut self.clients.sends {
-            if matches!(sent.outcome, SendOutcome::Receipt { deadline, .. } if deadline >= next) {
-                sent.outcome = SendOutcome::Unanswered;
-            }
-        }
+    /// Destroys the `lost` disks, and has all the validators but the `absent` ones sign a rescue.
+    pub(super) fn rescue(&mut self, lost: ValidatorSet, absent: ValidatorSet) {
         self.conclude_watches();
-        let mut era = SimEra::newest(&self.genesis, &self.founding, self.liars);
-        era.watch.inherit(self.hosts.iter().map(|host| &host.disk));
-        self.eras = vec![era];
+        let stopped = self.scenario.validators() - absent;
+        for id in ((lost & stopped & self.to_be_rescued()) - self.liars).iter() {
+            let disk = self.disk_after(id, Aftermath::Wiped);
+            self.make_forget(id, disk);
+        }
+        // Each signer first anchors what it has. But a batch may also reach the log after a quorum
+        // has signed, and then they must sign again.
+        let signers = stopped & self.to_be_rescued();
+        let first_try = self.dice.percent(30).then(|| self.sign_rescue(signers));
+        self.anchor_from(signers - self.liars);
+        let signers = stopped & self.to_be_rescued();
+        let signed = self.sign_rescue(signers);
+        self.untaken_rescue = first_try.filter(|it| it.rescue != signed.rescue);
+
+        let (first, era) = (signed.rescue.first_epoch(), signed.rescue.era);
+        let handover = [Handover::Rescue(signed)];
+        let believed = Arc::make_mut(&mut self.anchor_log.genesis).believe(&handover, Teller::Log);
+        assert_eq!(believed, handover, "the log takes the rescue");
+        let replaced = self.chain.split_off(first.0 as usize);
+        self.log.note_mesh(format_args!(
+            "a rescue begins era {era} at epoch {first}, and replaces {} batches",
+            replaced.len()
+        ));
+        self.rescues.count(&replaced);
+        self.follow(&self.anchor_log.genesis.clone());
+
+        // The checks are relaxed by exactly what a rescue is documented to give up.
+        self.record.batches.truncate(self.chain.len());
+        self.record.anchored.truncate(self.chain.len());
+        self.anchored_ms.truncate(self.chain.len());
+        let stands = |it: &EpochReport| matches!(it, EpochReport::Final(_, it) if it.epoch < first);
+        self.record.reports.retain(stands);
+        self.clients
+            .forgive(first, &self.surviving_parcels(signers));
+        self.forgetful = self.forgetful - signers;
+
+        for host in &mut self.hosts {
+            if let Role::Liar(_) = self.scenario.roles[host.id.index()] {
+                host.replaced = Some(host.disk.clone());
+                host.lingers |= self.dice.percent(20);
+            }
+        }
     }
 
-    /// Stands in for the audit's rule that nothing is listed twice. A submission from before a
-    /// rescue may be listed once more after it, but only as late.
-    pub(super) fn check_listings_around(&mut self, rescued_at: Epoch) {
-        let mut listed = BTreeSet::new();
-        for batch in &self.record.batches {
-            let epoch = batch.header.epoch;
-            for claim in batch.entries.iter().flatten().map(|entry| entry.claim) {
-                if !listed.insert((claim, epoch < rescued_at)) {
-                    let evidence = format_args!("batch {epoch} lists {claim:?} again");
-                    self.log.fail(
-                        Rule::Audit(tidemark_lab::audit::Kind::ListedTwice),
-                        evidence,
-                    );
+    /// The operators of the eras that a rescue would renew now.
+    fn to_be_rescued(&self) -> ValidatorSet {
+        let genesis = &self.anchor_log.genesis;
+        let oldest = genesis.at(self.anchor_log.next_epoch).number();
+        let renewed = self.eras.range(oldest..=genesis.newest().number());
+        renewed.flat_map(|(_, era)| era.members.iter()).collect()
+    }
+
+    /// Has operators sign the rescue that the anchor log would take now.
+    fn sign_rescue(&mut self, signers: ValidatorSet) -> Arc<SignedRescue> {
+        let (genesis, next) = (self.anchor_log.genesis.clone(), self.anchor_log.next_epoch);
+        let last = self.chain[..next.0 as usize]
+            .last()
+            .map(|it| it.header().clone());
+        let rescue = Rescue::after(&genesis, last);
+        for host in self.hosts_of(signers) {
+            let marks = rescue
+                .eras(&genesis)
+                .into_iter()
+                .map(|era| Record::first_start().in_era(era));
+            self.hosts[host].disk.wal.extend(marks);
+        }
+        let keys = signers.iter().map(|it| &self.founding.keys[it.index()]);
+        let signatures = keys.map(|key| rescue.approve(&genesis, key)).collect();
+        Arc::new(SignedRescue { rescue, signatures })
+    }
+
+    /// The parcels of the reopened epochs that these operators' disks have kept. The rescued mesh
+    /// must list them, unless the storm goes on and keeps their holders out of its agreements.
+    fn surviving_parcels(&self, signers: ValidatorSet) -> BTreeSet<Hash> {
+        let restart = self
+            .genesis
+            .last_restart()
+            .expect("there has been a rescue");
+        let is_calm = self.agenda.now() + 1 >= self.scenario.calm_at;
+        let mut parcels = BTreeSet::new();
+        for terms in restart.schedule.open.iter().filter(|_| is_calm) {
+            let holders = (signers - self.scenario.faulty()) & self.eras[&terms.era()].members;
+            for record in holders
+                .iter()
+                .flat_map(|it| &self.hosts[it.index()].disk.wal)
+            {
+                if let (_, Record::Parcel(parcel)) = with_era(record)
+                    && parcel.header().epoch == terms.epoch
+                {
+                    parcels.insert(parcel.header().hash());
                 }
             }
         }
+        parcels
+    }
+
+    /// Whether a host has heard of the last rescue. Until then it may hold what that replaced.
+    pub(super) fn knows_of_every_rescue(&self, index: usize) -> bool {
+        let known = self.hosts[index].disk.genesis.newest().number();
+        self.genesis.last_restart().is_none_or(|it| it.era <= known)
+    }
+
+    /// Stands in for the audit's rule that nothing is listed twice. A submission from before a
+    /// rescue may be listed once more after it.
+    pub(super) fn check_listings_between_rescues(&mut self) {
+        let mut listed = BTreeSet::new();
+        for batch in &self.chain {
+            let epoch = batch.epoch();
+            let rescues = self.genesis.at(epoch).number() / Rescue::STRIDE;
+            for claim in batch.entries.iter().map(|entry| entry.claim) {
+                if !listed.insert((claim, rescues)) {
+                    let evidence = format_args!("batch {epoch} lists {claim:?} again");
+                    self.log.fail(Rule::Audit(Kind::ListedTwice), evidence);
+                }
+            }
+        }
+    }
+}
+
+/// How many rescues there were, and what they replaced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RescueCount {
+    /// How many there were.
+    pub all: usize,
+    /// How many replaced a final batch.
+    pub of_batches: usize,
+    /// How many replaced a handover.
+    pub of_handovers: usize,
+}
+
+impl RescueCount {
+    fn count(&mut self, replaced: &[Arc<FinalBatch>]) {
+        self.add(Self {
+            all: 1,
+            of_batches: usize::from(!replaced.is_empty()),
+            of_handovers: usize::from(replaced.iter().any(|it| it.header().handover.is_some())),
+        });
+    }
+
+    pub(crate) fn add(&mut self, other: Self) {
+        self.all += other.all;
+        self.of_batches += other.of_batches;
+        self.of_handovers += other.of_handovers;
     }
 }

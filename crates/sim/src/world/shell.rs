@@ -5,23 +5,25 @@ use std::collections::VecDeque;
 use std::mem;
 
 use tidemark_protocol::{
-    Event, Input, MakeSeat, Output, Phase, ProcessSetup, Reply, Request, Seats, Step, Validator,
-    Writes,
+    Event, HistorySetup, Input, MakeSeat, Output, Phase, ProcessSetup, ProcessStatus, Reply,
+    Request, Seats, Step, Validator, Writes,
 };
-use tidemark_types::{Epoch, ValidatorId};
+use tidemark_types::Epoch;
 
-use super::host::{Host, Local, Program, SimProcess, Steps, Syncing};
+use super::host::{Host, Local, Note, Program, SimProcess, Steps, Syncing};
 use super::inbox::{Arrival, SimInbox};
 use super::processor::{STEP_NS, Threads, metered};
 use super::{Due, World};
 use crate::disk::pry_open;
-use crate::founding::EPOCH_MS;
+use crate::founding::{EPOCH_MS, Founding};
 use crate::liar::{AttackPlan, Liar, Plot};
 use crate::log::Brief;
-use crate::scenario::{Role, Scale};
+use crate::scenario::{Aftermath, Role, Scale};
 
 /// As far as a wrong clock goes, either way: about thirty years.
 const WRONGEST_MS: u64 = 1 << 40;
+/// As in the real shell, the status is refreshed this often, and after any step that has events.
+const STATUS_MS: u64 = 100;
 
 impl World<'_> {
     /// Starts a process on whatever its disk holds.
@@ -39,12 +41,16 @@ impl World<'_> {
             Scale::Toy => self.dice.pick(&[1, 2, 8]),
             Scale::Full { .. } => 2,
         };
+        self.hosts[index].disk.cut_replaced();
         let seats = self.boot(index, workers);
         let host = &mut self.hosts[index];
         host.life += 1;
         host.process = Some(SimProcess {
             seats,
             linked: Vec::new(),
+            asking: Vec::new(),
+            missing: Vec::new(),
+            status_due: 0,
             inbox: SimInbox::default(),
             threads: Threads::new(workers),
             started_at: now,
@@ -55,7 +61,7 @@ impl World<'_> {
             backlog: Vec::new(),
         });
         self.later(now, index, Local::Step);
-        self.tend_archive(index);
+        self.report_missing(index);
         self.link(index);
     }
 
@@ -69,8 +75,10 @@ impl World<'_> {
             self.process(index).linked.push(era);
             self.log
                 .note(id, format_args!("takes its seat in era {era}"));
-            self.eras[era as usize].amnesia.seated.insert(id);
-            let peers = self.hosts_of(self.eras[era as usize].members);
+            let sim_era = self.eras.get_mut(&era).expect("the era is on a disk");
+            sim_era.amnesia.seated.insert(id);
+            sim_era.watch.inherit(&self.hosts[index].disk);
+            let peers = self.hosts_of(self.eras[&era].members);
             for peer in peers.into_iter().filter(|&peer| peer != index) {
                 let at = now + self.dice.magnitude(200);
                 if self.hosts[peer].id != id && self.hosts[peer].process.is_some() {
@@ -82,21 +90,36 @@ impl World<'_> {
 
     fn boot(&mut self, index: usize, workers: usize) -> Seats<Program> {
         let (host, founding) = (&self.hosts[index], &self.founding);
+        let (scenario, keys) = (self.scenario, &host.disk.keys);
+        // An operator that is in no committee runs an observer.
+        let is_validator = scenario.validators().contains(host.id);
+        // Only a founder can do without the directory, since the others begin by following over HTTP.
+        let has_directory = scenario.has_directory || !scenario.founders().contains(host.id);
+        let founders = scenario.founders().iter().filter(|_| has_directory);
+        let mut shares = founding.shares(host.id, &scenario.committees());
+        shares.retain(|share| !keys.erased.contains(share));
         let setup = ProcessSetup {
             genesis: host.disk.genesis.clone(),
-            key: founding.keys[host.id.index()].clone(),
-            shares: founding.shares(host.id, &self.scenario.committees()),
+            key: is_validator.then(|| founding.keys[host.id.index()].clone()),
+            shares,
+            ended_before: keys.ended_before,
+            history: HistorySetup {
+                founders: founders.map(Founding::url).collect(),
+                preferred: Vec::new(),
+                keep_epochs: host.keep_epochs,
+                without_entries: scenario.without_entries.contains(host.id),
+            },
             version: u32::MAX,
             nonce: self.dice.roll(0..=u64::MAX),
             workers,
             tuning: self.scenario.tuning,
         };
         let recent = host.disk.recent(founding.genesis.limits().late_window);
-        Seats::new(setup, recent, host.disk.wal.clone(), self.program(host.id))
+        Seats::new(setup, recent, host.disk.wal.clone(), self.program(host))
     }
 
-    fn program(&self, id: ValidatorId) -> MakeSeat<Program> {
-        let plan = match &self.scenario.roles[id.index()] {
+    fn program(&self, host: &Host) -> MakeSeat<Program> {
+        let plan = match &self.scenario.roles[host.id.index()] {
             Role::Honest | Role::WrongClock => {
                 return Box::new(|setup, recent, records| {
                     Program::Honest(Box::new(Validator::new(setup, recent, records)))
@@ -121,6 +144,7 @@ impl World<'_> {
             },
             submitters: founding.liars_submitters(),
             plan,
+            relics: host.relics.clone(),
         };
         Box::new(move |setup, recent, records| {
             Program::Lying(Box::new(Liar::new(plot.clone(), setup, recent, records)))
@@ -145,7 +169,17 @@ impl World<'_> {
                 process.inbox.put(input);
                 self.wake(index);
             }
+            Local::Answered(question, answer) => {
+                process.asking.retain(|asked| *asked != question);
+                if let Some(answer) = answer {
+                    self.happen(index, life, Local::Input(Arrival::Shell(answer)));
+                }
+            }
             _ if host.pauses > 0 => process.backlog.push(local),
+            Local::Restart => {
+                self.crash(index, Aftermath::Intact);
+                self.revive(index);
+            }
             Local::Computed => self.commit(index),
             Local::Synced => self.finish_sync(index),
             Local::Step if !process.computing.is_empty() || now < process.step_at => {}
@@ -169,7 +203,7 @@ impl World<'_> {
         let (inputs, intake_ns) = process.inbox.take();
         for input in &inputs {
             if let Arrival::InEra(era, Input::Packet(seat, packet)) = input {
-                let from = self.eras[*era as usize].operator_of(*seat);
+                let from = self.eras[era].operator_of(*seat);
                 self.log.note(
                     id,
                     format_args!("hears v{from} in era {era}: {}", Brief(packet)),
@@ -183,14 +217,19 @@ impl World<'_> {
                     Arrival::InEra(era, input) => seats.handle(clocks, era, input),
                     Arrival::Submit(request) => seats.submit(clocks, request),
                     Arrival::Amendment(signed) => seats.hand_in(clocks, signed),
-                    Arrival::News(news) => seats.hear(clocks, news),
-                    Arrival::WantOldBatches(epochs) => {
-                        seats.handle_newest(clocks, Input::WantOldBatches(epochs));
-                    }
+                    Arrival::Shell(input) => seats.hear(clocks, input),
                 }
             }
             seats.step(clocks)
         });
+        let is_eventful = steps
+            .iter()
+            .any(|(_, it)| !it.events.is_empty() || it.wake_at == u64::MAX);
+        let mut status = None;
+        if is_eventful || clocks.steady_ms >= process.status_due {
+            status = Some(Note::Status(Box::new(seats.status(clocks))));
+            process.status_due = clocks.steady_ms + STATUS_MS;
+        }
         let wake_at = steps
             .iter()
             .map(|(_, it)| it.wake_at)
@@ -225,9 +264,14 @@ impl World<'_> {
                 let done = Local::Input(Arrival::InEra(era, Input::Done(done)));
                 self.agenda.add(at, Due::Local(index, host.life, done));
             }
-            let events = events.into_iter().map(|event| (era, event)).collect();
-            process.computing.push(Steps { unsynced, events });
+            let notes = events.into_iter().map(|it| Note::Event(era, it)).collect();
+            process.computing.push(Steps { unsynced, notes });
         }
+        let last = process
+            .computing
+            .last_mut()
+            .expect("there is always a step");
+        last.notes.extend(status);
         self.later(computed_at, index, Local::Computed);
         self.pose_as_client(index);
     }
@@ -238,7 +282,7 @@ impl World<'_> {
         let (process, mut settled) = (self.process(index), Vec::new());
         for Steps {
             mut unsynced,
-            mut events,
+            mut notes,
         } in mem::take(&mut process.computing)
         {
             settled.append(&mut unsynced.take_settled_replies());
@@ -246,7 +290,7 @@ impl World<'_> {
                 Some(earlier) => {
                     let left_over = earlier.unsynced.absorb(unsynced);
                     if left_over.is_none() {
-                        earlier.events.append(&mut events);
+                        earlier.notes.append(&mut notes);
                     }
                     left_over
                 }
@@ -254,7 +298,7 @@ impl World<'_> {
             };
             process
                 .unsynced
-                .extend(left_over.map(|unsynced| Steps { unsynced, events }));
+                .extend(left_over.map(|unsynced| Steps { unsynced, notes }));
         }
         let step_at = process.step_at;
         self.answer(index, settled);
@@ -265,20 +309,20 @@ impl World<'_> {
     fn start_sync(&mut self, index: usize) {
         let now = self.agenda.now();
         while self.process(index).syncing.is_none()
-            && let Some(Steps { unsynced, events }) = self.process(index).unsynced.pop_front()
+            && let Some(Steps { unsynced, notes }) = self.process(index).unsynced.pop_front()
         {
             let has_writes = unsynced.has_writes();
             let (writes, output) = pry_open(unsynced);
             if has_writes {
                 self.process(index).syncing = Some(Syncing {
                     writes,
-                    events,
+                    notes,
                     output,
                 });
                 let at = now + self.dice.magnitude(self.network.weather(now).sync_ms);
                 self.later(at, index, Local::Synced);
             } else {
-                self.release(index, events, output);
+                self.release(index, notes, output);
             }
         }
     }
@@ -293,7 +337,7 @@ impl World<'_> {
             }
         }
         for (era, (seat, submissions)) in requests {
-            let to = self.eras[era as usize].operator_of(seat);
+            let to = self.eras[&era].operator_of(seat);
             let at = self.agenda.now() + self.network.distance_ms(self.hosts[index].id, to);
             let request = Request {
                 ticket: self.clients.unheeded_ticket(),
@@ -311,7 +355,7 @@ impl World<'_> {
         }
         let Syncing {
             writes,
-            events,
+            notes,
             output,
         } = self
             .process(index)
@@ -319,7 +363,7 @@ impl World<'_> {
             .take()
             .expect("a sync is under way");
         self.write(index, &writes);
-        self.release(index, events, output);
+        self.release(index, notes, output);
         match ambush {
             Some(aftermath) => self.spring(index, aftermath),
             None => self.start_sync(index),
@@ -335,38 +379,50 @@ impl World<'_> {
             host.backups.push(host.disk.clone());
         }
         host.disk.write(writes, &mut self.dice);
+        if !writes.handovers.is_empty() {
+            self.check_handovers(index, &writes.handovers);
+        }
         writes
             .batches
             .iter()
             .for_each(|batch| self.report(index, batch));
         let Host { id, disk, .. } = &self.hosts[index];
-        for era in self.eras.iter_mut().filter(|it| it.members.contains(*id)) {
+        for era in self.eras.values_mut().filter(|it| it.members.contains(*id)) {
             era.watch
                 .writes(era.seat_of(*id), disk, writes, &mut self.log);
         }
         if !writes.batches.is_empty() {
-            self.tend_archive(index);
+            self.fill_anchor_log();
+            self.report_missing(index);
         }
     }
 
-    fn release(&mut self, index: usize, events: Vec<(u64, Event)>, output: Output) {
-        events
-            .into_iter()
-            .for_each(|(era, event)| self.observe(index, era as usize, event));
+    fn release(&mut self, index: usize, notes: Vec<Note>, output: Output) {
+        for note in notes {
+            match note {
+                Note::Event(era, event) => self.observe(index, era, event),
+                Note::Status(status) => self.publish(index, &status),
+            }
+        }
         output
             .old_batches
             .iter()
             .for_each(|run| self.fill_gap(index, run));
         self.link(index);
         let host = &self.hosts[index];
-        let read = |epoch| host.disk.archive.get(&epoch).map(|batch| batch.to_bytes());
+        let read = |epoch| host.disk.read(epoch);
         let served: Vec<_> = output
             .serves
             .iter()
             .map(|serve| serve.answer(read))
             .collect();
         for envelope in output.packets.into_iter().chain(served) {
-            let (host, era) = (&self.hosts[index], &mut self.eras[envelope.era as usize]);
+            let (host, era) = (
+                &self.hosts[index],
+                self.eras
+                    .get_mut(&envelope.era)
+                    .expect("the era is on a disk"),
+            );
             era.watch.sends(
                 (era.seat_of(host.id), envelope.to),
                 &host.disk,
@@ -376,11 +432,30 @@ impl World<'_> {
             self.send(index, envelope);
         }
         self.answer(index, output.replies);
+        for (server, query) in output.queries {
+            self.ask(index, server, query);
+        }
+        for (era, seat) in output.introductions {
+            self.introduce(index, era, seat);
+        }
+    }
+
+    fn publish(&mut self, index: usize, status: &ProcessStatus) {
+        let host = &self.hosts[index];
+        if status.must_restart {
+            return self.later(self.agenda.now(), index, Local::Restart);
+        }
+        self.follow_status(host.id, status);
+        self.prune(index, status.keep_from);
     }
 
     fn answer(&mut self, index: usize, replies: Vec<Reply>) {
         let now = self.agenda.now();
         for reply in replies {
+            if !self.knows_of_every_rescue(index) {
+                self.clients.disregard(reply.ticket);
+                continue;
+            }
             let retry = self.clients.hear(now, index, reply, &mut self.log);
             retry
                 .into_iter()
@@ -388,12 +463,15 @@ impl World<'_> {
         }
     }
 
-    fn observe(&mut self, index: usize, number: usize, event: Event) {
-        let (id, era) = (self.hosts[index].id, &self.eras[number]);
+    fn observe(&mut self, index: usize, number: u64, event: Event) {
+        let (id, era) = (self.hosts[index].id, &self.eras[&number]);
         self.log
             .note(id, format_args!("in era {number}: {event:?}"));
-        era.watch.event(era.seat_of(id), event, &mut self.log);
-        self.follow_recovery(id, number, event);
+        // A process with no seat reports what it fetches as if from the newest era.
+        if era.members.contains(id) {
+            era.watch.event(era.seat_of(id), event, &mut self.log);
+            self.follow_recovery(id, number, event);
+        }
         if event == Event::Phase(Phase::Serving) {
             self.begins_to_serve(index);
         }

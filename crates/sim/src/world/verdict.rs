@@ -7,7 +7,7 @@ use tidemark_lab::audit::{self, Kind};
 use tidemark_lab::record::{EpochReport, RunConditions, RunRecord, SendOutcome, Sighting};
 use tidemark_lab::workload::{Action, PlannedFault};
 use tidemark_protocol::Phase;
-use tidemark_types::{Epoch, FinalBatch, SubmitterId, ValidatorId};
+use tidemark_types::{Epoch, Era, FinalBatch, Handover, SubmitterId, ValidatorId, ValidatorSet};
 
 use super::era::SimEra;
 use super::{Due, World};
@@ -51,10 +51,17 @@ pub(super) fn blank_record(scenario: &Scenario, founding: &Founding) -> RunRecor
 }
 
 impl World<'_> {
-    /// A validator has archived a batch. It reports it, and offers it to the anchor log, which
-    /// takes the next batch if a quorum signed it.
+    /// A host has archived a batch, and reports it. If a quorum signed it, it extends the chain.
     pub(super) fn report(&mut self, index: usize, batch: &Arc<FinalBatch>) {
         let id = self.hosts[index].id;
+        if self.genesis.replaced_from(batch.header()).is_some()
+            && !self.knows_of_every_rescue(index)
+        {
+            let epoch = batch.epoch();
+            return self
+                .log
+                .note(id, format_args!("archives a replaced batch {epoch}"));
+        }
         let seen = Sighting {
             at_ms: self.unix_ms(),
             epoch: batch.epoch(),
@@ -71,8 +78,11 @@ impl World<'_> {
         if seen.signed && seen.epoch.0 == self.record.batches.len() as u64 {
             self.record.anchored.push(seen);
             self.record.batches.push((&**batch).into());
-            self.anchor_log.push(batch.clone());
-            self.follow_handover(batch);
+            self.chain.push(batch.clone());
+            if self.genesis.newest().number() < batch.header().schedule.newest().era() {
+                let evidence = format_args!("no reader can follow batch {}", seen.epoch);
+                self.log.fail(Rule::Agreement, evidence);
+            }
         }
         if !self.liars.contains(id) {
             let (header, committee) = (batch.header(), self.era_at(seen.epoch).genesis.committee());
@@ -82,7 +92,7 @@ impl World<'_> {
                     format_args!("{header:?} has too few digests"),
                 );
             }
-            if let Some(era) = self.eras.get(header.schedule.newest().era() as usize) {
+            if let Some(era) = self.eras.get(&header.schedule.newest().era()) {
                 era.watch.archives(id, batch, &mut self.log);
             }
             let at_ms = seen.at_ms + self.network.distance_ms(id, BESIDE_THE_LOG);
@@ -93,24 +103,36 @@ impl World<'_> {
         }
     }
 
-    /// Begins an era, if the batch that has just been anchored announces one.
-    fn follow_handover(&mut self, batch: &FinalBatch) {
-        if self.genesis.is_news(&batch.signed)
-            && Arc::make_mut(&mut self.genesis)
-                .follow(&batch.signed)
-                .is_ok()
-        {
-            self.eras
-                .push(SimEra::newest(&self.genesis, &self.founding, self.liars));
-            self.clients.follow(&self.genesis);
+    /// A host has stored handovers. Each must be one that really happened: a quorum signed it and,
+    /// if it is a rescue, the anchor log took it.
+    pub(super) fn check_handovers(&mut self, index: usize, handovers: &[Handover]) {
+        let (id, genesis) = (self.hosts[index].id, self.hosts[index].disk.genesis.clone());
+        let is_taken = |it: &Handover| self.genesis.handovers_after(0).any(|taken| taken == it);
+        let is_real = |handover: &&Handover| match handover {
+            Handover::Batch(signed) => signed.verify(&genesis).is_ok(),
+            Handover::Rescue(_) => is_taken(handover),
+        };
+        if let Some(handover) = handovers.iter().find(|it| !is_real(it)) {
+            self.log
+                .fail(Rule::Agreement, format_args!("v{id} believes {handover:?}"));
         }
-        if self.genesis.newest().number() != batch.header().schedule.newest().era() {
-            let epoch = batch.epoch();
+        self.follow(&genesis);
+        let editions = |era: &Era| era.membership.editions();
+        if editions(self.eras[&genesis.newest().number()].era()) != editions(genesis.newest()) {
             self.log.fail(
                 Rule::Agreement,
-                format_args!("no reader can follow batch {epoch}"),
+                format_args!("v{id} believes a rival handover"),
             );
         }
+    }
+
+    /// The honest operators that must keep up with the chain. Those outside the committee need not,
+    /// if they are switched off or if they cannot ask the anchor log where the mesh has gone.
+    pub(super) fn followers(&self) -> ValidatorSet {
+        let is_following =
+            |id: &ValidatorId| self.hosts[id.index()].is_running() && self.reaches_anchor_log(*id);
+        let others = self.scenario.everyone().iter().filter(is_following);
+        (self.newest_era().members | others.collect()) - self.liars
     }
 
     /// Whether the run is over: all that is owed has been done, or there has been time enough.
@@ -160,7 +182,7 @@ impl World<'_> {
         let newest = self.newest_era();
         let owed = deadlines.chain([newest.era().first_epoch.next()]);
         let owed = owed.fold(self.record.measured.end, Epoch::max);
-        (newest.members - self.liars).iter().find_map(|id| {
+        self.followers().iter().find_map(|id| {
             let host = &self.hosts[id.index()];
             let seat = host
                 .status(self.agenda.now())
@@ -169,16 +191,26 @@ impl World<'_> {
                 seat.map(|(era, it)| (era, it.phase)),
                 host.disk.next_epoch(),
             );
-            (held < owed || seat != Some((newest.era().number(), Phase::Serving))).then(|| {
-                let what = format!("v{id} is {seat:?}, with {held} of {owed} batches");
-                (Rule::Recovery, what)
-            })
+            let serves = seat == Some((newest.era().number(), Phase::Serving));
+            let is_true = |batch: &Arc<FinalBatch>| {
+                let real = self.chain.get(batch.epoch().0 as usize);
+                real.is_some_and(|real| real.header() == batch.header())
+            };
+            let what = if held < owed || newest.members.contains(id) && !serves {
+                format!("v{id} is {seat:?}, with {held} of {owed} batches")
+            } else {
+                let epoch = host.disk.archive.values().find(|it| !is_true(it))?.epoch();
+                format!("v{id} still holds a batch {epoch} that is not in the chain")
+            };
+            Some((Rule::Recovery, what))
         })
     }
 
+    /// Concludes the watches of the eras since the last rescue. It did so for the earlier ones.
     pub(super) fn conclude_watches(&mut self) {
         let registries = self.registries();
-        for era in &self.eras {
+        let rescued = self.genesis.last_restart().map_or(0, |it| it.era);
+        for (_, era) in self.eras.range(rescued..) {
             era.watch
                 .conclude(&self.record.batches, &registries, &mut self.log);
         }
@@ -197,7 +229,7 @@ impl World<'_> {
             .members()
             .map(|id| vec![id.index()]);
         let conditions = &mut self.record.conditions;
-        conditions.liars = self.eras[0].seats_of(self.liars);
+        conditions.liars = self.eras[&0].seats_of(self.liars);
         conditions.faults = vec![
             PlannedFault {
                 at_ms: 0,
@@ -212,11 +244,16 @@ impl World<'_> {
         ];
         let mut wrongs = audit::violations(&self.record);
         wrongs.retain(|violation| !is_without_quorum(violation.kind));
-        if let Some(rescued_at) = self.rescued_at {
+        if self.rescues.all > 0 {
             wrongs.retain(|violation| violation.kind != Kind::ListedTwice);
-            self.check_listings_around(rescued_at);
+            self.check_listings_between_rescues();
         }
-        for era in &self.eras {
+        for era in self
+            .genesis
+            .eras()
+            .iter()
+            .map(|era| &self.eras[&era.number()])
+        {
             let violations = audit::violations(&self.record_of(era)).into_iter();
             wrongs.extend(violations.filter(|violation| is_without_quorum(violation.kind)));
         }

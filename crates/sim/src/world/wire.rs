@@ -26,7 +26,7 @@ impl World<'_> {
         }: Envelope,
     ) {
         let (from, now) = (self.hosts[index].id, self.agenda.now());
-        let sim_era = &self.eras[era as usize];
+        let sim_era = &self.eras[&era];
         let (seat, to) = (sim_era.seat_of(from), sim_era.operator_of(to));
         let route = (from, to, channel);
         if !self.network.connects(from, to) || !self.network.has_lasted(route, now) {
@@ -104,7 +104,7 @@ impl World<'_> {
     /// Tells two hosts that their seats in an era have a new connection.
     pub(super) fn connect(&mut self, at: u64, era: u64, [one, other]: [usize; 2]) {
         for (end, peer) in [(one, other), (other, one)] {
-            let input = Input::Connected(self.eras[era as usize].seat_of(self.hosts[peer].id));
+            let input = Input::Connected(self.eras[&era].seat_of(self.hosts[peer].id));
             self.later(at, end, Local::Input(Arrival::InEra(era, input)));
         }
     }

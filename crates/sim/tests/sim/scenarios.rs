@@ -202,7 +202,15 @@ fn one_submitter_cannot_fill_the_lanes_under_any_limits() {
 
 #[test]
 fn a_mesh_that_lost_most_of_its_disks_in_mid_agreement_goes_on_after_a_rescue() {
-    let rescue = |at| dealt([(at..at + 5 * EPOCH_MS, Harm::Rescue(ValidatorSet(0b0111)))]);
+    let rescue = |at| {
+        dealt([(
+            at..at + 5 * EPOCH_MS,
+            Harm::Rescue {
+                lost: ValidatorSet(0b0111),
+                absent: ValidatorSet::EMPTY,
+            },
+        )])
+    };
     let sweep = sweep(0..50, all_cores(), 1, |seed| {
         rescue(2 * EPOCH_MS + 5 * seed)
     });
