@@ -167,3 +167,12 @@ on this mesh it left 89.8% receipted, against 96.4%. It would also let liars tur
 *Wrong guess: it is the submitters who have seen a proof that go on hedging.* Slowing their hedges changed little. We now believe that it is the
 ones who have not yet had any answer. One cure is untried: to drop a connection whose backlog is seconds old, and so refuse all of it for nothing.
 The load shares each connection among many submitters, so real clients may fare differently.
+
+## Room for the rated load
+
+Liars can seem near and ack nothing. If one honest validator is far off, receipts are then slow while heartbeats to a quorum are quick.
+The gate took that for a jam, and in the model admitted 137 of 400 a second. It now remembers how long a receipt took when the desk was
+nearly empty, and always leaves room for 500 a second at that wait, up to 1,200 submissions.
+
+We did not bring back the fixed floor of 1,024, which cannot hold a wait of 1 s at a capacity of 1,000 a second. Nor did we let that wait
+become the goal, since desks that share a bottleneck could then raise each other's goals without end.
