@@ -83,7 +83,14 @@ impl CheckQueue {
         self.gathering.get_or_insert((cx.now, false)).1 |= urgent;
         let queue = &mut self.queues[task.from.index()];
         queue.size += task.size();
-        queue.tasks.push_back((cx.now, task));
+        // Our digest cannot be sealed until its epoch's audits are done, so they overtake whatever
+        // else the peer has sent. They keep the older arrival time, which measures the backlog.
+        let is_audit = |task: &Task| matches!(task.purpose, Purpose::Audit);
+        let is_overtaken = |(_, it): &(u64, Task)| !is_audit(it) || it.epoch > task.epoch;
+        match is_audit(&task).then(|| queue.tasks.iter().position(is_overtaken)) {
+            Some(Some(place)) => queue.tasks.insert(place, (queue.tasks[place].0, task)),
+            _ => queue.tasks.push_back((cx.now, task)),
+        }
     }
 
     /// Drops all of a peer's waiting tasks.
@@ -163,5 +170,54 @@ impl CheckQueue {
             Track::Light => self.light_running = false,
             Track::Heavy => self.heavy_slots += 1,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_types::Epoch;
+
+    use super::*;
+    use crate::check::Unchecked;
+    use crate::fixtures::{Network, claim};
+    use crate::job::JobResult;
+
+    #[test]
+    fn an_audit_overtakes_all_that_its_peer_has_sent_and_the_audits_of_later_epochs() {
+        let network = Network::new();
+        let cx = &mut network.context();
+        let (mut queue, push) = (CheckQueue::new(cx, 2), Purpose::Push { in_full: true });
+        let tasks = [
+            (push, 0),
+            (Purpose::Audit, 2),
+            (push, 0),
+            (Purpose::Audit, 1),
+        ];
+        for (purpose, epoch) in tasks {
+            let parcels = vec![Unchecked {
+                parcel: network.parcel(None, &[claim(0, 0, 0)]).shared(),
+                signatures: vec![0; LIGHT],
+                registry: network.genesis.registry().clone(),
+            }];
+            let (from, epoch) = (ValidatorId(0), Epoch(epoch));
+            queue.push(
+                cx,
+                Task {
+                    from,
+                    epoch,
+                    purpose,
+                    parcels,
+                },
+            );
+        }
+        let next = || {
+            queue.dispatch(cx, 0);
+            let JobResult::Parcels(track, checked) = cx.out.jobs.pop()?.run().0 else {
+                unreachable!("nothing else is started here")
+            };
+            queue.finished(track, &checked);
+            Some(checked[0].task.epoch.0)
+        };
+        assert_eq!(Vec::from_iter(std::iter::from_fn(next)), [1, 2, 0, 0]);
     }
 }

@@ -32,6 +32,13 @@ impl Ack {
             signature: key.sign(membership, domain(valid), &parcel),
         }
     }
+
+    /// Whether this validator signed it, for the parcel whose header has this hash.
+    pub fn is_by(&self, membership: &Membership, signer: ValidatorId, parcel: Hash) -> bool {
+        membership
+            .validator_key(signer)
+            .is_some_and(|key| key.verify(membership, domain(self.valid), &parcel, &self.signature))
+    }
 }
 
 fn domain(valid: bool) -> Domain {

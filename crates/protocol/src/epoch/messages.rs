@@ -54,10 +54,8 @@ impl OpenEpoch {
             }
             Message::Ack(_, height, ack) => {
                 self.outflow.on_ack(from, height);
-                if ack.valid {
-                    peers.note_voucher(from);
-                }
                 if let Some(parcel) = own.at(height) {
+                    peers.on_ack(cx, from, parcel.hash(), ack);
                     self.certifier.on_ack(cx, from, parcel, ack);
                 }
             }
@@ -184,10 +182,11 @@ impl OpenEpoch {
                     Some(_) => self.digests.lacking(pull.lane, first),
                     None => self.spread.lacking(pull.lane, first),
                 };
-                let count = passed
-                    .iter()
-                    .map(|parcel| u64::from(parcel.header().count))
-                    .sum();
+                // A parcel that its owner has pushed to us too does not count against it.
+                let received = self.intake.received(&self.lanes, pull.lane);
+                let headers = passed.iter().map(|parcel| parcel.header());
+                let missed = headers.filter(|header| header.height >= received);
+                let count = missed.map(|header| u64::from(header.count)).sum();
                 self.spread.on_pulled(
                     cx,
                     &mut shared.tails,
@@ -202,6 +201,9 @@ impl OpenEpoch {
             }
         };
         self.accept_and_ack(cx, shared, owner);
+        if self.lanes[owner].is_held_back() && !self.is_sealed() {
+            shared.tails.note_held_back();
+        }
         outcome
     }
 
@@ -215,8 +217,11 @@ impl OpenEpoch {
         let tail = tails.allowance(cx, self.epoch, owner, peers.distance_ms());
         self.lanes.accept(owner, Height(0), tail);
         if self.lanes[owner].is_held_back() {
-            self.lanes
-                .accept(owner, self.spread.confirmed(cx, self.epoch, owner), tail);
+            let (reachable, lane) = (peers.reachable(cx), &self.lanes[owner]);
+            let confirmed = self
+                .spread
+                .confirmed(cx, reachable, (self.epoch, owner), lane);
+            self.lanes.accept(owner, confirmed, tail);
             cx.mark(Mark::TailHeldBack);
         }
         if owner != cx.me && !evidence.shunned(cx, self.epoch).contains(owner) {

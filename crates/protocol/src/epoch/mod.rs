@@ -430,8 +430,8 @@ impl OpenEpoch {
         let wait_ms = peers.silence_ms(cx) + 2 * peers.patience_ms(cx);
         self.intake.audit_overdue(cx, &self.lanes, wait_ms);
         let wanted = cx.peers() - self.lanes.closed() - evidence.shunned(cx, self.epoch);
-        self.repair
-            .pull_overdue(cx, peers, (&self.lanes, &self.intake), wanted);
+        let (held, is_sealed) = ((&self.lanes, &self.intake), self.is_sealed());
+        self.repair.pull_overdue(cx, peers, held, wanted, is_sealed);
     }
 
     /// Starts a job to sort the claims that have certificates, which makes the reduction quicker.

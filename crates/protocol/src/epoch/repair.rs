@@ -5,8 +5,8 @@
 //!
 //! - A digest lists it, so the agreement needs it.
 //! - Peers have held it for a while and we still lack it. Pulling it now saves the agreement from
-//!   waiting for it later. If f + 1 peers are ahead of us, the owner's stream is paused meanwhile,
-//!   so that we do not receive the lane twice.
+//!   waiting for it later. While we can reach the owner and have not sealed our digest, that takes
+//!   the word of f + 1 peers. The owner's stream is then paused, so that nothing comes twice.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -125,6 +125,7 @@ impl Repair {
         peers: &mut Peers,
         (lanes, intake): (&Lanes, &Intake),
         wanted: ValidatorSet,
+        is_sealed: bool,
     ) {
         let (patience_ms, faults) = (peers.patience_ms(cx), cx.committee().faults());
         if cx.now >= self.copied_at + patience_ms {
@@ -160,14 +161,15 @@ impl Repair {
                 pause.count = (pause.count + 1).min(4);
                 pause.until = cx.now + (patience_ms << pause.count).min(cx.epoch_ms());
             }
-            let holders = ahead(
-                if cx.now < pause.until {
-                    &self.latest
-                } else {
-                    &self.aged
-                },
-                lane,
-            );
+            // Until we seal, a stream that is running is left to deliver. Otherwise one liar could
+            // claim to be ahead, pass on the owner's parcels first, and so have its lane penalised.
+            let holders = if cx.now < pause.until {
+                ahead(&self.latest, lane)
+            } else if reachable.contains(lane) && !is_sealed {
+                ValidatorSet::EMPTY
+            } else {
+                ahead(&self.aged, lane)
+            };
             if holders.is_empty() {
                 self.fetcher.restart(&(lane, None));
                 continue;

@@ -8,7 +8,7 @@
 //!
 //! - a short tail in any lane;
 //! - a longer one, in proportion to the lane's *share* of the recently certified submissions;
-//! - and, unless the cutoff is near, whatever a quorum say that they have stored.
+//! - and whatever a quorum say that they have stored, though near the cutoff that has a limit too.
 //!
 //! A lane commits an *offence* if more than f validators had to pull much of it, and it then loses
 //! its share for some epochs. Bad links can do that to an honest lane too. So no offence counts in
@@ -25,6 +25,7 @@ use tidemark_types::{Epoch, Height, ValidatorId, ValidatorSet};
 
 use super::lanes::Lanes;
 use crate::context::Context;
+use crate::lane::Lane;
 
 /// The lanes' shares add up to this percentage of a lead. That is enough for a quarter of an
 /// epoch's load to arrive in one rush.
@@ -33,6 +34,8 @@ const SHARED_PERCENT: u64 = 260;
 const PENALTY_EPOCHS: u32 = 12;
 /// The cutoff counts as near in the last `1 / EPOCH_PARTS` of an epoch.
 const EPOCH_PARTS: u64 = 6;
+/// While parcels are being held back, heartbeats are up to this many times as frequent as usual.
+const HASTE: u64 = 5;
 
 /// The record of each lane's recent volume and offences, which sets its limit. It is kept from one
 /// epoch to the next.
@@ -44,6 +47,8 @@ pub(crate) struct Tails {
     /// Offences do not count before this epoch, which follows the last one in which we heard no
     /// quorum.
     excused_until: Epoch,
+    /// When we sent our last heartbeat, and whether we have held back a new parcel since.
+    reported: (u64, bool),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -72,6 +77,7 @@ impl Tails {
             records,
             total: 0,
             excused_until: Epoch(0),
+            reported: (0, false),
         }
     }
 
@@ -84,7 +90,7 @@ impl Tails {
         distance_ms: u64,
     ) -> u64 {
         let (record, limits) = (self.records[lane.index()], cx.limits());
-        let volume = if epoch < record.penalized_until {
+        let volume = if self.is_penalized(epoch, lane) {
             0
         } else {
             record.before + record.open
@@ -97,9 +103,14 @@ impl Tails {
         (least(cx) + share) * (1 + distance_ms / 500)
     }
 
+    pub(super) fn is_penalized(&self, epoch: Epoch, lane: ValidatorId) -> bool {
+        epoch < self.records[lane.index()].penalized_until
+    }
+
     /// Updates each lane's count of certified submissions in the open epochs. It is called once for
     /// each heartbeat that we send.
     pub fn measure<'a>(&mut self, cx: &Context, open: impl Iterator<Item = &'a Lanes> + Clone) {
+        self.reported = (cx.now, false);
         for (lane, record) in cx.committee().members().zip(&mut self.records) {
             record.open = open.clone().map(|lanes| certified(lanes, lane)).sum();
         }
@@ -108,6 +119,17 @@ impl Tails {
             .iter()
             .map(|record| record.before + record.open)
             .sum();
+    }
+
+    /// Whether to send a heartbeat early. Peers that hold back the same parcel as we do are waiting
+    /// to hear that we have stored it.
+    pub fn is_report_due(&self, cx: &mut Context) -> bool {
+        let (at, has_news) = self.reported;
+        has_news && cx.due(at + cx.tuning.heartbeat_ms / HASTE)
+    }
+
+    pub(super) fn note_held_back(&mut self) {
+        self.reported.1 = true;
     }
 
     /// Records each lane's count of certified submissions in an epoch that has become final.
@@ -144,22 +166,29 @@ impl LaneDelivery {
         self.stored.insert(from, stored);
     }
 
-    /// How far a quorum, counting us, have stored a lane. We accept that much whatever the length
-    /// of its tail, except near the cutoff, when this returns zero.
-    pub fn confirmed(&self, cx: &Context, epoch: Epoch, lane: ValidatorId) -> Height {
+    /// How far we accept a lane because a quorum, counting us, have stored it.
+    ///
+    /// Near the cutoff that is not enough for a tail of any length. Liars can say that they have
+    /// stored what only f + 1 honest validators have, and the rest would fetch it while the batch
+    /// waited. So we and the peers that say they lack a tail may need half a lead between us.
+    pub fn confirmed(
+        &self,
+        cx: &Context,
+        reachable: ValidatorSet,
+        (epoch, owner): (Epoch, ValidatorId),
+        lane: &Lane,
+    ) -> Height {
         let near_cutoff = cx.unix_ms + cx.epoch_ms() / EPOCH_PARTS > cx.genesis.cutoff_ms(epoch);
-        if near_cutoff {
-            return Height(0);
-        }
-        let mut heights: Vec<_> = self
-            .stored
-            .values()
-            .filter_map(|it| it.get(lane.index()))
-            .collect();
-        heights.sort_unstable_by(|a, b| b.cmp(a));
-        heights
-            .get(cx.committee().quorum() - 2)
-            .map_or(Height(0), |height| **height)
+        let is_confirmed = |end: &Height| {
+            let holders = self.stored.iter();
+            let holders = holders.filter(|(_, stored)| stored.get(owner.index()) >= Some(end));
+            let holders: ValidatorSet = holders.map(|(peer, _)| *peer).collect();
+            let tail = lane.submissions_between(lane.certified_height(), *end);
+            let limit = cx.limits().lead_submissions / 2 / (1 + (reachable - holders).len() as u32);
+            holders.len() + 1 >= cx.committee().quorum() && (tail <= limit || !near_cutoff)
+        };
+        let ends = (lane.certified_height().0 + 1..=lane.next_height().0).map(Height);
+        ends.take_while(is_confirmed).last().unwrap_or_default()
     }
 
     /// How many peers say that they have not stored a parcel.

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 
 use tidemark_types::{Ack, Acks, Evidence, Hash, Signature, encode};
 
-use tidemark_types::Membership;
+use tidemark_types::{Charter, Genesis, Limits, Membership};
 
 use super::*;
 use crate::desk::{Desk, DeskInputs};
-use crate::fixtures::{Network, claim, exchange_heartbeats};
+use crate::fixtures::{LIMITS, Network, claim, exchange_heartbeats};
 use crate::job::JobResult;
 use crate::subset::{Ballot, Pick};
 use crate::{Cursor, Fault, Mark, Pull, Push, Request, SignedDigest, Ticket, Tip};
@@ -31,7 +31,13 @@ impl Scene {
     /// The last of `size` validators. All its peers are reachable, and those with lower numbers are
     /// nearer.
     fn new(size: u8) -> Self {
-        let network = Network::of(size);
+        Self::with_limits(size, LIMITS)
+    }
+
+    fn with_limits(size: u8, limits: Limits) -> Self {
+        let mut network = Network::of(size);
+        let charter = network.genesis.charter().clone();
+        network.genesis = Genesis::new(Charter { limits, ..charter }).unwrap();
         let mut cx = network.context();
         cx.tuning.silence_ms = u32::MAX.into();
         let coin = CoinKey::new(&cx.genesis, cx.me, &network.coin_shares[cx.me.index()]).unwrap();
@@ -280,6 +286,34 @@ impl Scene {
             .on_holding(&mut self.cx, &self.shared, from, holding);
     }
 
+    /// Has a peer say that it has stored so many parcels of lane 0.
+    fn hear_stored(&mut self, from: ValidatorId, parcels: u32) {
+        let holding = Holding {
+            epoch: Epoch(0),
+            valid: Vec::new(),
+            stored: vec![Height(parcels)],
+            acked: Height(0),
+            paused: false,
+        };
+        let open = self.epochs.get_mut(&Epoch(0)).unwrap();
+        open.on_holding(&mut self.cx, &self.shared, from, holding);
+    }
+
+    /// Seven validators, where a lane may have a tail of 384 in any case and the lead is 4,000. Also
+    /// gives a first parcel for lane 0, of `size` submissions.
+    fn with_a_long_tail(size: u32) -> (Self, Authentic) {
+        let limits = Limits {
+            lead_submissions: 4000,
+            parcel_submissions: 4000,
+            submitter_quota: 4000,
+            ..Limits::for_submitters(0)
+        };
+        let scene = Self::with_limits(7, limits);
+        let claims = Vec::from_iter((0..size).map(|it| claim(it % 20, 0, (it / 20) as u8)));
+        let parcel = scene.network.parcel(None, &claims);
+        (scene, parcel)
+    }
+
     /// The pull that goes to each peer, now or after one timeout.
     fn pulls_within_a_timeout(&mut self) -> BTreeMap<ValidatorId, Pull> {
         self.run(0);
@@ -364,9 +398,12 @@ fn a_parcel_that_comes_out_of_turn_is_not_checked_and_has_the_stream_rewound() {
 }
 
 #[test]
-fn a_liar_that_claims_to_be_ahead_moves_no_stream_and_has_nobody_else_asked() {
+fn a_liar_that_claims_to_be_ahead_moves_no_stream_and_is_asked_only_if_the_owner_is_unreachable() {
     let mut scene = Scene::new(4);
     scene.hear_holding(LIAR, u32::MAX);
+    (0..20).for_each(|_| scene.tick(250));
+    assert!(scene.pulls().is_empty());
+    scene.shared.peers.mute(&scene.cx, LANE);
     (0..20).for_each(|_| scene.tick(250));
     assert_eq!(Vec::from_iter(scene.pulls().into_keys()), [LIAR]);
     assert!(!scene.has_marked(Mark::StreamPaused));
@@ -403,6 +440,65 @@ fn a_validator_that_is_behind_on_every_stream_asks_for_no_copies() {
         .for_each(|peer| scene.hear_holding(peer, 100));
     (0..40).for_each(|_| scene.tick(250));
     assert!(scene.pulls().is_empty());
+}
+
+// Long tails.
+
+/// Whether a tail is acked just before the cutoff, if the first `holders` peers have stored it.
+fn is_acked_near_the_cutoff(tail: u32, holders: u8) -> bool {
+    let (mut scene, parcel) = Scene::with_a_long_tail(tail);
+    scene.cx.unix_ms = 950;
+    scene.push(&parcel, false);
+    (0..holders).for_each(|peer| scene.hear_stored(ValidatorId(peer), 1));
+    !scene.acks().is_empty()
+}
+
+#[test]
+fn a_long_tail_that_every_peer_has_stored_is_acked_even_near_the_cutoff() {
+    assert!(is_acked_near_the_cutoff(2000, 6));
+    assert!(!is_acked_near_the_cutoff(2001, 6));
+}
+
+#[test]
+fn the_more_peers_would_have_to_fetch_a_tail_near_the_cutoff_the_shorter_it_must_be() {
+    assert!(is_acked_near_the_cutoff(1000, 5) && !is_acked_near_the_cutoff(1001, 5));
+    assert!(is_acked_near_the_cutoff(666, 4) && !is_acked_near_the_cutoff(667, 4));
+    assert!(!is_acked_near_the_cutoff(385, 3));
+}
+
+#[test]
+fn peers_are_told_early_only_of_a_parcel_that_is_held_back() {
+    for (tail, is_held_back) in [(384, false), (385, true)] {
+        let (mut scene, parcel) = Scene::with_a_long_tail(tail);
+        scene.push(&parcel, false);
+        let Scene { cx, shared, .. } = &mut scene;
+        assert_eq!(shared.tails.is_report_due(cx), is_held_back);
+        shared.tails.measure(cx, [].into_iter());
+        cx.now += 1000;
+        assert!(!shared.tails.is_report_due(cx));
+    }
+}
+
+#[test]
+fn a_pulled_parcel_counts_against_its_lane_only_if_its_owner_has_not_pushed_it() {
+    for is_pushed in [false, true] {
+        let (mut scene, parcel) = Scene::with_a_long_tail(1000);
+        scene.seal();
+        scene.hear_digest(LIAR, 0, &parcel);
+        for peer in (2..5).map(ValidatorId) {
+            let mut lacking = scene.digest(peer, 0, &parcel).digest.clone();
+            lacking.tips.fill(None);
+            let signed = lacking.sign(&scene.cx.genesis, &scene.network.validators[peer.index()]);
+            scene.hear(peer, Message::Digest(Arc::new(signed)));
+        }
+        let pull = scene.pulls_within_a_timeout()[&LIAR];
+        scene.hear(LIAR, Message::Pulled(Box::new(pull), vec![parcel.shared()]));
+        if is_pushed {
+            scene.hear(LANE, Message::Parcel(parcel.shared(), Push::default()));
+        }
+        scene.run(0);
+        assert_eq!(scene.shared.tails.is_penalized(Epoch(1), LANE), !is_pushed);
+    }
 }
 
 // Checkers and audits, which let most validators skip the submitters' signatures.
@@ -502,6 +598,20 @@ fn everyone_is_asked_to_check_until_enough_peers_have_done_so() {
         .for_each(|peer| scene.ack(peer, 0, working.contains(peer)));
     scene.tick(250);
     assert_eq!(scene.open().certifier.checkers(), working);
+}
+
+#[test]
+fn only_a_genuine_ack_for_a_real_parcel_makes_a_peer_fit_to_check() {
+    let mut scene = Scene::new(7);
+    scene.pack(&scene.chain(0)[..1]);
+    let forged = Ack {
+        valid: true,
+        signature: Signature([0; 64]),
+    };
+    (0..2).for_each(|height| scene.hear(LIAR, Message::Ack(Epoch(0), Height(height), forged)));
+    scene.ack(HONEST, 0, true);
+    let fit = scene.shared.peers.fit_checkers(&scene.cx);
+    assert_eq!(fit, ValidatorSet::of(HONEST));
 }
 
 #[test]
@@ -719,6 +829,37 @@ fn a_digest_sent_before_the_cutoff_does_not_make_us_give_up_on_slow_acks() {
     scene.run(0);
     scene.run(10_000);
     assert!(scene.pushes(HONEST) == [0] && !scene.has_marked(Mark::Repacked));
+}
+
+#[test]
+fn a_trickle_from_one_key_uses_up_neither_a_lanes_submissions_nor_its_parcels() {
+    for (lane_submissions, lane_parcels) in [(6, 64), (64, 6)] {
+        let limits = Limits {
+            parcel_submissions: 1,
+            lane_parcels,
+            lane_submissions,
+            submitter_quota: 6,
+            lead_parcels: 6,
+            ..LIMITS
+        };
+        let (mut scene, other) = (Scene::with_limits(4, limits), claim(1, 0, 0));
+        let trickle = (0..6).map(|content| claim(0, 0, content));
+        for (ticket, claim) in (0..).map(Ticket).zip(trickle.chain([other])) {
+            let submissions = scene.network.parcel(None, &[claim]).submissions.clone();
+            let request = Request {
+                ticket,
+                submissions,
+                sole: true,
+            };
+            scene
+                .desk
+                .admit(&mut scene.cx, &scene.epochs, request, None);
+            scene.cx.unix_ms += 100;
+            scene.run(1);
+        }
+        let lanes = &scene.open().lanes;
+        assert!(lanes.carries(&claim(0, 0, 0)) && lanes.carries(&other));
+    }
 }
 
 #[test]

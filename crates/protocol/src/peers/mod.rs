@@ -17,7 +17,7 @@ mod round_trip;
 
 use std::collections::VecDeque;
 
-use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
+use tidemark_types::{Ack, Epoch, Hash, ValidatorId, ValidatorSet};
 
 use self::allowance::Allowance;
 use self::round_trip::RoundTrip;
@@ -216,9 +216,11 @@ impl Peers {
         self.suspects.iter().copied().collect()
     }
 
-    /// Notes that a peer has acked one of our parcels as valid.
-    pub fn note_voucher(&mut self, peer: ValidatorId) {
-        self.vouchers.insert(peer);
+    /// Notes a peer's ack for one of our parcels. A genuine, valid one makes it fit to be a checker.
+    pub fn on_ack(&mut self, cx: &Context, peer: ValidatorId, parcel: Hash, ack: Ack) {
+        if ack.valid && !self.vouchers.contains(peer) && ack.is_by(&cx.genesis, peer, parcel) {
+            self.vouchers.insert(peer);
+        }
     }
 
     /// Notes that a peer was asked to check one of our parcels, and did not do so in time.

@@ -623,7 +623,8 @@ impl Machine for Validator {
         // `beat` may adjust the clock, so it comes before the work below, which schedules its
         // wake-ups by the time of day.
         let period_ms = self.cx.tuning.heartbeat_ms;
-        if self.heartbeat.beats(&mut self.cx, period_ms) || changed {
+        let has_news = changed || self.shared.tails.is_report_due(&mut self.cx);
+        if self.heartbeat.beats(&mut self.cx, period_ms) || has_news {
             self.beat(now);
         }
         if phase == Phase::Serving {
