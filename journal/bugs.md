@@ -88,7 +88,8 @@ What was wrong, how it was found, and what changed.
   backoff. It now asks a lane's owner.
 - **That backoff also grew through an outage** (review), to 76 s after an hour. It is now capped, and starts afresh.
 - **Liars could narrow the gates** (review), by understating their distance and acking nothing, if one honest
-  validator was very far off. The narrowest window now [carries the rated load](overload.md).
+  validator was very far off. The gate now [leaves room for a share of the rated load](gate.md#room-for-the-rated-load). A rewrite
+  once lost that cure and deleted its test, and 137 of 400 a second were then admitted.
 - **Under a flood, a full request could be blamed as `too_slow`** (second checker). Each 4 KB of its body stood in
   line behind every flooding connection. Only a turn in which a request began is now followed by a wait.
 - **Liars could stop the mesh for good while one honest validator was down** (review). They voted in every round of a
@@ -273,3 +274,11 @@ What was wrong, how it was found, and what changed.
   beat. The desk packed in order of arrival, and a liar's key always had some waiting. When room is short, it now packs first for those with least in the lane.
 - **The audit took a receipt for one given without a quorum** (1 of a million seeds), when the submission was sent and acked in the millisecond in which the
   quorum was lost. Work must now begin after that millisecond.
+- **Anyone with 400 submitters' keys could stall honest lanes for an epoch's last 2 s** (a hostile review; plan `swamp-thinly`). Five submissions
+  from each key made a longer tail than peers would ack near the cutoff. They now ack [what nearly all have stored](liars-costs.md#long-tails-near-the-cutoff).
+- **Eight liars with no submitter's key could hold every epoch for 5 s or more** (the same review; plan `clog`). The checks that a validator must
+  make before it seals waited behind the liars' long answers, which connected to nothing. Those checks now go first, earliest epoch first.
+- **One liar could get an honest lane penalised for 12 epochs** (the same review; plan `outrun`). It claimed to be ahead, and answered each pull with
+  the owner's newest parcel. Before we seal, a running stream is now pulled only on the word of f + 1, and what the owner has pushed never counts against it.
+- **An ack for a parcel that did not exist earned the checker's job** (the same review; plan `false-checkers`: receipt p99 573 ms). The ack is now
+  verified first. A liar can still earn the job with one genuine ack.

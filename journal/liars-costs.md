@@ -42,10 +42,35 @@ validators to have lacked the same parcels.
 We also tried letting every lane have up to three times its share while more than f lanes have long tails, since liars alone cannot
 fake a rush. We have no clean measurement of a gain, so it was not kept.
 
+## Long tails near the cutoff
+
+In an epoch's last sixth, a quorum's word that it had stored a tail used to count for nothing. A review showed that five submissions from
+each of 400 keys then stall every quiet lane (`swamp-thinly`), and proposed to drop that exception. But liars can say that they have stored
+each other's gluts, so that nine honest validators accept them and the other eight must fetch them (`confirmed-glut`). These are simulated
+runs of 3 to 8 epochs under a light load, in ms. The last column is the worst of the timings and audiences that we tried.
+
+| near the cutoff, a tail that a quorum has stored is accepted | `swamp-thinly`: receipt p99 | `confirmed-glut`: median lag |
+|---|---|---|
+| never | 2,157 | 650 |
+| always | 509 | 4,444 |
+| up to 4,096 submissions | | 1,653 |
+| up to half a lead, or a fifth if eight lack it, with early heartbeats | 328 | 1,835 |
+| up to half a lead, divided by one more than the number that lack it, with early heartbeats (kept) | 431 | 1,034 |
+
+With the rule that we kept, what all the peers together must fetch is less than if a lane sent its shortest tail to one validator. The early
+heartbeats save the wait of up to 250 ms for the next regular one, without which the receipts missed their target.
+
+**It does not cure liars who also hold the keys.** Eight liars that say they lack an honest lane's tail look just like eight honest validators that
+lack a liar's. So `worst-with-keys` still misses the targets: a receipt p99 of 1,570 ms under a light load and of 533 under `quarry`, though
+nobody who sent in good time was late. The looser rule above missed them too. So does a stranger with 2,000 keys, at 1,792 ms, down from 3,131.
+Only the lane's owner could do better, by choosing whose submissions go first. Cutting the tail into smaller parcels gained nothing.
+
+*Wrong guess: a pull on one peer's word is never of use.* Without it, `earned-glut` was found out an epoch later. It is now made only after we seal.
+
 ## What is left
 
 - A lane that carried nothing and is suddenly given thousands waits for a round of heartbeats before they are acked. In the last sixth
-  of an epoch it gets only a few hundred acked for each round trip, and the rest are late.
+  of an epoch, what is beyond the limit above may be late.
 - We blamed the shares for the `cutoff` workload's late votes. That was wrong: see [rushes.md](rushes.md).
 - A liar that forks its lane escapes the rule for tails. It is barred for it, so it can do that only rarely.
 - The median under `worst` has little room. Each liar gets one turn as a silent favourite, and those turns fall in the first 25 epochs.

@@ -6,25 +6,33 @@ use tidemark_types::Submission;
 use super::bait;
 use super::kit::{Kit, Mail};
 
-/// How many submitters' keys are used.
+/// How many submitters' keys `swamp` uses.
 const KEYS: u64 = 36;
+/// How many of each submitter's submissions a desk packs, however long its lane's tail is.
+const FIRST_FEW: u64 = 5;
 /// The most submissions in one request.
 const REQUEST: usize = 256;
 
 /// The keys' whole quota goes into every honest lane at once, shortly before the cutoff. Honest
 /// submissions are then packed behind a tail that is longer than peers accept.
 pub(super) fn swamp(kit: &mut Kit) {
+    swamp_with(kit, KEYS, kit.genesis.limits().submitter_quota.into());
+}
+
+/// Does the same with all the liars' keys, and so few submissions from each that none is set aside.
+pub(super) fn swamp_thinly(kit: &mut Kit) {
+    swamp_with(kit, u64::MAX, FIRST_FEW);
+}
+
+fn swamp_with(kit: &mut Kit, keys: u64, each: u64) {
     let Some(epoch) = kit
         .endgame()
         .filter(|epoch| kit.rank() == 0 && kit.once("swamp", *epoch))
     else {
         return;
     };
-    let (all_keys, quota) = (
-        kit.submitters().len() as u64,
-        kit.genesis.limits().submitter_quota,
-    );
-    let indexes = (0..all_keys * u64::from(quota)).filter(|index| index % all_keys < KEYS);
+    let all_keys = kit.submitters().len() as u64;
+    let indexes = (0..all_keys * each).filter(|index| index % all_keys < keys);
     let submissions: Vec<_> = indexes
         .map(|index| bait::piece(kit, epoch, index))
         .collect();

@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_protocol::{Cursor, Message, Push};
-use tidemark_types::{Ack, Epoch, Hash, Height, ParcelHeader, ValidatorId, ValidatorSet};
+use tidemark_types::{
+    Ack, Epoch, Hash, Height, ParcelHeader, Signature, ValidatorId, ValidatorSet,
+};
 
 use super::kit::{Kit, Mail};
-use super::{Attack, bait, lanes};
+use super::{Attack, bait, lanes, relays};
 
 /// The hash of each parcel that an honest validator has pushed in an open epoch.
 pub(super) type Pushed = BTreeMap<(Epoch, ValidatorId, Height), Hash>;
@@ -49,6 +51,50 @@ pub(super) fn ack_without_checking(kit: &mut Kit, mail: &mut Mail) {
             *ack = Ack::sign(&kit.genesis, &kit.key, *hash, false);
         }
     }
+}
+
+/// Tries to pass for a peer that has checked, with an ack whose signature is all zeros.
+pub(super) fn vouch_for_nothing(kit: &mut Kit) {
+    if kit.every("vouch", 250) {
+        let ack = Ack {
+            valid: true,
+            signature: Signature([0; 64]),
+        };
+        let epoch = kit.genesis.epoch_at(kit.now.unix_ms);
+        kit.tell(kit.honest(), &Message::Ack(epoch, relays::FAR, ack));
+    }
+}
+
+/// Hides the core's lane, and sends a parcel of one replay four times a second in its place. Each
+/// peer acks it as stored, and must then check it before it can seal its digest.
+pub(super) fn drip(kit: &mut Kit, mail: &mut Mail) {
+    mail.retain(|letter| match &letter.message {
+        Message::Parcel(..) | Message::Pushed(_) | Message::AskAck(..) | Message::Digest(_) => {
+            false
+        }
+        Message::Pull(pull) => !kit.accomplices().contains(pull.lane),
+        _ => true,
+    });
+    let epoch = kit.genesis.epoch_at(kit.now.unix_ms);
+    let first = ParcelHeader {
+        closes: false,
+        ..lanes::lone_close(epoch, kit.me)
+    };
+    let place = kit.lane_ends.get(&epoch).map_or(first, lanes::after);
+    let replay = kit.overheard.back().copied();
+    if kit.every("drip", 250)
+        && place.height.0 < kit.genesis.limits().lead_parcels
+        && let Some(replay) = replay.filter(|it| it.claim.window(&kit.genesis).contains(&epoch))
+    {
+        let parcel = Arc::new(lanes::pack(kit, place, None, vec![replay]));
+        kit.lane_ends.insert(epoch, *parcel.header());
+        kit.tell(kit.honest(), &Message::Parcel(parcel, Push::default()));
+    }
+}
+
+/// The core would take the acks for parcels that it did not pack for forgeries.
+pub(super) fn ignore_acks(mail: &mut Mail) {
+    mail.retain(|letter| !matches!(letter.message, Message::Ack(..)));
 }
 
 /// Every parcel that comes is answered with a request for the whole lane again.

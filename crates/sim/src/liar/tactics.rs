@@ -30,6 +30,9 @@ pub struct Tactics {
     /// In the simulator, they are honest until this epoch begins.
     #[serde(default)]
     pub from_epoch: Epoch,
+    /// In the simulator, how many submitters' keys they hold, if not the usual 200.
+    #[serde(default)]
+    pub submitter_keys: Option<usize>,
     /// Whom the attacks target, and how they are timed.
     pub aim: Aim,
 }

@@ -1,6 +1,7 @@
 //! Regression tests for the attacks that once stopped the mesh or slowed it, mostly with 8 liars
 //! among 25 validators.
 
+use tidemark_lab::workload::Workload;
 use tidemark_protocol::Mark;
 use tidemark_sim::liar::{Attack, AttackPlan, Tactics};
 use tidemark_sim::scenario::{Aftermath, Blow, Harm, Role, Scale};
@@ -20,6 +21,14 @@ fn planned(name: &str, epochs: u64) -> Scenario {
         tactics.liars,
         &AttackPlan::Fixed(tactics.clone()),
     )
+}
+
+/// The load begins with the second of four epochs, and no client asks a liar.
+fn at_the_rated_load(name: &str) -> Scenario {
+    Scenario {
+        workload: Some(Workload::Quarry),
+        ..planned(name, 4)
+    }
 }
 
 fn struck(scenario: Scenario, blows: Vec<Blow>) -> Scenario {
@@ -238,4 +247,51 @@ fn a_few_dozen_keys_cannot_put_honest_submissions_behind_a_tail_that_nobody_acks
 #[test]
 fn replays_from_every_parcel_cannot_fill_a_voting_thread_with_certificates() {
     keeps_pace(&planned("borrow-all", 3));
+}
+
+#[test]
+fn five_submissions_from_each_of_hundreds_of_keys_hold_up_no_honest_lane() {
+    let pace = keeps_pace(&planned("swamp-thinly", 8)).pace;
+    assert_eq!(pace.in_good_time.late, 0);
+}
+
+#[test]
+fn five_submissions_from_each_of_hundreds_of_keys_make_nobody_late_at_the_rated_load() {
+    let pace = keeps_pace(&at_the_rated_load("swamp-thinly")).pace;
+    assert_eq!(pace.in_good_time.late, 0);
+}
+
+#[test]
+fn liars_that_say_they_have_stored_each_others_long_tails_do_not_set_the_pace() {
+    let mut tactics = Tactics::named()["confirmed-glut"].clone();
+    for extra_confidants in [0, 2, 8] {
+        tactics.aim.extra_confidants = extra_confidants;
+        let plan = AttackPlan::Fixed(tactics.clone());
+        keeps_pace(&Scenario::full_scale(0, 3, tactics.liars, &plan));
+    }
+}
+
+#[test]
+fn answers_that_connect_to_nothing_cannot_keep_a_digest_from_being_sealed() {
+    keeps_pace(&planned("clog", 8));
+}
+
+/// Most peers are not asked to check an ordinary lane either.
+#[test]
+fn nor_can_they_when_the_liars_pack_their_lanes_as_anyone_does() {
+    let mut tactics = Tactics::named()["clog"].clone();
+    tactics.attacks.retain(|attack| *attack != Attack::Drip);
+    let plan = AttackPlan::Fixed(tactics.clone());
+    keeps_pace(&Scenario::full_scale(0, 8, tactics.liars, &plan));
+}
+
+#[test]
+fn one_liar_cannot_have_an_honest_lane_penalised() {
+    let pace = keeps_pace(&at_the_rated_load("outrun")).pace;
+    assert_eq!((pace.in_good_time.late, pace.refused), (0, 0));
+}
+
+#[test]
+fn an_ack_for_a_parcel_that_does_not_exist_makes_nobody_a_checker() {
+    keeps_pace(&planned("false-checkers", 3));
 }
