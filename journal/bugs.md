@@ -320,3 +320,5 @@ What was wrong, how it was found, and what changed.
   the owner's newest parcel. Before we seal, a running stream is now pulled only on the word of f + 1, and what the owner has pushed never counts against it.
 - **An ack for a parcel that did not exist earned the checker's job** (the same review; plan `false-checkers`: receipt p99 573 ms). The ack is now
   verified first. A liar can still earn the job with one genuine ack.
+- **The backfill never took a whole batch that lay among hollow ones** (1 of 3,000 seeds, never released), since it dropped every answer that began with a
+  hollow batch. It now takes the first stretch that it can use.

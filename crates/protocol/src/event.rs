@@ -141,7 +141,7 @@ pub enum Mark {
     Forgot,
     /// An epoch was opened with a new membership.
     Amended,
-    /// A final header named amendments that had to be fetched from a peer.
+    /// A final header named amendments that had to be fetched.
     AmendmentsFetched,
     /// A submitter was refused, because it had overspent its allowance in earlier epochs.
     InDebt,

@@ -145,7 +145,7 @@ impl Backfill {
         }
     }
 
-    /// As much of a verified run as may go into the archive. `giver` is its source's number, if that
+    /// The first stretch of a verified run that may go into the archive. `giver` is its source's number, if that
     /// is a validator.
     pub fn take(
         &mut self,
@@ -163,6 +163,7 @@ impl Backfill {
         let may_be_hollow = |epoch| piece.stage == Stage::Hollow && epoch < rescued_at(genesis);
         let fits =
             |it: &&OldBatch| it.epoch() < end && (!it.is_hollow || may_be_hollow(it.epoch()));
+        run.drain(..run.iter().take_while(|it| !fits(it)).count());
         run.truncate(run.iter().take_while(fits).count());
         run
     }

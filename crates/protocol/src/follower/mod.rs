@@ -97,6 +97,8 @@ pub(crate) struct Seating {
     /// Whether a seat in the next epoch's era is voting with a quorum. If not, peers cannot be
     /// relied on: their era may have ended while we were away.
     pub is_voting: bool,
+    /// Whether a seat has lost its disk. It counts among the f until it votes, so it skips at once.
+    pub is_recovering: bool,
     /// How long a quorum of peers may take to answer.
     pub patience_ms: u64,
 }
@@ -387,6 +389,7 @@ impl Follower {
 
     /// Notes that some amendments have come, so that the rest are asked for at once.
     pub fn on_amendments(&mut self) {
+        self.out.marks.push(Mark::AmendmentsFetched);
         (self.timers.amendments, self.timers.step) = (0, 0);
     }
 
@@ -462,8 +465,10 @@ impl Follower {
         // The aim moves only when a request has failed. If it moved with every new header, a
         // process on a slow link would never finish fetching a batch.
         let floor = self.shown.as_ref().map(|it| it.header.schedule.floor);
+        let is_hurried = seating.is_recovering && search.epoch == next;
+        let most_missed = if is_hurried { 0 } else { MOST_MISSED };
         if let Some(floor) = floor.filter(|floor| *floor > search.epoch)
-            && (floor > search.epoch.plus(MOST_MISSED) || search.has_failed(ms))
+            && (floor > search.epoch.plus(most_missed) || search.has_failed(ms))
         {
             *search = Search::new(floor, ms);
         }

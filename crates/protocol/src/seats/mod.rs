@@ -384,12 +384,14 @@ impl<M: Machine> Seats<M> {
         let mut seating = Seating {
             peers: Vec::new(),
             is_voting: false,
+            is_recovering: false,
             patience_ms: self.setup.tuning.silence_ms / 2,
         };
         for (era, seat) in &self.seats {
             let status = seat.status(now);
             let peers = status.peers.iter().map(|it| it.validator).collect();
             seating.peers.push((*era, peers));
+            seating.is_recovering |= status.phase == Phase::Recovering;
             if status.quorum {
                 seating.patience_ms = status.patience_ms;
                 seating.is_voting |= *era == next_era && status.phase == Phase::Serving;
