@@ -3,10 +3,9 @@
 use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
 
-use tidemark_protocol::subset::CoinKey;
 use tidemark_protocol::{
-    Disk, Event, Input, Machine, Now, Packet, Phase, Record, Request, Setup, Ticket, Tuning,
-    Validator, Writes,
+    Disk, Event, HistorySetup, Input, Now, Packet, Phase, ProcessSetup, Record, Request, Seats,
+    Step, Ticket, Tuning, VERSION, Validator, Writes,
 };
 use tidemark_types::{Epoch, FinalBatch, Receipt, Submission, ValidatorId, ValidatorSet};
 
@@ -17,7 +16,7 @@ const HOP_MS: u64 = 10;
 
 /// Two honest epochs, with a majority, a conflict, a late submission and a resend. Seeds come from
 /// here, and whatever verifies must be found here, since a fuzzer cannot sign.
-pub static SAMPLE: LazyLock<Mesh> = LazyLock::new(|| {
+pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     let mut mesh = Mesh::serving();
     for (to, numbers) in [(0, 0..12), (1, 12..24), (2, 30..34)] {
         mesh.submit(
@@ -31,8 +30,22 @@ pub static SAMPLE: LazyLock<Mesh> = LazyLock::new(|| {
         [0, 99].map(|number| submission(Epoch(0), number)).into(),
     );
     mesh.finish(Epoch(1));
-    mesh
+    Sample {
+        stores: mesh.stores,
+        packets: mesh.packets,
+        receipts: mesh.receipts,
+    }
 });
+
+/// What a [`Mesh`] has written and said.
+pub struct Sample {
+    /// Each validator's disk.
+    pub stores: Vec<Store>,
+    /// Every packet that a validator has sent.
+    pub packets: Vec<Packet>,
+    /// Every receipt given.
+    pub receipts: Vec<Receipt>,
+}
 
 /// A validator's disk, which is never pruned.
 #[derive(Default)]
@@ -54,17 +67,20 @@ impl Disk for Store {
 }
 
 impl Store {
-    fn start(&self, me: ValidatorId, nonce: u64) -> Validator {
-        let setup = Setup {
-            version: 1,
+    fn start(&self, me: ValidatorId, nonce: u64) -> Seats<Validator> {
+        let setup = ProcessSetup {
+            version: VERSION,
             genesis: GENESIS.clone(),
-            key: KEYS[me.index()].clone(),
-            coin: CoinKey::new(&GENESIS, me, &COIN.shares[me.index()]).unwrap(),
+            key: Some(KEYS[me.index()].clone()),
+            shares: vec![COIN.shares[me.index()].clone()],
+            ended_before: 0,
+            history: HistorySetup::default(),
             nonce,
             workers: 2,
             tuning: Tuning::default(),
         };
-        Validator::new(setup, self.archive.clone(), self.wal.concat())
+        let make = Box::new(Validator::new);
+        Seats::new(setup, self.archive.clone(), self.wal.concat(), make)
     }
 }
 
@@ -81,7 +97,7 @@ pub struct Mesh {
     pub gagged: ValidatorSet,
     /// Those that a validator has blamed for anything, by validator.
     pub blamed: [ValidatorSet; 4],
-    validators: Vec<Validator>,
+    validators: Vec<Seats<Validator>>,
     pending: Vec<(ValidatorId, Input)>,
     wake_at: [u64; 4],
     clock_ms: u64,
@@ -103,8 +119,8 @@ impl Mesh {
         while mesh
             .validators
             .iter()
-            .map(|validator| validator.status(mesh.now()))
-            .any(|status| status.phase != Phase::Serving || !status.quorum)
+            .map(|validator| validator.status(mesh.now()).seat)
+            .any(|seat| seat.is_none_or(|(_, it)| it.phase != Phase::Serving || !it.quorum))
         {
             mesh.tick();
         }
@@ -158,20 +174,25 @@ impl Mesh {
         self.clock_ms += HOP_MS;
         let now = self.now();
         for (to, input) in std::mem::take(&mut self.pending) {
-            self.validators[to.index()].handle(now, input);
+            match input {
+                Input::Submit(request) => self.validators[to.index()].submit(now, request),
+                input => self.validators[to.index()].handle(now, 0, input),
+            }
             self.wake_at[to.index()] = 0;
         }
         for me in GENESIS.committee().members() {
             if self.wake_at[me.index()] <= self.clock_ms {
-                self.step(me, now);
+                self.wake_at[me.index()] = u64::MAX;
+                for (_, step) in self.validators[me.index()].step(now) {
+                    self.carry_out(me, step);
+                }
             }
         }
     }
 
-    fn step(&mut self, me: ValidatorId, now: Now) {
-        let step = self.validators[me.index()].step(now);
-        assert!(step.wake_at > now.steady_ms, "it would spin");
-        self.wake_at[me.index()] = step.wake_at;
+    fn carry_out(&mut self, me: ValidatorId, step: Step) {
+        assert!(step.wake_at > self.clock_ms, "it would spin");
+        self.wake_at[me.index()] = step.wake_at.min(self.wake_at[me.index()]);
         self.pending.extend(
             step.jobs
                 .into_iter()

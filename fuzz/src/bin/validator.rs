@@ -15,8 +15,8 @@ use tidemark_fuzz::{HEAP, sow};
 use tidemark_protocol::subset::Hint;
 use tidemark_protocol::{Cursor, Digest, Input, Message, Packet, Pull, Push, Tip};
 use tidemark_types::{
-    Ack, Epoch, Hash, Height, Parcel, ParcelHeader, SecretKey, ValidatorId, ValidatorSet, decode,
-    encode, merkle,
+    Ack, Epoch, FinalBatch, Hash, Height, News, Parcel, ParcelHeader, SecretKey, ValidatorId,
+    ValidatorSet, decode, encode, merkle,
 };
 
 /// It also runs a real validator under its key, so that it can be taken seriously.
@@ -51,6 +51,12 @@ enum Move {
         lane: u8,
         height: u8,
         tip: Option<u8>,
+    },
+    /// Answers for history unasked, with a real batch or a doctored copy, and says that it has none.
+    Tell {
+        to: u8,
+        batch: u8,
+        edits: Vec<(u16, u8)>,
     },
     Parcel {
         to: u8,
@@ -134,13 +140,21 @@ impl Liar {
             Move::Restart(validator) => self.mesh.restart(ValidatorId(validator % 4)),
             Move::Gag(on) => self.mesh.gagged = on.then_some(LIAR).into_iter().collect(),
             Move::Mangle { to, packet, edits } => {
-                let mut bytes = encode(latest(&self.mesh.packets, packet).unwrap());
-                let size = bytes.len();
-                edits
-                    .into_iter()
-                    .for_each(|(at, byte)| bytes[usize::from(at) % size] = byte);
+                let bytes = edited(encode(latest(&self.mesh.packets, packet).unwrap()), edits);
                 if let Ok(packet) = decode(&bytes) {
                     self.send(to, packet);
+                }
+            }
+            Move::Tell { to, batch, edits } => {
+                if let Some(batch) = latest(&self.mesh.stores[0].archive, batch).cloned() {
+                    let bytes = edited(batch.to_bytes(), edits);
+                    let news = News {
+                        handovers: Vec::new(),
+                        latest: FinalBatch::outline(&bytes).ok().map(|it| it.0.into()),
+                    };
+                    self.say(to, Message::News(news.into()));
+                    self.say(to, Message::Batches(vec![bytes]));
+                    self.say(to, Message::NoBatches(batch.epoch().next()));
                 }
             }
             Move::Parcel {
@@ -276,6 +290,14 @@ impl Liar {
             self.mesh.give(peer, Input::Packet(LIAR, packet.clone()));
         }
     }
+}
+
+fn edited(mut bytes: Vec<u8>, edits: Vec<(u16, u8)>) -> Vec<u8> {
+    let size = bytes.len();
+    for (at, byte) in edits {
+        bytes[usize::from(at) % size] = byte;
+    }
+    bytes
 }
 
 fn latest<T>(items: &[T], back: u8) -> Option<&T> {
