@@ -5,9 +5,11 @@
 //! to charge to a peer, which is exactly the work that an attacker would ask for. A real validator
 //! never reads them, and keeping them costs one addition for each operation.
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
+use borsh::BorshSerialize;
 use sha2::{Digest, Sha256};
 
 /// Something that takes a known amount of processor time.
@@ -52,11 +54,15 @@ impl Operation {
     }
 }
 
+type Results = HashMap<Vec<u8>, Box<dyn Any>>;
+
 thread_local! {
     static COUNTS: [Cell<u64>; Operation::ALL.len()] =
         const { [const { Cell::new(0) }; Operation::ALL.len()] };
     /// The fingerprints of signatures that have passed, if this thread remembers them.
     static PASSED: RefCell<Option<HashSet<[u8; 32]>>> = const { RefCell::new(None) };
+    /// What [`once`] has computed, by its input, if this thread remembers that.
+    static COMPUTED: RefCell<Option<Results>> = const { RefCell::new(None) };
 }
 
 /// Makes this thread cache the signatures that it has verified, and skip the arithmetic when it
@@ -64,6 +70,20 @@ thread_local! {
 /// one thread runs every validator and would otherwise verify each signature once for each.
 pub fn remember_valid_signatures() {
     PASSED.set(Some(HashSet::new()));
+    COMPUTED.with_borrow_mut(|computed| _ = computed.get_or_insert_default());
+}
+
+/// Computes something costly that depends only on `input`. A thread that remembers valid signatures
+/// remembers this too, for good, so there must be few different inputs.
+pub fn once<T: Clone + 'static>(input: &impl BorshSerialize, compute: impl FnOnce() -> T) -> T {
+    COMPUTED.with_borrow_mut(|computed| {
+        let Some(computed) = computed else {
+            return compute();
+        };
+        let entry = computed.entry(crate::encode(&(std::any::type_name::<T>(), input)));
+        let result = entry.or_insert_with(|| Box::new(compute()));
+        result.downcast_ref::<T>().expect("its type is part of its key").clone()
+    })
 }
 
 /// Whether all of `checks` pass. It calls `verify`, unless every check is in the cache. Each check

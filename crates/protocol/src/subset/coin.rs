@@ -22,7 +22,7 @@ use commonware_cryptography::bls12381::primitives::sharing::{ModeVersion, Sharin
 use commonware_cryptography::bls12381::primitives::variant::{MinSig, PartialSignature};
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
-use tidemark_types::meter::Operation;
+use tidemark_types::meter::{self, Operation};
 use tidemark_types::{Epoch, Hash, Membership, ValidatorId, ValidatorSet, encode};
 
 use super::ballot::{CoinShare, Round};
@@ -42,7 +42,7 @@ pub struct CoinKey {
 }
 
 /// Why a coin share can't be used.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CoinKeyError {
     /// The genesis is at fault.
     #[error("the genesis has no coin key that is shared among its validators, with n-f needed")]
@@ -63,6 +63,18 @@ impl CoinKey {
         me: ValidatorId,
         share: &[u8],
     ) -> Result<Self, CoinKeyError> {
+        let input = (
+            &membership.council().coin,
+            membership.committee().size() as u64,
+            me,
+            share,
+        );
+        let key = meter::once(&input, || Self::check(membership, me, share))?;
+        let era = membership.editions().committee.hash;
+        Ok(Self { era, ..key })
+    }
+
+    fn check(membership: &Membership, me: ValidatorId, share: &[u8]) -> Result<Self, CoinKeyError> {
         let committee = membership.committee();
         let size = NonZeroU32::new(committee.size() as u32).expect("a committee has members");
         let sharing = Sharing::decode_cfg(

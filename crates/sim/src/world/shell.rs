@@ -371,6 +371,7 @@ impl World<'_> {
     }
 
     pub(super) fn write(&mut self, index: usize, writes: &Writes) {
+        self.check_handovers(index, &writes.handovers);
         let host = &mut self.hosts[index];
         let may_roll_back =
             self.scenario.scale == Scale::Toy && self.agenda.now() < self.scenario.calm_at;
@@ -379,9 +380,6 @@ impl World<'_> {
             host.backups.push(host.disk.clone());
         }
         host.disk.write(writes, &mut self.dice);
-        if !writes.handovers.is_empty() {
-            self.check_handovers(index, &writes.handovers);
-        }
         writes
             .batches
             .iter()

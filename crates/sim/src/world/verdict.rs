@@ -103,26 +103,22 @@ impl World<'_> {
         }
     }
 
-    /// A host has stored handovers. Each must be one that really happened: a quorum signed it and,
-    /// if it is a rescue, the anchor log took it.
+    /// A host is about to store handovers. Each must be one that really happened: a quorum signed it
+    /// and, if it is a rescue, the anchor log took it.
     pub(super) fn check_handovers(&mut self, index: usize, handovers: &[Handover]) {
-        let (id, genesis) = (self.hosts[index].id, self.hosts[index].disk.genesis.clone());
-        let is_taken = |it: &Handover| self.genesis.handovers_after(0).any(|taken| taken == it);
-        let is_real = |handover: &&Handover| match handover {
-            Handover::Batch(signed) => signed.verify(&genesis).is_ok(),
-            Handover::Rescue(_) => is_taken(handover),
-        };
-        if let Some(handover) = handovers.iter().find(|it| !is_real(it)) {
-            self.log
-                .fail(Rule::Agreement, format_args!("v{id} believes {handover:?}"));
-        }
-        self.follow(&genesis);
-        let editions = |era: &Era| era.membership.editions();
-        if editions(self.eras[&genesis.newest().number()].era()) != editions(genesis.newest()) {
-            self.log.fail(
-                Rule::Agreement,
-                format_args!("v{id} believes a rival handover"),
-            );
+        let (id, mut genesis) = (self.hosts[index].id, self.hosts[index].disk.genesis.clone());
+        for handover in handovers {
+            let is_taken = self.genesis.handovers_after(0).any(|it| it == handover);
+            let followed = match handover {
+                Handover::Batch(signed) => Arc::make_mut(&mut genesis).follow(signed),
+                Handover::Rescue(_) if is_taken => Arc::make_mut(&mut genesis).restore(handover),
+                Handover::Rescue(_) => Ok(false),
+            };
+            self.follow(&genesis);
+            let (era, editions) = (genesis.newest(), |era: &Era| era.membership.editions());
+            if followed != Ok(true) || editions(self.eras[&era.number()].era()) != editions(era) {
+                self.log.fail(Rule::Agreement, format_args!("v{id} believes {handover:?}"));
+            }
         }
     }
 
