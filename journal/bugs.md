@@ -322,3 +322,10 @@ What was wrong, how it was found, and what changed.
   verified first. A liar can still earn the job with one genuine ack.
 - **The backfill never took a whole batch that lay among hollow ones** (1 of 3,000 seeds, never released), since it dropped every answer that began with a
   hollow batch. It now takes the first stretch that it can use.
+- **One flipped bit in the anchor log's handovers stopped all anchoring, in silence** (a hostile review, never released). The store took the damage for a torn
+  append, and cut it off. It is now sealed after each write. The log stops with a sentence, and a validator learns the handover again:
+  `an_anchor_log_with_a_damaged_handover_stops_with_a_sentence_that_says_how_to_mend_it`, `a_validator_with_a_damaged_handover_says_so_and_learns_it_again`.
+- **Without `directory`, a new disk never served the registry after a handover** (the same review). It waited for the committee's amendments, which only an API
+  could give it. A server now takes the council from the handover: `a_new_disk_serves_the_registry_again_after_a_handover_although_it_has_no_directory`.
+- **A rescued validator with an empty disk said `ready`, with a complete history, until the first new batch** (the tests on real processes, never released). Only holes
+  before the archive's end counted as missing: `an_archive_that_ends_before_a_rescue_is_not_complete_until_it_reaches_it`.

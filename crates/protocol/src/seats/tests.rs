@@ -5,19 +5,32 @@ use crate::fixtures::{Network, claim, no_signatures};
 use crate::reduce::gap;
 use crate::{HistorySetup, Tuning, Validator};
 
-/// In a committee of newcomers no peer has the amendments, and the shell fetches several at a time.
-#[test]
-fn a_seat_takes_every_amendment_that_the_shell_has_fetched_for_it() {
-    let Network {
-        genesis,
-        mut validators,
-        coin_shares,
-    } = Network::new();
-    let (mut membership, mut amendments) = (Membership::clone(&genesis), Vec::new());
+fn setup(network: &Network, key: Option<SecretKey>) -> ProcessSetup {
+    ProcessSetup {
+        genesis: Arc::new(network.genesis.clone()),
+        key,
+        shares: network.coin_shares.clone(),
+        ended_before: 0,
+        history: HistorySetup::default(),
+        version: VERSION,
+        nonce: 0,
+        workers: 1,
+        tuning: Tuning::default(),
+    }
+}
+
+fn start(setup: ProcessSetup, last: Option<Arc<FinalBatch>>) -> Seats<Validator> {
+    let recent = last.into_iter().collect();
+    Seats::new(setup, recent, Vec::new(), Box::new(Validator::new))
+}
+
+/// Two amendments of the registry, last first, and a first batch that puts them in force.
+fn amended(genesis: &Genesis) -> (Vec<Arc<SignedAmendment>>, Arc<FinalBatch>) {
+    let (mut membership, mut amendments) = (Membership::clone(genesis), Vec::new());
     for _ in 0..2 {
         let amendment = membership.draft(Change::Registry(Default::default()), Epoch(9));
         membership = membership.apply(&amendment).unwrap();
-        amendments.push(Arc::new(amendment.sign(&genesis, [])));
+        amendments.insert(0, Arc::new(amendment.sign(genesis, [])));
     }
     let mut schedule = Schedule::at_genesis(&membership);
     schedule
@@ -25,25 +38,61 @@ fn a_seat_takes_every_amendment_that_the_shell_has_fetched_for_it() {
         .iter_mut()
         .for_each(|terms| terms.epoch.0 += 1);
     let last = gap(Epoch(0), genesis.hash(), schedule).with_signatures(no_signatures());
+    (amendments, Arc::new(last))
+}
 
-    let setup = ProcessSetup {
-        genesis: Arc::new(genesis),
-        key: Some(validators.remove(0)),
-        shares: coin_shares,
-        ended_before: 0,
-        history: HistorySetup::default(),
-        version: VERSION,
-        nonce: 0,
-        workers: 1,
-        tuning: Tuning::default(),
-    };
-    let make: MakeSeat<Validator> = Box::new(Validator::new);
-    let mut seats = Seats::new(setup, vec![Arc::new(last)], Vec::new(), make);
+#[test]
+fn an_observer_is_not_current_until_it_has_the_registry() {
+    let network = Network::new();
+    let (amendments, last) = amended(&network.genesis);
+    let mut setup = setup(&network, None);
+    setup.history.founders = (0..4).map(|it| it.to_string()).collect();
+    let (urls, mut seats) = (setup.history.founders.clone(), start(setup, Some(last)));
     let now = Now {
         unix_ms: 1000,
         steady_ms: 0,
     };
-    amendments.reverse();
+    drop(seats.step(now));
+    for url in urls {
+        seats.hear(
+            now,
+            ShellInput::News(Some(Server::Url(url)), News::default()),
+        );
+    }
+    drop(seats.step(now));
+    assert!(!seats.status(now).is_current);
+
+    seats.hear(now, ShellInput::Amendments(amendments));
+    drop(seats.step(now));
+    assert!(seats.status(now).is_current && !seats.status(now).has_forgotten);
+}
+
+#[test]
+fn a_disk_that_has_lost_a_handover_and_kept_its_batches_takes_no_seat_in_the_old_era() {
+    let network = Network::new();
+    let seats_after = |era| {
+        let mut schedule = Schedule::at_genesis(&network.genesis);
+        for terms in &mut schedule.open {
+            (terms.epoch.0, terms.editions.committee.number) = (terms.epoch.0 + 10, era);
+        }
+        let last = gap(Epoch(9), network.genesis.hash(), schedule).with_signatures(no_signatures());
+        let setup = setup(&network, Some(network.validators[0].clone()));
+        start(setup, Some(Arc::new(last))).eras().count()
+    };
+    assert_eq!([0, 1].map(seats_after), [1, 0]);
+}
+
+/// In a committee of newcomers no peer has the amendments, and the shell fetches several at a time.
+#[test]
+fn a_seat_takes_every_amendment_that_the_shell_has_fetched_for_it() {
+    let network = Network::new();
+    let (amendments, last) = amended(&network.genesis);
+    let key = network.validators[0].clone();
+    let mut seats = start(setup(&network, Some(key)), Some(last));
+    let now = Now {
+        unix_ms: 1000,
+        steady_ms: 0,
+    };
     seats.hear(now, ShellInput::Amendments(amendments));
 
     let mut jobs = seats.step(now).into_iter().flat_map(|(_, step)| step.jobs);
@@ -53,19 +102,8 @@ fn a_seat_takes_every_amendment_that_the_shell_has_fetched_for_it() {
 #[test]
 fn a_process_without_a_seat_says_that_it_has_none_only_once_it_has_caught_up() {
     let network = Network::new();
-    let setup = ProcessSetup {
-        genesis: Arc::new(network.genesis.clone()),
-        key: Some(SecretKey::from_seed([99; 32])),
-        shares: Vec::new(),
-        ended_before: 0,
-        history: HistorySetup::default(),
-        version: VERSION,
-        nonce: 0,
-        workers: 1,
-        tuning: Tuning::default(),
-    };
-    let make: MakeSeat<Validator> = Box::new(Validator::new);
-    let mut seats = Seats::new(setup, Vec::new(), Vec::new(), make);
+    let stranger = SecretKey::from_seed([99; 32]);
+    let mut seats = start(setup(&network, Some(stranger)), None);
     let now = Now {
         unix_ms: network.genesis.start_ms(Epoch(3)),
         steady_ms: 0,
