@@ -329,3 +329,5 @@ What was wrong, how it was found, and what changed.
   could give it. A server now takes the council from the handover: `a_new_disk_serves_the_registry_again_after_a_handover_although_it_has_no_directory`.
 - **A rescued validator with an empty disk said `ready`, with a complete history, until the first new batch** (the tests on real processes, never released). Only holes
   before the archive's end counted as missing: `an_archive_that_ends_before_a_rescue_is_not_complete_until_it_reaches_it`.
+- **A new observer said that it was ready before it could answer** (by reading, and the tests on real processes; never released). It might lack the registry, or the
+  only batch that there was: `an_observer_is_not_current_until_it_has_the_registry`, `an_observer_with_no_batch_is_not_current_although_there_is_only_one`.

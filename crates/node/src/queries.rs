@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use tidemark_client::Server as Remote;
+use tidemark_client::{Server as Remote, unix_ms};
 use tidemark_protocol::{Query, Serve, Server, ShellInput};
 use tidemark_types::{Epoch, FinalBatch, News};
 use tokio::runtime;
@@ -85,7 +85,9 @@ impl Queries {
     /// The compact batches from an epoch on, up to the first that the server does not give.
     async fn batches(&self, server: &Server, from: Epoch) -> Vec<Vec<u8>> {
         let (started, mut batches) = (Instant::now(), Vec::new());
-        let epochs = (from.0..).take_while(|_| started.elapsed() < LONGEST_RUN);
+        let in_progress = self.handle.genesis().epoch_at(unix_ms());
+        let epochs = from.0..in_progress.max(from.next()).0;
+        let epochs = epochs.take_while(|_| started.elapsed() < LONGEST_RUN);
         let downloads = stream::iter(epochs).map(|epoch| self.batch(server, Epoch(epoch)));
         let mut downloads = downloads.buffered(AT_ONCE);
         while !Serve::is_full(&batches)

@@ -151,13 +151,18 @@ impl Volumes {
 
     /// Deletes the volumes that hold only records before `number`. The last volume is always kept.
     pub fn drop_before(&self, number: u64) -> Result<()> {
-        let take_oldest = || {
-            let mut volumes = self.volumes.write();
-            let is_last = volumes.len() == 1;
-            let oldest = volumes.first_entry()?;
-            (!is_last && oldest.key() + oldest.get().count() <= number).then(|| oldest.remove())
+        let oldest = || {
+            let volumes = self.volumes.read();
+            let (&first, volume) = volumes.first_key_value()?;
+            let is_unwanted = volumes.len() > 1 && first + volume.count() <= number;
+            is_unwanted.then(|| (first, volume.clone()))
         };
-        std::iter::from_fn(take_oldest).try_for_each(|volume| volume.remove())
+        while let Some((first, volume)) = oldest() {
+            // The files go first, so that whoever finds a record gone also finds its room free.
+            volume.remove()?;
+            self.volumes.write().remove(&first);
+        }
+        Ok(())
     }
 
     /// The last volume that begins with this record or an earlier one.

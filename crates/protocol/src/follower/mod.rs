@@ -180,12 +180,13 @@ impl Follower {
         self.sources.members_heard(now.steady_ms)
     }
 
-    /// Whether we hold the registry that is in force, and lack at most the newest batch. To know
-    /// that we must hear f + 1 validators, since one of those is honest.
+    /// Whether we hold the registry that is in force, and lack at most the newest of several
+    /// batches. To know that we must hear f + 1 validators, since one of those is honest.
     pub fn is_current(&self, now: Now) -> bool {
         let in_force = self.ledger.schedule().open[0].editions.registry;
         self.knows_every_ended_era()
             && self.registry_held.number >= in_force.number
+            && (self.shown.is_none() || self.ledger.next_epoch() > Epoch(0))
             && self.answered(now).len() > self.genesis.newest().membership.committee().faults()
             && self.is_near_the_end()
     }

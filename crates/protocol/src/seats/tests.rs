@@ -1,9 +1,14 @@
-use tidemark_types::{Change, Membership, Schedule};
+use tidemark_types::{Change, Membership, Schedule, SignedHeader};
 
 use super::*;
 use crate::fixtures::{Network, claim, no_signatures};
 use crate::reduce::gap;
 use crate::{HistorySetup, Tuning, Validator};
+
+const NOW: Now = Now {
+    unix_ms: 1000,
+    steady_ms: 0,
+};
 
 fn setup(network: &Network, key: Option<SecretKey>) -> ProcessSetup {
     ProcessSetup {
@@ -41,30 +46,44 @@ fn amended(genesis: &Genesis) -> (Vec<Arc<SignedAmendment>>, Arc<FinalBatch>) {
     (amendments, Arc::new(last))
 }
 
+/// An observer whose archive ends with `last`, once every validator has named this latest header.
+fn observer(
+    network: &Network,
+    last: Option<Arc<FinalBatch>>,
+    latest: Option<Arc<SignedHeader>>,
+) -> Seats<Validator> {
+    let mut setup = setup(network, None);
+    setup.history.founders = (0..4).map(|it| it.to_string()).collect();
+    let (urls, mut seats) = (setup.history.founders.clone(), start(setup, last));
+    drop(seats.step(NOW));
+    for url in urls {
+        let (handovers, latest) = (Vec::new(), latest.clone());
+        let news = News { handovers, latest };
+        seats.hear(NOW, ShellInput::News(Some(Server::Url(url)), news));
+    }
+    drop(seats.step(NOW));
+    seats
+}
+
 #[test]
 fn an_observer_is_not_current_until_it_has_the_registry() {
     let network = Network::new();
     let (amendments, last) = amended(&network.genesis);
-    let mut setup = setup(&network, None);
-    setup.history.founders = (0..4).map(|it| it.to_string()).collect();
-    let (urls, mut seats) = (setup.history.founders.clone(), start(setup, Some(last)));
-    let now = Now {
-        unix_ms: 1000,
-        steady_ms: 0,
-    };
-    drop(seats.step(now));
-    for url in urls {
-        seats.hear(
-            now,
-            ShellInput::News(Some(Server::Url(url)), News::default()),
-        );
-    }
-    drop(seats.step(now));
-    assert!(!seats.status(now).is_current);
+    let mut seats = observer(&network, Some(last), None);
+    assert!(!seats.status(NOW).is_current);
+    seats.hear(NOW, ShellInput::Amendments(amendments));
+    drop(seats.step(NOW));
+    assert!(seats.status(NOW).is_current && !seats.status(NOW).has_forgotten);
+}
 
-    seats.hear(now, ShellInput::Amendments(amendments));
-    drop(seats.step(now));
-    assert!(seats.status(now).is_current && !seats.status(now).has_forgotten);
+#[test]
+fn an_observer_with_no_batch_is_not_current_although_there_is_only_one() {
+    let network = Network::new();
+    let first = network.batches(1).remove(0);
+    let mut seats = observer(&network, None, Some(first.signed.clone()));
+    assert!(!seats.status(NOW).is_current);
+    seats.follower.append([Arc::new(first)]);
+    assert!(seats.status(NOW).is_current);
 }
 
 #[test]
@@ -89,13 +108,9 @@ fn a_seat_takes_every_amendment_that_the_shell_has_fetched_for_it() {
     let (amendments, last) = amended(&network.genesis);
     let key = network.validators[0].clone();
     let mut seats = start(setup(&network, Some(key)), Some(last));
-    let now = Now {
-        unix_ms: 1000,
-        steady_ms: 0,
-    };
-    seats.hear(now, ShellInput::Amendments(amendments));
+    seats.hear(NOW, ShellInput::Amendments(amendments));
 
-    let mut jobs = seats.step(now).into_iter().flat_map(|(_, step)| step.jobs);
+    let mut jobs = seats.step(NOW).into_iter().flat_map(|(_, step)| step.jobs);
     assert!(jobs.any(|job| format!("{job:?}") == "apply 2 amendments"));
 }
 

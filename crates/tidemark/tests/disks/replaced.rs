@@ -157,7 +157,7 @@ async fn they_do_not_fool_a_wiped_validator_that_reaches_only_liars_for_a_while(
 
     let liars = rig.folder.path().join("liars.json");
     let directory = Directory {
-        validators: vec![old.serve(); 4],
+        validators: (0..4).map(|_| old.serve()).collect(),
         ..rig.mesh.directory.clone()
     };
     directory.save(&liars).unwrap();
