@@ -119,7 +119,12 @@ impl Network {
 
     /// The first rescue, from this batch, signed by the first few validators.
     pub fn rescue(&self, last: &Offer, signers: usize) -> SignedRescue {
-        let rescue = Rescue::after(&self.genesis, Some(last.batch.header.clone()));
+        self.rescue_after(&self.genesis, last, signers)
+    }
+
+    /// The same, for the rescue that follows these eras.
+    pub fn rescue_after(&self, eras: &Genesis, last: &Offer, signers: usize) -> SignedRescue {
+        let rescue = Rescue::after(eras, Some(last.batch.header.clone()));
         let keys = self.keys[..signers].iter();
         SignedRescue {
             signatures: keys.map(|key| rescue.approve(&self.genesis, key)).collect(),

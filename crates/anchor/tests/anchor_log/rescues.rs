@@ -3,7 +3,7 @@
 use std::fs;
 
 use tidemark_types::api::{Offer, Problem, RequestCode};
-use tidemark_types::{Handover, SignedRescue};
+use tidemark_types::{Genesis, Handover, SignedRescue};
 
 use crate::fixture::Network;
 
@@ -12,11 +12,16 @@ fn assert_refused(answer: Result<u64, Problem>, code: RequestCode) {
     assert_eq!(answer.map_err(|it| it.code), Err(code.into()));
 }
 
-/// Five batches that go on from a rescue.
-fn chain_after(network: &Network, signed: &SignedRescue) -> Vec<Offer> {
+fn eras_after(network: &Network, signed: &SignedRescue) -> Genesis {
     let mut eras = network.genesis.clone();
     eras.restore(&Handover::Rescue(signed.clone().into()))
         .unwrap();
+    eras
+}
+
+/// Five batches that go on from a rescue.
+fn chain_after(network: &Network, signed: &SignedRescue) -> Vec<Offer> {
+    let eras = eras_after(network, signed);
     let (restart, era) = (eras.last_restart().unwrap(), eras.in_era(eras.newest()));
     let first = restart.epoch.0;
     network.chain_in(&era, restart.previous, first..first + 5, 3)
@@ -88,6 +93,8 @@ async fn saved_handovers_keep_replaced_batches_and_abandoned_rescues_out_of_an_e
     log.offer(&chain[..3]).await.unwrap();
     let abandoned = network.rescue(&chain[2], 4);
     assert_refused(log.rescue(&abandoned).await, RequestCode::Stale);
+    let too_soon = network.rescue_after(&eras_after(&network, &signed), &chain[2], 4);
+    assert_refused(log.rescue(&too_soon).await, RequestCode::Stale);
     assert_refused(log.offer(&chain).await, RequestCode::InvalidBatch);
     assert_eq!(log.offer(&chain_after(&network, &signed)).await, Ok(10));
 }
