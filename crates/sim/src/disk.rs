@@ -151,12 +151,19 @@ impl SimDisk {
         recent
     }
 
+    /// The epochs whose batches it should have. A rescued mesh goes on from where the anchor log
+    /// ended, even if the archive ends sooner.
+    pub fn kept(&self) -> Range<Epoch> {
+        let rescued_at = self.genesis.last_restart().map(|it| it.epoch);
+        self.first_kept..self.next_epoch().max(rescued_at.unwrap_or_default())
+    }
+
     /// The gaps in its archive.
     pub fn missing(&self) -> Vec<Range<u64>> {
         let after_each = self.archive.keys().map(|epoch| epoch.next());
         let expected = [self.first_kept].into_iter().chain(after_each);
         let gaps = expected
-            .zip(self.archive.keys())
+            .zip(self.archive.keys().copied().chain([self.kept().end]))
             .map(|(from, to)| from.0..to.0);
         gaps.filter(|gap| !gap.is_empty()).collect()
     }
@@ -188,7 +195,7 @@ impl SimDisk {
         self.archive.extend(batches);
         self.wal.extend_from_slice(&writes.records);
         if let Some(erasure) = &writes.erasure {
-            self.keys.ended_before = erasure.ended_before;
+            self.keys.ended_before = erasure.ended_before.max(self.keys.ended_before);
             self.keys.erased.extend_from_slice(&erasure.shares);
         }
     }

@@ -78,7 +78,7 @@ impl World<'_> {
     /// unless their entries may really be lost.
     pub(super) fn fill_gap(&mut self, index: usize, run: &[OldBatch]) {
         let Host { id, disk, .. } = &self.hosts[index];
-        let (id, kept) = (*id, disk.first_kept..disk.next_epoch());
+        let (id, kept) = (*id, disk.kept());
         let is_judged = !self.liars.contains(id) && self.knows_of_every_rescue(index);
         for old in run.iter().filter(|old| kept.contains(&old.epoch())) {
             let batch = Arc::new(FinalBatch::from_bytes(&old.bytes).expect("it was checked"));

@@ -83,6 +83,7 @@ impl World<'_> {
                 .into_iter()
                 .map(|era| Record::first_start().in_era(era));
             self.hosts[host].disk.wal.extend(marks);
+            self.hosts[host].disk.keys.ended_before = rescue.era;
         }
         let keys = signers.iter().map(|it| &self.founding.keys[it.index()]);
         let signatures = keys.map(|key| rescue.approve(&genesis, key)).collect();

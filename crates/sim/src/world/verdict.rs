@@ -117,7 +117,8 @@ impl World<'_> {
             self.follow(&genesis);
             let (era, editions) = (genesis.newest(), |era: &Era| era.membership.editions());
             if followed != Ok(true) || editions(self.eras[&era.number()].era()) != editions(era) {
-                self.log.fail(Rule::Agreement, format_args!("v{id} believes {handover:?}"));
+                self.log
+                    .fail(Rule::Agreement, format_args!("v{id} believes {handover:?}"));
             }
         }
     }
