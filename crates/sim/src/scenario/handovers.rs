@@ -71,14 +71,16 @@ impl Scenario {
     pub(super) fn add_sleeper(&mut self, dice: &mut Dice) {
         let handover = dice.roll(1..=self.terms.len() as u64 - 1) as usize;
         let sleeper = dice.some_of(self.terms[handover - 1].members, 1);
-        let start = dice.roll(0..=self.terms[handover].at + 3 * EPOCH_MS);
+        let start = dice.magnitude(self.terms[handover].at + 3 * EPOCH_MS);
         let harm = dice.pick(&[
             Harm::Crash(sleeper, Aftermath::Intact),
             Harm::Suspend(sleeper),
             Harm::Partition(sleeper),
         ]);
+        // It must have time to fall below its peers' floor.
+        self.calm_at = self.calm_at.max(start + dice.roll(4..=8) * EPOCH_MS);
         let end = self.calm_at - dice.magnitude(2 * EPOCH_MS);
-        self.deal(start..end.max(start), harm);
+        self.deal(start..end, harm);
         self.teach_liars(dice, Attack::Beckon);
     }
 
@@ -86,16 +88,23 @@ impl Scenario {
     /// since before the handover, another loses its disk, and the liars go back. They are then cut
     /// off from everyone who could tell them that the era is over.
     pub(super) fn add_revival(&mut self, dice: &mut Dice) {
-        let honest = self.founders() - self.faulty();
-        let sleepers = dice.some_of(honest, (self.founders().len() - 1) / 3);
-        let (loser, asleep_at) = (
-            dice.some_of(honest - sleepers, 1),
-            dice.magnitude(2 * EPOCH_MS),
-        );
+        // The liars are the first to be removed, and nobody else is faulty.
+        let founders = self.founders();
+        self.blows.retain(|blow| !matches!(blow.harm, Harm::StepClock(..)));
+        self.roles.fill(Role::Honest);
+        for leaver in (founders - self.terms[1].members).iter() {
+            if tolerates(&self.committees(), self.liars() | ValidatorSet::of(leaver)) {
+                self.roles[leaver.index()] = Role::Liar(vec![Attack::Reminisce]);
+            }
+        }
+        let (honest, faults) = (founders - self.liars(), (founders.len() - 1) / 3);
+        let sleepers = dice.some_of(honest, faults);
+        let loser = dice.some_of(honest - sleepers, 1);
+        let asleep_at = dice.magnitude(2 * EPOCH_MS);
         for term in &mut self.terms[1..] {
             term.at += 2 * EPOCH_MS;
         }
-        let at = self.calm_at.max(self.terms[1].at + 5 * EPOCH_MS);
+        let at = self.calm_at.max(self.terms[1].at + 6 * EPOCH_MS);
         self.calm_at = at + dice.roll(EPOCH_MS..=3 * EPOCH_MS);
         self.deal(asleep_at..at, Harm::Crash(sleepers, Aftermath::Intact));
         self.deal(

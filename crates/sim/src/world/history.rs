@@ -137,7 +137,8 @@ impl World<'_> {
         }
     }
 
-    /// A batch that an honest host wants and lacks, although an honest validator has it whole.
+    /// A batch that an honest host wants and lacks, although an honest validator has it whole. Only
+    /// the two ends of a gap count, since the backfill does not try every epoch in between.
     pub(super) fn unfilled_gap(&self) -> Option<(ValidatorId, Epoch)> {
         let members = self.newest_era().members - self.liars;
         let is_held = |epoch: &Epoch| {
@@ -148,7 +149,8 @@ impl World<'_> {
         };
         self.followers().iter().find_map(|id| {
             let missing = self.hosts[id.index()].disk.missing().into_iter();
-            Some((id, missing.flatten().map(Epoch).find(is_held)?))
+            let ends = missing.flat_map(|gap| [gap.start, gap.end - 1]);
+            Some((id, ends.map(Epoch).find(is_held)?))
         })
     }
 }

@@ -4,7 +4,7 @@ use tidemark_sim::scenario::{Aftermath, Blow, Harm, Term, Traffic};
 use tidemark_sim::{EPOCH_MS, Scenario, all_cores, sweep};
 use tidemark_types::{ValidatorId, ValidatorSet};
 
-fn machines(numbers: impl IntoIterator<Item = u8>) -> ValidatorSet {
+pub fn machines(numbers: impl IntoIterator<Item = u8>) -> ValidatorSet {
     numbers.into_iter().map(ValidatorId).collect()
 }
 
