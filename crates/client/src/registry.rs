@@ -2,7 +2,6 @@
 //! amendments.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -11,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
 use tidemark_types::api::RequestCode;
 use tidemark_types::{
-    AmendmentError, AmendmentLog, Editions, Epoch, Invalid, Membership, MissingAmendments, Project,
+    AmendmentError, AmendmentKind, AmendmentLog, Editions, Epoch, Invalid, Membership, Project,
     ProjectId, PublicKey, RefusalCode, Registration, Registry, Schedule, SignedAmendment,
     SubmitterId,
 };
@@ -131,21 +130,17 @@ impl Client {
         let from = self
             .genesis()
             .with_council_of(&self.eras().newest().membership);
-        let (to, mut log) = (
-            Editions {
-                registry,
-                ..from.editions()
-            },
-            AmendmentLog::default(),
-        );
+        let to = from.editions().with(AmendmentKind::Registry, registry);
+        let mut log = AmendmentLog::default();
         loop {
-            match log.path(from.editions(), to) {
+            let missing = match log.path(from.editions(), to) {
                 Ok(path) => return Ok(from.after(&path)),
-                Err(missing) => self
-                    .amendments(missing)
-                    .await?
-                    .into_iter()
-                    .for_each(|it| _ = log.insert(it)),
+                Err(missing) => missing,
+            };
+            let ask = |server: Server| async move { server.amendments(missing).await.map(Some) };
+            let answer = self.first_answer(self.all_servers(), ask).await?;
+            for signed in answer.ok_or(Invalid::Coverage)? {
+                log.insert(signed);
             }
         }
     }
@@ -156,17 +151,6 @@ impl Client {
             .await?
             .map(|latest| latest.batch.header.schedule);
         Ok(latest.unwrap_or_else(|| Schedule::at_genesis(self.genesis())))
-    }
-
-    /// Fetches some of the missing amendments, newest first, from any server that has them.
-    pub async fn amendments(
-        &self,
-        missing: MissingAmendments,
-    ) -> Result<Vec<Arc<SignedAmendment>>, Error> {
-        let ask = |server: Server| async move { server.amendments(missing).await.map(Some) };
-        self.first_answer(self.all_servers(), ask)
-            .await?
-            .ok_or(Invalid::Coverage.into())
     }
 
     /// Submits an amendment, and waits for the batch that applies it. Returns the first epoch in

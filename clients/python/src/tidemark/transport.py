@@ -26,7 +26,7 @@ _MAX_HANDOVERS_BYTES = 1 << 20
 # Otherwise a liar could make us fetch and parse megabytes with every receipt.
 _ERA_DISBELIEF_S = 20
 # The longest that the client waits for news from the anchor log.
-_QUICK_LOOK_S = 1
+_QUICK_LOOK_S = 2
 # For how long after its cutoff a batch is believed without asking the anchor log, and for how long
 # the log is then left alone. Snapshotters mostly read fresh batches, so they spare the log.
 _FRESH_S = 20

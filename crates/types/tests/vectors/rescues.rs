@@ -54,18 +54,26 @@ impl Reader {
     }
 
     #[track_caller]
-    fn batch(mut self, batch: SignedHeader, verdict: &str) -> Self {
-        assert_eq!(name(batch.verify(&self.genesis)), verdict);
-        self.shown
-            .push(json!({ "batch": batch, "verdict": verdict }));
-        self
+    fn batch(self, batch: SignedHeader, verdict: &str) -> Self {
+        let outcome = batch.verify(&self.genesis);
+        self.record(json!({ "batch": batch, "verdict": verdict }), outcome)
     }
 
     #[track_caller]
-    fn receipt(mut self, receipt: Receipt, verdict: &str) -> Self {
-        assert_eq!(name(receipt.verify(&self.genesis)), verdict);
-        self.shown
-            .push(json!({ "receipt": receipt, "verdict": verdict }));
+    fn receipt(self, receipt: Receipt, verdict: &str) -> Self {
+        let outcome = receipt.verify(&self.genesis);
+        self.record(json!({ "receipt": receipt, "verdict": verdict }), outcome)
+    }
+
+    #[track_caller]
+    fn record(mut self, shown: Value, outcome: Result<(), Invalid>) -> Self {
+        let verdict = match outcome {
+            Ok(()) => VALID,
+            Err(Invalid::Replaced) => REPLACED,
+            Err(_) => INVALID,
+        };
+        assert_eq!(shown["verdict"], verdict);
+        self.shown.push(shown);
         self
     }
 
@@ -76,14 +84,6 @@ impl Reader {
         };
         let eras: Vec<_> = self.genesis.eras().iter().map(era).collect();
         json!({ "why": why, "told": self.told, "eras": eras, "shown": self.shown })
-    }
-}
-
-fn name(verdict: Result<(), Invalid>) -> &'static str {
-    match verdict {
-        Ok(()) => VALID,
-        Err(Invalid::Replaced) => REPLACED,
-        Err(_) => INVALID,
     }
 }
 
