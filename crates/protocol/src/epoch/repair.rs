@@ -189,7 +189,10 @@ impl Repair {
             let held = Some(lanes[lane].next_height());
             let reports = self.latest.iter();
             let ahead = reports.filter(|(_, valid)| valid.get(lane.index()).copied() > held);
-            let holders = ahead.map(|(peer, _)| *peer).collect();
+            let holders: ValidatorSet = ahead.map(|(peer, _)| *peer).collect();
+            if holders.is_empty() {
+                self.fetcher.restart(&(lane, None));
+            }
             let ask = self
                 .fetcher
                 .want(cx, peers, (lane, None), holders, Urgency::Urgent);
@@ -306,7 +309,10 @@ impl Repair {
     ) -> Result<(), Fault> {
         let target = (pull.lane, pull.tip);
         let transfer = self.transfers.entry((target, holder)).or_default();
-        let mut next = Some(pull.from).filter(|end| *end > transfer.from && pull.tip.is_some());
+        // An urgent pull must bring all of its target before it times out. If each answer began the
+        // wait afresh, the nearest liar would be the only holder that is ever asked.
+        let is_urgent = pull.tip.is_some() || cx.is_reopened(self.epoch);
+        let mut next = Some(pull.from).filter(|end| *end > transfer.from && is_urgent);
         for parcel in parcels {
             let header = *parcel.header();
             let follows = |end| {
@@ -343,7 +349,7 @@ impl Repair {
                 self.fetcher.follow_up(&target, holder);
                 cx.send(holder, Message::Pull(Box::new(Pull { from, ..pull })));
             }
-            None if pull.tip.is_none() => self.fetcher.restart(&target),
+            None if !is_urgent => self.fetcher.restart(&target),
             None => {}
         }
         Ok(())

@@ -275,10 +275,16 @@ impl Follower {
         if !Serve::fits(&batches) {
             return self.blame(from, Invalid::Encoding);
         }
+        let start = first.max(self.ledger.next_epoch());
+        let held = start.0 - first.0;
         let work = match batches {
             none if none.is_empty() => return self.pass_over(&from, first),
             batches if self.backfill.wants(first) => Work::CheckOldBatches(from, first, batches),
-            batches if self.may_begin_with(first) => Work::CheckBatches(from, first, batches),
+            // The rest of an answer counts although another has brought its start, or a liar could
+            // void every honest answer with one batch.
+            mut batches if self.may_begin_with(start) && held < batches.len() as u64 => {
+                Work::CheckBatches(from, start, batches.split_off(held as usize))
+            }
             _ => return self.pass_over(&from, first),
         };
         self.out.jobs.push(Job::new(self.genesis.clone(), work));
@@ -441,8 +447,7 @@ impl Follower {
         let is_sure = self.known_end() > next || reports(next) > faults;
         // Liars may have had us searching for a batch before it existed. We then start afresh.
         let was_sure = std::mem::replace(&mut self.was_sure, is_sure);
-        self.catching_up
-            .take_if(|search| search.epoch < next || is_sure && !was_sure);
+        self.catching_up.take_if(|_| is_sure && !was_sure);
         if !is_sure && reports(next) == 0 {
             self.catching_up = None;
             // With no peers to say when the batch is final, we keep asking once its epoch is over.
@@ -461,6 +466,7 @@ impl Follower {
         let search = self
             .catching_up
             .get_or_insert_with(|| Search::new(next, u64::MAX));
+        search.advance_to(next);
         let timeout_ms = 2 * seating.patience_ms;
         search.wait_at_most(ms, wait_ms, timeout_ms);
         // The aim moves only when a request has failed. If it moved with every new header, a

@@ -5,8 +5,9 @@
 //! asks more of them each time that it waits in vain, and those that kept us waiting are asked last.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use tidemark_types::{Epoch, Genesis, Member, PublicKey, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, Era, Genesis, Member, PublicKey, ValidatorId, ValidatorSet};
 
 use super::{Findings, HistorySetup, Query, Seating, Server};
 use crate::Tuning;
@@ -196,7 +197,14 @@ impl Sources {
     pub fn has_been_informed(&mut self, now_ms: u64, genesis: &Genesis) -> bool {
         let is_named = |(it, _): (&Source, _)| *it == Source::LOG || self.is_preferred(it);
         let faults = genesis.newest().membership.committee().faults();
+        // A validator that is leaving has no peers in the newest era.
+        let is_heard = |era: &Arc<Era>| {
+            let is_peer =
+                |(it, _): &(&Source, _)| matches!(it, Source::Peer(of, _) if *of == era.number());
+            self.heard(now_ms).filter(is_peer).count() > era.membership.committee().faults()
+        };
         self.is_informed = self.is_informed
+            || genesis.eras().iter().any(is_heard)
             || self.members_heard(now_ms).len() > faults
             || self.heard(now_ms).any(is_named);
         self.is_informed
@@ -338,6 +346,15 @@ impl Search {
             awaited: BTreeSet::new(),
             waves: 0,
             due_at,
+        }
+    }
+
+    /// Goes on to this epoch, if it is later. The round goes on too, so a liar that gives one batch
+    /// at a time is not asked again before the others.
+    pub fn advance_to(&mut self, epoch: Epoch) {
+        if self.epoch < epoch {
+            self.awaited.clear();
+            (self.epoch, self.waves, self.due_at) = (epoch, 0, u64::MAX);
         }
     }
 

@@ -118,3 +118,20 @@ fn a_validator_that_slept_through_a_handover_is_found_without_any_server() {
     world.start(&[0]);
     world.assert_resumes(&[0, 4, 5]);
 }
+
+/// Validator 2 is leaving, so its only peers are those of the old committee. It restarts one batch
+/// behind them, and they cannot finish their era without it.
+#[test]
+fn a_leaver_that_restarts_during_the_handover_catches_up_without_any_server() {
+    let (mut world, next) = (World::new(), [0, 1, 4, 5]);
+    world.start(&[4, 5]);
+    world.run_for(2);
+    world.amend(&next);
+    world.run_until(|it| it.hosts[2].data.genesis.eras().len() == 2);
+    world.stop(&[2]);
+    world.run_until(|it| it.hosts[0].data.next() > it.hosts[2].data.next());
+    world.stop(&[3]);
+    world.http = false;
+    world.start(&[2]);
+    world.assert_resumes(&next);
+}

@@ -1,7 +1,7 @@
 //! A rescue keeps what it can, and nothing that it replaced can be used again.
 
 use tidemark_protocol::{Input, Message, Packet, Phase, Recalled};
-use tidemark_types::{Receipt, Rescue, ValidatorId};
+use tidemark_types::{Hash, Receipt, Rescue, ValidatorId};
 
 use crate::world::{FOUNDERS, World};
 
@@ -144,4 +144,41 @@ fn a_new_disk_follows_a_rescue_without_the_anchor_log() {
     world.run_until(|it| it.phase(0) == Some(Phase::Serving));
     world.stop(&[1]);
     world.assert_resumes(&[0, 2, 3]);
+}
+
+/// The liar seems to be the nearest peer, says that it has kept much of a lane, and answers every
+/// pull with the lane's first parcel. The one validator that has the second is slow to vote.
+#[test]
+fn a_liar_cannot_keep_the_others_from_pulling_a_parcel_that_survived() {
+    let (mut world, survivor) = (World::new(), 0);
+    world.run_for(3);
+    let first = world.submit(survivor).unwrap();
+    let liars_copy = world.hosts[LIAR].data.clone();
+    world.vote = Hash([2; 32]);
+    let second = world.submit(survivor).unwrap();
+    assert_eq!(first.deadline(), second.deadline());
+    world.wipe(&[1, 2]);
+    world.hosts[LIAR].data = liars_copy;
+    world.rescue(&FOUNDERS);
+    world.run_for(10);
+    world.tamper = Box::new(move |from, to, message| {
+        match message {
+            Message::Heartbeat(beat) if from == LIAR => {
+                let echo = beat.ping.echo.iter_mut();
+                echo.for_each(|it| it.held_ms = u64::MAX);
+                let holdings = beat.holdings.iter_mut();
+                holdings.for_each(|it| it.valid[survivor].0 = 100);
+            }
+            Message::Pull(pull) if to == LIAR => pull.from.0 = 0,
+            Message::Pulled(..) => return to != LIAR,
+            Message::Digest(_) | Message::Ballot(..) => return from != survivor,
+            _ => {}
+        }
+        true
+    });
+    world.start(&FOUNDERS);
+    world.run_for(4);
+    world.tamper = Box::new(|_, _, _| true);
+    world.assert_resumes(&HONEST);
+    assert_honoured(&world, &second);
 }

@@ -66,6 +66,8 @@ pub struct World {
     /// Whether machines can reach the anchor log and each other's APIs.
     pub http: bool,
     pub tamper: Tamper,
+    /// The hash that is submitted.
+    pub vote: Hash,
     /// The last position that each machine has sent.
     pub positions: BTreeMap<usize, SignedPosition>,
     answer: Option<Result<Receipt, Refusal>>,
@@ -172,6 +174,7 @@ impl World {
             now_ms: 0,
             http: true,
             tamper: Box::new(|_, _, _| true),
+            vote: Hash([1; 32]),
             positions: BTreeMap::new(),
             answer: None,
         };
@@ -300,7 +303,7 @@ impl World {
             project: ProjectId(0),
             epoch: self.epoch(),
             submitter: SubmitterId(0),
-            hash: Hash([1; 32]),
+            hash: self.vote,
         };
         let request = Request {
             ticket: Ticket(self.now_ms),
