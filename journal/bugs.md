@@ -333,6 +333,7 @@ What was wrong, how it was found, and what changed.
   only batch that there was: `an_observer_is_not_current_until_it_has_the_registry`, `an_observer_with_no_batch_is_not_current_although_there_is_only_one`.
 - **One liar could feed a validator that was behind one batch for each timeout** (a hostile review, never released): 80 batches took 16 s. A batch that came just ahead of an honest answer voided
   all of it, and the liar was then always asked first. `a_liar_that_gives_one_batch_just_ahead_of_an_honest_answer_does_not_void_it`, `a_liar_that_was_once_the_first_to_answer_does_not_set_the_pace`.
+  The backfill had the same fault, and took 221 s for 90 batches: `one_old_batch_from_a_liar_neither_voids_an_honest_answer_nor_keeps_the_liar_first`.
 - **After a rescue, one liar could break a receipt whose parcel had survived** (the same review). It seemed the nearest holder, and each useless answer began the wait afresh, so nobody
   asked the real one: `a_liar_cannot_keep_the_others_from_pulling_a_parcel_that_survived`.
 - **A leaver that restarted during a handover fetched nothing until it reached a server** (the same review), and the mesh waited for it. It counted only peers of the newest era,

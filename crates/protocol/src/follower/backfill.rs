@@ -153,7 +153,7 @@ impl Backfill {
         giver: Option<ValidatorId>,
         mut run: Vec<OldBatch>,
     ) -> Vec<OldBatch> {
-        let end = run.first().and_then(|it| self.piece_with(it.epoch()));
+        let end = run.iter().find_map(|it| self.piece_with(it.epoch()));
         let Some((end, piece)) = end.and_then(|end| Some((end, self.pieces.get_mut(&end)?))) else {
             return Vec::new();
         };

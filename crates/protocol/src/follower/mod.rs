@@ -266,7 +266,7 @@ impl Follower {
 
     /// Takes in an answer that should begin with this epoch, and is empty if its source lacks that.
     /// Each answer is verified by a job of its own, so that none waits for another.
-    pub fn on_batches(&mut self, from: Source, first: Epoch, batches: Vec<Vec<u8>>) {
+    pub fn on_batches(&mut self, from: Source, first: Epoch, mut batches: Vec<Vec<u8>>) {
         if !self.sources.admit_batches(&from) {
             return;
         }
@@ -275,17 +275,17 @@ impl Follower {
         if !Serve::fits(&batches) {
             return self.blame(from, Invalid::Encoding);
         }
-        let start = first.max(self.ledger.next_epoch());
-        let held = start.0 - first.0;
-        let work = match batches {
-            none if none.is_empty() => return self.pass_over(&from, first),
-            batches if self.backfill.wants(first) => Work::CheckOldBatches(from, first, batches),
-            // The rest of an answer counts although another has brought its start, or a liar could
-            // void every honest answer with one batch.
-            mut batches if self.may_begin_with(start) && held < batches.len() as u64 => {
-                Work::CheckBatches(from, start, batches.split_off(held as usize))
-            }
-            _ => return self.pass_over(&from, first),
+        // The rest of an answer counts although another has brought its start, or a liar could void
+        // every honest answer with one batch.
+        let is_wanted = |epoch| self.backfill.wants(epoch) || self.may_begin_with(epoch);
+        let Some(held) = (0..batches.len() as u32).find(|it| is_wanted(first.plus(*it))) else {
+            return self.pass_over(&from, first);
+        };
+        let (start, rest) = (first.plus(held), batches.split_off(held as usize));
+        let work = if self.backfill.wants(start) {
+            Work::CheckOldBatches(from, start, rest)
+        } else {
+            Work::CheckBatches(from, start, rest)
         };
         self.out.jobs.push(Job::new(self.genesis.clone(), work));
     }
@@ -344,7 +344,10 @@ impl Follower {
         let giver = self.sources.member(&from);
         match run.map(|run| self.backfill.take(&self.genesis, giver, run)) {
             Ok(run) if !run.is_empty() => {
-                self.sources.thank(&from);
+                // A liar must not stay first in line by giving one batch at a time.
+                if run.iter().map(|it| it.bytes.len()).sum::<usize>() >= Serve::BYTES {
+                    self.sources.thank(&from);
+                }
                 self.out.marks.push(Mark::Backfilled);
                 self.out.old_batches.push(run);
             }
