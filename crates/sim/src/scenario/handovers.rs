@@ -90,7 +90,8 @@ impl Scenario {
     pub(super) fn add_revival(&mut self, dice: &mut Dice) {
         // The liars are the first to be removed, and nobody else is faulty.
         let founders = self.founders();
-        self.blows.retain(|blow| !matches!(blow.harm, Harm::StepClock(..)));
+        self.blows
+            .retain(|blow| !matches!(blow.harm, Harm::StepClock(..)));
         self.roles.fill(Role::Honest);
         for leaver in (founders - self.terms[1].members).iter() {
             if tolerates(&self.committees(), self.liars() | ValidatorSet::of(leaver)) {

@@ -15,7 +15,10 @@ fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
     assert!(sweep.failures.is_empty(), "\n{sweep}");
 
     assert_eq!(Vec::from_iter(sweep.runs.keys().copied()), [4, 6, 7, 25]);
-    assert!(sweep.handovers > 600, "\n{sweep}");
+    assert!(
+        sweep.handovers > 600 && sweep.rescues.of_handovers > 0,
+        "\n{sweep}"
+    );
     let lanes = [
         Pulled,
         ForkFetched,
