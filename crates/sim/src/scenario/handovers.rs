@@ -81,23 +81,17 @@ impl Scenario {
         self.calm_at = self.calm_at.max(start + dice.roll(4..=8) * EPOCH_MS);
         let end = self.calm_at - dice.magnitude(2 * EPOCH_MS);
         self.deal(start..end, harm);
-        self.teach_liars(dice, Attack::Beckon);
+        if dice.percent(50) {
+            self.recast(self.terms[handover].members - sleeper, Attack::Beckon);
+        }
     }
 
     /// Ends the storm with all that it would take to revive the first era. Some founders have slept
-    /// since before the handover, another loses its disk, and the liars go back. They are then cut
+    /// since before the handover, another loses its disk, and the removed liars go back. They are then cut
     /// off from everyone who could tell them that the era is over.
     pub(super) fn add_revival(&mut self, dice: &mut Dice) {
-        // The liars are the first to be removed, and nobody else is faulty.
         let founders = self.founders();
-        self.blows
-            .retain(|blow| !matches!(blow.harm, Harm::StepClock(..)));
-        self.roles.fill(Role::Honest);
-        for leaver in (founders - self.terms[1].members).iter() {
-            if tolerates(&self.committees(), self.liars() | ValidatorSet::of(leaver)) {
-                self.roles[leaver.index()] = Role::Liar(vec![Attack::Reminisce]);
-            }
-        }
+        self.recast(founders - self.terms[1].members, Attack::Reminisce);
         let (honest, faults) = (founders - self.liars(), (founders.len() - 1) / 3);
         let sleepers = dice.some_of(honest, faults);
         let loser = dice.some_of(honest - sleepers, 1);
@@ -114,6 +108,18 @@ impl Scenario {
         );
         self.deal(at..at, Harm::Linger);
         self.deal(at..at + 1, Harm::Crash(loser, lost_disk(dice)));
+    }
+
+    /// Has as many of these operators as may be faulty make one attack. Nobody else is then faulty.
+    fn recast(&mut self, liars: ValidatorSet, attack: Attack) {
+        self.blows
+            .retain(|blow| !matches!(blow.harm, Harm::StepClock(..)));
+        self.roles.fill(Role::Honest);
+        for liar in liars.iter() {
+            if tolerates(&self.committees(), self.liars() | ValidatorSet::of(liar)) {
+                self.roles[liar.index()] = Role::Liar(vec![attack]);
+            }
+        }
     }
 
     /// Often adds an attack that suits a blow to those that the liars make.
