@@ -338,3 +338,7 @@ What was wrong, how it was found, and what changed.
   asked the real one: `a_liar_cannot_keep_the_others_from_pulling_a_parcel_that_survived`.
 - **A leaver that restarted during a handover fetched nothing until it reached a server** (the same review), and the mesh waited for it. It counted only peers of the newest era,
   and it has none: `a_leaver_that_restarts_during_the_handover_catches_up_without_any_server`.
+- **After an outage that spanned a handover, the last sound validator stayed `starting` for an epoch or more** (a hostile review). It asked one random
+  validator at a time for handovers, and each that was frozen cost it 9 s. With the anchor log and two of ten validators frozen, it took 10 s and 20 s in
+  two runs of six. It now asks all servers at once, and its peers introduce themselves. The review kept no script, so this may not be the stall that it
+  saw: 60 runs with other liars and outages showed none over 3 s.

@@ -2,5 +2,6 @@
 
 mod floors;
 mod handovers;
+mod outages;
 mod rescues;
 mod world;
