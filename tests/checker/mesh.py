@@ -118,7 +118,9 @@ class Mesh:
         self.record = Record(charter, list(own))
         for server in self.servers:
             config = self.config(server)
-            config.write_text(config.read_text().replace("0.0.0.0", "127.0.0.1"))
+            # Given each other's URLs, validators would fetch batches past the relay's cuts.
+            settings = re.sub(r"(?m)^directory = .*\n", "", config.read_text())
+            config.write_text(settings.replace("0.0.0.0", "127.0.0.1"))
 
     def relay(self, callers: list[int]) -> Process:
         """Starts a relay, and has `callers` reach their peers through it."""
