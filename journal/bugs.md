@@ -342,3 +342,5 @@ What was wrong, how it was found, and what changed.
   validator at a time for handovers, and each that was frozen cost it 9 s. With the anchor log and two of ten validators frozen, it took 10 s and 20 s in
   two runs of six. It now asks all servers at once, and its peers introduce themselves. The review kept no script, so this may not be the stall that it
   saw: 60 runs with other liars and outages showed none over 3 s.
+- **Links that suddenly took 1.5 s could make a quorum sign that it was jammed** (the second checker, on a very busy machine), so clients gave up for 6 s.
+  The usual round trip takes about 2.2 s to follow such a rise, and a jam is signed after 2.4 s. None is now signed while heartbeats take over 1 s and are as slow as receipts.

@@ -238,7 +238,7 @@ impl Desk {
         }
         self.settle(cx, space);
         self.requests.expire(cx, self.retry_ms(cx));
-        if self.gate.has_long_been_jammed(cx) {
+        if self.gate.is_overloaded(cx, space.peers.longest_ms()) {
             self.jams.announce(cx);
         }
 
