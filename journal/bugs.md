@@ -344,3 +344,7 @@ What was wrong, how it was found, and what changed.
   saw: 60 runs with other liars and outages showed none over 3 s.
 - **Links that suddenly took 1.5 s could make a quorum sign that it was jammed** (the second checker, on a very busy machine), so clients gave up for 6 s.
   The usual round trip takes about 2.2 s to follow such a rise, and a jam is signed after 2.4 s. None is now signed while heartbeats take over 1 s and are as slow as receipts.
+- **A validator that keeps little fetched the whole history again if it started while the anchor log was down** (a hostile review, never released):
+  `a_validator_that_restarts_while_the_anchor_log_is_down_does_not_fetch_what_it_had_deleted`.
+- **A second rescue could bring back parcels that the first had replaced** (by reading, never released), which nobody else could verify:
+  `a_second_rescue_does_not_bring_back_the_parcels_that_the_first_replaced`.

@@ -82,7 +82,10 @@ pub fn once<T: Clone + 'static>(input: &impl BorshSerialize, compute: impl FnOnc
         };
         let entry = computed.entry(crate::encode(&(std::any::type_name::<T>(), input)));
         let result = entry.or_insert_with(|| Box::new(compute()));
-        result.downcast_ref::<T>().expect("its type is part of its key").clone()
+        result
+            .downcast_ref::<T>()
+            .expect("its type is part of its key")
+            .clone()
     })
 }
 

@@ -50,8 +50,8 @@ pub(crate) struct Follower {
     sources: Sources,
     /// The highest verified header that a source has shown us.
     shown: Option<Arc<SignedHeader>>,
-    /// The first epoch that the anchor log lacked when it last answered.
-    anchored: Epoch,
+    /// The first epoch that the anchor log lacked when it last answered, if it has.
+    anchored: Option<Epoch>,
     keep_from: Epoch,
     /// The search for the batch that we need next, if a source has it.
     catching_up: Option<Search>,
@@ -123,7 +123,7 @@ impl Follower {
             backfill: Backfill::new(setup.without_entries),
             sources: Sources::new(&genesis, key, setup, tuning),
             shown: None,
-            anchored: Epoch(0),
+            anchored: None,
             keep_from: Epoch(0),
             catching_up: None,
             was_sure: false,
@@ -172,7 +172,8 @@ impl Follower {
 
     /// The eras before this one are over for good, since no rescue can go back to them.
     pub fn oldest_in_anchor_log(&self) -> u64 {
-        self.genesis.at(self.anchored.minus(1)).number()
+        let last = self.anchored.unwrap_or_default().minus(1);
+        self.genesis.at(last).number()
     }
 
     /// The validators of the newest era that have lately said how far they have got.
@@ -256,7 +257,7 @@ impl Follower {
             self.shown.clone_from(&news.latest);
         }
         if is_log {
-            self.anchored = end;
+            self.anchored = Some(end);
         }
         if let Some(server @ Source::Server(_)) = from {
             self.sources.hear(now.steady_ms, server, end);
@@ -427,9 +428,9 @@ impl Follower {
         }
 
         self.catch_up(now, seating);
-        self.raise_keep_from();
+        let first_wanted = self.raise_keep_from();
         if self.is_near_the_end() {
-            let (kept, sources) = (self.keep_from..self.ledger.next_epoch(), &mut self.sources);
+            let (kept, sources) = (first_wanted..self.ledger.next_epoch(), &mut self.sources);
             self.backfill
                 .advance(ms, &self.genesis, kept, sources, &mut self.out);
         }
@@ -492,12 +493,16 @@ impl Follower {
     }
 
     /// Lets go of the batches that the operator does not want, once neither a peer nor the anchor
-    /// log can need them.
-    fn raise_keep_from(&mut self) {
+    /// log can need them. Returns the first batch to fetch if it is missing. Until the log has
+    /// answered we delete nothing, but nor do we fetch again all that we had deleted.
+    fn raise_keep_from(&mut self) -> Epoch {
         let unwanted = |keep| Epoch(self.ledger.next_epoch().0.saturating_sub(keep));
         let unwanted = self.keep_epochs.map_or(Epoch(0), unwanted);
-        let unneeded = self.ledger.schedule().floor.min(self.anchored);
-        self.keep_from = self.keep_from.max(unwanted.min(unneeded));
+        let unneeded = unwanted.min(self.ledger.schedule().floor);
+        self.anchored.map_or(unneeded, |anchored| {
+            self.keep_from = self.keep_from.max(unneeded.min(anchored));
+            self.keep_from
+        })
     }
 }
 

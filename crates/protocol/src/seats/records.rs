@@ -57,16 +57,18 @@ impl SeatRecords {
         let Some(restart) = genesis.last_restart() else {
             return;
         };
-        let mut later = self.untaken.split_off(&restart.era);
-        let mut ended = Vec::from_iter(std::mem::take(&mut self.untaken).into_values().flatten());
         for terms in &restart.schedule.open {
+            // A disk may still hold parcels from before an earlier rescue, which opened the epoch
+            // afresh.
+            let opened_in = genesis.lanes_of(terms.epoch).editions().committee.number;
             let is_parcel = |it: &mut Record| {
                 matches!(it, Record::Parcel(_)) && it.epoch() == Some(terms.epoch)
             };
-            let records = later.entry(terms.era()).or_default();
-            records.splice(..0, ended.extract_if(.., is_parcel));
+            let ended = self.untaken.range_mut(opened_in..restart.era);
+            let parcels = Vec::from_iter(ended.flat_map(|(_, it)| it.extract_if(.., is_parcel)));
+            let records = self.untaken.entry(terms.era()).or_default();
+            records.splice(..0, parcels);
         }
-        self.untaken = later;
     }
 
     pub fn drop_records_before(&mut self, era: u64) {
@@ -116,7 +118,7 @@ fn end_of(genesis: &Genesis, era: u64, otherwise: u64) -> u64 {
 mod tests {
     use std::sync::Arc;
 
-    use tidemark_types::{Epoch, Schedule};
+    use tidemark_types::{Epoch, Handover, Parcel, Schedule, SignedRescue};
 
     use super::*;
     use crate::fixtures::{Network, no_signatures};
@@ -152,6 +154,30 @@ mod tests {
             .map(|(era, it)| Record::RestartState(*it).in_era(*era));
         let (genesis, mut seat_records) = (three_eras(), SeatRecords::new(wal.collect()));
         [0, 1, 2].map(|era| !seat_records.take_records(&genesis, era).is_empty())
+    }
+
+    /// Before the first rescue, the anchor log was so far behind that epoch 4 was open in era 0. The
+    /// rescued mesh opened it afresh, and a second rescue reopens it.
+    #[test]
+    fn a_second_rescue_does_not_bring_back_the_parcels_that_the_first_replaced() {
+        let network = Network::new();
+        let chain = network.batches(2);
+        let mut genesis = network.rescued_after(chain[0].header());
+        let mut last = chain[1].header().clone();
+        let editions = genesis.newest().membership.editions();
+        (last.schedule.open.iter_mut()).for_each(|terms| terms.editions = editions);
+        let (rescue, signatures) = (Rescue::after(&genesis, Some(last)), Vec::new());
+        let second = Handover::Rescue(Arc::new(SignedRescue { rescue, signatures }));
+        genesis.restore(&second).unwrap();
+
+        let parcel = |epoch| {
+            let change = |it: &mut Parcel| it.signed.header.epoch = Epoch(epoch);
+            Record::Parcel(network.edit(&network.parcel(None, &[]), change).shared())
+        };
+        let mut seat_records = SeatRecords::new(vec![parcel(3), parcel(4)]);
+        seat_records.pass_on_parcels(&genesis);
+        let records = seat_records.take_records(&genesis, 2 * Rescue::STRIDE);
+        assert_eq!(records, [parcel(3)]);
     }
 
     #[test]

@@ -64,3 +64,17 @@ fn a_validator_that_keeps_little_keeps_the_gaps_that_its_peers_still_need() {
     world.start(&[2]);
     world.assert_resumes(&[0, 1, 2]);
 }
+
+#[test]
+fn a_validator_that_restarts_while_the_anchor_log_is_down_does_not_fetch_what_it_had_deleted() {
+    let mut world = World::new();
+    world.hosts[0].keep_epochs = Some(5);
+    world.start(&[0]);
+    world.run_for(30);
+    let oldest = |world: &World| world.hosts[0].data.archive.keys().next().copied();
+    let before = oldest(&world);
+    world.http = false;
+    world.start(&[0]);
+    world.run_for(3);
+    assert_eq!(oldest(&world), before);
+}
