@@ -20,6 +20,7 @@ won, and our wrong guesses.
 | [history.md](history.md) | voting before the history is there, keeping less, and observers |
 | [readers-and-rescues.md](readers-and-rescues.md) | when a reader asks the anchor log whether a batch was replaced |
 | [eras.md](eras.md) | one floor, one follower, a rescue as a new era, and how an era ends |
+| [rescue.md](rescue.md) | the commands for a rescue, and keeping the handovers |
 | [ceremony.md](ceremony.md) | a coin key with no dealer, and how its secrets end |
 | [links.md](links.md) | delays, cuts and processes without root |
 | [baseline.md](baseline.md) | the first version that did the job, and its figures |
