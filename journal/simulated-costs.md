@@ -22,7 +22,7 @@ crates/sim/planted/run.py attack:                       # take each cure out, an
 | the disk | as in the real shell, steps go on during a sync and share the next |
 
 Liars pay for bandwidth, and have as many processors as they like. Not charged: sorting and other work that neither
-signs nor hashes, memory, and congestion control. The simulator can now also step and suspend clocks, and run a rescue.
+signs nor hashes, memory, and congestion control.
 
 A **pace run** has 25 validators on `data/world-rtt.csv`, real epochs and limits, two workers each, and about 110
 honest submissions an epoch, with a rush in the last 500 ms. A quarter of the clients do not say `sole`. The targets are

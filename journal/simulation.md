@@ -21,22 +21,30 @@ mix, leaving most kinds of trouble out so that the rest go deep:
 - **machines**: pauses, slow syncs and jobs, power lost in mid-sync or just after a send, outages of
   hundreds of epochs, and disks that are wiped, rolled back or damaged;
 - **the f**: liars, twins, and clocks that are out by years. The honest are up to 2 s apart;
+- **eras**: up to three handovers, validators that sleep through one, backups restored after one, and removed liars that go back to their era;
+- **history**: observers, operators who keep little, old batches that rot, an anchor log that is down, servers that lie, and one or two rescues.
+  A rescue may replace final batches, even a handover, and liars keep those and replay them with old positions;
 - **clients** that resend, fan out, dissent, come late and forge, against limits as low as one
   submission a parcel.
 
 Two things judge it. The lab's audit checks the five promises, including the return within two epochs.
 The watch checks what they rest on: the `Rule`s in `crates/sim/src/log.rs`.
 
-Work and bytes cost time, clocks are stepped and suspended, and the mesh is sometimes rescued: see
-[simulated-costs.md](simulated-costs.md). The figures below are from before that was so.
+Every host runs `Seats`, as a real process does, so one seed may draw all of these together. Work and bytes cost time, and clocks are stepped
+and suspended ([simulated-costs.md](simulated-costs.md)). At most f of each committee are faulty. That bound ends once the era is over, and so
+many members have noted that beside their keys that the rest are no quorum.
 
-Not simulated: the shell's own code, the bytes on disk, and the anchor log's own failures. Tests on real processes and the fuzz targets cover those.
+Not simulated: the shell's own code, the bytes on disk, and an anchor log that lies or loses its disk. Tests on real processes and the fuzz targets cover those.
 
 ## Choices
 
 - **Real signatures.** They are over half of the time. Faking them would need a switch in the product,
   and half of the liars' attacks are on signatures. On a busy machine a seed took 45 ms at n = 4, 101 ms
   at 6, 137 ms at 7 and 3.6 s at 25.
+- **One world.** Handovers once had a world of their own, with no costs, twins, pruning or rescues, and a stand-in for fetching over HTTP. Its
+  512,000 seeds all passed, while four faults lay where those things meet. A seed now costs about twice as much as one without handovers did.
+- **Rare combinations are dealt on purpose.** Left to chance, 4,000 seeds found neither a revived era nor a skip past the floor. Each takes four or five
+  things at once, so a few seeds in a hundred are given all of them, at random times.
 - **Judge the slip, not only the broken promise.** A stripped batch taken from one peer needed 1,684
   seeds to end in a submission listed twice, and 20 once the watch looked at the archive itself.
   Likewise the watch counts every quorum that liars *could* complete from honest signatures.
@@ -57,7 +65,7 @@ Of seeds 0 to 2,999, which every test run includes, this many reached each. The 
 
 ## A million seeds
 
-The [latest run](#the-latest-million-31-seeds-fail) has failures that are still open. Before it, we ran seeds 0 to 999,999 five times:
+Before there were eras, we ran seeds 0 to 999,999 five times:
 500,000 at n = 4, 250,000 at 6, 249,000 at 7 and 1,000 at 25.
 
 | commit | failed | why |
@@ -80,51 +88,33 @@ and this many of its runs reached each path:
 | the favourite skipped | 416,391 | a gap | 107,675 |
 | a digest sealed alone | 377,958 | forgetting | 162,765 |
 
-## The latest million: 31 seeds fail
+## The 31 seeds that failed
 
-We ran seeds 0 to 999,999 again at `6079e41`. By then the simulator also had costs, rescues, amendments and operators who keep
-few batches. **31 seeds failed, and none of these faults has been mended.** All concern progress, which is promise 5, or the audit
-itself. No run had rival batches, a broken receipt or a wrong result. The million made 32,683,283 receipts and 8,214,921 batches.
+At `6079e41`, 31 of a million seeds failed. All concerned progress, which is promise 5, or the audit itself.
 
-With `--handovers`, 512,000 seeds ran and none failed: all from 0 to 423,999, and 88,000 of those up to 779,999. They made 859,581 handovers.
+| what happened | seeds | cause | cure |
+|---|---|---|---|
+| after a long outage, the mesh stalled | 10 | a validator pruned a batch that its peers still needed | [one floor](eras.md) for pruning and skipping |
+| after a rescue, one validator never caught up | 9 | too few peers had a batch to take it, and too few lacked it to skip it | a rescue begins a new era |
+| an amendment was never applied | 2 | not found, but peers answered `NoBatches`, as in the rows above | |
+| receipts resumed up to 0.9 s late | 9 | one liar's key filled a lane's four beats an epoch, and the desk packed in order of arrival | it packs first for those with least in the lane |
+| the audit misjudged a receipt | 1 | a quorum was lost in the millisecond of the ack | the audit allows for that millisecond |
 
-Seeds shift when the protocol changes, so replay them at that commit:
+We had guessed that the late receipts came from lanes that the storm had used up, and then that the beat had grown too long. It was neither. Seven of those nine
+seeds, and the audit's, still failed just before their cures, and passed with them. The first three rows cannot be replayed, since that code is gone.
 
-```
-git checkout 6079e41
-cargo run --release -p tidemark-sim -- --trace 86737 --validators 4
-```
-
-| what happens | seeds, with 4 validators unless a number follows in brackets |
-|---|---|
-| 1. after a long outage, the mesh stalls for good | 86737, 168748, 397205, 590082 (6), 614824, 988202 (6) |
-| the same, but it resumes after 17 to 27 s, where 12 are allowed | 296212, 815788, 854829, 894677 |
-| 2. after a rescue, one validator never catches up | 149945, 240013, 304492, 532584, 581825, 627103 (7), 741797, 908753, 940976 |
-| 3. receipts resume up to 0.9 s too late | 62995 (7), 265239 (7), 337857, 538733, 611336, 738677, 862945, 944880, 966417 |
-| 4. an amendment is never applied | 98392, 837089 |
-| 5. the audit misjudges a receipt | 127570 (6) |
-
-The causes below come from reading one or two traces of each kind. We grouped the other seeds by their scenarios and symptoms,
-and no fix has confirmed any of it.
-
-1. **A validator prunes a batch that its peers still need.** In seed 86737 the whole mesh is down for 11 epochs. When it returns,
-   validator 0 and the liar finish all the missed batches at once. Validator 0 keeps only a few batches, so it at once drops
-   batch 2, which the other two lack. They ask for it: validator 0 answers `NoBatches`, and the liar is no help. `CatchUp`
-   skips a batch only if f + 1 peers say that they lack it, so they ask for ever, and no quorum is left. This needs an outage
-   longer than an honest operator's `keep_epochs`, and a faulty validator. The simulator keeps 3 to 6 batches, and a real validator
-   at least 20, or all by default. A likely cure is to prune a batch only once a quorum is past it.
-2. **After a rescue, a batch can be neither taken nor skipped.** `CatchUp::drop_unconfirmed` takes such a batch only from f + 1
-   peers. In seed 149945, validator 3 misses batch 0. One honest peer sends it, the other has pruned it, and the faulty one never
-   answers. That is too few to take the batch, and too few to skip it. The rest of the mesh goes on. The cure for 1 would not be
-   enough, since a quorum is past that batch.
-3. **Not found.** All nine have a liar, and the same one of the simulator's sets of tiny limits (`limits: 13`). After the healing,
-   requests wait through a cutoff or two before they get receipts. Perhaps the lanes were used up during the storm.
-4. **Not found.** Seed 98392 has an outage of the whole mesh, and 837089 a rescue. Peers answer `NoBatches` in both, so they may
-   be cases of 1 and 2.
-5. **This one is the audit's fault.** A validator acks a submission and then loses power, in the same millisecond in which the
-   submission was first sent. The audit counts that whole millisecond as one without a quorum.
+The two epochs in which a mesh must resume begin one epoch after a rescue, since it waits that long for the parcels that survived.
 
 ## Planted bugs
+
+These take out the cures of the faults around eras. Each was caught both by a scripted test in `crates/sim/tests/sim/eras.rs` and by the random seeds.
+
+| planted bug | first seed | what was seen |
+|---|---|---|
+| only the data folder remembers that an era is over | 596 | a validator with a lost disk seals a second digest in the finished era |
+| a validator skips past the floor | 1016 | the mesh stays stopped |
+| a position from an earlier era still verifies | 0 | a validator that has lost nothing sits out |
+| a validator says that it has recovered, and sits out in the next era | 2043 | the same |
 
 `crates/sim/planted/bugs.toml` had 40 at `173b7fe`. We ran 38 of them there or just before, and each was caught. Time ran out for
 "a first-round 0 counts only for those who may cast one" and "the favourite's batch is signed on a guess". The unrelayed BVALs were noticed only
