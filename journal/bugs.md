@@ -348,3 +348,7 @@ What was wrong, how it was found, and what changed.
   `a_validator_that_restarts_while_the_anchor_log_is_down_does_not_fetch_what_it_had_deleted`.
 - **A second rescue could bring back parcels that the first had replaced** (by reading, never released), which nobody else could verify:
   `a_second_rescue_does_not_bring_back_the_parcels_that_the_first_replaced`.
+- **`rescue submit` said that a second rescue had happened when it had not** (an outside review, never released), if one operator's file was left over from the first. Any file of a
+  rescue that the log held counted as success: `a_file_from_the_first_rescue_does_not_pass_for_the_second`.
+- **`rescue sign` signed a rescue into an era that its key folder said was over** (the same review), if the data folder and the anchor log were both lost, and even advised the lower
+  `--number`. Only the data folder was consulted: `nobody_signs_a_rescue_into_an_era_that_their_key_folder_says_is_over`.

@@ -31,11 +31,11 @@ pub async fn sign_rescue(config: &Config, number: u64) -> Result<SignedRescue> {
     anchor_surplus(&log, &history).await?;
 
     let (eras, rescue) = draft_rescue(&log, &genesis).await?;
-    check_number(number, &eras)?;
     ensure!(
-        history.genesis().newest().number() < rescue.era,
+        history.genesis().newest().number() < rescue.era && key_folder.ended_before() <= rescue.era,
         "this validator knows of a rescue that the anchor log lacks: refill the log first"
     );
+    check_number(number, &eras)?;
     let is_member = |era: &Arc<Era>| era.membership.validator_with(&key.public()).is_some();
     let oldest = eras.at(rescue.first_epoch()).number();
     ensure!(

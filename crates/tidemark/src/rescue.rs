@@ -101,7 +101,10 @@ impl Submit {
             let mut handovers = eras.handovers_after(0);
             handovers.any(|it| matches!(it, Handover::Rescue(it) if it.rescue == *rescue))
         };
-        let rescue = match copies.iter().find(|copy| is_taken(&copy.rescue)) {
+        // A file that is left over from an earlier rescue says nothing of this one.
+        let newest = copies.iter().map(|copy| copy.rescue.era).max();
+        let mut of_this_one = copies.iter().filter(|it| Some(it.rescue.era) == newest);
+        let rescue = match of_this_one.find(|copy| is_taken(&copy.rescue)) {
             Some(copy) => copy.rescue.clone(),
             None => {
                 let signed = self.gather(&eras, due, copies)?;

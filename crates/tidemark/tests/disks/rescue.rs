@@ -73,6 +73,41 @@ async fn the_commands_say_whose_signatures_are_missing_or_stale_and_turn_away_a_
 }
 
 #[tokio::test]
+async fn a_file_from_the_first_rescue_does_not_pass_for_the_second() {
+    let rig = after_a_rescue().await;
+    let sign = |node| assert_succeeds(rig.sign_rescue(node, &SECOND));
+    let [others @ .., last] = VALIDATORS;
+    others.into_iter().chain(others).for_each(sign);
+    let stale = format!("{}. Their operators", rig.rescue_file(last).display());
+    assert_fails_saying(rig.submit_rescue(&VALIDATORS, &[]), &stale);
+}
+
+#[tokio::test]
+async fn nobody_signs_a_rescue_into_an_era_that_their_key_folder_says_is_over() {
+    let rig = after_a_rescue().await;
+    assert_succeeds(rig.sign_rescue(VALIDATORS[0], &SECOND));
+    rig.wipe(&[VALIDATORS[0], Node::Anchor]);
+    rig.resume_anchor().await;
+    for flags in [&SECOND[..1], &SECOND] {
+        let signed = rig.sign_rescue(VALIDATORS[0], flags);
+        assert_fails_saying(signed, "refill the log first");
+    }
+}
+
+const SECOND: [&str; 3] = ["--accept-the-risk", "--number", "2"];
+
+/// A mesh that has been rescued once and has gone on, and whose validators are stopped again.
+async fn after_a_rescue() -> Rig {
+    let rig = Rig::start().await;
+    rig.mesh.kill(&VALIDATORS);
+    rig.rescue(&VALIDATORS);
+    rig.resume(&VALIDATORS).await;
+    rig.save().await;
+    rig.mesh.kill(&VALIDATORS);
+    rig
+}
+
+#[tokio::test]
 async fn with_every_disk_lost_a_rescue_gives_up_old_entries_only_when_told_to() {
     let rig = Rig::start().await;
     let listed = rig.listing(&rig.save().await).await;
