@@ -42,7 +42,7 @@ class Clients:
 
     async def run(self) -> None:
         ballots = cycle(BALLOTS)
-        for epoch in count(self.genesis.epoch_at(time.time()) + 1):
+        for epoch in count(max(0, self.genesis.epoch_at(time.time()) + 1)):
             await self.until(epoch - 0.1)
             if self.finished:
                 return

@@ -13,6 +13,8 @@ import eras
 import liveness
 import observers
 import pace
+import replaced
+import rescue
 import safety
 from encoding import Json, encode
 from facts import Facts
@@ -595,3 +597,76 @@ def failed_audits(facts: Facts) -> Doctored:
 @against(eras.the_growth_met_every_case)
 def idle_growth(facts: Facts) -> Doctored:
     return DOCTORS[liveness.the_run_met_every_case](facts)
+
+
+def replaced_line(facts: Facts) -> Exchange:
+    """A replaced batch, in the stream of the validator that slept through the rescue."""
+    shown = (each.exchange for each in replaced.of_rescue(facts).replaced)
+    return first(e for e in shown if e.route == "stream" and e.server == rescue.SLEEPER)
+
+
+@against(replaced.the_rescue_keeps_what_it_can)
+def wasteful_rescues(facts: Facts) -> Doctored:
+    yield "a signer's batch replaced", swap(facts, replaced_line(facts), server=rescue.SURVIVOR)
+    last = facts.anchored[replaced.of_rescue(facts).first - 1]
+    yield "another last batch", edit(facts, last, "batch.header.previous", other)
+
+
+@against(replaced.replaced_batches_were_final)
+def unsound_replaced_batches(facts: Facts) -> Doctored:
+    old = replaced_line(facts)
+    yield "a wrong label", edit(facts, old, "hash", other)
+    new = facts.anchored[max(facts.anchored)].body["batch"]
+    yield "both histories in a reply", swap(facts, old, body=old.body | {"batches": [new]})
+    early = [p._replace(done=0) if p.what == rescue.LOSS else p for p in facts.record.phases]
+    yield "a batch with too few disks", replace(facts.record, phases=early)
+
+
+@against(replaced.replaced_batches_are_dropped)
+def lingering_batches(facts: Facts) -> Doctored:
+    old, first_epoch = replaced_line(facts), replaced.of_rescue(facts).first
+    yield "shown to the end", swap(facts, old, answered=facts.end)
+    new = first(s.exchange for s in facts.sightings if s.epoch >= first_epoch)
+    yield "shown after a later one", swap(facts, new, server=old.server, answered=old.answered - 1)
+
+
+@against(replaced.receipts_are_honoured_if_they_survive)
+def lost_survivors(facts: Facts) -> Doctored:
+    yield from DOCTORS[safety.receipts_are_honoured](facts)
+    for what, answer in {
+        "the survivor's parcel dropped": first(
+            replaced.kept_by_the_survivor(replaced.of_rescue(facts))
+        ),
+        "an entry dropped after the rescue": facts.receipts[-1],
+    }.items():
+        epoch, claim = facts.listings[answer.claim][-1][0], answer.claim._asdict()
+        page = first(e for e in facts.replies("entries") if e.subject[0] == epoch)
+        others = [each for each in page.body["entries"] if each["claim"] != claim]
+        yield what, swap(facts, page, body=page.body | {"entries": others})
+
+
+@against(replaced.only_a_rescue_lists_a_claim_again)
+def duplicates_beside_a_rescue(facts: Facts) -> Doctored:
+    return DOCTORS[safety.listed_at_most_once](facts)
+
+
+@against(replaced.only_replaced_or_old_batches_go)
+def batches_deleted_too_soon(facts: Facts) -> Doctored:
+    gone = {"status": 410, "body": {"code": "not_kept"}}
+    reads = facts.replies("binary")
+    fresh = first(e for e in reversed(reads) if e.server == rescue.SLEEPER)
+    yield "a new batch deleted", swap(facts, fresh, subject=[fresh.subject[0] - 2], **gone)
+    old = first(e for e in reads if e.server == rescue.SURVIVOR)
+    yield "deleted where all is kept", swap(facts, old, **gone)
+
+
+@against(replaced.all_that_is_kept_is_served)
+def holes_after_a_rescue(facts: Facts) -> Doctored:
+    yield from DOCTORS[liveness.all_history_is_served](facts)
+    yield "an empty observer", keep(facts, lambda exchange: exchange.server != FULL_OBSERVER)
+
+
+@against(replaced.the_rescue_met_every_case)
+def harmless_rescues(facts: Facts) -> Doctored:
+    yield "nothing replaced", keep(facts, lambda e: e.server != rescue.SLEEPER)
+    yield "nothing deleted", keep(facts, lambda e: e.status != 410)

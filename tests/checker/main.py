@@ -9,6 +9,7 @@ import shutil
 import sys
 import tempfile
 import time
+from itertools import cycle
 from pathlib import Path
 
 from aiohttp import ClientSession, TCPConnector
@@ -19,6 +20,8 @@ import eras
 import liveness
 import observers
 import pace
+import replaced
+import rescue
 import safety
 import vectors
 from clients import Clients
@@ -61,6 +64,11 @@ def options() -> argparse.Namespace:
         "--growth",
         action="store_true",
         help="in place of the usual faults, grow from 4 validators to 25 and replace them all",
+    )
+    parser.add_argument(
+        "--rescue",
+        action="store_true",
+        help="in place of the usual faults, lose five of 7 disks and rescue the mesh",
     )
     return parser.parse_args()
 
@@ -114,7 +122,25 @@ async def observe_growth(mesh: Operators) -> None:
             task.cancel()
 
 
-async def read_back(readers: Readers) -> None:
+async def observe_rescue(mesh: rescue.Rescuers) -> None:
+    async with session() as http, asyncio.TaskGroup() as tasks:
+        readers = Readers(mesh, http, tasks)
+        scene, clients = rescue.Rescue(readers), Followers(readers)
+        await scene.begin()
+        chores = [readers.poll(), readers.offer_forgeries(), readers.await_outcomes()]
+        for work in [*chores, clients.run()]:
+            readers.meanwhile(work)
+        mesh.start_load("load", mesh.load)
+        await scene.lose_disks_and_rescue()
+        await asyncio.gather(clients.finish(), scene.go_on())
+        await read_back(readers, keepers=[rescue.SURVIVOR, rescue.RESTORED])
+        await asyncio.gather(*map(scene.read_all, rescue.OBSERVERS))
+        for task in readers.pending:
+            task.cancel()
+
+
+async def read_back(readers: Readers, keepers: list[int] | None = None) -> None:
+    """Only the `keepers` are asked for entries, if some validators delete old batches."""
     mesh, genesis = readers.mesh, readers.mesh.genesis
     honest = [validator for validator in mesh.validators if validator not in mesh.liars]
     # No receipt's deadline is past the next epoch, and each batch has two more in which to come.
@@ -124,8 +150,8 @@ async def read_back(readers: Readers) -> None:
     async with mesh.change("read everything back"):
         epochs = readers.due[ANCHOR]
     await asyncio.sleep(genesis.length)  # a validator may be behind the first to anchor
-    for epoch in range(epochs):
-        await readers.entries(honest[epoch % len(honest)], epoch)
+    for epoch, keeper in zip(range(epochs), cycle(keepers or honest)):
+        await readers.entries(keeper, epoch)
     await asyncio.gather(*(readers.history(server, epochs) for server in [ANCHOR, *honest]))
     await asyncio.gather(*(readers.get("evidence", validator) for validator in honest))
     await readers.get("rivals", ANCHOR)
@@ -134,12 +160,15 @@ async def read_back(readers: Readers) -> None:
 def make_record(arguments: argparse.Namespace, folder: Path) -> Record:
     program = Path(os.environ["TIDEMARK"]).resolve()
     size, load, seed = arguments.validators, arguments.load, arguments.seed
-    sizes = "4 to 25" if arguments.growth else size
+    sizes = "4 to 25" if arguments.growth else "4 to 7" if arguments.rescue else size
     print(f"{sizes} validators, {load} of quarry, seed {seed}, on {CORES} cores, in {folder}")
     mesh: Mesh
     if arguments.growth:
         mesh = Operators(program, folder, OPERATORS, arguments.epoch_ms, load, seed)
         run = observe_growth(mesh)
+    elif arguments.rescue:
+        mesh = rescue.Rescuers(program, folder, rescue.SIZE, rescue.EPOCH_MS, load, seed)
+        run = observe_rescue(mesh)
     else:
         mesh = Mesh(program, folder, size, arguments.epoch_ms, load, arguments.overload, seed)
         run = observe(mesh, arguments.rounds, arguments.thorough)
@@ -151,8 +180,15 @@ def make_record(arguments: argparse.Namespace, folder: Path) -> Record:
     return mesh.record
 
 
-def judge(record: Record, growth: bool) -> bool:
-    facts = eras.EraFacts(record) if growth else Facts(record)
+def judge(record: Record, arguments: argparse.Namespace) -> bool:
+    facts: Facts
+    if arguments.growth:
+        facts, checks = eras.EraFacts(record), eras.CHECKS
+    elif arguments.rescue:
+        facts, checks = replaced.RescueFacts(record), replaced.CHECKS
+    else:
+        overloaded = any(phase.overloaded for phase in record.phases)
+        facts, checks = Facts(record), CHECKS + (pace.OVERLOAD_CHECKS if overloaded else [])
     print(f"\n{len(record.exchanges)} exchanges:", end=" ")
     print(", ".join(f"{count} {case}" for case, count in sorted(liveness.seen(facts).items())))
     for what, waits in {
@@ -165,8 +201,6 @@ def judge(record: Record, growth: bool) -> bool:
             f"longest wait for {what}: {max((wait for wait, _ in waits(facts)), default=0):.2f} s"
         )
     print(*pace.figures(facts), sep="\n")
-    overloaded = any(phase.overloaded for phase in record.phases)
-    checks = eras.CHECKS if growth else CHECKS + (pace.OVERLOAD_CHECKS if overloaded else [])
     sound = True
     for check in checks:
         found = list(check(facts))
@@ -182,11 +216,11 @@ def main() -> None:
     vectors.check()
     gc.disable()  # the record only grows, and a collection would stall the clients' stopwatches
     if arguments.recheck:
-        sys.exit(not judge(Record.load(arguments.recheck / "record.json.gz"), arguments.growth))
+        sys.exit(not judge(Record.load(arguments.recheck / "record.json.gz"), arguments))
     # Only named here: `tidemark layout` refuses a folder that exists.
     scratch = Path(tempfile.gettempdir(), f"tidemark-checker-{secrets.token_hex(4)}")
     folder = (arguments.out or scratch).resolve()
-    if not judge(make_record(arguments, folder), arguments.growth):
+    if not judge(make_record(arguments, folder), arguments):
         sys.exit(f"FAILED. The record and the logs are in {folder}")
     if not arguments.out:
         shutil.rmtree(folder)

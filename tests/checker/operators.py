@@ -41,7 +41,7 @@ class Operators(Mesh):
     ) -> None:
         """`size` counts all who will ever run a validator. They reach each other with no relay."""
         self.prepare(program, folder, size, load, overload=0, seed=seed)
-        self.port = free_ports(2 * size + 1)
+        self.port = free_ports(2 * size + 5) + 4  # the observers listen below the anchor log
         self.validators = FOUNDERS
         self.found(epoch_ms)
 
@@ -120,12 +120,17 @@ class Operators(Mesh):
     def peer_address(self, server: int) -> str:
         return f"127.0.0.1:{self.port + 2 * server + 1}"
 
+    def settings(self, server: int) -> list[str]:
+        """Any lines that this operator adds to the usual `validator.toml`."""
+        return []
+
     def configure(self, server: int, founders: list[int]) -> None:
         lines = [
             f'peer_listen = "{self.peer_address(server)}"',
             f'api_listen = "{self.url(server).removeprefix("http://")}"',
             f'anchor = "{self.url(ANCHOR)}"',
             "threads = 1",
+            *self.settings(server),
             *([] if server in FOUNDERS else ["newcomer = true", 'directory = "mesh.json"']),
             "[peers]",
             *(f'{name(founder)} = "{self.peer_address(founder)}"' for founder in founders),

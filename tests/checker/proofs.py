@@ -10,6 +10,7 @@ import ed25519
 from encoding import Json, decode, encode, require
 
 PAGE = 16
+RESCUE_STRIDE = 1_000_000
 
 
 class Claim(NamedTuple):
@@ -92,6 +93,7 @@ class Era:
         self.keys = [bytes.fromhex(member["key"]) for member in members]
         self.faults = (len(self.keys) - 1) // 3
         self.quorum = len(self.keys) - self.faults
+        self.reopened: list[int] = []  # by the rescue that began it
 
     def message(self, name: str, value: bytes) -> bytes:
         tag = f"tidemark/v1/{name}".encode()
@@ -135,6 +137,27 @@ class Genesis:
     def era_of(self, epoch: int) -> Era:
         return next(era for era in reversed(self.eras) if era.first_epoch <= epoch)
 
+    def lanes_of(self, epoch: int) -> Era:
+        """The era in which an epoch's acks are signed, which is the one that first opened it."""
+        return next(
+            e for e in reversed(self.eras) if e.first_epoch <= epoch and epoch not in e.reopened
+        )
+
+    def rescue(self, signed: Json) -> None:
+        """Follows a network's first rescue, if it comes after the newest era's first batch."""
+        rescue, old = signed["rescue"], self.eras[-1]
+        require(rescue["previous"] == old.hash.hex(), "a rescue is not of the newest era")
+        require(rescue["era"] == RESCUE_STRIDE, "a rescue has the wrong number")
+        its_hash = hashed("rescue-hash", encode("Rescue", rescue))
+        approvals = {bytes.fromhex(each["key"]): each["signature"] for each in signed["signatures"]}
+        require(len(approvals) >= old.quorum, "too few signatures")
+        for key, signature in approvals.items():
+            old.signed(self.message("rescue", its_hash), old.keys.index(key), signature)
+        era_hash = hashed("rescued-era", its_hash + encode("u64", 0))
+        era = Era(rescue["last"]["epoch"] + 1, era_hash, [{"key": key.hex()} for key in old.keys])
+        era.reopened = [terms["epoch"] for terms in rescue["last"]["schedule"]["open"]]
+        self.eras.append(era)
+
     def follow(self, handover: Json) -> None:
         """Learns the next era from the signed header that announces it."""
         header = self.final(handover)
@@ -164,7 +187,7 @@ class Genesis:
             header = receipt["parcel"]["header"]
             value = encode("Submission", receipt["submission"])
             prove(value, receipt["index"], header["count"], receipt["path"], header["root"])
-            acks, era = receipt["parcel"]["acks"], self.era_of(header["epoch"])
+            acks, era = receipt["parcel"]["acks"], self.lanes_of(header["epoch"])
             checkers = set(acks["checkers"])
             require(checkers <= set(acks["signers"]), "a checker is not a signer")
             require(len(checkers) > era.faults, "too few checkers")
@@ -199,7 +222,7 @@ class Genesis:
         first, second = evidence["first"]["header"], evidence["second"]["header"]
         same_place = all(first[field] == second[field] for field in ("epoch", "lane", "height"))
         require(same_place and first != second, "the headers are no fork")
-        era = self.era_of(first["epoch"])
+        era = self.lanes_of(first["epoch"])
         for side in (evidence["first"], evidence["second"]):
             era.signed(era.ack(side["header"]), first["lane"], side["signature"])
         return int(first["lane"])

@@ -31,6 +31,7 @@ ROUTES = {
     "metrics": "/metrics",
     "evidence": "/v1/evidence",
     "rivals": "/v1/rivals",
+    "handovers": "/v1/handovers",
 }
 
 
