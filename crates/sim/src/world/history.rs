@@ -148,7 +148,15 @@ impl World<'_> {
             held.any(|batch| !batch.is_hollow())
         };
         self.followers().iter().find_map(|id| {
-            let missing = self.hosts[id.index()].disk.missing().into_iter();
+            let Host {
+                disk, keep_epochs, ..
+            } = &self.hosts[id.index()];
+            let first = keep_epochs.map_or(0, |keep| disk.next_epoch().0.saturating_sub(keep));
+            let missing = disk
+                .missing()
+                .into_iter()
+                .map(|gap| gap.start.max(first)..gap.end);
+            let missing = missing.filter(|gap| !gap.is_empty());
             let ends = missing.flat_map(|gap| [gap.start, gap.end - 1]);
             Some((id, ends.map(Epoch).find(is_held)?))
         })
