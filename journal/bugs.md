@@ -352,3 +352,5 @@ What was wrong, how it was found, and what changed.
   rescue that the log held counted as success: `a_file_from_the_first_rescue_does_not_pass_for_the_second`.
 - **`rescue sign` signed a rescue into an era that its key folder said was over** (the same review), if the data folder and the anchor log were both lost, and even advised the lower
   `--number`. Only the data folder was consulted: `nobody_signs_a_rescue_into_an_era_that_their_key_folder_says_is_over`.
+  two runs of six. It now asks all servers at once, and its peers introduce themselves: twelve such runs took under 0.5 s. The review kept no script, so this may not be the stall that it
+  saw: 59 runs with other liars and outages showed none over 3 s.
