@@ -214,7 +214,9 @@ impl Watch {
                     }
                 }
                 Message::BatchSignatures(signatures) => {
-                    let epochs = (disk.next_epoch().0..).map(Epoch);
+                    // After a rescue a seat may sign before it has fetched the earlier batches.
+                    let first = disk.next_epoch().max(self.genesis.era().first_epoch);
+                    let epochs = (first.0..).map(Epoch);
                     for (epoch, (hash, _)) in epochs.zip(signatures.iter()) {
                         self.quorums.signed(id, epoch, *hash);
                     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_protocol::{Event, Mark, Phase, ProcessStatus};
-use tidemark_types::{ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
 
 use super::World;
 use super::era::SimEra;
@@ -24,6 +24,8 @@ pub(super) struct EraAmnesia {
     /// For each that has yet to recover, how many batches must be agreed before every epoch that
     /// was open on its lost disk is over.
     reach: BTreeMap<ValidatorId, u64>,
+    /// For each that has recovered, the first batch that it lacked when it said so.
+    recovered_before: BTreeMap<ValidatorId, Epoch>,
 }
 
 impl EraAmnesia {
@@ -153,7 +155,12 @@ impl World<'_> {
             {
                 "recovers, though it has lost nothing since it last said that it votes"
             }
-            Event::Mark(Mark::Forgot) => return amnesia.unaware.remove(id),
+            // It may have said that it votes before a late witness showed it the loss.
+            Event::Mark(Mark::Forgot) => {
+                amnesia.unaware.remove(id);
+                self.forgetful.insert(id);
+                return;
+            }
             // The `Forgot` mark may be lost in a crash, so this phase also counts as noticing.
             Event::Phase(Phase::Recovering) if amnesia.warned.contains(id) => {
                 return amnesia.unaware.remove(id);
@@ -191,14 +198,29 @@ impl World<'_> {
         let disk = &self.hosts[id.index()].disk;
         let next_era = disk.genesis.eras().iter().find(|it| it.number() > number);
         let (agreements, end) = (disk.agreements(), next_era.map(|it| it.agreements_before));
+        let next_epoch = disk.next_epoch();
         let era = self.era_mut(number);
-        if !era.amnesia.unaware.contains(id)
-            && let Some(reach) = era.amnesia.reach.remove(&id)
-            && era.trusts(id)
-            && agreements < reach.min(end.unwrap_or(reach))
-        {
+        if era.amnesia.unaware.contains(id) {
+            return;
+        }
+        let Some(reach) = era.amnesia.reach.remove(&id) else {
+            return;
+        };
+        era.amnesia.recovered_before.insert(id, next_epoch);
+        if era.trusts(id) && agreements < reach.min(end.unwrap_or(reach)) {
             let evidence = format_args!("v{id} serves in an epoch of era {number} that it forgot");
             self.log.fail(Rule::Recovery, evidence);
         }
+    }
+
+    /// A rescue replaces the batches from `first` on. Whoever sat out in those has to do it again,
+    /// unless it signed the rescue: its disk cannot show that it never acted in the rescue's era.
+    pub(super) fn undo_recoveries(&mut self, first: Epoch, signers: ValidatorSet) {
+        for era in self.eras.values_mut() {
+            let recovered = &mut era.amnesia.recovered_before;
+            let undone = recovered.extract_if(.., |_, next| *next > first);
+            self.forgetful = self.forgetful | undone.map(|(id, _)| id).collect();
+        }
+        self.forgetful = self.forgetful - signers;
     }
 }

@@ -52,7 +52,7 @@ impl World<'_> {
         self.record.reports.retain(stands);
         self.clients
             .forgive(first, &self.surviving_parcels(signers));
-        self.forgetful = self.forgetful - signers;
+        self.undo_recoveries(first, signers);
 
         for host in &mut self.hosts {
             if let Role::Liar(_) = self.scenario.roles[host.id.index()] {
