@@ -12,9 +12,10 @@ use tidemark_types::{
 };
 
 use crate::check::{self, Checked, Task, Track};
-use crate::follower::{OldBatch, Source};
+use crate::old_batch::OldBatch;
 use crate::overspending::Overspending;
 use crate::proposal::{Judged, UnjudgedAmendment};
+use crate::query::Source;
 use crate::reduce::{Merge, Reduction, SortedClaims};
 use crate::subset::ChosenSubset;
 

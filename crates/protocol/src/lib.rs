@@ -50,10 +50,12 @@ mod lane;
 mod ledger;
 mod machine;
 mod message;
+mod old_batch;
 mod overspending;
 mod peers;
 mod position;
 mod proposal;
+mod query;
 mod record;
 mod recovery;
 mod reduce;
@@ -64,7 +66,6 @@ mod validator;
 pub use context::Tuning;
 pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};
-pub use follower::{HistorySetup, OldBatch, Query, Server};
 pub use job::{Done, Job};
 pub use machine::{
     Disk, Envelope, Erasure, Input, Machine, MachinePeerStatus, MachineStatus, Now, Output, Reply,
@@ -73,8 +74,10 @@ pub use machine::{
 pub use message::{
     Channel, Cursor, Echo, Heartbeat, Holding, Message, Packet, Ping, Pull, Push, Recalled,
 };
+pub use old_batch::OldBatch;
 pub use position::{Archived, Position, RestartState, SignedPosition};
 pub use proposal::Proposal;
+pub use query::{HistorySetup, Query, Server};
 pub use record::Record;
 pub use seats::{MakeSeat, ProcessSetup, ProcessStatus, SeatObstacle, Seats, ShellInput, VERSION};
 pub use validator::{Setup, Validator};

@@ -15,8 +15,10 @@ use std::ops::Range;
 
 use tidemark_types::{Epoch, Genesis, ValidatorId, ValidatorSet};
 
-use super::sources::{Search, Source, Sources};
-use super::{Findings, OldBatch};
+use super::exchange::Findings;
+use super::sources::{Search, Sources};
+use crate::OldBatch;
+use crate::query::Source;
 
 /// How many pieces are fetched at a time.
 const AT_ONCE: usize = 4;

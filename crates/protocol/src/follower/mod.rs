@@ -13,8 +13,7 @@
 //! `docs/protocol.md` shows why a batch that is needed can always be had.
 
 mod backfill;
-mod old_batch;
-mod query;
+mod exchange;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -24,17 +23,16 @@ use std::sync::Arc;
 
 use tidemark_types::{
     AmendmentKind, AmendmentLog, Edition, Epoch, FinalBatch, Genesis, Handover, Invalid,
-    MissingAmendments, News, PublicKey, SignedHeader, Teller, ValidatorId, ValidatorSet,
+    MissingAmendments, News, PublicKey, SignedHeader, Teller, ValidatorSet,
 };
 
 use self::backfill::Backfill;
-pub use self::old_batch::OldBatch;
-pub use self::query::{HistorySetup, Query, Server};
-pub(crate) use self::sources::Source;
+pub(crate) use self::exchange::{Findings, Seating};
 use self::sources::{Search, Sources};
 use crate::job::{Job, Work};
 use crate::ledger::Ledger;
-use crate::{Mark, Now, Serve, Tuning};
+use crate::query::{HistorySetup, Query, Source};
+use crate::{Mark, Now, OldBatch, Serve, Tuning};
 
 /// A process that is up to this many epochs below the floor fetches them in order, so that its
 /// archive has no hole. One that is further behind skips.
@@ -71,36 +69,6 @@ struct Timers {
     poll: u64,
     amendments: u64,
     introductions: u64,
-}
-
-/// What the follower has decided, for the process to carry out.
-#[derive(Default)]
-pub(crate) struct Findings {
-    /// New links of the chain, which go to the disk and to every seat.
-    pub handovers: Vec<Handover>,
-    pub batches: Vec<Arc<FinalBatch>>,
-    pub old_batches: Vec<Vec<OldBatch>>,
-    /// The requests for batches that the seats should send: the era, the peer and the first epoch.
-    pub asks: Vec<(u64, ValidatorId, Epoch)>,
-    pub queries: Vec<(Server, Query)>,
-    pub introductions: Vec<(u64, ValidatorId)>,
-    /// The peers that sent something false, with their eras.
-    pub blamed: Vec<(u64, ValidatorId)>,
-    pub jobs: Vec<Job>,
-    pub marks: Vec<Mark>,
-}
-
-/// How the process's seats are doing.
-pub(crate) struct Seating {
-    /// The peers of each seat, by era.
-    pub peers: Vec<(u64, ValidatorSet)>,
-    /// Whether a seat in the next epoch's era is voting with a quorum. If not, peers cannot be
-    /// relied on: their era may have ended while we were away.
-    pub is_voting: bool,
-    /// Whether a seat has lost its disk. It counts among the f until it votes, so it skips at once.
-    pub is_recovering: bool,
-    /// How long a quorum of peers may take to answer.
-    pub patience_ms: u64,
 }
 
 impl Follower {

@@ -9,24 +9,14 @@ use std::sync::Arc;
 
 use tidemark_types::{Epoch, Era, Genesis, Member, PublicKey, ValidatorId, ValidatorSet};
 
-use super::{Findings, HistorySetup, Query, Seating, Server};
+use super::exchange::{Findings, Seating};
 use crate::Tuning;
+use crate::query::{HistorySetup, Query, Server, Source};
 
 /// After this many waves in a row, a search's wait stops doubling.
 const MOST_DOUBLINGS: u32 = 2;
 /// How many unanswered requests are remembered for one source.
 const MOST_OWED: u8 = 8;
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Source {
-    /// A peer of our seat in this era.
-    Peer(u64, ValidatorId),
-    Server(Server),
-}
-
-impl Source {
-    pub const LOG: Self = Self::Server(Server::Log);
-}
 
 pub(super) struct Sources {
     all: BTreeMap<Source, SourceState>,

@@ -29,8 +29,9 @@ use tidemark_types::{
 use self::records::SeatRecords;
 use self::relay::{Relay, Relayed};
 pub use self::setup::{ProcessSetup, SeatObstacle, VERSION};
-use crate::follower::{Follower, Seating, Source};
+use crate::follower::{Follower, Seating};
 use crate::job::JobResult;
+use crate::query::Source;
 use crate::{
     Done, Erasure, Event, Input, Machine, MachineStatus, Message, Now, Output, Packet, Phase,
     Record, Reply, Request, Server, Setup, Step, Unsynced, Writes,

@@ -1,6 +1,6 @@
-//! The follower's settings, and the questions that it has the shell ask over HTTP.
+//! The follower's settings, its sources, and the questions that it has the shell ask over HTTP.
 
-use tidemark_types::{Epoch, MissingAmendments};
+use tidemark_types::{Epoch, MissingAmendments, ValidatorId};
 
 /// Where a process looks for batches besides its peers, and which of them it keeps.
 #[derive(Clone, Debug, Default)]
@@ -14,6 +14,18 @@ pub struct HistorySetup {
     pub keep_epochs: Option<u64>,
     /// Whether to take a batch from before a rescue without its entries, if no source has them.
     pub without_entries: bool,
+}
+
+/// A place from which batches can be had.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Source {
+    /// A peer of our seat in this era.
+    Peer(u64, ValidatorId),
+    Server(Server),
+}
+
+impl Source {
+    pub const LOG: Self = Self::Server(Server::Log);
 }
 
 /// A server with the public API.
