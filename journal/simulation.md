@@ -103,6 +103,11 @@ At `6079e41`, 31 of a million seeds failed. All concerned progress, which is pro
 We had guessed that the late receipts came from lanes that the storm had used up, and then that the beat had grown too long. It was neither. Seven of those nine
 seeds, and the audit's, still failed just before their cures, and passed with them. The first three rows cannot be replayed, since that code is gone.
 
+Four of 812,500 later seeds (64577, 144565 and 281476 at n = 4, and 450443 at 7) stalled for good after a rescue, and had left the fault model. A founder lost its disk
+once its era had ended, which is allowed. The rescue then brought that committee back, with f silent liars, and the founder did not sign: f + 1 faults. Such an operator now
+signs after all, but only if its committee cannot spare it. All four passed with that change alone. The validator could not safely vote unsigned, since an empty disk may
+have voted in the rescue's era already, and its key folder may be from a backup. `a_lost_disk_that_did_not_sign_gives_no_quorum_until_it_signs_a_second_rescue` shows the stall and the way out.
+
 The two epochs in which a mesh must resume begin one epoch after a rescue, since it waits that long for the parcels that survived.
 
 ## Planted bugs

@@ -131,6 +131,25 @@ fn a_rescue_that_replaces_a_handover_is_followed_by_those_who_held_it() {
     assert!(replaced.signed.verify(&world.log.genesis).is_err());
 }
 
+/// Validator 2 cannot tell whether it lost its disk before the rescue or after voting in it. So it
+/// counts among the f until it has signed, and the liar, who signs and then keeps silent, is one more.
+#[test]
+fn a_lost_disk_that_did_not_sign_gives_no_quorum_until_it_signs_a_second_rescue() {
+    let mut world = World::new();
+    world.run_for(3);
+    world.wipe(&HONEST);
+    world.rescue(&[0, 1, LIAR]);
+    let end = world.log.next();
+    world.start(&HONEST);
+    world.run_for(10);
+    assert_eq!(world.phase(2), Some(Phase::Recovering));
+    assert_eq!(world.log.next(), end);
+
+    world.rescue(&HONEST);
+    world.start(&HONEST);
+    world.assert_resumes(&HONEST);
+}
+
 #[test]
 fn a_new_disk_follows_a_rescue_without_the_anchor_log() {
     let mut world = World::new();

@@ -74,8 +74,8 @@ impl World<'_> {
             Harm::Ambush(victim, ..) => self.hosts[victim.index()].ambush = None,
             Harm::StepClock(victims, by_ms) => self.step_clocks(victims, -by_ms),
             Harm::Rescue { lost, absent } => {
-                self.rescue(lost, absent);
-                self.hosts_of(self.scenario.validators() - absent)
+                let stopped = self.rescue(lost, absent);
+                self.hosts_of(stopped)
                     .into_iter()
                     .for_each(|host| self.revive(host));
             }

@@ -7,18 +7,21 @@ use std::sync::Arc;
 use tidemark_lab::audit::Kind;
 use tidemark_lab::record::EpochReport;
 use tidemark_protocol::Record;
-use tidemark_types::{FinalBatch, Handover, Hash, Rescue, SignedRescue, Teller, ValidatorSet};
+use tidemark_types::{
+    FinalBatch, Handover, Hash, Rescue, SignedRescue, Teller, ValidatorId, ValidatorSet,
+};
 
 use super::World;
 use crate::disk::with_era;
 use crate::log::Rule;
-use crate::scenario::{Aftermath, Role};
+use crate::scenario::{Aftermath, Role, tolerates};
 
 impl World<'_> {
     /// Destroys the `lost` disks, and has all the validators but the `absent` ones sign a rescue.
-    pub(super) fn rescue(&mut self, lost: ValidatorSet, absent: ValidatorSet) {
+    /// Returns those that have been stopped for it.
+    pub(super) fn rescue(&mut self, lost: ValidatorSet, absent: ValidatorSet) -> ValidatorSet {
         self.conclude_watches();
-        let stopped = self.scenario.validators() - absent;
+        let mut stopped = self.scenario.validators() - absent;
         for id in ((lost & stopped & self.to_be_rescued()) - self.liars).iter() {
             let disk = self.disk_after(id, Aftermath::Wiped);
             self.make_forget(id, disk);
@@ -28,6 +31,11 @@ impl World<'_> {
         let signers = stopped & self.to_be_rescued();
         let first_try = self.dice.percent(30).then(|| self.sign_rescue(signers));
         self.anchor_from(signers - self.liars);
+        while let Some(id) = self.cannot_be_spared(self.forgetful - stopped) {
+            self.crash(id.index(), Aftermath::Intact);
+            self.anchor_from(ValidatorSet::of(id));
+            stopped.insert(id);
+        }
         let signers = stopped & self.to_be_rescued();
         let signed = self.sign_rescue(signers);
         self.untaken_rescue = first_try.filter(|it| it.rescue != signed.rescue);
@@ -60,14 +68,29 @@ impl World<'_> {
                 host.lingers |= self.dice.percent(20);
             }
         }
+        stopped
+    }
+
+    /// One of these absent operators, who have lost their disks, that the others must wait for. Each
+    /// counts among the f unless it signs. That may be too many for a retired committee, which the
+    /// rescue brings back if the anchor log lacks its last batch.
+    fn cannot_be_spared(&self, absent: ValidatorSet) -> Option<ValidatorId> {
+        let faulty = self.scenario.faulty();
+        self.renewed_committees()
+            .filter(|members| !tolerates(&[*members], faulty | absent))
+            .find_map(|members| (members & (absent - faulty)).iter().next())
     }
 
     /// The operators of the eras that a rescue would renew now.
     fn to_be_rescued(&self) -> ValidatorSet {
+        self.renewed_committees().flat_map(|it| it.iter()).collect()
+    }
+
+    fn renewed_committees(&self) -> impl Iterator<Item = ValidatorSet> {
         let genesis = &self.anchor_log.genesis;
         let oldest = genesis.at(self.anchor_log.next_epoch).number();
         let renewed = self.eras.range(oldest..=genesis.newest().number());
-        renewed.flat_map(|(_, era)| era.members.iter()).collect()
+        renewed.map(|(_, era)| era.members)
     }
 
     /// Has operators sign the rescue that the anchor log would take now.

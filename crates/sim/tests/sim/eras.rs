@@ -107,6 +107,26 @@ fn what_a_rescue_replaced_is_of_no_use_to_a_liar_that_kept_it() {
     assert!(sweep.rescues.of_handovers > 20, "\n{sweep}");
 }
 
+/// Validator 2 may lose its disk, since it has retired. But the rescue replaces the handover, and so
+/// puts it back in one committee with the liar, who takes no part. It must therefore sign.
+#[test]
+fn a_rescue_waits_for_a_lost_disk_that_the_committee_it_brings_back_cannot_spare() {
+    let sweep = passes(10, |seed| {
+        let rescue = Harm::Rescue {
+            lost: machines([0, 1, 4, 5]),
+            absent: machines([2]),
+        };
+        let blows = vec![
+            (epochs(1..15), Harm::StopAnchorLog),
+            (epochs(9..9), Harm::Linger),
+            (epochs(10..15), rescue),
+            (epochs(11..12), Harm::Crash(machines([2]), Aftermath::Wiped)),
+        ];
+        handing_over(seed, 1, [0, 1, 4, 5], Attack::Reminisce, blows)
+    });
+    assert_eq!(sweep.rescues.of_handovers, 10, "\n{sweep}");
+}
+
 #[test]
 fn a_rescue_honours_the_receipts_whose_parcels_one_disk_kept() {
     passes(20, |seed| {
