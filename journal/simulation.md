@@ -48,6 +48,8 @@ Not simulated: the shell's own code, the bytes on disk, and an anchor log that l
 - **Judge the slip, not only the broken promise.** A stripped batch taken from one peer needed 1,684
   seeds to end in a submission listed twice, and 20 once the watch looked at the archive itself.
   Likewise the watch counts every quorum that liars *could* complete from honest signatures.
+- **Excuse no more than the docs do.** Once a validator stopped fetching batches older than it keeps until the anchor log answers, 384 of 812,500 seeds said that it
+  lacked a batch, since their log never came back. The rule now excuses just that. Once the log has answered, whatever the log lacks is owed again.
 - **Liars are honest validators whose mail is tampered with.** They stay plausible with no protocol of
   their own to keep up, and the same code runs as `tidemark-liar`.
 

@@ -26,6 +26,17 @@ pub(super) fn keep_epochs(
     (thrifty >> (id.0 % 64) & 1 == 1).then_some(keep.into())
 }
 
+/// The first batch that a host must fetch if it lacks it. That is the first that it has not let go
+/// of, unless it has yet to learn what the anchor log lacks. It then owes only the epochs that its
+/// operator keeps, and those from its floor on.
+fn first_wanted(host: &Host) -> Epoch {
+    let has_heard_log = host.process.as_ref().is_some_and(|it| it.has_heard_log);
+    match host.keep_epochs.filter(|_| !has_heard_log) {
+        Some(keep) => Epoch(host.disk.next_epoch().0.saturating_sub(keep)).min(host.disk.floor()),
+        None => host.disk.first_kept,
+    }
+}
+
 impl World<'_> {
     /// Tells a process which batches its archive lacks, if that has changed.
     pub(super) fn report_missing(&mut self, index: usize) {
@@ -148,14 +159,9 @@ impl World<'_> {
             held.any(|batch| !batch.is_hollow())
         };
         self.followers().iter().find_map(|id| {
-            let Host {
-                disk, keep_epochs, ..
-            } = &self.hosts[id.index()];
-            let first = keep_epochs.map_or(0, |keep| disk.next_epoch().0.saturating_sub(keep));
-            let missing = disk
-                .missing()
-                .into_iter()
-                .map(|gap| gap.start.max(first)..gap.end);
+            let host = &self.hosts[id.index()];
+            let (first, missing) = (first_wanted(host), host.disk.missing().into_iter());
+            let missing = missing.map(|gap| gap.start.max(first.0)..gap.end);
             let missing = missing.filter(|gap| !gap.is_empty());
             let ends = missing.flat_map(|gap| [gap.start, gap.end - 1]);
             Some((id, ends.map(Epoch).find(is_held)?))

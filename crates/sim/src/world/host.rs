@@ -54,6 +54,8 @@ pub(super) struct SimProcess {
     pub linked: Vec<u64>,
     /// The queries that are on their way.
     pub asking: Vec<(Server, Query)>,
+    /// Whether the anchor log has told it how far the log has got.
+    pub has_heard_log: bool,
     /// What it was last told that its archive lacks.
     pub missing: Vec<Range<u64>>,
     /// When its status is next looked at, by its steady clock, if nothing happens sooner.

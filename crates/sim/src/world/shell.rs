@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use std::mem;
 
 use tidemark_protocol::{
-    Event, HistorySetup, Input, MakeSeat, Output, Phase, ProcessSetup, ProcessStatus, Reply,
-    Request, Seats, Step, Validator, Writes,
+    Event, HistorySetup, Input, MakeSeat, Output, Phase, ProcessSetup, ProcessStatus, Query, Reply,
+    Request, Seats, Server, Step, Validator, Writes,
 };
 use tidemark_types::Epoch;
 
@@ -49,6 +49,7 @@ impl World<'_> {
             seats,
             linked: Vec::new(),
             asking: Vec::new(),
+            has_heard_log: false,
             missing: Vec::new(),
             status_due: 0,
             inbox: SimInbox::default(),
@@ -172,6 +173,7 @@ impl World<'_> {
             Local::Answered(question, answer) => {
                 process.asking.retain(|asked| *asked != question);
                 if let Some(answer) = answer {
+                    process.has_heard_log |= matches!(question, (Server::Log, Query::News { .. }));
                     self.happen(index, life, Local::Input(Arrival::Shell(answer)));
                 }
             }
