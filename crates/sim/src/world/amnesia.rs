@@ -213,14 +213,18 @@ impl World<'_> {
         }
     }
 
-    /// A rescue replaces the batches from `first` on. Whoever sat out in those has to do it again,
-    /// unless it signed the rescue: its disk cannot show that it never acted in the rescue's era.
-    pub(super) fn undo_recoveries(&mut self, first: Epoch, signers: ValidatorSet) {
+    /// Who would have to sit out after a rescue now, unless it signed. That includes whoever sat out
+    /// in batches that the rescue replaces: its disk cannot show that it never acted in the new era.
+    pub(super) fn forgetful_after_rescue(&self) -> ValidatorSet {
+        let recoveries = (self.eras.values()).flat_map(|era| &era.amnesia.recovered_before);
+        let undone = recoveries.filter(|(_, next)| **next > self.anchor_log.next_epoch);
+        self.forgetful | undone.map(|(id, _)| *id).collect()
+    }
+
+    pub(super) fn undo_recoveries(&mut self, signers: ValidatorSet) {
+        self.forgetful = self.forgetful_after_rescue() - signers;
         for era in self.eras.values_mut() {
-            let recovered = &mut era.amnesia.recovered_before;
-            let undone = recovered.extract_if(.., |_, next| *next > first);
-            self.forgetful = self.forgetful | undone.map(|(id, _)| id).collect();
+            era.amnesia.recovered_before.clear();
         }
-        self.forgetful = self.forgetful - signers;
     }
 }

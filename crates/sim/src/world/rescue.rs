@@ -31,7 +31,7 @@ impl World<'_> {
         let signers = stopped & self.to_be_rescued();
         let first_try = self.dice.percent(30).then(|| self.sign_rescue(signers));
         self.anchor_from(signers - self.liars);
-        while let Some(id) = self.cannot_be_spared(self.forgetful - stopped) {
+        while let Some(id) = self.cannot_be_spared(self.forgetful_after_rescue() - stopped) {
             self.crash(id.index(), Aftermath::Intact);
             self.anchor_from(ValidatorSet::of(id));
             stopped.insert(id);
@@ -60,7 +60,7 @@ impl World<'_> {
         self.record.reports.retain(stands);
         self.clients
             .forgive(first, &self.surviving_parcels(signers));
-        self.undo_recoveries(first, signers);
+        self.undo_recoveries(signers);
 
         for host in &mut self.hosts {
             if let Role::Liar(_) = self.scenario.roles[host.id.index()] {
