@@ -393,7 +393,8 @@ impl Search {
         if is_round_over {
             self.tried.clear();
         }
-        holders.retain(|source| !self.has_tried(source));
+        // A round's last wave is filled up, or it might ask only liars, and we would wait it out.
+        holders.sort_by_key(|source| self.has_tried(source));
         holders.truncate(2usize.saturating_pow(self.waves).min(most));
         self.awaited = holders.iter().cloned().collect();
         self.tried.extend(holders.iter().cloned());
