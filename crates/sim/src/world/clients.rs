@@ -23,6 +23,9 @@ const UNHEEDED: u64 = 1 << 63;
 /// How far ahead the clock of an [early](Traffic::early) client is.
 const AHEAD_MS: u64 = 500;
 
+/// How long before the mesh must have resumed some client submits. A receipt takes less than this.
+const LAST_CALL_MS: u64 = 500;
+
 /// A request that a client means to make.
 #[derive(Clone)]
 pub(super) struct PlannedCall {
@@ -85,6 +88,7 @@ pub(super) struct SimClients {
     scale: Scale,
     replay: Option<TraceReplay>,
     calm_at: u64,
+    last_call_at: u64,
     last_errand_at: u64,
     is_untroubled: bool,
     faulty: ValidatorSet,
@@ -113,6 +117,7 @@ impl SimClients {
                 .workload
                 .map(|workload| TraceReplay::new(scenario, workload)),
             calm_at: scenario.calm_at,
+            last_call_at: scenario.healed_at() + RESUME_MS - LAST_CALL_MS,
             last_errand_at: scenario.last_errand_at(),
             receipted: BTreeSet::new(),
             parcels: BTreeMap::new(),
@@ -218,8 +223,12 @@ impl SimClients {
             }
         }
         let longest_gap = |traffic: Traffic| 2 * EPOCH_MS / traffic.errands;
-        // Some client must submit early in the calm, or the audit could not see receipts resume.
-        let latest = now.max(self.calm_at) + longest_gap(calm);
+        // Some client must submit early in the calm, and one just before the mesh's time is up, or
+        // the audit could not see receipts resume.
+        let mut latest = now.max(self.calm_at) + longest_gap(calm);
+        if now < self.last_call_at {
+            latest = latest.min(self.last_call_at);
+        }
         let next_at = latest.min(now + dice.roll(1..=longest_gap(traffic)));
         (calls, next_at)
     }
@@ -511,4 +520,20 @@ fn claims(call: &PlannedCall) -> Vec<Claim> {
         .iter()
         .map(|(submission, _)| submission.claim)
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn some_client_submits_just_before_the_mesh_must_have_resumed() {
+        for seed in 0..20 {
+            let scenario = Scenario::quiet(4, seed, EPOCH_MS);
+            let mut clients = SimClients::new(&scenario, Founding::of(&scenario));
+            let due = scenario.healed_at() + RESUME_MS;
+            let mut errands = std::iter::successors(Some(0), |now| clients.errand(*now).1);
+            assert!(errands.any(|at| (due - LAST_CALL_MS..due).contains(&at)));
+        }
+    }
 }
