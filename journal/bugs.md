@@ -354,3 +354,8 @@ What was wrong, how it was found, and what changed.
   `--number`. Only the data folder was consulted: `nobody_signs_a_rescue_into_an_era_that_their_key_folder_says_is_over`.
   two runs of six. It now asks all servers at once, and its peers introduce themselves: twelve such runs took under 0.5 s. The review kept no script, so this may not be the stall that it
   saw: 59 runs with other liars and outages showed none over 3 s.
+- **A validator that was catching up could ask only a liar, and then wait 6 s** (simulator, 1 seed in 812,500, never released), while the mesh waited for it. The last wave of
+  a round held only those not yet asked. It is now filled up: `no_wave_but_the_first_asks_so_few_that_all_may_be_liars`.
+- **Two false alarms of the simulator** (7 seeds in 812,500). A rescued mesh that was split before it had gathered its parcels resumed 9 to 10 s after the healing, of 12 s allowed,
+  but no client asked in time: `some_client_submits_just_before_the_mesh_must_have_resumed`. And a rescue renewed a committee with a liar and a lost disk that had not signed,
+  which is more than f: `a_lost_disk_signs_a_rescue_that_renews_a_committee_which_cannot_do_without_it`.

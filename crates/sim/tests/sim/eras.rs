@@ -127,6 +127,26 @@ fn a_rescue_waits_for_a_lost_disk_that_the_committee_it_brings_back_cannot_spare
     assert_eq!(sweep.rescues.of_handovers, 10, "\n{sweep}");
 }
 
+/// Validator 1 loses its disk once the founders' era is over. But the anchor log has stopped at the
+/// handover, so the rescue renews that era, in which validator 1 and the liar would be two faults.
+#[test]
+fn a_lost_disk_signs_a_rescue_that_renews_a_committee_which_cannot_do_without_it() {
+    let sweep = passes(10, |seed| {
+        let rescue = Harm::Rescue {
+            lost: machines([0, 2, 4]),
+            absent: machines([1]),
+        };
+        let loss = Harm::Crash(machines([1]), Aftermath::Wiped);
+        let blows = vec![
+            (5 * EPOCH_MS / 2..10 * EPOCH_MS, Harm::StopAnchorLog),
+            (8 * EPOCH_MS - 2..8 * EPOCH_MS - 1, loss),
+            (epochs(8..10), rescue),
+        ];
+        handing_over(seed, 1, [0, 1, 2, 4], Attack::Silent, blows)
+    });
+    assert_eq!(sweep.rescues.of_batches, 10, "\n{sweep}");
+}
+
 #[test]
 fn a_rescue_honours_the_receipts_whose_parcels_one_disk_kept() {
     passes(20, |seed| {
