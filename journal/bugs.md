@@ -359,3 +359,5 @@ What was wrong, how it was found, and what changed.
 - **Two false alarms of the simulator** (7 seeds in 812,500). A rescued mesh that was split before it had gathered its parcels resumed 9 to 10 s after the healing, of 12 s allowed,
   but no client asked in time: `some_client_submits_just_before_the_mesh_must_have_resumed`. And a rescue renewed a committee with a liar and a lost disk that had not signed,
   which is more than f: `a_lost_disk_signs_a_rescue_that_renews_a_committee_which_cannot_do_without_it`.
+- **The anchor log forgot a rescue that it had confirmed,** if its handovers were deleted or cut short before the next batch. It now keeps a tally of its rescues in a
+  file of its own, and does not start with fewer: `so_does_a_rescue_that_is_gone_or_cut_short`.

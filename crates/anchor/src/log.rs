@@ -51,6 +51,9 @@ pub struct Log {
     /// The rescues, and a copy of each batch that is a handover, so that the log need not read
     /// every batch at startup to learn the eras.
     handovers: Handovers,
+    /// One record for each rescue. Until a batch follows a rescue, nothing else would show that
+    /// the end of the handovers has been lost.
+    tally: Archive,
     batches: Archive,
     rivals: Archive,
     /// The amendments that the batches name.
@@ -94,6 +97,7 @@ impl Log {
             library: Library::open(&folder, &genesis)?,
             genesis,
             handovers,
+            tally: Archive::open(&folder, "tally")?,
             next: watch::Sender::new(Epoch(batches.count())),
             batches,
             rivals: Archive::open(&folder, "rivals")?,
@@ -125,17 +129,29 @@ impl Log {
             path.display()
         );
         saved.iter().try_for_each(|it| self.handovers.add(it))?;
-        let Some(last) = last else {
-            return Ok(self.genesis.hash());
-        };
-        // A crash may have come between this batch and its copy.
-        self.handovers.add(&Handover::Batch(last.clone().into()))?;
+        if let Some(last) = &last {
+            // A crash may have come between this batch and its copy.
+            self.handovers.add(&Handover::Batch(last.clone().into()))?;
+        }
+        let named = last.as_ref().map(|it| it.header.schedule.newest().era());
         ensure!(
-            last.header.schedule.newest().era() <= self.eras().newest().number(),
+            named <= Some(self.eras().newest().number())
+                && self.count_rescues()? == self.tally.count(),
             "some handovers are missing from {}: {HOW_TO_MEND}",
             path.display()
         );
-        Ok(last.header.hash())
+        Ok(last.map_or(self.genesis.hash(), |it| it.header.hash()))
+    }
+
+    /// Counts the rescues among the handovers, and adds any new ones to the tally.
+    fn count_rescues(&self) -> tidemark_store::Result<u64> {
+        let eras = self.eras();
+        let count = eras
+            .handovers_after(0)
+            .filter(|it| matches!(it, Handover::Rescue(_)))
+            .count() as u64;
+        (self.tally.count()..count).try_for_each(|_| self.tally.append(&[b"rescue"]))?;
+        Ok(count)
     }
 
     fn last(&self) -> tidemark_store::Result<Option<SignedHeader>> {
@@ -225,7 +241,9 @@ impl Log {
                 return Err(Rejection::StaleRescue);
             }
             signed.verify(&eras).map_err(Rejection::UnsignedRescue)?;
-            Ok(self.handovers.add(&Handover::Rescue(signed))?)
+            self.handovers.add(&Handover::Rescue(signed))?;
+            self.count_rescues()?;
+            Ok(())
         })
     }
 

@@ -532,6 +532,16 @@ mod tests {
     }
 
     #[test]
+    fn a_late_window_is_from_one_to_nine_epochs() {
+        let limits = |late_window| Limits {
+            late_window,
+            ..Limits::for_submitters(0)
+        };
+        let allowed = [0, 1, 9, 10].map(|it| check(25, limits(it)).is_ok());
+        assert_eq!(allowed, [false, true, true, false]);
+    }
+
+    #[test]
     fn limits_that_let_a_batch_pass_4_gib_are_refused() {
         let largest = Limits::for_submitters(400_000);
         assert!(

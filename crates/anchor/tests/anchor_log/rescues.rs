@@ -101,6 +101,17 @@ async fn saved_handovers_keep_replaced_batches_and_abandoned_rescues_out_of_an_e
 
 #[tokio::test]
 async fn a_damaged_rescue_stops_the_log_until_it_is_given_a_copy_although_no_batch_follows_it() {
+    assert_stops_after(|bytes| bytes[100] ^= 1, "is damaged: save").await;
+}
+
+#[tokio::test]
+async fn so_does_a_rescue_that_is_gone_or_cut_short() {
+    assert_stops_after(Vec::clear, "handovers are missing").await;
+    assert_stops_after(|bytes| bytes.truncate(100), "handovers are missing").await;
+}
+
+/// Harms the handovers of a log that has just taken a rescue.
+async fn assert_stops_after(harm: fn(&mut Vec<u8>), saying: &str) {
     let mut network = Network::new(4);
     let chain = network.chain(10, 3);
     let signed = network.rescue(&chain[4], 3);
@@ -111,11 +122,11 @@ async fn a_damaged_rescue_stops_the_log_until_it_is_given_a_copy_although_no_bat
 
     let records = network.config.data_dir.join("handovers.records");
     let mut bytes = fs::read(&records).unwrap();
-    bytes[100] ^= 1;
+    harm(&mut bytes);
     fs::write(&records, bytes).unwrap();
     for _ in 0..2 {
         let reason = reason_for_not_starting(&network).await;
-        assert!(reason.contains("is damaged: save"), "{reason}");
+        assert!(reason.contains(saying), "{reason}");
     }
     save(&mut network, &signed);
     let (log, _running) = network.start().await;
@@ -133,7 +144,9 @@ async fn a_log_whose_batches_name_an_era_that_it_has_lost_does_not_start() {
     log.offer(&chain_after(&network, &signed)).await.unwrap();
     running.stop().await;
 
-    fs::remove_file(network.config.data_dir.join("handovers.records")).unwrap();
+    for file in ["handovers.records", "tally.records"] {
+        fs::remove_file(network.config.data_dir.join(file)).unwrap();
+    }
     let reason = reason_for_not_starting(&network).await;
     assert!(reason.contains("handovers are missing"), "{reason}");
 }
