@@ -1,5 +1,6 @@
 //! Tests in which the committee changes.
 
+use tidemark_protocol::Mark::{AmendmentsFetched, Barred, CaughtUp, Forgot, Gap};
 use tidemark_sim::scenario::{Aftermath, Blow, Harm, Term, Traffic};
 use tidemark_sim::{EPOCH_MS, Scenario, all_cores, sweep};
 use tidemark_types::{ValidatorId, ValidatorSet};
@@ -37,6 +38,21 @@ fn assert_passes(seeds: u64, eras: usize, scenario: impl Fn(u64) -> Scenario + S
     let sweep = sweep(0..seeds, all_cores(), 1, scenario);
     assert!(sweep.failures.is_empty(), "\n{sweep}");
     assert_eq!(sweep.handovers, seeds as usize * (eras - 1));
+}
+
+/// The sweep of all kinds of runs could reach these paths without any handover.
+#[test]
+fn runs_with_handovers_reach_the_rare_paths_too() {
+    let drawn = (0..).map(|seed| Scenario::draw(Scenario::usual_size(seed), seed));
+    let runs = Vec::from_iter(drawn.filter(|it| it.terms.len() > 1).take(150));
+    let sweep = sweep(0..150, all_cores(), 1, |run| runs[run as usize].clone());
+    assert!(sweep.failures.is_empty(), "\n{sweep}");
+    for mark in [AmendmentsFetched, Barred, CaughtUp, Forgot, Gap] {
+        assert!(
+            sweep.marks.contains_key(&mark),
+            "no run reached {mark:?}\n{sweep}"
+        );
+    }
 }
 
 #[test]

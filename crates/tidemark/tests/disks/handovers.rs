@@ -6,11 +6,11 @@ use std::fs;
 use tidemark_client::unix_ms;
 use tidemark_lab::mesh::Node;
 use tidemark_node::Config;
-use tidemark_types::Fate;
+use tidemark_types::{Epoch, Fate, FinalBatch};
 use tokio::time::{Duration, sleep};
 
 use crate::rig::{EPOCH, Rig, VALIDATORS, until};
-use crate::withholder::Liar;
+use crate::withholder::{Liar, serve_only};
 
 /// The promise is two epochs. These are short, so a test allows many more.
 const EPOCHS_TO_RESUME: u32 = 40;
@@ -50,12 +50,7 @@ async fn a_batch_that_only_a_liar_holds_does_not_strand_a_validator_that_slept_t
 #[tokio::test]
 async fn gaps_that_only_a_liar_holds_do_not_strand_a_validator_that_slept_through_a_handover() {
     let rig = Rig::start().await;
-    let liar = sleep_through_a_handover(&rig).await;
-    liar.withhold_from_the_next_gaps();
-    // The mesh has no quorum for a while, so it will have gaps to sign.
-    rig.mesh.kill(&VALIDATORS[1..2]);
-    sleep(20 * EPOCH).await;
-    rig.launch(&VALIDATORS[1..2]);
+    let liar = sleep_through_gaps(&rig).await;
     wake_beside_the_liar(&rig, liar).await;
 
     // Operators would try a restart first.
@@ -64,6 +59,28 @@ async fn gaps_that_only_a_liar_holds_do_not_strand_a_validator_that_slept_throug
     rig.mesh.kill(honest);
     rig.launch(honest);
     assert_resumes(&rig, honest).await;
+}
+
+/// If the liar gave all of the last four gaps, the sleeper could pass them on, wherever it skipped to.
+#[tokio::test]
+async fn nor_do_they_if_the_liar_shows_the_last_gap_and_gives_only_an_earlier_one() {
+    let rig = Rig::start().await;
+    let liar = sleep_through_gaps(&rig).await;
+    let end = until_ahead(&rig, &liar, 10).await;
+    let mut bait = Vec::new();
+    for epoch in [end.minus(4), end.minus(1)] {
+        let bytes = rig.server(3).batch_bytes(epoch).await.unwrap();
+        bait.push(FinalBatch::from_bytes(&bytes).unwrap());
+    }
+    let handovers = rig.mesh.get(VALIDATORS[3], "/v1/handovers").await.unwrap();
+    liar.stop();
+    serve_only(rig.config(VALIDATORS[3]).api_listen, handovers, bait.into());
+
+    rig.mesh.kill(&VALIDATORS[1..3]);
+    rig.launch(&VALIDATORS[..1]);
+    sleep(20 * EPOCH).await;
+    rig.launch(&VALIDATORS[1..3]);
+    assert_resumes(&rig, &VALIDATORS[..3]).await;
 }
 
 /// Validator 0 goes down with its disk intact, and misses a handover and a hundred epochs.
@@ -76,16 +93,35 @@ async fn sleep_through_a_handover(rig: &Rig) -> Liar {
     liar
 }
 
-/// Waits until the liar alone holds a final batch. Validator 0 then starts at a moment when its
-/// honest peers are slow. Afterwards the liar stops for good, and the network is sound.
-async fn wake_beside_the_liar(rig: &Rig, liar: Liar) {
+/// The same, and then the mesh has no quorum for a while, so it will have gaps to sign. The liar
+/// keeps its signatures on those to itself.
+async fn sleep_through_gaps(rig: &Rig) -> Liar {
+    let liar = sleep_through_a_handover(rig).await;
+    liar.withhold_from_the_next_gaps();
+    rig.mesh.kill(&VALIDATORS[1..2]);
+    sleep(20 * EPOCH).await;
+    rig.launch(&VALIDATORS[1..2]);
+    liar
+}
+
+/// Waits until the liar alone holds at least so many final batches. Returns the first epoch that it
+/// lacks.
+async fn until_ahead(rig: &Rig, liar: &Liar, batches: u32) -> Epoch {
     let next = async |index: usize| Some(rig.status(VALIDATORS[index]).await?.next);
     until("the liar to be ahead", async || {
         let is_withholding = liar.is_withholding();
         sleep(4 * EPOCH).await;
-        (is_withholding && next(3).await? > next(1).await?).then_some(())
+        let end = next(3).await?;
+        (is_withholding && end >= next(1).await?.plus(batches)).then_some(end)
     })
-    .await;
+    .await
+}
+
+/// Waits until the liar alone holds a final batch. Validator 0 then starts at a moment when its
+/// honest peers are slow. Afterwards the liar stops for good, and the network is sound.
+async fn wake_beside_the_liar(rig: &Rig, liar: Liar) {
+    let next = async |index: usize| Some(rig.status(VALIDATORS[index]).await?.next);
+    until_ahead(rig, &liar, 1).await;
     let recent = next(1).await.unwrap().minus(10);
 
     let slow = |paused| (1..3).for_each(|it| rig.mesh.set_paused(VALIDATORS[it], paused).unwrap());

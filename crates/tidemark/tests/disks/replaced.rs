@@ -5,18 +5,15 @@ use std::ffi::OsStr;
 use std::fs;
 use std::sync::Arc;
 
-use axum::Router;
-use axum::extract::Path;
-use axum::http::StatusCode;
-use axum::routing::get;
 use tidemark_client::{Directory, Error, Server};
 use tidemark_lab::mesh::Node;
-use tidemark_types::api::{BatchReply, Offer, RequestCode};
+use tidemark_types::api::{Offer, RequestCode};
 use tidemark_types::{Epoch, FinalBatch};
 use tokio::time::sleep;
 
 use crate::observer::Observer;
 use crate::rig::{EPOCH, Rig, VALIDATORS, until};
+use crate::withholder::serve_only;
 
 /// The chain of batches as it was before a rescue.
 struct OldChain {
@@ -84,28 +81,11 @@ impl OldChain {
 
     /// Starts a server that says that this chain is the whole truth, and returns its URL.
     fn serve(&self) -> String {
-        let batches = self.batches.clone();
-        let find = move |epoch: String| {
-            let batch = epoch
-                .parse()
-                .map_or(batches.last(), |it: usize| batches.get(it));
-            batch.cloned().ok_or(StatusCode::NOT_FOUND)
-        };
-        let (for_header, for_bytes) = (find.clone(), find);
-        let header = async move |Path(epoch)| {
-            let reply = |it: FinalBatch| BatchReply::new((*it.signed).clone(), None);
-            for_header(epoch).map(|it| serde_json::to_string(&reply(it)).unwrap())
-        };
-        let bytes = async move |Path(epoch)| for_bytes(epoch).map(|it| it.to_bytes());
-        let router = Router::new()
-            .route("/v1/handovers", get("[]"))
-            .route("/v1/batches/{epoch}", get(header))
-            .route("/v1/batches/{epoch}/binary", get(bytes));
-        let listener = tidemark_http::listen(([127, 0, 0, 1], 0).into()).unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        let (limits, never) = (Default::default(), std::future::pending());
-        tokio::spawn(tidemark_http::serve(listener, router, limits, drop, never));
-        url
+        serve_only(
+            ([127, 0, 0, 1], 0).into(),
+            "[]".into(),
+            self.batches.clone(),
+        )
     }
 }
 

@@ -3,16 +3,21 @@
 //! from its peers.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::JoinHandle;
 
+use axum::Router;
+use axum::extract::Path;
+use axum::http::StatusCode;
+use axum::routing::get;
 use tidemark_node::Config;
 use tidemark_protocol::{
     Disk, Input, Machine, MachineStatus, Message, Now, Step, Unsynced, VERSION, Validator, Writes,
 };
-use tidemark_types::api::State;
-use tidemark_types::{Claim, Evidence};
+use tidemark_types::api::{BatchReply, State};
+use tidemark_types::{Claim, Evidence, FinalBatch};
 use tokio::sync::oneshot;
 
 use crate::rig::{Rig, VALIDATORS, until};
@@ -79,6 +84,30 @@ impl Liar {
         drop(self.stop);
         self.thread.join().unwrap();
     }
+}
+
+/// Starts a server that gives these handovers and batches, and no others. Returns its URL.
+pub fn serve_only(address: SocketAddr, handovers: String, batches: Arc<[FinalBatch]>) -> String {
+    let find = move |epoch: String| {
+        let of = |epoch: u64| batches.iter().find(|it| it.epoch().0 == epoch);
+        let batch = epoch.parse().map_or(batches.last(), of);
+        batch.cloned().ok_or(StatusCode::NOT_FOUND)
+    };
+    let (for_header, for_bytes) = (find.clone(), find);
+    let header = async move |Path(epoch)| {
+        let reply = |it: FinalBatch| BatchReply::new((*it.signed).clone(), None);
+        for_header(epoch).map(|it| serde_json::to_string(&reply(it)).unwrap())
+    };
+    let bytes = async move |Path(epoch)| for_bytes(epoch).map(|it| it.to_bytes());
+    let router = Router::new()
+        .route("/v1/handovers", get(handovers))
+        .route("/v1/batches/{epoch}", get(header))
+        .route("/v1/batches/{epoch}/binary", get(bytes));
+    let listener = tidemark_http::listen(address).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (limits, never) = (Default::default(), std::future::pending());
+    tokio::spawn(tidemark_http::serve(listener, router, limits, drop, never));
+    url
 }
 
 struct Withholder {
