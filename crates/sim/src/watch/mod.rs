@@ -10,7 +10,7 @@ mod parcels;
 mod quorums;
 mod wal;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_lab::record::RecordedBatch;
@@ -61,6 +61,8 @@ pub(crate) struct Watch {
     /// The validators that are not checked: liars, and those whose disk was rolled back in a way
     /// that they may be unable to detect.
     excused: ValidatorSet,
+    /// The epochs in which each validator acted on a disk that it has lost.
+    forgotten: BTreeSet<(ValidatorId, Epoch)>,
     /// What each validator has said, by validator, epoch and key.
     said: BTreeMap<(ValidatorId, Epoch, Word), Word>,
     /// For each vote on which all honest validators must agree, the first that was seen and its
@@ -77,6 +79,7 @@ impl Watch {
             genesis,
             keys,
             excused: liars,
+            forgotten: BTreeSet::new(),
             said: BTreeMap::new(),
             common: BTreeMap::new(),
             parcels: Parcels::default(),
@@ -102,6 +105,13 @@ impl Watch {
 
     pub fn excuse(&mut self, validator: ValidatorId) {
         self.excused.insert(validator);
+    }
+
+    /// Notes that a validator has lost every record of this era. It must never act again in the
+    /// epochs in which it has acted so far, even if it would say the same.
+    pub fn forgets(&mut self, validator: ValidatorId) {
+        let acts = self.said.keys().map(|(id, epoch, _)| (*id, *epoch));
+        self.forgotten.extend(acts.filter(|it| it.0 == validator));
     }
 
     pub fn trusts(&self, validator: ValidatorId) -> bool {
@@ -234,6 +244,10 @@ impl Watch {
                 Rule::Agreement,
                 format_args!("{says}, which is another era's"),
             );
+        }
+        if self.forgotten.contains(&(id, epoch)) {
+            let evidence = format_args!("{says}, where it acted on a disk that it lost");
+            log.fail(Rule::Recovery, evidence);
         }
         if let Word::Ballot(statement) = word
             && statement.is_common()

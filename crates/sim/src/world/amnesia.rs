@@ -108,6 +108,13 @@ impl World<'_> {
         let lost = std::mem::replace(&mut self.hosts[id.index()].disk, disk);
         let reach = lost.agreements() + u64::from(self.genesis.limits().window);
 
+        let disk = &self.hosts[id.index()].disk;
+        for (number, era) in &mut self.eras {
+            if era.amnesia.seated.contains(id) && disk.position(*number).is_none() {
+                era.watch.forgets(era.seat_of(id));
+            }
+        }
+
         // An era that has ended beside its key excuses nothing.
         let seated = self
             .eras
