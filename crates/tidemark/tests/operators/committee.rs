@@ -223,8 +223,11 @@ fn a_newcomer_a_new_disk_and_an_observer_each_skip_a_long_history_and_then_fill_
     share_the_directory(&network);
     let ([ash, birch, cedar, _], outsider) = (&network.operators, &network.outsider);
     let mut processes = network.start();
-    eventually("the past has batches", || {
-        outsider.attempt("batch 150").status.success()
+    // An empty batch repeats the floor of the one before it, and leaves nothing to skip.
+    eventually("the log shows a floor that is far from the start", || {
+        let latest = get(network.ports.anchor(), "/v1/batches/latest");
+        let latest: Value = latest.map_or(Value::Null, |it| it.parse().unwrap());
+        latest["batch"]["header"]["schedule"]["floor"].as_u64() > Some(140)
     });
     let await_whole_history = |seat, state: &str, desk: &Desk| {
         let read = |route| get(network.ports.api(seat), route);
