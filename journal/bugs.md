@@ -340,8 +340,8 @@ What was wrong, how it was found, and what changed.
   and it has none: `a_leaver_that_restarts_during_the_handover_catches_up_without_any_server`.
 - **After an outage that spanned a handover, the last sound validator stayed `starting` for an epoch or more** (a hostile review). It asked one random
   validator at a time for handovers, and each that was frozen cost it 9 s. With the anchor log and two of ten validators frozen, it took 10 s and 20 s in
-  two runs of six. It now asks all servers at once, and its peers introduce themselves. The review kept no script, so this may not be the stall that it
-  saw: 60 runs with other liars and outages showed none over 3 s.
+  two runs of six. It now asks all servers at once, and its peers introduce themselves: twelve such runs took under 0.5 s. The review kept no script, so this may not be the stall that it
+  saw: 59 runs with other liars and outages showed none over 3 s.
 - **Links that suddenly took 1.5 s could make a quorum sign that it was jammed** (the second checker, on a very busy machine), so clients gave up for 6 s.
   The usual round trip takes about 2.2 s to follow such a rise, and a jam is signed after 2.4 s. None is now signed while heartbeats take over 1 s and are as slow as receipts.
 - **A validator that keeps little fetched the whole history again if it started while the anchor log was down** (a hostile review, never released):
@@ -352,8 +352,6 @@ What was wrong, how it was found, and what changed.
   rescue that the log held counted as success: `a_file_from_the_first_rescue_does_not_pass_for_the_second`.
 - **`rescue sign` signed a rescue into an era that its key folder said was over** (the same review), if the data folder and the anchor log were both lost, and even advised the lower
   `--number`. Only the data folder was consulted: `nobody_signs_a_rescue_into_an_era_that_their_key_folder_says_is_over`.
-  two runs of six. It now asks all servers at once, and its peers introduce themselves: twelve such runs took under 0.5 s. The review kept no script, so this may not be the stall that it
-  saw: 59 runs with other liars and outages showed none over 3 s.
 - **A validator that was catching up could ask only a liar, and then wait 6 s** (simulator, 1 seed in 812,500, never released), while the mesh waited for it. The last wave of
   a round held only those not yet asked. It is now filled up: `no_wave_but_the_first_asks_so_few_that_all_may_be_liars`.
 - **Two false alarms of the simulator** (7 seeds in 812,500). A rescued mesh that was split before it had gathered its parcels resumed 9 to 10 s after the healing, of 12 s allowed,
@@ -361,3 +359,6 @@ What was wrong, how it was found, and what changed.
   which is more than f: `a_lost_disk_signs_a_rescue_that_renews_a_committee_which_cannot_do_without_it`.
 - **The anchor log forgot a rescue that it had confirmed,** if its handovers were deleted or cut short before the next batch. It now keeps a tally of its rescues in a
   file of its own, and does not start with fewer: `so_does_a_rescue_that_is_gone_or_cut_short`.
+- **A new committee never began, if it lacked an amendment that the old one had fetched** (simulator, 1 seed in a million). A process with a seat in each
+  fetched the amendment from the old seat's peers and stored it. So the follower saw nothing to fetch, and nobody told the new seat. The follower now hands
+  every seat what the chain names: `a_seat_is_given_the_amendments_that_another_seat_has_fetched`.

@@ -110,8 +110,6 @@ once its era had ended, which is allowed. The rescue then brought that committee
 signs after all, but only if its committee cannot spare it. All four passed with that change alone. The validator could not safely vote unsigned, since an empty disk may
 have voted in the rescue's era already, and its key folder may be from a backup. `a_lost_disk_that_did_not_sign_gives_no_quorum_until_it_signs_a_second_rescue` shows the stall and the way out.
 
-The two epochs in which a mesh must resume begin one epoch after a rescue, since it waits that long for the parcels that survived.
-
 ## Planted bugs
 
 These take out the cures of the faults around eras. Each was caught both by a scripted test in `crates/sim/tests/sim/eras.rs` and by the random seeds.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_types::{Epoch, FinalBatch, Handover, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, FinalBatch, Handover, SignedAmendment, ValidatorId, ValidatorSet};
 
 use crate::job::Job;
 use crate::{Mark, OldBatch, Query, Server};
@@ -13,6 +13,8 @@ pub(crate) struct Findings {
     /// New links of the chain, which go to the disk and to every seat.
     pub handovers: Vec<Handover>,
     pub batches: Vec<Arc<FinalBatch>>,
+    /// Amendments that the chain names and the disk holds. A seat may lack those that another fetched.
+    pub amendments: Vec<Arc<SignedAmendment>>,
     pub old_batches: Vec<Vec<OldBatch>>,
     /// The requests for batches that the seats should send: the era, the peer and the first epoch.
     pub asks: Vec<(u64, ValidatorId, Epoch)>,

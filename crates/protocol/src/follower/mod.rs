@@ -359,11 +359,11 @@ impl Follower {
     pub fn missing_amendments(&mut self, log: &AmendmentLog) -> Option<MissingAmendments> {
         let named = self.ledger.schedule().newest().editions;
         let held = named.with(AmendmentKind::Registry, self.registry_held);
-        let missing = log.path(held, named).err();
-        if missing.is_none() {
+        let found = log.path(held, named).map(|path| {
             self.registry_held = named.registry;
-        }
-        missing
+            self.out.amendments.extend(path);
+        });
+        found.err()
     }
 
     /// Notes that some amendments have come, so that the rest are asked for at once.

@@ -290,6 +290,9 @@ impl<M: Machine> Seats<M> {
         for (era, peer, epoch) in mem::take(&mut self.follower.out.asks) {
             self.give(now, era, Input::AskBatches(peer, epoch));
         }
+        for signed in mem::take(&mut self.follower.out.amendments) {
+            self.give_all(now, || Input::Applied(signed.clone()));
+        }
         let handovers = mem::take(&mut self.follower.out.handovers);
         let batches = mem::take(&mut self.follower.out.batches);
         if handovers.is_empty() && batches.is_empty() {

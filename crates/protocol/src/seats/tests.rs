@@ -114,6 +114,25 @@ fn a_seat_takes_every_amendment_that_the_shell_has_fetched_for_it() {
     assert!(jobs.any(|job| format!("{job:?}") == "apply 2 amendments"));
 }
 
+/// The peers of one seat may have amendments that none of the other seat's peers has.
+#[test]
+fn a_seat_is_given_the_amendments_that_another_seat_has_fetched() {
+    let network = Network::new();
+    let (amendments, last) = amended(&network.genesis);
+    let key = network.validators[0].clone();
+    let mut seats = start(setup(&network, Some(key)), Some(last));
+    drop(seats.step(NOW));
+    for signed in amendments {
+        seats.write(1, Record::Amendment(signed));
+    }
+    let (handovers, latest) = (Vec::new(), None);
+    let news = News { handovers, latest };
+    seats.hear(NOW, ShellInput::News(Some(Server::Log), news));
+
+    let mut jobs = seats.step(NOW).into_iter().flat_map(|(_, step)| step.jobs);
+    assert!(jobs.any(|job| format!("{job:?}") == "apply 2 amendments"));
+}
+
 #[test]
 fn a_process_without_a_seat_says_that_it_has_none_only_once_it_has_caught_up() {
     let network = Network::new();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_protocol::{Event, Mark, Phase, ProcessStatus};
-use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
+use tidemark_types::{ValidatorId, ValidatorSet};
 
 use super::World;
 use super::era::SimEra;
@@ -24,8 +24,6 @@ pub(super) struct EraAmnesia {
     /// For each that has yet to recover, how many batches must be agreed before every epoch that
     /// was open on its lost disk is over.
     reach: BTreeMap<ValidatorId, u64>,
-    /// For each that has recovered, the first batch that it lacked when it said so.
-    recovered_before: BTreeMap<ValidatorId, Epoch>,
 }
 
 impl EraAmnesia {
@@ -193,7 +191,9 @@ impl World<'_> {
             && self.knows_of_every_rescue(id.index())
         {
             self.forgetful.remove(id);
-            let known = self.hosts[id.index()].disk.genesis.newest().number();
+            let disk = &self.hosts[id.index()].disk;
+            self.recovered_before.insert(id, disk.next_epoch());
+            let known = disk.genesis.newest().number();
             for number in Vec::from_iter(self.eras.range(acting..=&known).map(|(it, _)| *it)) {
                 self.recover_in(id, number);
             }
@@ -205,16 +205,12 @@ impl World<'_> {
         let disk = &self.hosts[id.index()].disk;
         let next_era = disk.genesis.eras().iter().find(|it| it.number() > number);
         let (agreements, end) = (disk.agreements(), next_era.map(|it| it.agreements_before));
-        let next_epoch = disk.next_epoch();
         let era = self.era_mut(number);
-        if era.amnesia.unaware.contains(id) {
-            return;
-        }
-        let Some(reach) = era.amnesia.reach.remove(&id) else {
-            return;
-        };
-        era.amnesia.recovered_before.insert(id, next_epoch);
-        if era.trusts(id) && agreements < reach.min(end.unwrap_or(reach)) {
+        if !era.amnesia.unaware.contains(id)
+            && let Some(reach) = era.amnesia.reach.remove(&id)
+            && era.trusts(id)
+            && agreements < reach.min(end.unwrap_or(reach))
+        {
             let evidence = format_args!("v{id} serves in an epoch of era {number} that it forgot");
             self.log.fail(Rule::Recovery, evidence);
         }
@@ -223,15 +219,8 @@ impl World<'_> {
     /// Who would have to sit out after a rescue now, unless it signed. That includes whoever sat out
     /// in batches that the rescue replaces: its disk cannot show that it never acted in the new era.
     pub(super) fn forgetful_after_rescue(&self) -> ValidatorSet {
-        let recoveries = (self.eras.values()).flat_map(|era| &era.amnesia.recovered_before);
+        let recoveries = self.recovered_before.iter();
         let undone = recoveries.filter(|(_, next)| **next > self.anchor_log.next_epoch);
         self.forgetful | undone.map(|(id, _)| *id).collect()
-    }
-
-    pub(super) fn undo_recoveries(&mut self, signers: ValidatorSet) {
-        self.forgetful = self.forgetful_after_rescue() - signers;
-        for era in self.eras.values_mut() {
-            era.amnesia.recovered_before.clear();
-        }
     }
 }

@@ -117,7 +117,7 @@ impl SimClients {
                 .workload
                 .map(|workload| TraceReplay::new(scenario, workload)),
             calm_at: scenario.calm_at,
-            last_call_at: scenario.healed_at() + RESUME_MS - LAST_CALL_MS,
+            last_call_at: scenario.calm_at + RESUME_MS - LAST_CALL_MS,
             last_errand_at: scenario.last_errand_at(),
             receipted: BTreeSet::new(),
             parcels: BTreeMap::new(),
@@ -531,7 +531,7 @@ mod tests {
         for seed in 0..20 {
             let scenario = Scenario::quiet(4, seed, EPOCH_MS);
             let mut clients = SimClients::new(&scenario, Founding::of(&scenario));
-            let due = scenario.healed_at() + RESUME_MS;
+            let due = scenario.calm_at + RESUME_MS;
             let mut errands = std::iter::successors(Some(0), |now| clients.errand(*now).1);
             assert!(errands.any(|at| (due - LAST_CALL_MS..due).contains(&at)));
         }

@@ -27,11 +27,11 @@ pub(super) fn keep_epochs(
 }
 
 /// The first batch that a host must fetch if it lacks it. That is the first that it has not let go
-/// of, unless it has yet to learn what the anchor log lacks. It then owes only the epochs that its
+/// of, unless it cannot learn what the anchor log lacks. It then owes only the epochs that its
 /// operator keeps, and those from its floor on.
-fn first_wanted(host: &Host) -> Epoch {
+fn first_wanted(host: &Host, reaches_log: bool) -> Epoch {
     let has_heard_log = host.process.as_ref().is_some_and(|it| it.has_heard_log);
-    match host.keep_epochs.filter(|_| !has_heard_log) {
+    match host.keep_epochs.filter(|_| !has_heard_log && !reaches_log) {
         Some(keep) => Epoch(host.disk.next_epoch().0.saturating_sub(keep)).min(host.disk.floor()),
         None => host.disk.first_kept,
     }
@@ -160,7 +160,8 @@ impl World<'_> {
         };
         self.followers().iter().find_map(|id| {
             let host = &self.hosts[id.index()];
-            let (first, missing) = (first_wanted(host), host.disk.missing().into_iter());
+            let first = first_wanted(host, self.reaches_anchor_log(id));
+            let missing = host.disk.missing().into_iter();
             let missing = missing.map(|gap| gap.start.max(first.0)..gap.end);
             let missing = missing.filter(|gap| !gap.is_empty());
             let ends = missing.flat_map(|gap| [gap.start, gap.end - 1]);

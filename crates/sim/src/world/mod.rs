@@ -27,7 +27,9 @@ use std::sync::Arc;
 
 use tidemark_lab::record::RunRecord;
 use tidemark_protocol::{Mark, Query, Server};
-use tidemark_types::{FinalBatch, Genesis, Schedule, SignedRescue, ValidatorSet, meter};
+use tidemark_types::{
+    Epoch, FinalBatch, Genesis, Schedule, SignedRescue, ValidatorId, ValidatorSet, meter,
+};
 
 use self::agenda::Agenda;
 use self::anchor_log::SimAnchorLog;
@@ -126,6 +128,8 @@ struct World<'a> {
     registrar: Registrar,
     /// The operators that have lost a disk. They count among the f until they have recovered.
     forgetful: ValidatorSet,
+    /// For each that has recovered since the last rescue, the first batch that it lacked then.
+    recovered_before: BTreeMap<ValidatorId, Epoch>,
     /// The operators that have left the committee for good, and have been dealt with.
     dismissed: ValidatorSet,
     faults: Vec<AuditedFault>,
@@ -160,6 +164,7 @@ impl<'a> World<'a> {
             clients: SimClients::new(scenario, founding.clone()),
             registrar: Registrar::new(&founding.genesis, scenario.seed),
             forgetful: ValidatorSet::EMPTY,
+            recovered_before: BTreeMap::new(),
             dismissed: ValidatorSet::EMPTY,
             faults: Vec::new(),
             record: verdict::blank_record(scenario, &founding),

@@ -60,7 +60,8 @@ impl World<'_> {
         self.record.reports.retain(stands);
         self.clients
             .forgive(first, &self.surviving_parcels(signers));
-        self.undo_recoveries(signers);
+        self.forgetful = self.forgetful_after_rescue() - signers;
+        self.recovered_before.clear();
 
         for host in &mut self.hosts {
             if let Role::Liar(_) = self.scenario.roles[host.id.index()] {
@@ -114,7 +115,8 @@ impl World<'_> {
     }
 
     /// The parcels of the reopened epochs that these operators' disks have kept. The rescued mesh
-    /// must list them, unless the storm goes on and keeps their holders out of its agreements.
+    /// must list them, unless the storm goes on and keeps their holders out of its agreements, or a
+    /// faulty validator made them, which can show the other validators a rival.
     fn surviving_parcels(&self, signers: ValidatorSet) -> BTreeSet<Hash> {
         let restart = self
             .genesis
@@ -123,13 +125,16 @@ impl World<'_> {
         let is_calm = self.agenda.now() + 1 >= self.scenario.calm_at;
         let mut parcels = BTreeSet::new();
         for terms in restart.schedule.open.iter().filter(|_| is_calm) {
-            let holders = (signers - self.scenario.faulty()) & self.eras[&terms.era()].members;
+            let era = &self.eras[&terms.era()];
+            let holders = (signers - self.scenario.faulty()) & era.members;
+            let faulty_lanes = era.seats_of(self.scenario.faulty());
             for record in holders
                 .iter()
                 .flat_map(|it| &self.hosts[it.index()].disk.wal)
             {
                 if let (_, Record::Parcel(parcel)) = with_era(record)
                     && parcel.header().epoch == terms.epoch
+                    && !faulty_lanes.contains(parcel.header().lane)
                 {
                     parcels.insert(parcel.header().hash());
                 }

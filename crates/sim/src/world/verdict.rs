@@ -235,7 +235,7 @@ impl World<'_> {
                 },
             },
             PlannedFault {
-                at_ms: self.genesis.charter().start_ms + self.scenario.healed_at(),
+                at_ms: self.genesis.charter().start_ms + self.scenario.calm_at,
                 action: Action::Heal,
             },
         ];
