@@ -116,7 +116,7 @@ impl World<'_> {
 
     /// The parcels of the reopened epochs that these operators' disks have kept. The rescued mesh
     /// must list them, unless the storm goes on and keeps their holders out of its agreements, or a
-    /// faulty validator made them, which can show the other validators a rival.
+    /// liar or a twin made them, which can show the other validators a rival.
     fn surviving_parcels(&self, signers: ValidatorSet) -> BTreeSet<Hash> {
         let restart = self
             .genesis
@@ -127,14 +127,14 @@ impl World<'_> {
         for terms in restart.schedule.open.iter().filter(|_| is_calm) {
             let era = &self.eras[&terms.era()];
             let holders = (signers - self.scenario.faulty()) & era.members;
-            let faulty_lanes = era.seats_of(self.scenario.faulty());
+            let liars_lanes = era.seats_of(self.liars);
             for record in holders
                 .iter()
                 .flat_map(|it| &self.hosts[it.index()].disk.wal)
             {
                 if let (_, Record::Parcel(parcel)) = with_era(record)
                     && parcel.header().epoch == terms.epoch
-                    && !faulty_lanes.contains(parcel.header().lane)
+                    && !liars_lanes.contains(parcel.header().lane)
                 {
                     parcels.insert(parcel.header().hash());
                 }
