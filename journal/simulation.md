@@ -110,6 +110,40 @@ once its era had ended, which is allowed. The rescue then brought that committee
 signs after all, but only if its committee cannot spare it. All four passed with that change alone. The validator could not safely vote unsigned, since an empty disk may
 have voted in the rescue's era already, and its key folder may be from a backup. `a_lost_disk_that_did_not_sign_gives_no_quorum_until_it_signs_a_second_rescue` shows the stall and the way out.
 
+## A million seeds with every fault together
+
+| commit | failed | why |
+|---|---|---|
+| `ab497e0` | 422 of 812,500 | one real fault, which was a wave of requests that went only to a liar. Five left the fault model, as above. The rest were false alarms |
+| `9a39cd6` | 4 | one real halt, one receipt that a liar broke after a rescue, and two false alarms |
+| `f3ec739`, with a stricter rule | **14** | after a rescue, the first receipt came up to 1.4 s too late |
+
+The last made 42,656,444 receipts, 9,878,760 batches, 432,786 handovers and 135,428 rescues. Of those, 24,989 replaced a final batch and 9,484 a handover.
+It took about 35 core-hours. No run gave a wrong answer or halted.
+
+**The halt** (123611 at n = 7) is in [bugs.md](bugs.md). The first 812,500 seeds had missed it.
+
+**The broken receipt** (120069 at n = 4). A twin forked its lane, and one honest disk kept the side that had a receipt. After the rescue the others pulled the
+rival, and their digests were agreed. A digest names one tip for each lane, so we found no small cure, and refusing to pull from a lane's owner fails against its accomplice.
+The docs now name this exception, and the simulator no longer demands that a liar's or a twin's parcels survive a rescue. That is wider than it need be, since it also
+excuses liars that did not fork. Before rescues began eras, it demanded this of no parcel.
+
+**The false alarms** took three forms, besides those told above. A signature made just after a rescue was put down to an old epoch, because its signer had yet to fetch the
+old batches. A validator that a late witness sent to sit out was thought to have lost nothing. And one that had sat out only in batches that a rescue replaced was
+thought whole (817027 at n = 7, 717405 at 4). It must sit out again, since it may have acted in the rescue's era before it lost its disk.
+
+**The 14 that still fail** are 224776, 408524, 577332, 719341, 794733 and 999857 at n = 4; 127734, 540434 and 555186 at 6; and 19383, 665363, 755699, 858875 and 949683 at 7.
+In each, a rescue ends within 3 s of the storm. The mesh then waits one epoch for the parcels that survived, and makes its first batch after 6.6 to 9.7 s, of 12 s allowed.
+These seeds also have tight limits, under which a receipt takes 1.4 to 6 s, and the first comes after 12.0 to 13.4 s.
+
+| option | the 14 | cost |
+|---|---|---|
+| Start the two epochs one epoch after a rescue | pass | The rule is looser than it was. We had done this, and took it back |
+| Wait half an epoch for parcels: one line in `has_gathered` | pass | 6 s is too little if one disk alone kept a full epoch. Eight peers would pull 13 MB each from it, which by our sums takes 4 s for each such epoch at 200 Mbit/s |
+| **Leave the rule and the wait** | fail | `docs/faults.md` does not promise receipts within two epochs of a rescue |
+
+A receipt that is kept matters more than a second after a disaster. A desk that packed its first parcel without waiting for a beat might cure them at no such cost.
+
 ## Planted bugs
 
 These take out the cures of the faults around eras. Each was caught both by a scripted test in `crates/sim/tests/sim/eras.rs` and by the random seeds.
