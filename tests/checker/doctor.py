@@ -265,7 +265,10 @@ def lost_batches(facts: Facts) -> Doctored:
 
 @against(safety.catches_up_before_answering)
 def stale_answers(facts: Facts) -> Doctored:
-    latest = first(e for e in reversed(facts.replies("latest")) if e.server != ANCHOR)
+    # The check concerns only servers that were started once there were batches to miss.
+    phases = facts.record.phases
+    restarted = {server for phase in phases[len(phases) // 2 :] for server in phase.started}
+    latest = first(e for e in reversed(facts.replies("latest")) if e.server in restarted - {ANCHOR})
     yield "a stale answer", edit(facts, latest, "epoch", lambda _: 0)
 
 
