@@ -636,12 +636,12 @@ def lingering_batches(facts: Facts) -> Doctored:
 @against(replaced.receipts_are_honoured_if_they_survive)
 def lost_survivors(facts: Facts) -> Doctored:
     yield from DOCTORS[safety.receipts_are_honoured](facts)
-    for what, answer in {
-        "the survivor's parcel dropped": first(
-            replaced.kept_by_the_survivor(replaced.of_rescue(facts))
-        ),
-        "an entry dropped after the rescue": facts.receipts[-1],
+    for what, answers in {
+        "the survivor's parcel dropped": replaced.kept_by_the_survivor(replaced.of_rescue(facts)),
+        "an entry dropped after the rescue": reversed(facts.receipts),
     }.items():
+        # A claim that is listed on both sides of the rescue would still be honoured.
+        answer = first(each for each in answers if len(facts.listings[each.claim]) == 1)
         epoch, claim = facts.listings[answer.claim][-1][0], answer.claim._asdict()
         page = first(e for e in facts.replies("entries") if e.subject[0] == epoch)
         others = [each for each in page.body["entries"] if each["claim"] != claim]

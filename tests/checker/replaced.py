@@ -80,12 +80,14 @@ class RescueFacts(eras.EraFacts):
             phase = phase._replace(forgetful=[v for v in phase.forgetful if v not in SIGNERS])
         return super().has_quorum(phase)
 
-    def is_too_old_to_keep(self, reply: Exchange) -> bool:
-        """Whether a server that keeps few batches says `not_kept`, of one that is old enough."""
+    def is_too_old_to_keep(
+        self, reply: Exchange, says: tuple[int, str] = (410, "not_kept")
+    ) -> bool:
+        """Whether a server that keeps few batches refuses one that is old enough, in these words."""
         return (
             reply.route in ("batch", "binary", "result")
-            and reply.status == 410
-            and reply.body["code"] == "not_kept"
+            and reply.status == says[0]
+            and reply.body["code"] == says[1]
             and reply.server in KEEP_FEW
             and reply.subject[0] + KEEP_EPOCHS < self.genesis.epoch_at(reply.answered)
         )
@@ -170,7 +172,9 @@ def only_a_rescue_lists_a_claim_again(facts: Facts) -> Evidence:
 
 
 def only_replaced_or_old_batches_go(facts: Facts) -> Evidence:
-    kept = [e for e in facts.record.exchanges if not of_rescue(facts).is_too_old_to_keep(e)]
+    """Just after a start, a server does not know whether the anchor log needs an old batch back."""
+    is_old = of_rescue(facts).is_too_old_to_keep
+    kept = [e for e in facts.record.exchanges if not (is_old(e) or is_old(e, (503, "recovering")))]
     rest = copy(facts)
     rest.record = replace(facts.record, exchanges=kept)
     return safety.reported_batches_stay(rest)
