@@ -659,6 +659,8 @@ def batches_deleted_too_soon(facts: Facts) -> Doctored:
     reads = facts.replies("binary")
     fresh = first(e for e in reversed(reads) if e.server == rescue.SLEEPER)
     yield "a new batch deleted", swap(facts, fresh, subject=[fresh.subject[0] - 2], **gone)
+    unfetched = {"status": 503, "body": {"code": "recovering"}}
+    yield "a new batch unfetched", swap(facts, fresh, subject=[fresh.subject[0] - 2], **unfetched)
     old = first(e for e in reads if e.server == rescue.SURVIVOR)
     yield "deleted where all is kept", swap(facts, old, **gone)
 

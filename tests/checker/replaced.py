@@ -173,8 +173,14 @@ def only_a_rescue_lists_a_claim_again(facts: Facts) -> Evidence:
 
 def only_replaced_or_old_batches_go(facts: Facts) -> Evidence:
     """Just after a start, a server does not know whether the anchor log needs an old batch back."""
-    is_old = of_rescue(facts).is_too_old_to_keep
-    kept = [e for e in facts.record.exchanges if not (is_old(e) or is_old(e, (503, "recovering")))]
+    facts = of_rescue(facts)
+    since_rescue = facts.changes[RESCUE].begun
+
+    def may_be_gone(reply: Exchange) -> bool:
+        is_unfetched = facts.is_too_old_to_keep(reply, (503, "recovering"))
+        return facts.is_too_old_to_keep(reply) or (is_unfetched and reply.answered > since_rescue)
+
+    kept = [e for e in facts.record.exchanges if not may_be_gone(e)]
     rest = copy(facts)
     rest.record = replace(facts.record, exchanges=kept)
     return safety.reported_batches_stay(rest)
