@@ -1,0 +1,11 @@
+# Liars slow receipts by faking crowds for their clients
+
+**Status:** open.  **Found by:** the simulator.
+
+**How it showed.** Eight liars passed their clients' submissions to every validator. Over 25 epochs the receipt p99 was 864 ms, against a target of 500.
+
+**Cause.** Those submitters then seem to ask many validators at once, so their later submissions wait for another lane's copy, which never comes.
+
+**What was tried.** A crowd of any size now needs a trial, which brings the p99 to 628 ms. Only clients that do not say `sole` are affected.
+
+**Test.** `crowds_that_liars_make_up_do_not_slow_more_and_more_receipts`, in `crates/sim/tests/sim/intake.rs`.

@@ -1,0 +1,11 @@
+# One liar slows every batch by replaying submissions at the cutoff
+
+**Status:** open.  **Found by:** the simulator.
+
+**How it showed.** One liar gave every validator the last 400 ms of the other lanes, just before the cutoff. The median lag was 833 ms, against a target of 800.
+
+**Cause.** A closing lane packs each `sole` submission whose copy in another lane is not known to have a certificate.
+
+**What was tried.** Nothing yet.
+
+**Test.** `one_liar_that_replays_to_every_desk_at_the_cutoff_does_not_set_the_pace`, in `crates/sim/tests/sim/intake.rs`.
