@@ -46,7 +46,7 @@ def wait_for(condition: Callable[[], Any], seconds: float = 120) -> Any:
 def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
     scratch = tmp_path_factory.mktemp("mesh")
     folder, output = scratch / "devnet", scratch / "output"
-    options = "--validators 4 --epoch-ms 2000 --load 500 --epochs 300".split()
+    options = "--validators 4 --epoch-ms 2000 --load 500 --epochs 2700".split()
     command = [os.environ["TIDEMARK"], "devnet", "--dir", str(folder), *options]
     with output.open("w") as log:
         process = subprocess.Popen(command, stdout=log)
