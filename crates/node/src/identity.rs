@@ -67,10 +67,12 @@ impl Identity {
     }
 
     /// Checks that there is an address for every other validator of the newest committee that is
-    /// known.
+    /// known, unless we will never call them.
     pub fn check_addresses(&self, config: &Config, genesis: &Genesis) -> Result<()> {
         let (council, key) = (genesis.newest().membership.council(), self.key.public());
-        if !council.validators.iter().any(|member| member.key == key) {
+        // A new disk knows only the founders, but the key folder knows that their era is over.
+        let is_over = genesis.newest().number() < self.key_folder.ended_before();
+        if is_over || !council.validators.iter().any(|member| member.key == key) {
             return Ok(());
         }
         // An unknown name is an error only while the committee is still that of the genesis. After
@@ -109,13 +111,23 @@ impl Config {
     /// Checks that the holder of `key` could call every other validator of a council.
     pub fn check_addresses(&self, council: &Council, key: &PublicKey) -> Result<()> {
         for (peer, address) in self.addresses(council, key) {
-            let port = address
-                .rsplit_once(':')
-                .map(|(_, port)| port.parse::<u16>());
             ensure!(
-                matches!(port, Some(Ok(_))),
+                is_address(&address),
                 "the validator {} needs an address: add it under `peers`, as host:port",
                 council.validators[peer.index()].name
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks that each line under `[peers]` is a peer's. A setting that is added at the end of the
+    /// file lands there too, and would be ignored.
+    pub fn check_peers(&self) -> Result<()> {
+        for (name, address) in &self.peers {
+            ensure!(
+                is_address(address) && !["api_listen", "peer_listen"].contains(&name.as_str()),
+                "`{name}` is under `peers`, but is not a validator's host:port: correct it, or \
+                 move it above `[peers]` if it is a setting"
             );
         }
         Ok(())
@@ -128,4 +140,10 @@ impl Config {
         self.coin_share
             .with_file_name(format!("coin-{}.share", &name[..8]))
     }
+}
+
+/// Whether this has the form `host:port`.
+fn is_address(text: &str) -> bool {
+    let parts = text.rsplit_once(':');
+    parts.is_some_and(|(host, port)| !host.contains('/') && port.parse::<u16>().is_ok())
 }

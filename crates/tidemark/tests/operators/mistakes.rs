@@ -1,0 +1,85 @@
+//! An operator's slips, and settings that must go on working when the committee has changed.
+
+use std::fs;
+
+use crate::committee::{hold_ceremony, prepare_newcomer, share_the_directory};
+use crate::desk::{error_of, eventually};
+use crate::network::{Network, get, terminate};
+
+#[test]
+fn a_misspelt_log_level_is_refused() {
+    let network = Network::introduced();
+    for filter in ["warning", "info,", "inf,tidemark_node=debug"] {
+        let line = format!("validator --log {filter}");
+        let output = network.operators[0].attempt(&line);
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert!(error.contains("is not a level"), "{line}: {error}");
+    }
+}
+
+#[test]
+fn a_log_filter_that_names_only_modules_leaves_the_warnings_on() {
+    let network = Network::founded();
+    let ash = &network.operators[0];
+    let _ash = network.spawn(ash, "validator --data-dir new --log tidemrak=debug");
+    eventually("it warns", || network.log(ash).contains("WARN"));
+}
+
+#[test]
+fn a_setting_below_the_peers_is_not_taken_for_a_peer() {
+    let network = Network::founded();
+    let ash = &network.operators[0];
+    for (setting, value) in [
+        ("data_dir", "big-disk"),
+        ("anchor", "http://127.0.0.1:1"),
+        ("api_listen", "127.0.0.1:1"),
+    ] {
+        let usual = ash.read("validator.toml");
+        let wrong = format!("newcomer = true\n{usual}{setting} = '{value}'\n");
+        ash.write("wrong.toml", wrong);
+        let error = error_of(&mut ash.command("init --config wrong.toml"));
+        assert!(error.contains("above `[peers]`"), "{setting}: {error}");
+    }
+}
+
+#[test]
+fn settings_that_list_the_present_committee_work_on_a_new_disk_too() {
+    let network = Network::founded();
+    share_the_directory(&network);
+    let ([ash, birch, cedar, _], outsider) = (&network.operators, &network.outsider);
+    let (mut processes, fir) = (network.start(), &prepare_newcomer(&network));
+    processes.push(network.spawn(fir, "validator"));
+
+    let (next, ports) = ([ash, birch, cedar, fir], &network.ports);
+    hold_ceremony(&next);
+    let address = format!("fir={},http://{}", ports.peer(4), ports.api(4));
+    outsider.run(&format!(
+        "amend draft 1.json --ceremony ../ash/next --address {address}"
+    ));
+    for desk in next {
+        desk.write("1.json", outsider.read("1.json"));
+        eventually("it has signed", || {
+            let output = desk.attempt("amend sign 1.json --ceremony next");
+            output.status.success()
+        });
+        outsider.write("1.json", desk.read("1.json"));
+    }
+    outsider.run("amend submit 1.json");
+    eventually("ash knows that the first era is over", || {
+        !ash.files_named("ended-before-1").is_empty()
+    });
+
+    terminate(&mut processes[1]);
+    let line = |name, seat| format!("{name} = 'localhost:{}'", ports.peer(seat).port());
+    let settings = ash.read("validator.toml");
+    ash.write(
+        "validator.toml",
+        settings.replace(&line("elm", 3), &line("fir", 4)),
+    );
+    fs::remove_dir_all(ash.folder.join("data")).unwrap();
+    let mut restarted = network.spawn(ash, "validator");
+    eventually("ash is ready again", || {
+        assert!(restarted.ended().is_none(), "{}", network.log(ash));
+        get(ports.api(0), "/readyz").is_some()
+    });
+}
