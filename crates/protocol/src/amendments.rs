@@ -7,9 +7,10 @@
 //!
 //! 1. Someone hands an amendment to a validator's API. A worker *judges* it, that is, checks it
 //!    against the newest membership. If it is valid, the validator writes it to disk, and it
-//!    becomes *pending* there. Only one amendment of each kind is pending at a time.
-//! 2. Each validator announces its pending amendments, each as a [`Proposal`]. A peer that has
-//!    nothing of that kind pending fetches the amendment, judges it and announces it too.
+//!    becomes *pending* there. Only one amendment of each kind is pending at a time. Of two
+//!    rivals, that is the one with the lower hash, so that all validators come to hold the same.
+//! 2. Each validator announces its pending amendments, each as a [`Proposal`]. A peer that would
+//!    prefer one to its own fetches it, judges it and announces it too.
 //! 3. Once a quorum have announced an amendment, a validator puts the proposal in its digests.
 //! 4. If f + 1 of a batch's digests make the same proposal, the batch
 //!    [adopts](crate::proposal::adopted) it for the epoch that the batch opens.
@@ -57,15 +58,16 @@ pub(crate) struct Amendments {
     missing: Option<MissingAmendments>,
     /// Whether a worker is computing the next membership.
     applying: bool,
-    /// The amendments that may follow `newest`: the first valid one of each kind, until it expires.
+    /// The amendments that may follow `newest`: the valid one of each kind that has the lowest
+    /// hash, until it expires.
     pending: BTreeMap<AmendmentKind, PendingAmendment>,
     /// The proposals that follow `newest` and have been found valid, so we do not fetch them again.
     judged: BTreeSet<Proposal>,
     /// What each peer has lately announced, and when.
     announced: BTreeMap<ValidatorId, (u64, Vec<Proposal>)>,
     fetcher: Fetcher<Hash>,
-    /// Whether `log` must be searched for amendments that can follow `newest`, as at a start or
-    /// after `newest` has changed.
+    /// Whether `log` must be searched for amendments that can follow `newest`, as at a start,
+    /// after `newest` has changed, or when a pending amendment has expired.
     unexamined: bool,
 }
 
@@ -131,7 +133,7 @@ impl Amendments {
         {
             self.missing = None;
             self.keep(cx, signed);
-        } else if !self.pending.contains_key(&signed.amendment.kind()) {
+        } else if self.prefers(signed.amendment.kind(), signed.amendment.hash()) {
             self.judge(cx, None, signed);
         }
     }
@@ -246,7 +248,7 @@ impl Amendments {
             }
         } else if expires < first_open || room.is_err() {
             self.judged.insert(proposal);
-        } else if !self.pending.contains_key(&kind) {
+        } else if self.prefers(kind, proposal.to.of(kind).hash) {
             self.judged.insert(proposal);
             self.keep(cx, signed);
             self.pending.insert(
@@ -258,6 +260,12 @@ impl Amendments {
                 },
             );
         }
+    }
+
+    /// Whether a valid amendment of this kind and with this hash would become the pending one.
+    fn prefers(&self, kind: AmendmentKind, hash: Hash) -> bool {
+        let pending = self.pending.get(&kind);
+        pending.is_none_or(|it| hash < it.proposal.to.of(kind).hash)
     }
 
     fn keep(&mut self, cx: &mut Context, signed: Arc<SignedAmendment>) {
@@ -275,7 +283,7 @@ impl Amendments {
                 .filter(|it| it.from == self.newest.editions())
             {
                 let (kind, missing) = proposal.amendment();
-                if !self.pending.contains_key(&kind) && !self.judged.contains(proposal) {
+                if self.prefers(kind, missing.last) && !self.judged.contains(proposal) {
                     wanted
                         .entry(missing.last)
                         .or_default()
@@ -288,8 +296,8 @@ impl Amendments {
 
     /// Once a heartbeat: announces what is pending here, and asks for what is pending with peers.
     pub fn tick(&mut self, cx: &mut Context, peers: &mut Peers, first_open: Epoch) {
-        self.pending
-            .retain(|_, pending| pending.expires >= first_open);
+        let expired = self.pending.extract_if(.., |_, it| it.expires < first_open);
+        self.unexamined |= expired.count() > 0;
         self.announced
             .retain(|_, (at, _)| cx.now < *at + peers.silence_ms(cx));
         while self.judged.len() > MOST_JUDGED {

@@ -94,7 +94,7 @@ impl Context {
     }
 
     pub fn limits(&self) -> Limits {
-        *self.genesis.limits()
+        self.genesis.limits().enforced()
     }
 
     pub fn epoch_ms(&self) -> u64 {

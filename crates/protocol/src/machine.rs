@@ -319,6 +319,21 @@ pub struct Envelope {
     pub packet: Packet,
 }
 
+impl Envelope {
+    /// A message about final batches. It promises nothing, so it carries no signed position.
+    pub(crate) fn unsigned(era: u64, to: ValidatorId, message: Message) -> Self {
+        Self {
+            era,
+            to,
+            channel: message.channel(),
+            packet: Packet {
+                position: None,
+                messages: vec![message],
+            },
+        }
+    }
+}
+
 /// A peer's request for final batches.
 #[derive(Clone, Copy, Debug)]
 pub struct Serve {
@@ -361,16 +376,7 @@ impl Serve {
         } else {
             Message::Batches(batches)
         };
-        let packet = Packet {
-            position: None,
-            messages: vec![message],
-        };
-        Envelope {
-            era: self.era,
-            to: self.to,
-            channel: Channel::Bulk,
-            packet,
-        }
+        Envelope::unsigned(self.era, self.to, message)
     }
 }
 
@@ -402,6 +408,22 @@ pub struct MachineStatus {
     pub jam: Option<JamProof>,
     /// Every other validator.
     pub peers: Vec<MachinePeerStatus>,
+}
+
+impl MachineStatus {
+    /// Whether its lane may carry no submissions now, because it has forked.
+    pub fn is_barred(&self) -> bool {
+        let present = self.open.iter().find(|it| it.epoch >= self.clock_epoch);
+        let terms = present.or(self.open.last());
+        terms.is_some_and(|it| it.barred.contains(self.validator))
+    }
+
+    /// Whether the chain is ahead of the clock, so that no open epoch takes submissions yet. That
+    /// happens when most validators' clocks have been ahead together, and are then put right.
+    pub fn is_early(&self) -> bool {
+        let first = self.open.first();
+        first.is_some_and(|it| it.epoch > self.clock_epoch.next())
+    }
 }
 
 /// What this validator knows about one peer.

@@ -65,6 +65,10 @@ impl Api {
         membership.judge(signed, epoch)?;
         membership.check_room_in(&log, &signed.amendment)?;
 
+        // What we have taken once we take again, even if a rival has come from a peer since.
+        if log.get(&hash).is_some() {
+            return Ok(hash);
+        }
         let is_rival = |other: &&Arc<SignedAmendment>| {
             other.amendment.kind() == signed.amendment.kind()
                 && other.amendment != signed.amendment
