@@ -124,6 +124,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'tidemark_state{instance="ash",state="barred"}', values: 0x19 1x40 }
+    alert_rule_test:
+      - { alertname: TidemarkNoReceipts, eval_time: 20m }
+      - alertname: TidemarkNoReceipts
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ash, state: barred }
+            exp_annotations:
+              summary: "ash is barred, and refuses all submissions."
+
+  - interval: 1m
+    input_series:
       - { series: 'tidemark_seat_untaken{instance="ash"}', values: 0x19 1x40 }
     alert_rule_test:
       - { alertname: TidemarkSeatUntaken, eval_time: 20m }

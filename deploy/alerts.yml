@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is in the new committee but cannot vote. It lacks its share of the new coin key, or its program needs an upgrade."
 
+      - alert: TidemarkNoReceipts
+        expr: tidemark_state{state=~"barred|early"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $labels.state }}, and refuses all submissions."
+
       - alert: TidemarkKeyFolder
         expr: tidemark_key_folder_faults > 0
         for: 1m

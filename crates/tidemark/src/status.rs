@@ -178,6 +178,8 @@ fn row(status: &api::Status) -> String {
         State::Ready => "ready",
         State::Observing => "observing",
         State::Benched => "benched",
+        State::Barred => "barred",
+        State::Early => "early",
     };
     let peers = status.peers.iter().filter(|peer| peer.reachable).count();
     let lag = status.recent.last().and_then(|epoch| epoch.lag_ms);

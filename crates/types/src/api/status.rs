@@ -68,6 +68,11 @@ json! {
         /// It is in the committee, but only observes, for want of its coin share or of a newer
         /// program.
         Benched,
+        /// It votes, but gives no receipts, because its lane has forked.
+        Barred,
+        /// It gives no receipts until the time of the first open epoch has come. Earlier epochs
+        /// became final too soon, by clocks that were ahead.
+        Early,
     }
 
     /// How much of the history a server holds.

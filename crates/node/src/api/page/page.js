@@ -15,6 +15,8 @@ const STATES = {
   no_quorum: ["bad", "This validator cannot reach a quorum, so it gives no receipts."],
   observing: ["warn", "This validator is not in the committee. It only follows the batches."],
   benched: ["bad", "This validator is in the committee, but lacks its coin share or needs a newer program. Its log says which."],
+  barred: ["bad", "This validator votes, but gives no receipts, because its lane has forked."],
+  early: ["bad", "This validator’s clock shows an epoch that is final already, so it gives no receipts yet."],
   unreachable: ["bad", "This validator is not answering. What is shown may be out of date."],
 };
 

@@ -1,0 +1,40 @@
+//! `ready` and `/readyz` mean that a validator can give receipts now.
+
+use super::*;
+
+impl Fixture {
+    /// Opens three epochs from `first` on, with these lanes barred. Returns the state that the
+    /// validator then reports, and the status of `/readyz`.
+    async fn readiness(&self, first: u64, barred: ValidatorSet) -> (String, u16) {
+        let terms = |epoch| Terms {
+            epoch: Epoch(epoch),
+            barred,
+            editions: self.genesis().editions(),
+        };
+        self.enter_with(
+            Phase::Serving,
+            true,
+            (first..first + 3).map(terms).collect(),
+        );
+        let ready = self.http.get(format!("{}/readyz", self.url)).send().await;
+        let state = serde_json::json!(self.handle.status().state);
+        (
+            state.as_str().unwrap().into(),
+            ready.unwrap().status().into(),
+        )
+    }
+}
+
+#[tokio::test]
+async fn a_validator_whose_lane_is_barred_is_not_ready() {
+    let (api, lane) = (Fixture::start(), |it| ValidatorSet::of(ValidatorId(it)));
+    assert_eq!(api.readiness(0, lane(1)).await, ("ready".into(), 200));
+    assert_eq!(api.readiness(0, lane(0)).await, ("barred".into(), 503));
+}
+
+#[tokio::test]
+async fn a_validator_is_not_ready_while_the_chain_is_ahead_of_the_clocks() {
+    let (api, none) = (Fixture::start(), ValidatorSet::EMPTY);
+    assert_eq!(api.readiness(1, none).await, ("ready".into(), 200));
+    assert_eq!(api.readiness(25, none).await, ("early".into(), 503));
+}
