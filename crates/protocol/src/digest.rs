@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidemark_types::{
-    Amendment, Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey, Signature, ValidatorId,
+    Amendment, Committee, Domain, Epoch, Evidence, Genesis, Hash, Height, SecretKey, Signature,
+    ValidatorId,
 };
 
 use crate::Proposal;
@@ -22,7 +23,8 @@ pub struct Digest {
     /// The validator that made it.
     pub owner: ValidatorId,
     /// For each lane, the last parcel that the owner lists. Listing a parcel also lists every
-    /// parcel before it.
+    /// parcel before it. In an epoch that a rescue has reopened, more rows of one tip for each lane
+    /// may follow. They list *rivals*: the other branches of lanes that have forked.
     pub tips: Vec<Option<Tip>>,
     /// The epoch that the owner's clock showed, which tells the mesh how far to jump after an
     /// outage.
@@ -72,12 +74,27 @@ impl Digest {
         }
     }
 
-    /// The lanes in which this digest lists any parcels, each with its tip.
-    pub(crate) fn listed(&self) -> impl Iterator<Item = (ValidatorId, Tip)> {
-        (0..)
-            .map(ValidatorId)
-            .zip(&self.tips)
+    /// Every tip that this digest lists, each with its lane.
+    pub fn listed(&self, committee: Committee) -> impl Iterator<Item = (ValidatorId, Tip)> {
+        let rows = self.tips.chunks(committee.size());
+        rows.flat_map(|row| (0..).map(ValidatorId).zip(row))
             .filter_map(|(lane, tip)| Some((lane, (*tip)?)))
+    }
+
+    /// The most rivals in one digest. Each may bring a lead of parcels that everyone must fetch.
+    pub(crate) fn most_rivals(committee: Committee) -> usize {
+        2 * committee.faults()
+    }
+
+    /// Lists another branch of a lane, in the first row that has room for it.
+    pub(crate) fn add_rival(&mut self, committee: Committee, lane: ValidatorId, tip: Tip) {
+        let size = committee.size();
+        let mut places = (size + lane.index()..self.tips.len()).step_by(size);
+        let place = places.find(|it| self.tips[*it].is_none());
+        let place = place.unwrap_or(self.tips.len() + lane.index());
+        self.tips
+            .resize(self.tips.len().max((place / size + 1) * size), None);
+        self.tips[place] = Some(tip);
     }
 
     /// The height of the first parcel of `lane` that this digest does not list.
@@ -90,7 +107,11 @@ impl SignedDigest {
     /// Whether the digest is well formed and signed by its owner.
     pub(crate) fn is_genuine(&self, genesis: &Genesis) -> bool {
         let (digest, size) = (&self.digest, genesis.committee().size());
-        digest.tips.len() == size
+        let is_reopened =
+            genesis.lanes_of(digest.epoch).editions().committee != genesis.editions().committee;
+        let most_rivals = usize::from(is_reopened) * Digest::most_rivals(genesis.committee());
+        (size..=size * (1 + most_rivals)).contains(&digest.tips.len())
+            && digest.tips[size..].iter().flatten().count() <= most_rivals
             && digest.evidence.len() <= size
             && genesis.validator_key(digest.owner).is_some_and(|key| {
                 key.verify(genesis, Domain::Digest, &digest.hash(), &self.signature)

@@ -268,7 +268,7 @@ fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &ChosenSu
     let digests: Vec<_> = outcome.digests.iter().map(digest).collect();
     let tips = digests
         .iter()
-        .flat_map(|signed| signed.digest.listed())
+        .flat_map(|signed| signed.digest.listed(cx.committee()))
         .map(|(lane, tip)| (lane, tip.hash));
     let hints: Vec<_> = digests.iter().map(|signed| signed.digest.hint).collect();
     Reduction {

@@ -48,15 +48,14 @@ impl<'a> EpochRecords<'a> {
 
     /// Whether it has a digest, and all that the digest lists.
     pub fn holds_digest(self, owner: ValidatorId, hash: Hash) -> bool {
-        let holds = |(lane, tip): (u8, &Option<Tip>)| {
-            tip.is_none_or(|tip| {
-                self.parcels_at(ValidatorId(lane), tip.height)
-                    .any(|held| held == tip.hash)
-            })
+        let holds = |(lane, tip): (ValidatorId, Tip)| {
+            self.parcels_at(lane, tip.height)
+                .any(|held| held == tip.hash)
         };
+        let committee = self.disk.genesis.at(self.epoch).membership.committee();
         self.records().any(|record| match record {
             Record::Digest(signed) if signed.digest.owner == owner => {
-                signed.digest.hash() == hash && (0..).zip(&signed.digest.tips).all(holds)
+                signed.digest.hash() == hash && signed.digest.listed(committee).all(holds)
             }
             _ => false,
         })
