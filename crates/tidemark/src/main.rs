@@ -12,10 +12,11 @@ mod registry;
 mod rescue;
 mod serve;
 mod status;
+mod stderr;
 mod submit;
 mod verify;
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -101,14 +102,16 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    Command::parse().run().unwrap_or_else(|error| {
+    let code = Command::parse().run().unwrap_or_else(|error| {
         // A broken pipe only means that a program such as `head` stopped reading our output, so no
         // error is printed for it.
         if !matches!(error.downcast_ref::<std::io::Error>(), Some(io) if io.kind() == ErrorKind::BrokenPipe) {
-            eprintln!("error: {error:#}");
+            let _ = stderr::Stderr.write_all(format!("error: {error:#}\n").as_bytes());
         }
         ExitCode::FAILURE
-    })
+    });
+    let _ = stderr::Stderr.flush();
+    code
 }
 
 #[cfg(test)]
