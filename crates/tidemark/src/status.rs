@@ -81,15 +81,21 @@ impl StatusCommand {
         };
         lines.push(format!("{:width$}  {}", "anchor log", anchor.describe(log)));
 
-        let is_ready = |answer: &&StatusOrError<api::Status>| matches!(answer, StatusOrError::Given(status) if matches!(status.state, State::Ready | State::Voting));
-        let (ready, quorum) = (
-            validators.iter().filter(is_ready).count(),
-            roster.committee().quorum(),
-        );
+        let count = |state| {
+            let is_in = |it: &&StatusOrError<api::Status>| matches!(it, StatusOrError::Given(status) if status.state == state);
+            validators.iter().filter(is_in).count()
+        };
+        let (ready, voting) = (count(State::Ready), count(State::Voting));
+        let quorum = roster.committee().quorum();
         lines.push(format!(
             "\nEpoch {epoch}: {ready} of {} validators are ready, and {quorum} are needed.",
             members.len()
         ));
+        if voting > 0 {
+            lines.push(format!(
+                "{voting} more vote and count toward those, but lack old batches. Replace no disk until they are ready."
+            ));
+        }
         for (Member { name, .. }, answer) in members.iter().zip(&validators) {
             if let StatusOrError::Given(status) = answer {
                 lines.extend(duplicate_key_warning(name, status, members));
@@ -111,9 +117,9 @@ impl StatusCommand {
                 known.newest().first_epoch
             ));
         }
-        let report = json!({ "epoch": epoch, "era": era, "protocol": version, "ready": ready, "quorum": quorum, "validators": validators, "anchor": anchor });
+        let report = json!({ "epoch": epoch, "era": era, "protocol": version, "ready": ready, "voting": voting, "quorum": quorum, "validators": validators, "anchor": anchor });
         self.output.show(&report, lines.join("\n"))?;
-        Ok(if ready >= quorum {
+        Ok(if ready + voting >= quorum {
             ExitCode::SUCCESS
         } else {
             ExitCode::FAILURE
@@ -200,13 +206,12 @@ fn history(status: &api::Status) -> String {
         missing,
         unchecked,
     } = status.history;
-    match status.state {
-        // A validator in these states does not know yet how many batches exist, so its `complete`
-        // means nothing.
-        State::Starting | State::Recovering | State::Behind if complete => "-".into(),
+    match (missing, unchecked) {
+        // A validator that may be behind does not know how many batches exist.
+        (0, 0) if !complete => "-".into(),
         _ if complete && kept_from.0 == 0 => "complete".into(),
         _ if complete => format!("complete from epoch {kept_from}"),
-        _ if unchecked == 0 => format!("{missing} batches to fetch"),
+        (_, 0) => format!("{missing} batches to fetch"),
         _ => format!("{missing} batches to fetch, {unchecked} to check"),
     }
 }
