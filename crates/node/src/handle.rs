@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidemark_http::Library;
+use tidemark_http::{BatchSource, Library};
 use tidemark_protocol::{Machine, Seats};
 use tidemark_types::api::{Offer, State, Status};
 use tidemark_types::{
@@ -109,11 +109,13 @@ impl Handle {
 
     /// The validator's view of itself and of the mesh.
     pub fn status(&self) -> Status {
-        let (status, history) = (self.report.status(), self.history.status());
+        let (status, mut history) = (self.report.status(), self.history.status());
         let state = match status.state {
             State::Ready if !history.complete => State::Voting,
             state => state,
         };
+        // One that may be behind does not know how long the history is.
+        history.complete &= self.vouch().is_ok();
         Status {
             state,
             history,

@@ -389,7 +389,8 @@ pub struct MachineStatus {
     pub phase: Phase,
     /// Whether it is in two-way contact with a quorum of serving validators, counting itself.
     pub quorum: bool,
-    /// Whether f + 1 peers are more than one batch ahead of it.
+    /// Whether it may lack more than the newest batch: others are further ahead, or it has yet to hear
+    /// a quorum afresh after a pause or a cut.
     pub behind: bool,
     /// The first epoch that is not final here.
     pub next_epoch: Epoch,

@@ -78,7 +78,7 @@ json! {
     /// How much of the history a server holds.
     #[derive(Copy, Default)]
     pub struct HistoryStatus {
-        /// Whether it has every batch from `kept_from` on, with none left to check.
+        /// Whether it is up to date, and has every batch from `kept_from` on, with none left to check.
         pub complete: bool,
         /// The first epoch that its operator wants kept. By default that is epoch 0.
         pub kept_from: Epoch,
