@@ -63,6 +63,8 @@ pub(crate) enum Purpose {
     Push { in_full: bool },
     /// They answer a pull. Its `from` has been advanced to the height at which the answer ends.
     Pull(Pull),
+    /// The same, for a pull that is part of a haul.
+    Haul(Pull),
     /// They are already held, and only their submitters' signatures remain to be checked.
     Audit,
 }

@@ -52,10 +52,10 @@ pub(super) fn list_phantoms(kit: &mut Kit, mail: &mut Mail) {
     });
     for letter in mail {
         if let Message::Heartbeat(heartbeat) = &mut letter.message {
-            heartbeat
-                .holdings
-                .iter_mut()
-                .for_each(|holding| holding.valid.fill(Height(u32::MAX)));
+            heartbeat.holdings.iter_mut().for_each(|holding| {
+                holding.valid.fill(Height(u32::MAX));
+                holding.sizes.fill(u32::MAX);
+            });
         }
     }
 }

@@ -85,6 +85,7 @@ pub(super) fn claim_parcels(kit: &mut Kit, mail: &mut Mail) {
         heartbeat.holdings.extend(later.map(|terms| Holding {
             epoch: terms.epoch,
             valid: claims.clone().collect(),
+            sizes: Vec::new(),
             stored: Vec::new(),
             acked: Height(0),
             paused: false,

@@ -170,6 +170,7 @@ fn claim(kit: &Kit, mail: &mut Mail, peers: ValidatorSet, alter: impl Fn(&mut Ho
                 heartbeat.holdings.push(Holding {
                     epoch: terms.epoch,
                     valid: nothing.clone(),
+                    sizes: Vec::new(),
                     stored: nothing.clone(),
                     acked: Height(0),
                     paused: false,
