@@ -58,7 +58,7 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
             founders: addresses.validators.clone(),
             preferred: config.from.clone(),
             keep_epochs: config.keep_epochs,
-            without_entries: false,
+            ..HistorySetup::default()
         },
         version: VERSION,
         nonce: rand::random(),

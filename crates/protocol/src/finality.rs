@@ -24,12 +24,14 @@ use crate::ledger::Ledger;
 use crate::peers::Peers;
 use crate::reduce::{self, Reduction};
 use crate::subset::ChosenSubset;
-use crate::{Event, Fault, Mark, Message, Stage};
+use crate::{Event, Fault, Horizon, Mark, Message, Stage};
 
 type Signatures = Arc<[(Hash, Signature)]>;
 
 #[derive(Default)]
 pub(crate) struct Finality {
+    /// We sign no rival of a batch that this shows.
+    pub horizon: Horizon,
     /// The batches that we have signed and that are not final, by hash.
     drafts: BTreeMap<Hash, PendingBatch>,
     /// The outcomes of the next epoch's agreement for which we have started to compute a batch.
@@ -140,6 +142,9 @@ impl Finality {
         let Some((batch, forked)) = allowed.find_map(|attempt| attempt.reduced.take()) else {
             return false;
         };
+        if self.horizon.rules_out(&batch.header) {
+            return false;
+        }
         if forked {
             cx.mark(Mark::ForkAgreed);
         }

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_types::{
-    Claim, Epoch, Era, FinalBatch, Genesis, Hash, Receipt, Schedule, SignedHeader,
+    BatchHeader, Claim, Epoch, Era, FinalBatch, Genesis, Hash, Receipt, Schedule, SignedHeader,
 };
 
 use crate::subset::Order;
@@ -82,6 +82,12 @@ impl Ledger {
     /// The first epoch that is not final.
     pub fn next_epoch(&self) -> Epoch {
         self.next_epoch
+    }
+
+    /// Whether one of the recent batches is a rival of this header.
+    pub fn contradicts(&self, header: &BatchHeader) -> bool {
+        let mut ours = self.recent.iter().map(|it| it.header());
+        ours.any(|it| it.epoch == header.epoch && it != header)
     }
 
     /// The hash that the next batch's header must name as its predecessor.

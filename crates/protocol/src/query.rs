@@ -14,6 +14,9 @@ pub struct HistorySetup {
     pub keep_epochs: Option<u64>,
     /// Whether to take a batch from before a rescue without its entries, if no source has them.
     pub without_entries: bool,
+    /// Every epoch before this one has been final here, whatever the data folder now holds. Batches
+    /// that a rescue has replaced do not count.
+    pub final_before: Epoch,
 }
 
 /// A place from which batches can be had.

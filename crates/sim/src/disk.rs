@@ -55,6 +55,7 @@ pub(crate) struct SimDisk {
 #[derive(Clone, Default)]
 pub(crate) struct KeyFolder {
     pub ended_before: u64,
+    pub final_before: Epoch,
     /// The shares of coins that have been deleted.
     pub erased: Vec<Vec<u8>>,
 }
@@ -107,6 +108,15 @@ impl SimDisk {
 
     /// Cuts off the batches that a rescue has replaced, as the shell does at each start.
     pub fn cut_replaced(&mut self) {
+        let restarts = self
+            .genesis
+            .eras()
+            .iter()
+            .filter_map(|it| it.restart.as_ref());
+        let new = restarts.filter(|it| it.era > self.keys.ended_before);
+        self.keys.final_before = new
+            .map(|it| it.epoch)
+            .fold(self.keys.final_before, Epoch::min);
         let last = self.last_batch().map(|it| it.header());
         if let Some(first) = last.and_then(|it| self.genesis.replaced_from(it)) {
             self.archive.split_off(&first);
@@ -194,6 +204,9 @@ impl SimDisk {
         let batches = writes.batches.iter().map(|it| (it.epoch(), it.clone()));
         self.archive.extend(batches);
         self.wal.extend_from_slice(&writes.records);
+        if let Some(last) = writes.batches.last() {
+            self.keys.final_before = self.keys.final_before.max(last.epoch().next());
+        }
         if let Some(erasure) = &writes.erasure {
             self.keys.ended_before = erasure.ended_before.max(self.keys.ended_before);
             self.keys.erased.extend_from_slice(&erasure.shares);
