@@ -9,14 +9,18 @@
 //! The log also decides whether a *rescue* happens. It takes one only if it goes on from the log's
 //! last batch, so no anchored batch is ever replaced.
 //!
-//! The validators reach agreement without the log. If it loses its disk, they fill it again.
+//! The validators reach agreement without the log. If it loses its disk, they fill it again. So
+//! at each start it holds a *roll call* before it says that any batch is missing.
 
 mod config;
 mod log;
+mod roll_call;
 mod routes;
+mod stamp;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 pub use config::Config;
@@ -26,7 +30,10 @@ use tidemark_types::files::read_genesis;
 use tidemark_types::{BusyReason, Genesis, Handover, Teller};
 use tokio::sync::mpsc;
 
-use crate::log::Log;
+use crate::log::{Log, Rejection};
+
+/// How long a log on its own folder gives validators to say that it is old. They ask twice a second.
+const WAIT_FOR_VALIDATORS: Duration = Duration::from_secs(3);
 
 /// Runs the anchor log until `stop` resolves or its disk fails.
 pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
@@ -38,8 +45,8 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
     let listener = tidemark_http::listen(address).map_err(|error| {
         anyhow!("cannot listen on {address} ({error}): free that port, or change `listen`")
     })?;
-    let log = Log::open(genesis, &config.data_dir, saved)?;
-    tracing::info!(%address, next = log.next().0, "the anchor log is listening");
+    let log = Arc::new(Log::open(genesis, &config.data_dir, saved)?);
+    tracing::info!(%address, next = log.next().0, state = ?log.state(), "the anchor log is listening");
 
     let (failure, mut failed) = mpsc::channel(1);
     let limits = ServerLimits {
@@ -47,12 +54,20 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
         ..ServerLimits::default()
     };
     let busy = Arc::<routes::BusyCounts>::default();
-    let router = routes::router(log, busy.clone(), failure);
+    let router = routes::router(log.clone(), busy.clone(), failure);
     let count_busy = move |reason: BusyReason| *busy.lock().entry(reason.name()).or_default() += 1;
     tokio::select! {
         () = tidemark_http::serve(listener, router, limits, count_busy, stop) => Ok(()),
         Some(error) = failed.recv() => Err(error.into()),
+        Err(Rejection::Disk(error)) = end_wait(log) => Err(error.into()),
     }
+}
+
+async fn end_wait(log: Arc<Log>) -> Result<(), Rejection> {
+    tokio::time::sleep(WAIT_FOR_VALIDATORS).await;
+    let ended = tokio::task::spawn_blocking(move || log.end_wait()).await;
+    // The task is cancelled only when the process is stopping.
+    ended.unwrap_or(Ok(()))
 }
 
 /// Reads and verifies the handovers that the operator has saved, if any file is named.

@@ -97,7 +97,7 @@ async fn survey(handle: Handle, log: Server, founders: Vec<String>) {
     let epoch = Duration::from_millis(handle.genesis().charter().epoch_ms.into());
     let watch_log = async {
         loop {
-            if let Ok(status) = log.anchor_status().await {
+            if let Ok(status) = log.anchor_status_in(handle.genesis().hash()).await {
                 handle.report.anchored(status.next);
             }
             sleep(epoch).await;

@@ -7,7 +7,7 @@ use futures_util::future::{join, join_all};
 use serde::Serialize;
 use serde_json::json;
 use tidemark_client::{Client, Server};
-use tidemark_types::api::{self, AnchorStatus, HistoryStatus, State};
+use tidemark_types::api::{self, AnchorState, AnchorStatus, HistoryStatus, State};
 use tidemark_types::{Council, Hash, Member};
 
 use crate::mesh::MeshArgs;
@@ -72,10 +72,12 @@ impl StatusCommand {
             lines.push(format!("{:width$}  {}", member.name, answer.describe(row)));
         }
         let log = |status: &AnchorStatus| {
-            let state = if status.rivals == 0 {
-                "ready"
-            } else {
-                "SAW A RIVAL"
+            let state = match status.state {
+                _ if status.rivals > 0 => "SAW A RIVAL",
+                AnchorState::Starting => "starting",
+                AnchorState::Recovering => "recovering",
+                AnchorState::Behind => "behind",
+                AnchorState::Ready => "ready",
             };
             format!("{state:17}{:>12}", status.next)
         };
@@ -104,6 +106,9 @@ impl StatusCommand {
                         .replace(char::is_control, " ")
                 }));
             }
+        }
+        if let StatusOrError::Given(log) = &anchor {
+            lines.extend(anchor_warning(log, &validators));
         }
         let (era, known) = (roster.era.number(), client.eras());
         if era > 0 {
@@ -161,6 +166,28 @@ fn same_network(client: &Client, genesis: Hash) -> Result<()> {
         "it runs another genesis, {genesis}"
     );
     Ok(())
+}
+
+/// Warns if the anchor log cannot go on without an operator's help.
+fn anchor_warning(log: &AnchorStatus, validators: &[StatusOrError<api::Status>]) -> Option<String> {
+    if log.state == AnchorState::Recovering {
+        return Some(
+            "WARNING: the anchor log's folder was empty or a copy. It takes no batch until a quorum \
+             of validators reaches it, or it is started with --handovers."
+                .into(),
+        );
+    }
+    let ahead = validators.iter().filter_map(|answer| match answer {
+        StatusOrError::Given(status) if status.next > log.next => Some(status.history.kept_from),
+        _ => None,
+    });
+    ahead.min().filter(|kept_from| *kept_from > log.next).map(|_| {
+        format!(
+            "WARNING: the anchor log needs epoch {}, which no validator that answers keeps. Refill \
+             it from an observer or a backup.",
+            log.next
+        )
+    })
 }
 
 /// Warns if peers have seen a second process use this validator's key. A status is not trusted, so

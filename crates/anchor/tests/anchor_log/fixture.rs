@@ -7,7 +7,9 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 use tidemark_anchor::Config;
-use tidemark_types::api::{AnchorReply, AnchorStatus, Offer, Problem};
+use tidemark_types::api::{
+    AnchorReply, AnchorState, AnchorStatus, Offer, Problem, Progress, RollCallAnswer,
+};
 use tidemark_types::files::write_genesis;
 use tidemark_types::*;
 use tokio::sync::oneshot;
@@ -132,8 +134,48 @@ impl Network {
         }
     }
 
-    /// Runs the log in this process.
+    /// One validator's answer to the log's roll call, with the handovers of these eras.
+    pub async fn answer(
+        &self,
+        log: &Client,
+        validator: usize,
+        eras: &Genesis,
+        next: u64,
+    ) -> Vec<u8> {
+        let progress = Progress {
+            era: eras.newest().number(),
+            next: Epoch(next),
+        };
+        let answer =
+            RollCallAnswer::new(&log.status().await, eras, progress, &self.keys[validator]);
+        encode(&answer.expect("it is holding a roll call"))
+    }
+
+    /// Has these validators answer the roll call, and returns the log's state afterwards.
+    pub async fn attend(
+        &self,
+        log: &Client,
+        validators: Range<usize>,
+        eras: &Genesis,
+        next: u64,
+    ) -> AnchorState {
+        for validator in validators {
+            if log.status().await.roll_call.is_some() {
+                let answer = self.answer(log, validator, eras, next).await;
+                log.roll_call(answer).await.unwrap();
+            }
+        }
+        log.status().await.state
+    }
+
+    /// Runs the log in this process, and has every validator tell it that it lacks nothing.
     pub async fn start(&self) -> (Client, Running) {
+        let (_, running) = self.start_alone().await;
+        (self.client().await, running)
+    }
+
+    /// Runs the log in this process, with no validator to answer its roll call.
+    pub async fn start_alone(&self) -> (Client, Running) {
         let (stop, stopped) = oneshot::channel();
         let config = self.config.clone();
         let run = async move { tidemark_anchor::run(&config, async { _ = stopped.await }).await };
@@ -141,11 +183,18 @@ impl Network {
             stop,
             task: tokio::spawn(run),
         };
-        (self.client().await, running)
+        (self.connect().await, running)
     }
 
-    /// A client, once the log answers.
+    /// A client, once the log answers and has been told that it lacks nothing.
     pub async fn client(&self) -> Client {
+        let log = self.connect().await;
+        self.attend(&log, 0..self.keys.len(), &self.genesis, 0)
+            .await;
+        log
+    }
+
+    async fn connect(&self) -> Client {
         let http = reqwest::Client::builder()
             .no_proxy()
             .http2_prior_knowledge();
@@ -200,8 +249,19 @@ impl Client {
         parse(self.request(path).await.unwrap()).await.unwrap()
     }
 
+    pub async fn status(&self) -> AnchorStatus {
+        self.get("/v1/status").await.unwrap()
+    }
+
     pub async fn next(&self) -> u64 {
-        self.get::<AnchorStatus>("/v1/status").await.unwrap().next.0
+        self.status().await.next.0
+    }
+
+    pub async fn roll_call(&self, answer: Vec<u8>) -> Result<AnchorStatus, Problem> {
+        let request = self.http.post(format!("{}/v1/roll-call", self.url));
+        parse(request.body(answer).send().await.unwrap())
+            .await
+            .unwrap()
     }
 
     /// Fails only if the log does not answer.

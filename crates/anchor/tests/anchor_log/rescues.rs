@@ -12,7 +12,7 @@ fn assert_refused(answer: Result<u64, Problem>, code: RequestCode) {
     assert_eq!(answer.map_err(|it| it.code), Err(code.into()));
 }
 
-fn eras_after(network: &Network, signed: &SignedRescue) -> Genesis {
+pub fn eras_after(network: &Network, signed: &SignedRescue) -> Genesis {
     let mut eras = network.genesis.clone();
     eras.restore(&Handover::Rescue(signed.clone().into()))
         .unwrap();
@@ -20,7 +20,7 @@ fn eras_after(network: &Network, signed: &SignedRescue) -> Genesis {
 }
 
 /// Five batches that go on from a rescue.
-fn chain_after(network: &Network, signed: &SignedRescue) -> Vec<Offer> {
+pub fn chain_after(network: &Network, signed: &SignedRescue) -> Vec<Offer> {
     let eras = eras_after(network, signed);
     let (restart, era) = (eras.last_restart().unwrap(), eras.in_era(eras.newest()));
     let first = restart.epoch.0;

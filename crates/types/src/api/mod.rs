@@ -9,6 +9,7 @@ mod outcomes;
 mod problem;
 mod read;
 mod registry;
+mod roll_call;
 mod status;
 mod submit;
 
@@ -20,7 +21,10 @@ pub use read::{
     AnchorReply, BatchReply, EntriesReply, FateReply, MAX_OFFER_BYTES, Offer, ResultReply, Rival,
 };
 pub use registry::{AmendmentReply, AnchorAmendmentsReply, RegistryReply};
-pub use status::{AnchorStatus, EpochSummary, HistoryStatus, PeerStatus, State, Status};
+pub use roll_call::{Progress, RollCallAnswer};
+pub use status::{
+    AnchorState, AnchorStatus, EpochSummary, HistoryStatus, PeerStatus, State, Status,
+};
 pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
 
 /// The header that carries a [`JamProof`](crate::JamProof) in the replies to submissions.

@@ -142,6 +142,31 @@ json! {
         /// How many signed batches it has seen that contradict its own. Even one means that a
         /// promise has been broken.
         pub rivals: u64,
+        /// Whether it knows that it holds all that was ever anchored.
+        #[serde(default)]
+        pub state: AnchorState,
+        /// The newest era that it knows.
+        #[serde(default)]
+        pub era: u64,
+        /// The random number that validators must sign to tell it how far they are. Null once it is
+        /// ready.
+        #[serde(default)]
+        pub roll_call: Option<Hash>,
+    }
+
+    /// What an anchor log knows of its own disk. In every state it serves the batches that it holds.
+    #[derive(Copy, Default)]
+    #[serde(rename_all = "snake_case")]
+    pub enum AnchorState {
+        /// It has just started on its own folder, and gives validators a moment to say if that is old.
+        Starting,
+        /// Its folder was empty or a copy. It takes nothing until a quorum has told it of any rescue.
+        Recovering,
+        /// It takes batches, but may still lack some that were once anchored.
+        Behind,
+        /// It holds all that was ever anchored.
+        #[default]
+        Ready,
     }
 }
 

@@ -1,0 +1,195 @@
+//! Tests of what the anchor log says and takes before it knows what its disk lacks.
+
+use std::fs;
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use tidemark_types::api::{AnchorState, BatchReply, Progress, RequestCode, RollCallAnswer};
+use tidemark_types::files::write_genesis;
+use tidemark_types::{Charter, Epoch, RefusalCode, SecretKey, encode};
+
+use crate::fixture::{Client, Network};
+use crate::rescues::{chain_after, eras_after};
+
+async fn assert_denies_nothing(log: &Client) {
+    for path in [
+        "/readyz",
+        "/v1/batches/7",
+        "/v1/batches/latest",
+        "/v1/batches/7/results/0",
+        "/v1/batches/latest/results/0",
+        "/v1/stream",
+        "/v1/registry",
+        "/v1/projects/nobody",
+        "/v1/submitters/9",
+    ] {
+        let problem = log.get::<()>(path).await.unwrap_err();
+        assert!(problem.is(RefusalCode::Recovering), "{path}: {problem:?}");
+    }
+}
+
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_emptied_log_denies_nothing_until_it_is_full_again_although_it_restarts_meanwhile() {
+    let network = Network::new(4);
+    let (chain, eras) = (network.chain(10, 3), &network.genesis);
+    let (log, running) = network.start_alone().await;
+    assert_denies_nothing(&log).await;
+    assert_eq!(
+        network.attend(&log, 0..3, eras, 10).await,
+        AnchorState::Behind
+    );
+    assert_eq!(log.offer(&chain[..5]).await, Ok(5));
+    assert_denies_nothing(&log).await;
+    running.stop().await;
+
+    let (log, _running) = network.start_alone().await;
+    assert_eq!(log.status().await.state, AnchorState::Recovering);
+    assert!(log.get::<BatchReply>("/v1/batches/4").await.is_ok());
+    network.attend(&log, 0..3, eras, 10).await;
+    assert_eq!(log.offer(&chain).await, Ok(10));
+    assert_eq!(log.request("/readyz").await.unwrap().status(), 200);
+    let problem = log.get::<()>("/v1/batches/10").await.unwrap_err();
+    assert!(problem.is(RequestCode::NotFinal));
+}
+
+#[tokio::test]
+async fn a_backup_is_told_from_the_logs_own_folder_even_if_it_is_copied_over_that() {
+    let network = Network::new(4);
+    let (chain, data) = (network.chain(10, 3), &network.config.data_dir);
+    let backup = data.with_file_name("backup");
+    let (log, running) = network.start().await;
+    log.offer(&chain[..5]).await.unwrap();
+    copy(data, &backup);
+    log.offer(&chain).await.unwrap();
+    running.stop().await;
+
+    // On its own folder it needs no validator. An offer waits until it has given them their time.
+    let (log, running) = network.start_alone().await;
+    assert_eq!(log.offer(&[]).await, Ok(10));
+    assert_eq!(log.status().await.state, AnchorState::Ready);
+    running.stop().await;
+
+    copy(&backup, data);
+    let (log, _running) = network.start_alone().await;
+    assert_eq!(log.status().await.state, AnchorState::Recovering);
+    assert_denies_nothing(&log).await;
+}
+
+/// As after a snapshot of the whole volume has been put back.
+#[tokio::test]
+async fn a_log_on_its_own_folder_believes_more_than_f_validators_that_it_is_behind() {
+    let network = Network::new(4);
+    let chain = network.chain(10, 3);
+    let (log, running) = network.start().await;
+    log.offer(&chain[..5]).await.unwrap();
+    running.stop().await;
+
+    let (log, _running) = network.start_alone().await;
+    network.attend(&log, 0..2, &network.genesis, 10).await;
+    assert_eq!(log.offer(&[]).await, Ok(5));
+    assert_denies_nothing(&log).await;
+    log.offer(&chain).await.unwrap();
+    assert_eq!(log.status().await.state, AnchorState::Ready);
+}
+
+#[tokio::test]
+async fn one_liar_can_neither_hold_the_log_back_nor_make_it_ready() {
+    let network = Network::new(4);
+    let (chain, eras) = (network.chain(10, 3), &network.genesis);
+    let (log, running) = network.start_alone().await;
+    let called_off = eras_after(&network, &network.rescue(&chain[4], 3));
+    network.attend(&log, 0..1, &called_off, u64::MAX).await;
+    network.attend(&log, 1..4, eras, 10).await;
+    assert_eq!(log.offer(&chain).await, Ok(10));
+    assert_eq!(log.status().await.state, AnchorState::Ready);
+    running.stop().await;
+
+    fs::remove_dir_all(&network.config.data_dir).unwrap();
+    let (log, _running) = network.start_alone().await;
+    network.attend(&log, 0..1, eras, 0).await;
+    assert_eq!(
+        network.attend(&log, 1..4, eras, 10).await,
+        AnchorState::Behind
+    );
+}
+
+#[tokio::test]
+async fn neither_a_strangers_answer_nor_one_to_an_earlier_roll_call_counts() {
+    let network = Network::new(4);
+    let (log, running) = network.start_alone().await;
+    let earlier = network.answer(&log, 0, &network.genesis, 0).await;
+    running.stop().await;
+
+    let (log, _running) = network.start_alone().await;
+    let progress = Progress {
+        era: 0,
+        next: Epoch(0),
+    };
+    let (status, stranger) = (log.status().await, SecretKey::from_seed([99; 32]));
+    let strangers = RollCallAnswer::new(&status, &network.genesis, progress, &stranger);
+    for answer in [earlier, encode(&strangers.unwrap())] {
+        let refusal = log.roll_call(answer).await.unwrap_err();
+        assert!(refusal.is(RequestCode::Unauthorized));
+    }
+}
+
+#[tokio::test]
+async fn an_emptied_log_learns_of_a_rescue_before_it_takes_any_batch_from_one_who_slept_through_it()
+{
+    let network = Network::new(4);
+    let chain = network.chain(10, 3);
+    let signed = network.rescue(&chain[4], 3);
+    let (log, _running) = network.start_alone().await;
+    network.attend(&log, 3..4, &network.genesis, 10).await;
+    assert!(
+        log.offer(&chain)
+            .await
+            .unwrap_err()
+            .is(RefusalCode::Recovering)
+    );
+
+    network
+        .attend(&log, 0..2, &eras_after(&network, &signed), 10)
+        .await;
+    assert!(
+        log.offer(&chain)
+            .await
+            .unwrap_err()
+            .is(RequestCode::InvalidBatch)
+    );
+    assert_eq!(log.offer(&chain_after(&network, &signed)).await, Ok(10));
+    assert_eq!(log.status().await.state, AnchorState::Ready);
+}
+
+#[tokio::test]
+async fn a_log_that_is_half_refilled_takes_no_rescue_that_was_called_off() {
+    let network = Network::new(4);
+    let chain = network.chain(10, 3);
+    let (log, _running) = network.start_alone().await;
+    network.attend(&log, 0..4, &network.genesis, 10).await;
+    log.offer(&chain[..5]).await.unwrap();
+    let refusal = log.rescue(&network.rescue(&chain[4], 3)).await.unwrap_err();
+    assert!(refusal.is(RefusalCode::Recovering));
+    assert_eq!(log.offer(&chain).await, Ok(10));
+}
+
+#[tokio::test]
+async fn the_log_of_a_network_whose_first_epoch_has_not_ended_is_ready_at_once() {
+    let network = Network::new(4);
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
+    let charter = Charter {
+        start_ms: now.as_millis() as u64 + 3_600_000,
+        ..network.genesis.charter().clone()
+    };
+    fs::remove_file(&network.config.genesis).unwrap();
+    write_genesis(&network.config.genesis, &charter).unwrap();
+    let (log, _running) = network.start_alone().await;
+    assert_eq!(log.request("/readyz").await.unwrap().status(), 200);
+}

@@ -1,0 +1,113 @@
+//! The anchor log is the wrong one, has lost its disk, or holds more than the restored validators.
+
+use std::ffi::OsStr;
+
+use tidemark_client::Error;
+use tidemark_lab::mesh::Node;
+use tidemark_types::api::State;
+use tidemark_types::{Epoch, RefusalCode};
+use tokio::time::sleep;
+
+use crate::rig::{EPOCH, Rig, VALIDATORS, until};
+
+async fn until_logged(rig: &Rig, node: Node, words: &str) {
+    until(words, async || rig.log(node).contains(words).then_some(())).await;
+}
+
+#[tokio::test]
+async fn nothing_is_deleted_on_the_word_of_another_networks_log_or_of_a_validator() {
+    let (rig, other) = (Rig::start_after_gaps(200).await, Rig::start().await);
+    other.mesh.kill(&VALIDATORS);
+    rig.until_final(3, Epoch(200)).await;
+    let wrong = [other.client.anchor().url(), &rig.server(3).url().to_owned()].map(String::from);
+    for (node, url) in VALIDATORS.into_iter().zip(wrong) {
+        rig.mesh.kill(&[node]);
+        let settings = [
+            ("TIDEMARK_ANCHOR", url.as_ref()),
+            ("TIDEMARK_KEEP_EPOCHS", OsStr::new("20")),
+        ];
+        rig.mesh.launch_with(node, &settings).unwrap();
+        until("it to vote", async || {
+            rig.mesh.get(node, "/readyz").await.ok()
+        })
+        .await;
+    }
+    sleep(8 * EPOCH).await;
+    for (index, node) in (0..2).zip(VALIDATORS) {
+        assert!(rig.server(index).header(Epoch(0)).await.unwrap().is_some());
+        assert_eq!(rig.status(node).await.unwrap().anchor_next, None);
+        until_logged(&rig, node, "is not this network's anchor log").await;
+    }
+}
+
+#[tokio::test]
+async fn a_mesh_that_goes_back_to_its_backups_makes_no_rival_and_can_be_rescued() {
+    let rig = Rig::start().await;
+    rig.save().await;
+    rig.mesh.kill(&VALIDATORS);
+    let backups = VALIDATORS.map(|it| rig.mesh.disk(it).back_up("backup").unwrap());
+    rig.resume(&VALIDATORS).await;
+    let epoch = rig.listing(&rig.save().await).await;
+    for index in 0..4 {
+        rig.until_final(index, epoch).await;
+    }
+    rig.mesh.kill(&VALIDATORS);
+    let anchored = rig.anchored().await;
+    for (node, backup) in VALIDATORS.into_iter().zip(&backups) {
+        rig.mesh.disk(node).restore(backup).unwrap();
+    }
+
+    rig.launch(&VALIDATORS);
+    let is_behind = async || (rig.state(0).await? == State::Behind).then_some(());
+    until("it to find that it is behind", is_behind).await;
+    sleep(6 * EPOCH).await;
+    assert!(rig.status(VALIDATORS[0]).await.unwrap().next <= epoch);
+    assert_eq!(rig.client.anchor().anchor_status().await.unwrap().rivals, 0);
+
+    rig.mesh.kill(&VALIDATORS);
+    rig.rescue(&VALIDATORS);
+    rig.launch_without_entries(&VALIDATORS);
+    rig.save().await;
+    assert!(rig.anchored().await.starts_with(&anchored));
+}
+
+#[tokio::test]
+async fn an_emptied_log_denies_no_batch_while_the_validators_are_away() {
+    let rig = Rig::start().await;
+    let epoch = rig.listing(&rig.save().await).await;
+    rig.mesh.kill(&VALIDATORS);
+    rig.wipe(&[Node::Anchor]);
+    rig.resume_anchor().await;
+    let answer = rig.client.anchor().header(epoch).await;
+    let is_unsure = matches!(&answer, Err(Error::Problem(it)) if it.is(RefusalCode::Recovering));
+    assert!(is_unsure, "{answer:?}");
+    assert!(rig.mesh.get(Node::Anchor, "/readyz").await.is_err());
+
+    rig.launch(&VALIDATORS[..3]);
+    rig.until_ready(Node::Anchor).await;
+    assert!(rig.client.anchor().header(epoch).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn validators_and_the_status_warn_of_a_log_that_needs_a_batch_which_nobody_keeps() {
+    let rig = Rig::start_after_gaps(200).await;
+    rig.save().await;
+    // Batches are deleted a file at a time, so each validator begins with none.
+    for (index, node) in (0..).zip(VALIDATORS) {
+        rig.wipe(&[node]);
+        let keep = [("TIDEMARK_KEEP_EPOCHS", OsStr::new("20"))];
+        rig.mesh.launch_with(node, &keep).unwrap();
+        rig.until_ready(node).await;
+        let has_deleted = async || rig.server(index).header(Epoch(0)).await.err();
+        until("it to delete a batch", has_deleted).await;
+    }
+    rig.wipe(&[Node::Anchor]);
+    rig.resume_anchor().await;
+    until_logged(&rig, VALIDATORS[0], "needs epoch 0, which is not kept here").await;
+
+    let mut status = std::process::Command::new(crate::rig::PROGRAM);
+    status.args(["status", "--mesh"]);
+    let output = status.arg(rig.mesh.network.directory_file()).output();
+    let said = String::from_utf8(output.unwrap().stdout).unwrap();
+    assert!(said.contains("the anchor log needs epoch 0"), "{said}");
+}
