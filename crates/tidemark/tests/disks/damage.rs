@@ -205,8 +205,13 @@ async fn one_validator_refills_a_wiped_anchor_log_although_no_new_batch_comes() 
 
     rig.mesh.kill(&[Node::Anchor]);
     rig.mesh.disk(Node::Anchor).wipe().unwrap();
-    rig.mesh.launch(Node::Anchor).unwrap();
-    rig.mesh.until_ready(Node::Anchor, PATIENCE).await.unwrap();
+    // The log cannot tell one validator from one that slept through a rescue, so its operator does.
+    let saved = rig.folder.path().join("saved.json");
+    let handovers = rig.mesh.get(VALIDATORS[0], "/v1/handovers").await.unwrap();
+    std::fs::write(&saved, handovers).unwrap();
+    let settings = [("TIDEMARK_HANDOVERS", saved.as_ref())];
+    rig.mesh.launch_with(Node::Anchor, &settings).unwrap();
+    rig.until_anchor_has_started().await;
     until("a refill", async || {
         rig.anchored().await.starts_with(&before).then_some(())
     })
