@@ -8,7 +8,7 @@ use tidemark_lab::mesh::Node;
 use tidemark_types::{Epoch, FinalBatch};
 use tokio::time::sleep;
 
-use crate::rig::{EPOCH, PATIENCE, PROGRAM, Rig, VALIDATORS, assert_fails_saying, until};
+use crate::rig::{EPOCH, PROGRAM, Rig, VALIDATORS, assert_fails_saying, until};
 
 #[tokio::test]
 async fn a_sound_mesh_logs_no_warning() {

@@ -19,7 +19,7 @@ async fn nothing_is_deleted_on_the_word_of_another_networks_log_or_of_a_validato
     let (rig, other) = (Rig::start_after_gaps(200).await, Rig::start().await);
     other.mesh.kill(&VALIDATORS);
     rig.until_final(3, Epoch(200)).await;
-    let wrong = [other.client.anchor().url(), &rig.server(3).url().to_owned()].map(String::from);
+    let wrong = [other.client.anchor(), &rig.server(3)].map(|it| it.url().to_owned());
     for (node, url) in VALIDATORS.into_iter().zip(wrong) {
         rig.mesh.kill(&[node]);
         let settings = [
