@@ -33,6 +33,9 @@ const EXCUSED_BYTES: i64 = 1 << 10;
 /// How many excused bytes a connection can save up for later.
 const MOST_EXCUSED_BYTES: i64 = 2 << 10;
 
+/// How long a connection has in which to begin a request, before it counts as unused.
+const GRACE_MICROS: u128 = 500_000;
+
 pub(crate) struct Footprint {
     /// Whether the client has sent anything. Until then it has no HTTP state.
     has_spoken: bool,
@@ -92,6 +95,13 @@ impl Footprint {
     /// Whether the connection's receipts excuse all the bytes that it has sent.
     pub fn is_submitter(&self) -> bool {
         self.unexcused < 0
+    }
+
+    /// Whether closing the connection would interrupt nothing, and cost no submitter its credit. A
+    /// client that waits for a batch has been idle for longer than a flood's connections, but is not
+    /// unused.
+    pub fn is_unused(&self, now: Instant) -> bool {
+        self.open_requests == 0 && !self.is_submitter() && self.idle_micros(now) > GRACE_MICROS
     }
 
     pub fn bytes(&self) -> usize {
