@@ -189,7 +189,8 @@ fn bearable_rate() -> u32 {
     rate
 }
 
-/// Empties the folder and locks it. Fails unless the folder is new, is empty, or belongs to a
+/// Deletes an earlier devnet's files from the folder, and locks it.
+/// Fails unless the folder is new, is empty, or belongs to a
 /// devnet that has stopped.
 fn claim(folder: &Path) -> Result<File> {
     let (marker, name) = (folder.join(MARKER), folder.display());
@@ -206,12 +207,30 @@ fn claim(folder: &Path) -> Result<File> {
     );
     for entry in fs::read_dir(folder)? {
         match entry?.path() {
-            path if path == marker => {}
+            path if !is_made_by_a_devnet(&path) => {}
             path if path.is_dir() => fs::remove_dir_all(path)?,
             path => fs::remove_file(path)?,
         }
     }
     Ok(lock)
+}
+
+fn is_made_by_a_devnet(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let number = |prefix: &str, suffix: &str| {
+        let digits = name.strip_prefix(prefix)?.strip_suffix(suffix)?;
+        digits.parse::<u32>().ok()
+    };
+    [
+        "anchor",
+        "genesis.json",
+        "logs",
+        "mesh.json",
+        "registrar.key",
+    ]
+    .contains(&&*name)
+        || number("validator-", "").is_some()
+        || number("submitter-", ".key").is_some_and(|it| it < SPARE_SUBMITTERS)
 }
 
 #[cfg(test)]
@@ -224,6 +243,20 @@ mod tests {
         fs::write(folder.path().join("thesis"), "only copy").unwrap();
         assert!(claim(folder.path()).is_err());
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_second_devnet_deletes_only_what_the_first_one_made() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::create_dir(folder.path().join("validator-12")).unwrap();
+        let ours = [MARKER, "genesis.json", "submitter-31.key"];
+        let theirs = ["receipt.json", "submitter-me.key", "validator-notes"];
+        for name in ours.iter().chain(&theirs) {
+            fs::write(folder.path().join(name), "").unwrap();
+        }
+        claim(folder.path()).unwrap();
+        assert!(theirs.iter().all(|it| folder.path().join(it).exists()));
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 4);
     }
 
     #[test]
