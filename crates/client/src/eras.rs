@@ -8,18 +8,19 @@
 //! also asks the anchor log before it believes a batch that is not [fresh](FRESH).
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use parking_lot::RwLock;
 use tidemark_types::{Epoch, Genesis, Handover, Teller};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, timeout};
 
-use crate::{Server, unix_ms};
+use crate::{Server, room, unix_ms};
 
 /// The longest that the client waits for news from the anchor log.
-const QUICK_LOOK: Duration = Duration::from_secs(2);
+pub(crate) const QUICK_LOOK: Duration = Duration::from_secs(2);
 /// For how long after its cutoff a batch is believed without asking the anchor log, and for how long
 /// the log is then left alone. Snapshotters mostly read fresh batches, so they spare the log.
 const FRESH: Duration = Duration::from_secs(20);
@@ -28,8 +29,12 @@ const FRESH: Duration = Duration::from_secs(20);
 pub(crate) struct KnownEras {
     genesis: RwLock<Arc<Genesis>>,
     log: Server,
-    /// When the log was last asked on account of an old batch. It is locked during the asking.
+    /// When the log was last asked by `ask_log_unless_lately`. It is locked during the asking.
     asked_at: Arc<Mutex<Option<Instant>>>,
+    /// Whether no request for receipts has ended yet, so that the committee may be long gone.
+    pub is_untried: AtomicBool,
+    /// The bytes that the client's [long replies](crate::room) may take together.
+    pub long_replies: Arc<Semaphore>,
 }
 
 impl KnownEras {
@@ -38,6 +43,8 @@ impl KnownEras {
             genesis: RwLock::new(genesis),
             log,
             asked_at: Arc::default(),
+            is_untried: AtomicBool::new(true),
+            long_replies: Arc::new(Semaphore::new(room::SHARED_BYTES)),
         })
     }
 
@@ -79,16 +86,21 @@ impl KnownEras {
     pub async fn to_verify(self: &Arc<Self>, epoch: Epoch) -> Arc<Genesis> {
         let age_ms = unix_ms().saturating_sub(self.genesis().cutoff_ms(epoch));
         if Duration::from_millis(age_ms) > FRESH {
-            let (known, mut asked_at) = (self.clone(), self.asked_at.clone().lock_owned().await);
-            if asked_at.is_none_or(|at| at.elapsed() > FRESH) {
-                // It has a task of its own, so that it ends even if every caller gives up on it.
-                let _ = tokio::spawn(async move {
-                    known.ask_log().await;
-                    *asked_at = Some(Instant::now());
-                })
-                .await;
-            }
+            self.ask_log_unless_lately().await;
         }
         self.genesis()
+    }
+
+    /// Asks the log, unless this has done so in the last [`FRESH`].
+    pub async fn ask_log_unless_lately(self: &Arc<Self>) {
+        let (known, mut asked_at) = (self.clone(), self.asked_at.clone().lock_owned().await);
+        if asked_at.is_none_or(|at| at.elapsed() > FRESH) {
+            // It has a task of its own, so that it ends even if every caller gives up on it.
+            let _ = tokio::spawn(async move {
+                known.ask_log().await;
+                *asked_at = Some(Instant::now());
+            })
+            .await;
+        }
     }
 }

@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use tidemark_ceremony::{Card, CeremonySecret, LetterBody, Operator, Roster};
 use tidemark_types::files::{
-    FileError, erase_secret, folder_of, read_key, read_secret, sync_folder_of, write_secret,
+    FileError, erase_secret, folder_of, is_written, read_key, read_secret, sync_folder_of,
+    write_secret,
 };
 use tidemark_types::{Member, SecretKey};
 
@@ -73,7 +74,7 @@ impl<'a> PrivateFiles<'a> {
         let secret = CeremonySecret(rand::random());
         let card = Card::new(name, &self.key, &secret)?;
         let (dir, file) = (public.0.display(), public.file(name, "card"));
-        if file.exists() {
+        if is_written(&file) {
             let card = read_card(&file)?;
             ensure!(
                 card.key == self.key.public(),

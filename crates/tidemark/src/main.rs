@@ -20,6 +20,7 @@ use std::io::{ErrorKind, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
+use tidemark_types::files::{holds_a_secret, without_secrets};
 
 /// We use jemalloc because it returns freed memory to the operating system. The system's allocator
 /// would keep the memory that it took during a flood of clients.
@@ -79,7 +80,7 @@ impl Command {
             Self::Verify(args) => mesh::block_on(args.run()),
             Self::Batch(args) => mesh::block_on(args.run()).map(success),
             Self::Status(args) => mesh::block_on(args.run()),
-            Self::Registry(command) => mesh::block_on(command.run()).map(success),
+            Self::Registry(command) => mesh::block_on(command.run()),
             Self::Keygen(args) => args.run().map(success),
             Self::Ceremony(step) => step.run().map(success),
             Self::Genesis(args) => args.run().map(success),
@@ -102,11 +103,17 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    // The parser of arguments would quote the secret in its error, or a command might publish it.
+    if std::env::args_os().any(|it| holds_a_secret(&it.to_string_lossy())) {
+        eprintln!("error: an argument is a secret itself: give its file's path, or the public key");
+        return ExitCode::FAILURE;
+    }
     let code = Command::parse().run().unwrap_or_else(|error| {
         // A broken pipe only means that a program such as `head` stopped reading our output, so no
         // error is printed for it.
         if !matches!(error.downcast_ref::<std::io::Error>(), Some(io) if io.kind() == ErrorKind::BrokenPipe) {
-            let _ = stderr::Stderr.write_all(format!("error: {error:#}\n").as_bytes());
+            let line = without_secrets(&format!("error: {error:#}\n"));
+            let _ = stderr::Stderr.write_all(line.as_bytes());
         }
         ExitCode::FAILURE
     });

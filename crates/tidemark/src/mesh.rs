@@ -30,6 +30,14 @@ impl MeshArgs {
         Ok(client)
     }
 
+    /// The same for a command that many run in every epoch, and that learns of new eras from the
+    /// replies to its requests. It spares the validators, as long as the anchor log answers.
+    pub async fn light_client(&self) -> Result<Client> {
+        let client = self.open().await?;
+        client.find_committee().await;
+        Ok(client)
+    }
+
     async fn open(&self) -> Result<Client> {
         if let Some(url) = self.mesh.to_str().filter(|mesh| mesh.contains("://")) {
             let advice = "a URL proves nothing by itself: add --network, with the genesis's hash";

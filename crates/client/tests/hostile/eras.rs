@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use tidemark_client::{Client, Error, Verdict};
+use tidemark_client::{Client, Directory, Error, Verdict};
 use tidemark_types::*;
+use tokio::time::timeout;
 
 use crate::mesh::{ANCHOR, Asked, Mesh, NOW, Network, Reply, submitter_key};
 use crate::reading::{CLAIM, LATE, ON_TIME, honest, whole};
@@ -196,4 +197,50 @@ async fn a_name_is_taken_on_the_word_of_validators_only_if_a_recent_batch_shows_
 
     let in_office = mesh_that_lies_about_names(Epoch(8)).client;
     assert_eq!(in_office.project("other").await.unwrap(), ProjectId(7));
+}
+
+const RECENT: Claim = Claim {
+    epoch: NOW,
+    ..CLAIM
+};
+
+/// A new client of a mesh whose founders have all left, which only the log admits.
+fn client_of_leavers(dead: &[usize]) -> (Mesh, Client) {
+    let mut network = network();
+    let founding = network.genesis.clone();
+    network.hand_over_to(&Network::new(7, 0), Epoch(1), Epoch(4));
+    let mesh = Mesh::start(network, dead, |network, asked| match asked.server {
+        ANCHOR => Reply::json(&[&network.genesis.newest().handover]),
+        _ => Reply::json(&api::FateReply {
+            claim: RECENT,
+            fate: Fate::Pending,
+            held: false,
+            proofs: Vec::new(),
+        }),
+    });
+    let directory = Directory {
+        genesis: "unused".into(),
+        validators: Vec::from_iter(
+            (mesh.client.founders().validators()).map(|it| it.1.url().into()),
+        ),
+        anchor: mesh.client.anchor().url().into(),
+    };
+    let client = Client::new(founding, &directory, Default::default()).unwrap();
+    (mesh, client)
+}
+
+#[tokio::test]
+async fn whoever_has_the_urls_of_leavers_cannot_call_a_recent_submission_pending() {
+    let (_mesh, client) = client_of_leavers(&[]);
+    let _ = timeout(Duration::from_secs(5), client.fate(&RECENT)).await;
+    assert_eq!(newest(&client), 1);
+}
+
+#[tokio::test]
+async fn a_new_client_does_not_spend_its_retries_on_founders_who_have_left() {
+    let (_mesh, client) = client_of_leavers(&[0, 1, 2, 3]);
+    let submitter = client.numbered_submitter(SubmitterId(0), submitter_key());
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let _ = timeout(Duration::from_secs(4), submitter.submit(&submissions)).await;
+    assert_eq!(newest(&client), 1);
 }

@@ -290,3 +290,33 @@ async fn a_reply_that_is_far_longer_than_any_header_is_not_read() {
         assert_eq!(server.latest_header().await.is_ok(), is_read);
     }
 }
+
+/// Only a signed header that counts so many results makes room for them.
+#[tokio::test]
+async fn a_long_reply_is_read_only_if_its_header_is_final_and_needs_the_room() {
+    const RESULTS: u32 = 200_000;
+    let network = network();
+    let results = (0..RESULTS).map(|it| ProjectResult::unsubmitted(ProjectId(it)));
+    let results = Vec::from_iter(results);
+    let small = whole(&network.chain(ON_TIME)[0]);
+    let header = BatchHeader {
+        results: Commitment::of(&results),
+        ..small.batch.header.clone()
+    };
+    let real = BatchReply::new(network.sign(header), Some(results));
+    let mut forged = real.clone();
+    forged.batch.signatures.signatures.swap(0, 1);
+    let line = |reply: &BatchReply| serde_json::to_string(reply).unwrap() + "\n";
+    let padded = line(&small).replace("}\n", &(" ".repeat(10 << 20) + "}\n"));
+    let replies = [line(&real), line(&forged), padded];
+    let mesh = Mesh::start(network, &[], move |_, asked| {
+        Reply::Body(200, replies.get(asked.server).cloned().unwrap_or_default())
+    });
+
+    for (server, epoch, is_read) in [(0, 0, true), (0, 1, false), (1, 0, false), (2, 0, false)] {
+        let (server, epoch) = (mesh.client.validator(ValidatorId(server)), Epoch(epoch));
+        assert_eq!(server.batch(epoch).await.is_ok(), is_read);
+        let streamed = server.stream(epoch).await.unwrap().next().await;
+        assert_eq!(streamed.is_ok(), is_read);
+    }
+}

@@ -10,6 +10,7 @@ use tidemark_types::{Change, Contact, Council, Limits, PublicKey, SignedAmendmen
 
 use super::report::AmendmentReport;
 use crate::ceremony_files::PublicFiles;
+use crate::found::check_registrar;
 use crate::mesh::MeshArgs;
 use crate::output::{OutputArgs, create_json};
 
@@ -49,6 +50,7 @@ pub struct DraftCommand {
 
 impl DraftCommand {
     pub async fn run(self) -> Result<()> {
+        self.registrar.as_ref().map_or(Ok(()), check_registrar)?;
         let client = self.mesh.client().await?;
         let known = client.eras();
         let present = &known.newest().membership;

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidemark_types::files::read_key;
-use tidemark_types::{Change, Council, SignedAmendment};
+use tidemark_types::{Change, Council, Era, SignedAmendment};
 
 use self::draft::DraftCommand;
 use self::ready::Bench;
@@ -121,15 +121,19 @@ impl Copies {
 
     async fn submit(self, allow_benching: bool) -> Result<()> {
         let (client, signed) = (self.mesh.client().await?, self.merged()?);
-        client
-            .eras()
-            .newest()
-            .membership
-            .judge(&signed, client.current_epoch())?;
-        if !allow_benching && let Some(warning) = Bench::of(&client, &signed).await?.warning() {
-            bail!("{warning}: wait until they are ready, or add --allow-benching");
-        }
-        let (era, first) = (signed.amendment.number, client.amend(&signed).await?);
+        let (known, era) = (client.eras(), signed.amendment.number);
+        let is_ours =
+            |it: &&Era| it.membership.editions().committee.hash == signed.amendment.hash();
+        let first = if let Some(applied) = known.numbered(era).filter(is_ours) {
+            applied.first_epoch
+        } else {
+            let present = &known.newest().membership;
+            present.judge(&signed, client.current_epoch())?;
+            if !allow_benching && let Some(warning) = Bench::of(&client, &signed).await?.warning() {
+                bail!("{warning}: wait until they are ready, or add --allow-benching");
+            }
+            client.amend(&signed).await?
+        };
         let text = format!(
             "Applied. Era {era} is in force in epoch {first}. A validator that is leaving may be stopped \
              once that epoch is anchored."

@@ -135,6 +135,37 @@ fn the_last_step_can_be_repeated_after_a_crash_at_any_point() {
 }
 
 #[test]
+fn a_card_or_a_genesis_that_a_kill_left_empty_is_written_again() {
+    let network = Network::founded();
+    let ash = &network.operators[0];
+    let genesis = ash.read("genesis.json");
+    ash.write("genesis.json", "");
+    ash.run(&network.finish);
+    assert_eq!(ash.read("genesis.json"), genesis);
+
+    fs::create_dir(ash.folder.join("next")).unwrap();
+    ash.write("next/ash.card", "");
+    ash.run("ceremony card --name ash --dir next");
+}
+
+#[test]
+fn each_hint_of_a_later_ceremony_keeps_to_its_folder() {
+    let network = Network::founded();
+    let ash = &network.operators[0];
+    let hint = ash.run("ceremony card --name ash --dir next");
+    assert!(hint.contains("ceremony deal --dir next"), "{hint}");
+
+    let network = Network::introduced();
+    for step in ["ceremony deal", "ceremony accept"] {
+        network.everyone(step);
+    }
+    let ash = &network.operators[0];
+    fs::rename(ash.folder.join("ceremony"), ash.folder.join("next")).unwrap();
+    let hint = ash.run("ceremony close --dir next");
+    assert!(hint.contains("amend share --ceremony next"), "{hint}");
+}
+
+#[test]
 fn no_command_replaces_a_key_a_genesis_or_a_data_folder() {
     let network = Network::founded();
     let ash = &network.operators[0];

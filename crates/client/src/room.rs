@@ -1,0 +1,106 @@
+//! Decides how long a reply with a batch may be.
+//!
+//! The results of a million projects take 135 MB as JSON, and no liar may make us read so much. But
+//! the header comes first, and counts the results. So a reply may pass the usual limit only if it
+//! begins with a final header, and only by as much as that header's results need.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::de::{Deserializer, IgnoredAny, MapAccess, Visitor};
+use tidemark_types::{Epoch, Invalid, Registry, SignedHeader};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
+
+use crate::connection::TIMEOUT;
+use crate::eras::KnownEras;
+use crate::server::{LEAST_BYTES_A_SECOND, MAX_HEADERS_BYTES};
+
+/// More than one result takes as JSON.
+const RESULT_BYTES: usize = 144;
+/// What one client's long replies may take together: two of the longest. A slow read is asked of
+/// ever more servers, and each would otherwise send the whole batch at once.
+pub(crate) const SHARED_BYTES: usize = 2 * bytes_for(Registry::MOST_PROJECTS);
+
+/// The space and the time that one reply has.
+pub(crate) struct Room {
+    bytes: usize,
+    pub deadline: Instant,
+    is_enlarged: bool,
+    _share: Option<OwnedSemaphorePermit>,
+}
+
+impl Room {
+    pub fn usual(bytes: usize) -> Self {
+        Self {
+            bytes,
+            deadline: Instant::now() + TIMEOUT,
+            is_enlarged: false,
+            _share: None,
+        }
+    }
+
+    /// Fails if a reply that begins with `json` is too long. A server that belongs to no client has
+    /// no `known` eras, so its header is taken at its word, up to the largest batch that can exist.
+    pub async fn fit(
+        &mut self,
+        json: &[u8],
+        epoch: Option<Epoch>,
+        known: Option<&KnownEras>,
+    ) -> Result<(), Invalid> {
+        if json.len() > self.bytes && !self.is_enlarged {
+            let batch = header_in(json).ok_or(Invalid::Encoding)?;
+            if epoch.is_some_and(|epoch| epoch != batch.header.epoch) {
+                return Err(Invalid::Coverage);
+            }
+            let bytes = bytes_for(batch.header.results.count.min(Registry::MOST_PROJECTS));
+            let mut share = None;
+            if let Some(known) = known {
+                batch.verify(&known.genesis())?;
+                let shared = known.long_replies.clone();
+                share = shared.acquire_many_owned(bytes as u32).await.ok();
+            }
+            let time = TIMEOUT + Duration::from_secs((bytes / LEAST_BYTES_A_SECOND) as u64);
+            *self = Self {
+                bytes,
+                deadline: Instant::now() + time,
+                is_enlarged: true,
+                _share: share,
+            };
+        }
+        if json.len() > self.bytes {
+            return Err(Invalid::Encoding);
+        }
+        Ok(())
+    }
+}
+
+const fn bytes_for(results: u32) -> usize {
+    MAX_HEADERS_BYTES + results as usize * RESULT_BYTES
+}
+
+/// The field `batch`, if it is near the start of an unfinished reply.
+fn header_in(json: &[u8]) -> Option<SignedHeader> {
+    struct Seek<'a>(&'a mut Option<SignedHeader>);
+
+    impl<'de> Visitor<'de> for Seek<'_> {
+        type Value = ();
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            f.write_str("a batch")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<(), A::Error> {
+            while fields.next_key::<&str>()?.is_some_and(|it| it != "batch") {
+                fields.next_value::<IgnoredAny>()?;
+            }
+            *self.0 = Some(fields.next_value()?);
+            Ok(())
+        }
+    }
+
+    let (start, mut found) = (&json[..json.len().min(MAX_HEADERS_BYTES)], None);
+    // This fails in any case, since it stops before the reply does.
+    let _ = serde_json::Deserializer::from_slice(start).deserialize_map(Seek(&mut found));
+    found
+}
