@@ -1,0 +1,18 @@
+# A stranger with many addresses could evict honest clients
+
+**Status:** fixed.  **Found by:** a review.
+
+**How it showed.** One-byte connections from 8,192 addresses cut off clients that were waiting for receipts. With small
+addresses ranked equally, 2,000 addresses cut off every reader of a stream.
+
+**Cause.** The address that held the most lost first, so an attacker kept each of its own just below. Among equals the
+stalest lost, which is whoever waits for a batch.
+
+**Fix.** Small addresses rank equally. Among those, a connection that has had no request open for 500 ms goes before any
+that has one.
+
+**Cost.** A flood from a thousand addresses that each keep a request open looks like so many readers. It can still make
+a real reader reconnect, which loses nothing.
+
+**Test.** All of `crates/tidemark/tests/strangers/crowds.rs`, and
+`idle_connections_from_any_number_of_addresses_do_not_evict_a_client_that_waits`, in `crates/http/src/clients.rs`.
