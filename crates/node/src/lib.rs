@@ -29,6 +29,7 @@ mod inbox;
 mod keys;
 mod metrics;
 mod observer;
+mod offering;
 mod outbox;
 mod peers;
 mod process;

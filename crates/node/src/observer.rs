@@ -116,6 +116,12 @@ async fn survey(handle: Handle, log: Server, founders: Vec<String>) {
 
 /// The API of a random validator of the newest committee, among those whose URLs are known.
 fn any_validator(genesis: &Genesis, founders: &[String]) -> Option<Server> {
+    let urls = validator_urls(genesis, founders).into_iter();
+    Server::at(&urls.choose(&mut rand::rng())?).ok()
+}
+
+/// The URLs that are known of the newest committee's validators.
+pub(crate) fn validator_urls(genesis: &Genesis, founders: &[String]) -> Vec<String> {
     let council = genesis.newest().membership.council();
     let url = |member: &Member| {
         let founder = || {
@@ -128,12 +134,7 @@ fn any_validator(genesis: &Genesis, founders: &[String]) -> Option<Server> {
         let amended = council.contact(&member.name).map(|it| &it.api);
         amended.or_else(|| founders.get(founder()?))
     };
-    let url = council
-        .validators
-        .iter()
-        .filter_map(url)
-        .choose(&mut rand::rng());
-    Server::at(url?).ok()
+    council.validators.iter().filter_map(url).cloned().collect()
 }
 
 async fn collect_evidence(handle: &Handle, witness: &Server) {

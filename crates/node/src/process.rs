@@ -20,6 +20,7 @@ use tracing::info;
 
 use crate::driver::{Ending, Exits, drive};
 use crate::keys::KeyFolder;
+use crate::offering::offer_history;
 use crate::outbox::{Outbox, nap};
 use crate::queries::Queries;
 use crate::{Handle, api, upkeep};
@@ -92,6 +93,10 @@ impl Process {
             self.published,
             threads,
             async { _ = stop_serving.await },
+        ));
+        network.spawn(offer_history(
+            handle.clone(),
+            setup.history.founders.clone(),
         ));
         let (old_batches, fetched) = mpsc::channel(WAITING_RUNS);
         let exits = Exits {

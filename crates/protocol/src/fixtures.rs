@@ -225,6 +225,7 @@ pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u
                     phase,
                     version: 1,
                     next_epoch,
+                    holds_from: Epoch(0),
                     ping,
                     holdings: Vec::new(),
                 },

@@ -364,7 +364,12 @@ impl Serve {
     }
 
     /// Builds the answer from the archive's [compact batches](FinalBatch::to_bytes).
-    pub fn answer(self, mut read: impl FnMut(Epoch) -> Option<Vec<u8>>) -> Envelope {
+    /// `next_held` gives the first epoch after a given one that the archive holds.
+    pub fn answer(
+        self,
+        mut read: impl FnMut(Epoch) -> Option<Vec<u8>>,
+        next_held: impl FnOnce(Epoch) -> Option<Epoch>,
+    ) -> Envelope {
         let (mut batches, mut bytes, mut epoch) = (Vec::new(), 0, self.from);
         while bytes < Self::BYTES
             && let Some(batch) = read(epoch)
@@ -374,7 +379,7 @@ impl Serve {
             epoch = epoch.next();
         }
         let message = if batches.is_empty() {
-            Message::NoBatches(self.from)
+            Message::NoBatches(self.from, next_held(self.from))
         } else {
             Message::Batches(batches)
         };

@@ -29,6 +29,8 @@ pub(crate) enum Source {
 
 impl Source {
     pub const LOG: Self = Self::Server(Server::Log);
+    /// Whoever offers batches without being asked. It has no URL, so it can never be asked.
+    pub const STRANGER: Self = Self::Server(Server::Url(String::new()));
 }
 
 /// A server with the public API.

@@ -127,6 +127,11 @@ impl SimDisk {
         self.archive.get(&epoch).map(|batch| batch.to_bytes())
     }
 
+    /// The first epoch after this one whose batch is here.
+    pub fn next_held(&self, after: Epoch) -> Option<Epoch> {
+        self.archive.range(after.next()..).next().map(|it| *it.0)
+    }
+
     /// The first of the batches that a peer may still need.
     pub fn floor(&self) -> Epoch {
         let rescued_at = self.genesis.last_restart().map(|it| it.epoch);

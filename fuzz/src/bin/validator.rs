@@ -154,7 +154,7 @@ impl Liar {
                     };
                     self.say(to, Message::News(news.into()));
                     self.say(to, Message::Batches(vec![bytes]));
-                    self.say(to, Message::NoBatches(batch.epoch().next()));
+                    self.say(to, Message::NoBatches(batch.epoch().next(), Some(batch.epoch())));
                 }
             }
             Move::Parcel {

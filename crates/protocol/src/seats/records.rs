@@ -52,6 +52,12 @@ impl SeatRecords {
         last - last % Rescue::STRIDE
     }
 
+    /// Whether a seat has had to sit out since the last rescue, because the disk was lost.
+    pub fn has_sat_out(&self) -> bool {
+        let mut since = self.restart_states.range(self.rescued_era()..);
+        since.any(|(_, state)| state.sit_out > 0)
+    }
+
     /// Gives the parcels of the epochs that the last rescue reopened to the seats that reopen them.
     pub fn pass_on_parcels(&mut self, genesis: &Genesis) {
         let Some(restart) = genesis.last_restart() else {

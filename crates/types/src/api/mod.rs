@@ -19,6 +19,7 @@ pub use outcomes::{ClaimProof, MAX_CLAIMS, OutcomesReply, OutcomesRequest, Prove
 pub use problem::{Code, Problem, RequestCode};
 pub use read::{
     AnchorReply, BatchReply, EntriesReply, FateReply, MAX_OFFER_BYTES, Offer, ResultReply, Rival,
+    Wanted,
 };
 pub use registry::{AmendmentReply, AnchorAmendmentsReply, RegistryReply};
 pub use roll_call::{Progress, RollCallAnswer};

@@ -1,5 +1,5 @@
 use super::json;
-use crate::{BusyReason, Refusal, RefusalCode};
+use crate::{BusyReason, Epoch, Refusal, RefusalCode};
 
 json! {
     /// Why a request, or one submission in it, was refused. It is the body of every error reply.
@@ -15,6 +15,9 @@ json! {
         /// How long to wait before asking this server again. It is absent if waiting cannot help.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub retry_after_ms: Option<u64>,
+        /// If the server lacks the batch that was asked for, the next epoch whose batch it has.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub next_held: Option<Epoch>,
         /// For a `busy` refusal, which limit caused it. The server uses this for its metrics, and
         /// never sends it.
         #[serde(skip)]
@@ -125,6 +128,7 @@ impl Problem {
             message: message.into(),
             status: code.status(),
             retry_after_ms: None,
+            next_held: None,
             busy: None,
         }
     }

@@ -1,0 +1,85 @@
+//! Offers validators the old batches that they want. A process with no seat does this, because the
+//! validators may not know its URL: it is an observer, or has retired.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_client::{Error, Server};
+use tidemark_types::Epoch;
+use tidemark_types::api::Wanted;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::sleep;
+use tracing::debug;
+
+use crate::Handle;
+use crate::history::History;
+use crate::observer::validator_urls;
+
+/// The most that one offer holds, which leaves room in a request for the batches' lengths.
+const MOST_BYTES: usize = 1000 << 10;
+/// A validator checks only one offer at a time.
+const PAUSE: Duration = Duration::from_millis(200);
+const SHORTEST_ROUND: Duration = Duration::from_secs(1);
+
+/// Asks each validator once an epoch. It never returns.
+pub async fn offer_history(handle: Handle, founders: Vec<String>) {
+    let epoch = Duration::from_millis(handle.genesis().charter().epoch_ms.into());
+    // Each has a task of its own, so that one which wants everything holds up no other.
+    let mut served = BTreeMap::<String, (Server, JoinHandle<()>)>::new();
+    loop {
+        sleep(epoch.max(SHORTEST_ROUND)).await;
+        if handle.report.status().validator.is_some() {
+            continue;
+        }
+        for url in validator_urls(&handle.history.genesis(), &founders) {
+            let server = match served.get(&url) {
+                Some((server, task)) => task.is_finished().then(|| server.clone()),
+                None => Server::at(&url).ok(),
+            };
+            let Some(server) = server else {
+                continue;
+            };
+            let (history, validator) = (handle.history.clone(), server.clone());
+            let task = tokio::spawn(async move {
+                if let Err(error) = offer_wanted(&history, &validator).await {
+                    debug!(%error, "cannot offer old batches");
+                }
+            });
+            served.insert(url, (server, task));
+        }
+    }
+}
+
+async fn offer_wanted(history: &Arc<History>, validator: &Server) -> Result<(), Error> {
+    for mut wanted in validator.wanted().await? {
+        while wanted.from <= wanted.to && wanted.from < history.next() {
+            let shared = history.clone();
+            let Ok((run, rest)) = spawn_blocking(move || first_run(&shared, wanted)).await else {
+                return Ok(());
+            };
+            if !run.is_empty() {
+                validator.offer_wanted(&run).await?;
+            }
+            wanted.from = rest;
+            sleep(PAUSE).await;
+        }
+    }
+    Ok(())
+}
+
+/// As many of the first wanted batches as are here and fit in an offer, and where to go on from.
+fn first_run(history: &History, wanted: Wanted) -> (Vec<Vec<u8>>, Epoch) {
+    let (mut run, mut bytes, mut epoch) = (Vec::new(), 0, wanted.from);
+    while epoch <= wanted.to
+        && let Some(batch) = history.bytes(epoch)
+        && bytes + batch.len() <= MOST_BYTES
+    {
+        (bytes, epoch) = (bytes + batch.len(), epoch.next());
+        run.push(batch);
+    }
+    if run.is_empty() {
+        epoch = history.next_held(epoch).unwrap_or(history.next());
+    }
+    (run, epoch)
+}
