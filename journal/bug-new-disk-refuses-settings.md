@@ -8,8 +8,7 @@ ran well. On an empty data folder it refused to start, for want of an address fo
 **Cause.** The addresses were checked against the newest committee on the disk, and an empty disk knows only the
 founders.
 
-**Fix.** The check is left out if the key folder says that this committee's era is over. A validator also logs when
-`[peers]` overrides an address that an amendment gave, which it used to do in silence.
+**Fix.** The check is left out if the key folder says that this committee's era is over.
 
 **Cost.** On that one start, a missing address is not reported at once.
 

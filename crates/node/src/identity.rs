@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use tidemark_protocol::subset::CoinKey;
 use tidemark_types::files::{read_genesis, read_key, read_secret};
-use tidemark_types::{Council, Genesis, Hash, PublicKey, SecretKey, ValidatorId};
+use tidemark_types::{Council, Genesis, Hash, Member, PublicKey, SecretKey, ValidatorId};
 
 use crate::Config;
 use crate::keys::KeyFolder;
@@ -87,34 +87,38 @@ impl Identity {
 }
 
 impl Config {
-    /// The address of each validator of a council, except the holder of `key`. An address in our
-    /// configuration overrides the one in the council.
+    /// The addresses at which to call each validator of an era, except the holder of `key`.
+    ///
+    /// A line under `[peers]` overrides the council's address. But every founder must have a line,
+    /// which may be older than an amendment that moved it. A founder is then called at both.
     pub(crate) fn addresses(
         &self,
-        council: &Council,
+        genesis: &Genesis,
         key: &PublicKey,
-    ) -> BTreeMap<ValidatorId, String> {
-        let others = (0..)
-            .map(ValidatorId)
-            .zip(&council.validators)
-            .filter(|(_, it)| it.key != *key);
-        let address = |name| {
-            self.peers
-                .get(name)
-                .or(council.contact(name).map(|it| &it.peer))
+    ) -> BTreeMap<ValidatorId, Vec<String>> {
+        let (council, founders) = (genesis.council(), &genesis.charter().validators);
+        let addresses = |name: &String| {
+            let ours = self.peers.get(name);
+            let is_founder = founders.iter().any(|it| it.name == *name);
+            let amended = council.contact(name).map(|it| &it.peer);
+            let amended = amended.filter(|it| ours.is_none_or(|ours| is_founder && ours != *it));
+            amended.into_iter().chain(ours).cloned().collect()
         };
+        let members = (0..).map(ValidatorId).zip(&council.validators);
+        let others = members.filter(|(_, it)| it.key != *key);
         others
-            .map(|(peer, it)| (peer, address(&it.name).cloned().unwrap_or_default()))
+            .map(|(peer, it)| (peer, addresses(&it.name)))
             .collect()
     }
 
     /// Checks that the holder of `key` could call every other validator of a council.
     pub fn check_addresses(&self, council: &Council, key: &PublicKey) -> Result<()> {
-        for (peer, address) in self.addresses(council, key) {
+        for Member { name, .. } in council.validators.iter().filter(|it| it.key != *key) {
+            let amended = council.contact(name).map(|it| &it.peer);
+            let address = self.peers.get(name).or(amended);
             ensure!(
-                is_address(&address),
-                "the validator {} needs an address: add it under `peers`, as host:port",
-                council.validators[peer.index()].name
+                address.is_some_and(|it| is_address(it)),
+                "the validator {name} needs an address: add it under `peers`, as host:port"
             );
         }
         Ok(())

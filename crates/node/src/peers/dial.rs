@@ -3,7 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tidemark_types::ValidatorId;
@@ -23,7 +23,10 @@ const TOLERATED: usize = 8;
 
 pub struct Dialer {
     pub port: Arc<Port>,
-    pub address: String,
+    /// Where the peer may be. Calls go to each in turn.
+    pub addresses: Vec<String>,
+    /// The place in `addresses` at which the peer last answered, and which is called first.
+    pub answered_at: AtomicUsize,
     pub peer: ValidatorId,
     /// Whether the operator has been told that something else answers at this address.
     pub warned: AtomicBool,
@@ -56,7 +59,7 @@ impl Dialer {
     }
 
     async fn persist(&self, patience: Duration) -> Leashed {
-        let Self { address, peer, .. } = self;
+        let (address, peer) = (self.addresses.join(" or "), self.peer);
         let mut attempt = 0;
         loop {
             let next = Instant::now() + RETRY;
@@ -77,7 +80,12 @@ impl Dialer {
     }
 
     async fn call(&self, attempt: usize, patience: Duration) -> io::Result<Leashed> {
-        let address = look_up(&self.port.endpoint, &self.address, attempt).await?;
-        timeout(patience, self.port.call(address, self.peer)).await?
+        let count = self.addresses.len().max(1);
+        let place = (self.answered_at.load(Ordering::Relaxed) + attempt) % count;
+        let name = self.addresses.get(place).ok_or(io::ErrorKind::NotFound)?;
+        let address = look_up(&self.port.endpoint, name, attempt / count).await?;
+        let connection = timeout(patience, self.port.call(address, self.peer)).await??;
+        self.answered_at.store(place, Ordering::Relaxed);
+        Ok(connection)
     }
 }

@@ -61,7 +61,7 @@ impl Switchboard {
     pub fn connect(
         &self,
         genesis: &Genesis,
-        addresses: &BTreeMap<ValidatorId, String>,
+        addresses: &BTreeMap<ValidatorId, Vec<String>>,
         deliver: &Deliver,
         metrics: &Metrics,
     ) -> Arc<PeerLinks> {

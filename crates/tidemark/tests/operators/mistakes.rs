@@ -4,6 +4,7 @@ use std::fs;
 
 use crate::committee::{hold_ceremony, prepare_newcomer, share_the_directory};
 use crate::desk::{error_of, eventually};
+use crate::key_folder::{pass_round, put_in_force};
 use crate::network::{Network, get, terminate};
 
 #[test]
@@ -81,5 +82,31 @@ fn settings_that_list_the_present_committee_work_on_a_new_disk_too() {
     eventually("ash is ready again", || {
         assert!(restarted.ended().is_none(), "{}", network.log(ash));
         get(ports.api(0), "/readyz").is_some()
+    });
+}
+
+#[test]
+fn a_founder_that_moves_by_an_amendment_is_found_although_the_peers_list_its_old_address() {
+    let network = Network::founded();
+    share_the_directory(&network);
+    let (mut processes, outsider, ports) = (network.start(), &network.outsider, &network.ports);
+    // The last validator calls nobody, so the others must find it.
+    let mover = network.in_genesis_order()[3];
+    let mut operators = network.operators.iter();
+    let seat = operators.position(|it| it.name == mover.name).unwrap();
+    let address = format!(
+        "{}={},http://{}",
+        mover.name,
+        ports.peer(4),
+        ports.api(seat)
+    );
+    outsider.run(&format!("amend draft 1.json --address {address}"));
+    pass_round(&network, &network.operators, "amend sign 1.json");
+    put_in_force(&network, "");
+
+    terminate(&mut processes[1 + seat]);
+    let _moved = network.spawn(mover, &format!("validator --peer-listen {}", ports.peer(4)));
+    eventually("it is ready at its new address", || {
+        get(ports.api(seat), "/readyz").is_some()
     });
 }
