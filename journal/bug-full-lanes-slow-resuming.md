@@ -1,13 +1,29 @@
-# Liars that fill their lanes while a validator is away make resuming take minutes
+# Liars that filled their lanes while a validator was away made resuming take minutes
 
-**Status:** open.  **Found by:** a review.
+**Status:** fixed.  **Found by:** a review.
 
 **How it showed.** Eight liars filled their lanes with replays in three epochs, while one honest validator was cut off, and never voted.
 After the healing the mesh took 55 to 273 s to resume. The promise is 24 s.
 
-**Cause.** The lanes take 14 s on the returning validator's link. Answers queue there, its pulls time out, and it asks f + 1 holders for copies.
+**Cause.** The lanes take 14 s on the returning validator's link. Answers queued there, its pulls timed out, and it asked f + 1 holders for
+copies. It also checked every submitter's signature, which takes one core up to 34 s.
 
-**What was tried.** Putting off every timeout whenever a full answer came gave 17 s in the plainest case. But it gave 135 s when senders share
-the link, and let liars that trickle their answers raise the lag from 0.47 s to 7.3 s with no partition at all. It was taken out.
+**Fix.** Such a lane is now [hauled](../docs/protocol.md#fetching-a-long-stretch): one answer at a time, from one holder after another, and
+only as far as a certificate covers it. Two earlier tries failed. Putting off every timeout whenever a full answer came took 135 s when
+senders share the link, and let liars raise the lag to 7.3 s with no partition at all. Hauling without certificates, from wherever the last
+answer ended, took 62 s once work was charged for, and 175 s when liars answered with the start of each lane.
 
-**Test.** Those in `crates/protocol/tests/stalls/full_lanes.rs` and `trickles.rs`.
+| the scripted run, with links of 200 Mbit/s | before | now |
+|---|---|---|
+| one validator away | 55 s | 14.3 s |
+| the senders share its link | 60 s | 14.2 s |
+| liars offer the lanes and never answer | 60 s | 14.6 s |
+| liars answer slowly | 84 s | 17.7 s |
+| it was given another first parcel of each lane | 273 s | 14.3 s |
+| the same on two cores, and it knows none of the signatures | not run | 15.4 s |
+| the same with eight away, and liars that answer slowly | not run | 22.0 s |
+
+**Cost.** A heartbeat grows by four bytes for each lane and open epoch, and there is one new message. The time still grows with
+`lane_submissions`, and on a slower link. A genesis with `lead_parcels` over 256 gets no hauls.
+
+**Test.** Those in `crates/protocol/tests/stalls/full_lanes.rs`, `trickles.rs` and `hauls.rs`.

@@ -7,7 +7,9 @@
 
 use std::sync::Arc;
 
-use tidemark_types::{Checks, Epoch, Genesis, Hash, Invalid, Parcel, Registry, ValidatorId};
+use tidemark_types::{
+    Certificate, Checks, Epoch, Genesis, Hash, Invalid, Parcel, Registry, ValidatorId,
+};
 
 use crate::message::Pull;
 
@@ -57,14 +59,15 @@ pub(crate) struct Unchecked {
 }
 
 /// Why parcels are being checked.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) enum Purpose {
     /// Their owner pushed them. If `in_full` is set, the submitters' signatures are checked too.
     Push { in_full: bool },
     /// They answer a pull. Its `from` has been advanced to the height at which the answer ends.
     Pull(Pull),
-    /// The same, for a pull that is part of a haul.
-    Haul(Pull),
+    /// The same, for a pull that is part of a haul. If there is a certificate, it covers the parcels
+    /// up to the one with this hash, and is checked in place of their submitters' signatures.
+    Haul(Pull, Option<Box<(Hash, Certificate)>>),
     /// They are already held, and only their submitters' signatures remain to be checked.
     Audit,
 }
@@ -143,6 +146,10 @@ fn check(genesis: &Genesis, tasks: &[Task]) -> Result<(), Invalid> {
     let mut checks = Checks::new(genesis);
     for task in tasks {
         checks.set_era(genesis.lanes_of(task.epoch));
+        if let Purpose::Haul(_, Some(cover)) = &task.purpose {
+            let Certificate { parcel, acks } = &cover.1;
+            acks.check(genesis, *parcel, &mut checks)?;
+        }
         for Unchecked {
             parcel,
             signatures,

@@ -188,7 +188,7 @@ mod tests {
         let cx = &mut network.context();
         let (mut queue, push) = (CheckQueue::new(cx, 2), Purpose::Push { in_full: true });
         let tasks = [
-            (push, 0),
+            (push.clone(), 0),
             (Purpose::Audit, 2),
             (push, 0),
             (Purpose::Audit, 1),

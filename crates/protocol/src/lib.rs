@@ -72,7 +72,7 @@ pub use machine::{
     Request, Serve, Step, Ticket, Unsynced, Writes,
 };
 pub use message::{
-    Channel, Cursor, Echo, Heartbeat, Holding, Message, Packet, Ping, Pull, Push, Recalled,
+    Channel, Cover, Cursor, Echo, Heartbeat, Holding, Message, Packet, Ping, Pull, Push, Recalled,
 };
 pub use old_batch::OldBatch;
 pub use position::{Archived, Position, RestartState, SignedPosition};

@@ -116,7 +116,9 @@ impl fmt::Display for Brief<'_> {
         for message in &self.0.messages {
             match message {
                 Message::Parcel(..) => write!(f, "Parcel"),
-                Message::Pulled(pull, _) => write!(f, "Pulled({pull:?})"),
+                Message::Pulled(pull, _) | Message::Covered(pull, ..) => {
+                    write!(f, "Pulled({pull:?})")
+                }
                 Message::Ack(epoch, height, _) => write!(f, "Ack(e{epoch} h{height})"),
                 Message::Quorum(epoch, height, _) => write!(f, "Quorum(e{epoch} h{height})"),
                 Message::Digest(signed) => write!(f, "{:?}", signed.digest),

@@ -7,14 +7,20 @@
 //! - each lane waits for one answer, and each holder owes at most one, over all the epochs;
 //! - the timeout allows for the answers that share our link;
 //! - the holders take turns. That spreads the work over their allowances, and gives liars only their
-//!   share of the requests.
+//!   share of the requests;
+//! - each answer starts where the part of the lane that has certificates ends here, and is taken only
+//!   as far as a certificate covers it. So its submitters' signatures need no check, and no liar can
+//!   send the haul back, or down a fork.
+//!
+//! A lane's tail has no certificate. One holder is asked for it, and the haul then ends. Ordinary
+//! pulls fetch whatever is still missing.
 //!
 //! Heartbeats tell how large the lanes are. It takes the word of f + 1 peers to start a haul. One that
 //! brings nothing for two epochs gives way to ordinary pulls, so no haul can halt an agreement.
 
 use std::collections::BTreeMap;
 
-use tidemark_types::{Epoch, Height, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
 
 use crate::context::Context;
 use crate::lane::Lane;
@@ -35,10 +41,20 @@ pub(crate) struct Haulers {
 
 struct HaulRequest {
     pull: Pull,
+    stretch: Stretch,
     at: u64,
     /// The most answers that have been on their way at once since then.
     sharing: u64,
     stage: HaulStage,
+}
+
+/// What a request is for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Stretch {
+    /// Only parcels that a certificate covers.
+    Certified,
+    /// The end of the lane, with its tail.
+    Last,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -53,17 +69,17 @@ enum HaulStage {
 /// One epoch's hauls.
 #[derive(Default)]
 pub(super) struct Hauls {
-    /// For each peer, how many parcels and submissions it last said that it can supply of each lane.
-    reports: BTreeMap<ValidatorId, Vec<(Height, u32)>>,
+    /// For each peer, how many submissions it last said that it can supply of each lane.
+    sizes: BTreeMap<ValidatorId, Vec<u32>>,
     running: BTreeMap<ValidatorId, Haul>,
 }
 
 struct Haul {
-    /// Where the next answer should start, if that is not at the end of our chain.
-    from: Option<Height>,
-    /// The size of the lane's largest branch, and when that last grew.
-    size: u32,
+    /// How many submissions certificates cover here, and when that last grew.
+    covered: u32,
     grew_at: u64,
+    /// Whether the last stretch has been asked for.
+    is_ending: bool,
 }
 
 impl Haulers {
@@ -111,9 +127,10 @@ impl Haulers {
         holders.iter().filter(is_idle).min_by_key(turn)
     }
 
-    fn ask(&mut self, cx: &mut Context, holder: ValidatorId, pull: Pull) {
+    fn ask(&mut self, cx: &mut Context, holder: ValidatorId, pull: Pull, stretch: Stretch) {
         let request = HaulRequest {
             pull,
+            stretch,
             at: cx.now,
             sharing: 1,
             stage: HaulStage::Awaited,
@@ -122,12 +139,16 @@ impl Haulers {
         cx.send(holder, Message::Pull(Box::new(pull)));
     }
 
-    /// Whether this is the answer that a holder owes us. Only one is accepted.
-    pub(super) fn admit(&mut self, holder: ValidatorId, pull: &Pull) -> bool {
-        let request = self.latest.get_mut(&holder).filter(|it| {
-            matches!(it.stage, HaulStage::Awaited | HaulStage::Overdue) && it.pull == *pull
-        });
-        request.map(|it| it.stage = HaulStage::Checking).is_some()
+    /// What we asked for, if this is the pull that a holder has yet to answer.
+    pub(super) fn awaited(&self, holder: ValidatorId, pull: &Pull) -> Option<Stretch> {
+        let request = self.latest.get(&holder).filter(|it| it.pull == *pull)?;
+        matches!(request.stage, HaulStage::Awaited | HaulStage::Overdue).then_some(request.stretch)
+    }
+
+    /// Notes that the [awaited](Self::awaited) answer has come. No other is accepted.
+    pub(super) fn on_answer(&mut self, holder: ValidatorId) {
+        let request = self.latest.entry(holder);
+        request.and_modify(|it| it.stage = HaulStage::Checking);
     }
 
     /// Notes that the answer which a holder owed has been checked, or dropped from the check queue.
@@ -141,16 +162,16 @@ impl Haulers {
 
 impl Hauls {
     pub fn on_report(&mut self, from: ValidatorId, holding: &Holding) {
-        let lanes = std::iter::zip(&holding.valid, &holding.sizes);
-        let report = lanes.map(|(height, size)| (*height, *size)).collect();
-        self.reports.insert(from, report);
+        self.sizes.insert(from, holding.sizes.clone());
     }
 
-    /// The peers that say they can supply more than `size` submissions of a lane.
-    fn ahead(&self, lane: ValidatorId, size: u32) -> ValidatorSet {
-        let is_ahead = |it: &[(Height, u32)]| it.get(lane.index()).is_some_and(|it| it.1 > size);
-        let ahead = self.reports.iter().filter(|(_, it)| is_ahead(it));
-        ahead.map(|(peer, _)| *peer).collect()
+    /// Those of the `heard` peers that say they can supply more than `size` submissions of a lane.
+    fn ahead(&self, heard: ValidatorSet, lane: ValidatorId, size: u32) -> ValidatorSet {
+        let ahead = self
+            .sizes
+            .iter()
+            .filter(|(_, it)| it.get(lane.index()) > Some(&size));
+        heard & ahead.map(|(peer, _)| *peer).collect()
     }
 
     /// Whether a lane that we need more of is to be hauled, and not pulled. If so, this asks for its
@@ -162,62 +183,54 @@ impl Hauls {
         (epoch, lane): (Epoch, ValidatorId),
         (held, is_arriving): (&Lane, bool),
     ) -> bool {
-        let (size, heard) = (held.largest_branch(), peers.heard(cx));
-        let is_behind_by = |gap: u32| {
-            (self.ahead(lane, size.saturating_add(gap)) & heard).len() > cx.committee().faults()
-        };
-        let goes_on = if self.running.contains_key(&lane) {
-            is_behind_by(0)
-        } else {
-            !is_arriving && is_behind_by(cx.limits().lead_submissions.max(LEAST_GAP))
+        let (limits, faults, heard) = (cx.limits(), cx.committee().faults(), peers.heard(cx));
+        let ((from, covered), size) = (held.covered(), held.largest_branch());
+        let exceeds = |size| self.ahead(heard, lane, size).len() > faults;
+        let goes_on = match self.running.get(&lane) {
+            Some(haul) if haul.is_ending => {
+                haulers.expire(cx, peers);
+                haulers.serving(epoch, lane).is_some()
+            }
+            Some(_) => exceeds(size),
+            // With more parcels in a lead, the proof of a certificate might not fit in an answer.
+            None => {
+                !is_arriving
+                    && limits.lead_parcels as usize <= Pull::MOST_PARCELS
+                    && exceeds(size.saturating_add(limits.lead_submissions.max(LEAST_GAP)))
+            }
         };
         if !goes_on {
             self.running.remove(&lane);
             return false;
         }
-        let holders = (self.ahead(lane, size) & heard) - ValidatorSet::of(lane);
+        // Whoever has more than a lead beyond our last certificate has a later one.
+        let lead_end = covered.saturating_add(limits.lead_submissions);
+        let answer_end = covered.saturating_add(Pull::MOST_SUBMISSIONS as u32);
+        let (stretch, holders) = match exceeds(lead_end.max(answer_end)) {
+            true => (Stretch::Certified, self.ahead(heard, lane, lead_end)),
+            false => (Stretch::Last, self.ahead(heard, lane, size)),
+        };
         let haul = self.running.entry(lane).or_insert(Haul {
-            from: None,
-            size,
+            covered,
             grew_at: cx.now,
+            is_ending: false,
         });
-        if size > haul.size {
-            (haul.size, haul.grew_at) = (size, cx.now);
+        if covered > haul.covered {
+            (haul.covered, haul.grew_at) = (covered, cx.now);
         }
         haulers.expire(cx, peers);
         if haulers.serving(epoch, lane).is_none()
-            && let Some(holder) = haulers.next(peers, holders)
+            && let Some(holder) = haulers.next(peers, holders - ValidatorSet::of(lane))
         {
-            // A holder's chain may have fewer parcels than ours, if it is on another branch.
-            let (end, _) = self.reports[&holder][lane.index()];
-            let from = haul.from.unwrap_or(held.first_to_fetch());
-            let (tip, from) = (None, from.min(Height(end.0.saturating_sub(1))));
             let pull = Pull {
                 epoch,
                 lane,
-                tip,
+                tip: None,
                 from,
             };
-            haulers.ask(cx, holder, pull);
+            haulers.ask(cx, holder, pull, stretch);
+            haul.is_ending = stretch == Stretch::Last;
         }
         cx.now < haul.grew_at + 2 * cx.epoch_ms()
-    }
-
-    /// Notes that an answer has been added to a lane, up to the height `end`.
-    pub fn on_added(&mut self, lane: ValidatorId, end: Height, is_on_chain: bool) {
-        let from = (!is_on_chain).then_some(end);
-        self.running.entry(lane).and_modify(|it| it.from = from);
-    }
-
-    /// Notes that an answer began at a parcel whose parent we lack. All long branches share what has a
-    /// certificate, so the haul goes back to there. A holder that differs even there has only a short
-    /// fork, so the haul then ends, unless we are still far behind.
-    pub fn on_orphan(&mut self, lane: ValidatorId, held: &Lane, height: Height) {
-        let shared = held.most_certified();
-        if height > shared {
-            self.on_added(lane, shared, false);
-        } else {
-            self.running.remove(&lane);
-        }
     }
 }

@@ -1,0 +1,66 @@
+//! As in `full_lanes`, but the liars also do what they can to slow the fetching of their lanes.
+
+use tidemark_types::{Hash, ValidatorSet};
+
+use crate::mesh::{EPOCH_MS, Mesh, OPEN};
+
+/// The default `lane_submissions`.
+const FULL: u32 = 200_000;
+
+/// Cuts so many validators off for three epochs, and returns them. Each is given another first parcel
+/// of each liar's lane, so that the full lanes are forks to it. No honest lane has their submissions.
+fn with_full_forks(mesh: &mut Mesh, away: usize) -> ValidatorSet {
+    let away: ValidatorSet = mesh.honest().iter().take(away).collect();
+    let began_ms = mesh.now_ms;
+    mesh.split(away);
+    for epoch in OPEN {
+        for lane in mesh.liars.members().iter() {
+            let branch = mesh.liars.small_branch(epoch, lane, 1);
+            mesh.liars.push(branch[0], away);
+        }
+    }
+    mesh.liars.replays = mesh.sign(Hash([2; 32]));
+    for epoch in OPEN {
+        mesh.liars.fill(epoch, mesh.honest() - away, FULL);
+        mesh.run_until(EPOCH_MS, |it| it.liars.have_filled())
+            .unwrap();
+    }
+    mesh.run_for(began_ms + 3 * EPOCH_MS - mesh.now_ms);
+    (mesh.interleaves, mesh.liars.claim_to_hold) = (true, true);
+    away
+}
+
+/// Checking them all would take one core 34 s.
+#[test]
+fn epochs_resume_in_time_on_two_cores_although_no_signature_in_the_full_lanes_is_known() {
+    let mut mesh = Mesh::sound(25);
+    with_full_forks(&mut mesh, 1);
+    mesh.work_takes_time = true;
+    mesh.assert_resumes();
+}
+
+#[test]
+fn epochs_resume_in_time_although_liars_answer_with_the_start_of_each_lane() {
+    let mut mesh = Mesh::sound(25);
+    with_full_forks(&mut mesh, 1);
+    mesh.liars.repeat_the_start = true;
+    mesh.assert_resumes();
+}
+
+#[test]
+fn epochs_resume_in_time_although_liars_answer_with_new_forks() {
+    let mut mesh = Mesh::sound(25);
+    with_full_forks(&mut mesh, 1);
+    mesh.liars.mislead = true;
+    mesh.work_takes_time = true;
+    mesh.assert_resumes();
+}
+
+#[test]
+fn epochs_resume_in_time_on_two_cores_although_eight_were_away_and_liars_trickle() {
+    let mut mesh = Mesh::sound(25);
+    mesh.liars.starved = with_full_forks(&mut mesh, 8);
+    mesh.liars.trickle_ms = Some(190);
+    mesh.work_takes_time = true;
+    mesh.assert_resumes();
+}
