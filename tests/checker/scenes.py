@@ -185,7 +185,7 @@ class Scenes:
             while time.time() < give_up:
                 await asyncio.sleep(0.2)
                 status = (await self.readers.get("status", server)).body or {}
-                ready = status.get("state") == "ready" or server == ANCHOR
+                ready = status.get("state") == "ready"
                 caught_up = ready and status.get("next", 0) >= epochs
                 if caught_up and await self.readers.history(server, epochs):
                     return True

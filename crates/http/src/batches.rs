@@ -48,6 +48,12 @@ pub trait BatchSource: Send + Sync + 'static {
     /// Fails if the service may be behind: it may lack batches that it once reported, or that its
     /// peers have. It must then not claim that a batch does not exist yet.
     fn vouch(&self) -> Result<()>;
+
+    /// Fails if the service knows that it may have lost handovers or amendments which readers trust
+    /// it to have. It must then not say that there is none.
+    fn vouch_for_absence(&self) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// How a path names a batch.

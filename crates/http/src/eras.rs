@@ -27,14 +27,17 @@ pub(crate) struct KnownEraQuery {
 /// genesis.
 #[utoipa::path(get, path = "/v1/handovers", params(KnownEraQuery), responses(
     (status = 200, description = "The handovers.", body = Vec<Handover>),
-    (status = "default", description = "`busy`.", body = Problem),
+    (status = "default", description = "`recovering` or `busy`.", body = Problem),
 ))]
 pub(crate) async fn handovers(
     State(reader): State<Arc<BatchReader>>,
     Extension(account): Extension<Account>,
     Query(known): Query<KnownEraQuery>,
 ) -> Result<Json> {
-    let genesis = reader.eras();
+    let (may_deny, genesis) = (reader.source.vouch_for_absence(), reader.eras());
+    if genesis.newest().number() <= known.after.unwrap_or(0) {
+        may_deny?;
+    }
     let write = move || {
         let mut bytes = 0;
         let handovers = genesis

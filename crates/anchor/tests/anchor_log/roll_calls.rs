@@ -6,7 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use tidemark_types::api::{AnchorState, BatchReply, Progress, RequestCode, RollCallAnswer};
 use tidemark_types::files::write_genesis;
-use tidemark_types::{Charter, Epoch, RefusalCode, SecretKey, encode};
+use tidemark_types::{Charter, Epoch, Hash, RefusalCode, SecretKey, encode};
 
 use crate::fixture::{Client, Network};
 use crate::rescues::{chain_after, eras_after};
@@ -19,6 +19,8 @@ async fn assert_denies_nothing(log: &Client) {
         "/v1/batches/7/results/0",
         "/v1/batches/latest/results/0",
         "/v1/stream",
+        "/v1/handovers",
+        &format!("/v1/amendments/{}", Hash::ZERO),
         "/v1/registry",
         "/v1/projects/nobody",
         "/v1/submitters/9",
@@ -192,4 +194,18 @@ async fn the_log_of_a_network_whose_first_epoch_has_not_ended_is_ready_at_once()
     write_genesis(&network.config.genesis, &charter).unwrap();
     let (log, _running) = network.start_alone().await;
     assert_eq!(log.request("/readyz").await.unwrap().status(), 200);
+}
+
+#[tokio::test]
+async fn saved_handovers_from_before_a_rescue_do_not_let_a_liar_be_quicker_than_the_validators() {
+    let mut network = Network::new(4);
+    let chain = network.chain(10, 3);
+    let rescued = eras_after(&network, &network.rescue(&chain[4], 3));
+    let saved = network.config.genesis.with_file_name("handovers.json");
+    fs::write(&saved, "[]").unwrap();
+    network.config.handovers = vec![saved];
+
+    let (log, _running) = network.start_alone().await;
+    let (taken, _) = tokio::join!(log.offer(&chain), network.attend(&log, 0..3, &rescued, 10));
+    assert!(taken.unwrap_err().is(RequestCode::InvalidBatch));
 }

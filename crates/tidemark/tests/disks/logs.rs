@@ -9,6 +9,7 @@ use tidemark_types::{Epoch, RefusalCode};
 use tokio::time::sleep;
 
 use crate::rig::{EPOCH, Rig, VALIDATORS, until};
+use crate::successors::begin_to_replace;
 
 async fn until_logged(rig: &Rig, node: Node, words: &str) {
     until(words, async || rig.log(node).contains(words).then_some(())).await;
@@ -110,4 +111,24 @@ async fn validators_and_the_status_warn_of_a_log_that_needs_a_batch_which_nobody
     let output = status.arg(rig.mesh.network.directory_file()).output();
     let said = String::from_utf8(output.unwrap().stdout).unwrap();
     assert!(said.contains("the anchor log needs epoch 0"), "{said}");
+}
+
+/// An empty log knows only the founders, and none of them is left to answer its roll call.
+#[tokio::test]
+async fn an_emptied_log_is_refilled_by_a_committee_in_which_no_founder_is_left() {
+    let (rig, newcomers) = begin_to_replace(4).await;
+    let has_taken_over = async || {
+        let status = rig.status(newcomers[0]).await?;
+        (status.state == State::Ready && status.era == 1).then_some(status.next)
+    };
+    let next = until("the newcomers to take over", has_taken_over).await;
+    for &node in &newcomers {
+        rig.until_ready(node).await;
+    }
+    rig.mesh.kill(&VALIDATORS);
+    rig.wipe(&[Node::Anchor]);
+    rig.launch(&[Node::Anchor]);
+    rig.until_ready(Node::Anchor).await;
+    let status = rig.client.anchor().anchor_status().await.unwrap();
+    assert!(status.era == 1 && status.next >= next, "{status:?}");
 }

@@ -158,7 +158,7 @@ json! {
     #[derive(Copy, Default)]
     #[serde(rename_all = "snake_case")]
     pub enum AnchorState {
-        /// It has just started on its own folder, and gives validators a moment to say if that is old.
+        /// It has its own folder or saved handovers, and gives validators a moment to say if those are old.
         Starting,
         /// Its folder was empty or a copy. It takes nothing until a quorum has told it of any rescue.
         Recovering,
@@ -182,5 +182,13 @@ impl EpochSummary {
             digests: header.digests,
             lag_ms,
         }
+    }
+}
+
+impl AnchorStatus {
+    /// Whether to ask the log for the handovers after this era. One that is being refilled refuses
+    /// to say that there are none, and one that runs an older program does not give its era.
+    pub fn may_have_eras_after(&self, era: u64) -> bool {
+        self.state == AnchorState::Ready || self.era > era
     }
 }
