@@ -70,6 +70,9 @@ pub async fn restart_with(rig: &Rig, batches: &[Vec<u8>], holders: usize) {
     nodes
         .iter()
         .for_each(|&node| rig.mesh.disk(node).wipe().unwrap());
+    for node in VALIDATORS {
+        rig.forget_final_batches(node);
+    }
     for (index, &node) in (0..).zip(&VALIDATORS[..holders]) {
         let mut init = Command::new(PROGRAM);
         init.args(["init", "--config"])

@@ -4,10 +4,11 @@ use std::ffi::OsStr;
 
 use tidemark_client::Error;
 use tidemark_lab::mesh::Node;
-use tidemark_types::api::State;
-use tidemark_types::{Epoch, RefusalCode};
+use tidemark_types::api::{Offer, State};
+use tidemark_types::{Epoch, ProjectId, ProjectResult, RefusalCode};
 use tokio::time::sleep;
 
+use crate::invented::{self, Contents};
 use crate::rig::{EPOCH, Rig, VALIDATORS, until};
 use crate::successors::begin_to_replace;
 
@@ -113,9 +114,8 @@ async fn validators_and_the_status_warn_of_a_log_that_needs_a_batch_which_nobody
     assert!(said.contains("the anchor log needs epoch 0"), "{said}");
 }
 
-/// An empty log knows only the founders, and none of them is left to answer its roll call.
-#[tokio::test]
-async fn an_emptied_log_is_refilled_by_a_committee_in_which_no_founder_is_left() {
+/// A mesh whose four founders have been replaced, the newcomers, and an epoch that they have reached.
+async fn replace_every_founder() -> (Rig, Vec<Node>, Epoch) {
     let (rig, newcomers) = begin_to_replace(4).await;
     let has_taken_over = async || {
         let status = rig.status(newcomers[0]).await?;
@@ -125,6 +125,38 @@ async fn an_emptied_log_is_refilled_by_a_committee_in_which_no_founder_is_left()
     for &node in &newcomers {
         rig.until_ready(node).await;
     }
+    (rig, newcomers, next)
+}
+
+// Open bug: journal/bug-retired-keys-fill-the-log.md
+#[tokio::test]
+#[should_panic(expected = "the log took a forged batch")]
+async fn retired_keys_plant_no_batch_in_a_log_that_is_being_refilled() {
+    let (rig, newcomers, next) = replace_every_founder().await;
+    let has_learned = async || {
+        rig.client.refresh().await;
+        (rig.client.eras().newest().number() == 1).then_some(())
+    };
+    until("the client to learn of the handover", has_learned).await;
+    rig.mesh.kill(&[&VALIDATORS[..], &newcomers].concat());
+    rig.wipe(&[Node::Anchor]);
+    rig.resume_anchor().await;
+    rig.answer_roll_call_as(&newcomers, next).await;
+
+    let contents = Contents {
+        entries: Default::default(),
+        results: vec![ProjectResult::unsubmitted(ProjectId(0))],
+        totals: Default::default(),
+    };
+    let forged = invented::batch(&rig, Epoch(0), rig.client.genesis().hash(), contents);
+    let answer = rig.client.anchor().offer(&[Offer::from(&forged)]).await;
+    assert!(answer.is_err(), "the log took a forged batch");
+}
+
+/// An empty log knows only the founders, and none of them is left to answer its roll call.
+#[tokio::test]
+async fn an_emptied_log_is_refilled_by_a_committee_in_which_no_founder_is_left() {
+    let (rig, _, next) = replace_every_founder().await;
     rig.mesh.kill(&VALIDATORS);
     rig.wipe(&[Node::Anchor]);
     rig.launch(&[Node::Anchor]);
