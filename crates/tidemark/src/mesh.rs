@@ -30,7 +30,7 @@ impl MeshArgs {
         Ok(client)
     }
 
-    /// The same for a command that many run in every epoch, and that learns of new eras from the
+    /// The same for a command that learns of new eras from the
     /// replies to its requests. It spares the validators, as long as the anchor log answers.
     pub async fn light_client(&self) -> Result<Client> {
         let client = self.open().await?;
@@ -38,7 +38,8 @@ impl MeshArgs {
         Ok(client)
     }
 
-    async fn open(&self) -> Result<Client> {
+    /// Opens a client that knows only the genesis, or what the validator at its URL told it.
+    pub async fn open(&self) -> Result<Client> {
         if let Some(url) = self.mesh.to_str().filter(|mesh| mesh.contains("://")) {
             let advice = "a URL proves nothing by itself: add --network, with the genesis's hash";
             return Ok(Client::connect(url, self.network.context(advice)?).await?);

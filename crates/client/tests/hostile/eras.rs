@@ -244,3 +244,25 @@ async fn a_new_client_does_not_spend_its_retries_on_founders_who_have_left() {
     let _ = timeout(Duration::from_secs(4), submitter.submit(&submissions)).await;
     assert_eq!(newest(&client), 1);
 }
+
+#[tokio::test]
+async fn a_client_learns_the_committee_from_the_validator_that_it_starts_from() {
+    let mut network = network();
+    network.hand_over_to(&Network::new(7, 0), Epoch(1), Epoch(4));
+    let mesh = Mesh::start(network, &[ANCHOR], |network, asked| {
+        let gone = "http://127.0.0.1:1".to_owned();
+        let reply = match asked.route.split('?').next().unwrap() {
+            "genesis" => Reply::json(network.genesis.charter()),
+            "handovers" => Reply::json(&[&network.genesis.newest().handover]),
+            _ => Reply::json(&api::Addresses {
+                validators: vec![gone.clone(); 4],
+                anchor: gone,
+            }),
+        };
+        Reply::InEra(1, reply.into())
+    });
+    let founders = mesh.client.founders();
+    let url = founders.server(ValidatorId(0)).url();
+    let client = Client::connect(url, mesh.client.genesis().hash()).await;
+    assert_eq!(newest(&client.unwrap()), 1);
+}
