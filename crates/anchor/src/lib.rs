@@ -17,6 +17,7 @@ mod log;
 mod roll_call;
 mod routes;
 mod stamp;
+mod survivors;
 
 use std::path::PathBuf;
 use std::sync::Arc;

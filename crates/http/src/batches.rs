@@ -45,6 +45,11 @@ pub trait BatchSource: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Fails if a rescue that the service has not heard of may have replaced this epoch's batch.
+    fn require_standing(&self, _: Epoch) -> Result<()> {
+        Ok(())
+    }
+
     /// Fails if the service may be behind: it may lack batches that it once reported, or that its
     /// peers have. It must then not claim that a batch does not exist yet.
     fn vouch(&self) -> Result<()>;
@@ -155,8 +160,13 @@ impl BatchReader {
     }
 
     /// The epoch that a path names. It fails like [`require`](Self::require) if its batch is not
-    /// here.
+    /// here, and also if that batch may have been replaced.
     pub fn find(&self, named: EpochOrLatest) -> Result<Epoch> {
+        self.find_for(named, Doubt::default())
+    }
+
+    /// The same for a reader that may have asked for unconfirmed batches too.
+    pub fn find_for(&self, named: EpochOrLatest, doubt: Doubt) -> Result<Epoch> {
         let epoch = match named {
             EpochOrLatest::Epoch(epoch) => epoch,
             EpochOrLatest::Latest => self
@@ -164,7 +174,11 @@ impl BatchReader {
                 .vouch()
                 .map(|()| self.next().borrow().minus(1))?,
         };
-        self.require(epoch).map(|()| epoch)
+        self.require(epoch)?;
+        if doubt.unconfirmed != Some(true) {
+            self.source.require_standing(epoch)?;
+        }
+        Ok(epoch)
     }
 
     /// One project's result and its proof, as a line of JSON. It blocks.
@@ -229,6 +243,14 @@ pub(crate) struct BatchQuery {
     results: Option<bool>,
 }
 
+/// Whether a reader finds out for itself if a batch has been replaced.
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Doubt {
+    /// Give the batch even if this server cannot tell whether a rescue has replaced it.
+    unconfirmed: Option<bool>,
+}
+
 impl BatchQuery {
     pub fn results(&self) -> bool {
         self.results.unwrap_or(true)
@@ -252,7 +274,7 @@ async fn genesis(
 }
 
 /// One epoch's batch, or the latest that this server has.
-#[utoipa::path(get, path = "/v1/batches/{epoch}", params(("epoch" = inline(EpochOrLatest), Path), BatchQuery), responses(
+#[utoipa::path(get, path = "/v1/batches/{epoch}", params(("epoch" = inline(EpochOrLatest), Path), BatchQuery, Doubt), responses(
     (status = 200, description = "The batch.", body = BatchReply),
     (status = "default", description = "`not_final`, `not_kept`, `recovering` or `busy`.", body = Problem),
 ))]
@@ -261,9 +283,10 @@ async fn batch(
     Extension(account): Extension<Account>,
     Path(epoch): Path<EpochOrLatest>,
     Query(detail): Query<BatchQuery>,
+    Query(doubt): Query<Doubt>,
 ) -> Result<Json> {
     reader
-        .batch(&account, reader.find(epoch)?, detail.results())
+        .batch(&account, reader.find_for(epoch, doubt)?, detail.results())
         .await
 }
 

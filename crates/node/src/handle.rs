@@ -109,7 +109,8 @@ impl Handle {
 
     /// The validator's view of itself and of the mesh.
     pub fn status(&self) -> Status {
-        let (status, mut history) = (self.report.status(), self.history.status());
+        let (mut status, mut history) = (self.report.status(), self.history.status());
+        status.recent.retain(|it| self.may_show(it.epoch));
         let state = match status.state {
             State::Ready if !history.complete => State::Voting,
             state => state,
@@ -122,6 +123,12 @@ impl Handle {
             next: self.history.next(),
             ..status
         }
+    }
+
+    /// Whether readers may be shown an epoch's batch: it is anchored, or we would have heard of a
+    /// rescue that replaced it.
+    pub fn may_show(&self, epoch: Epoch) -> bool {
+        self.history.stands(epoch) || self.report.is_informed()
     }
 
     /// The metrics, in Prometheus's text format.

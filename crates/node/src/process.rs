@@ -98,6 +98,7 @@ impl Process {
             handle.clone(),
             setup.history.founders.clone(),
         ));
+        network.spawn(handle.history.clone().confirm_with(self.log.clone()));
         let (old_batches, fetched) = mpsc::channel(WAITING_RUNS);
         let exits = Exits {
             outbox: self.outbox,

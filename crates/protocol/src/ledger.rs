@@ -2,7 +2,7 @@
 //! are all that is needed to detect a duplicate submission, because a claim that is older than they
 //! are can no longer be submitted.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidemark_types::{
@@ -21,6 +21,8 @@ pub(crate) struct Ledger {
     /// The first epoch after the last rescue, or 0. The entries of earlier batches may be lost, so
     /// no later batch depends on them.
     rescued_at: Epoch,
+    /// The last batches before that rescue, if they were fetched after it. Only the desk reads them.
+    backfilled: BTreeMap<Epoch, Arc<FinalBatch>>,
 }
 
 impl Ledger {
@@ -32,6 +34,7 @@ impl Ledger {
             previous: genesis.hash(),
             schedule: Schedule::at_genesis(&genesis.eras()[0].membership),
             rescued_at: Epoch(0),
+            backfilled: BTreeMap::new(),
         }
     }
 
@@ -66,6 +69,30 @@ impl Ledger {
         if self.recent.len() > self.keep {
             self.recent.pop_front();
         }
+        let oldest = self.next_epoch.minus(self.keep as u32);
+        self.backfilled.retain(|epoch, _| *epoch >= oldest);
+    }
+
+    /// Whether this epoch is from before the last rescue, and its claims can still be submitted.
+    pub fn is_just_before_rescue(&self, epoch: Epoch) -> bool {
+        (self.next_epoch.minus(self.keep as u32)..self.rescued_at).contains(&epoch)
+    }
+
+    pub fn backfill(&mut self, batch: Arc<FinalBatch>) {
+        if self.is_just_before_rescue(batch.epoch()) {
+            self.backfilled.insert(batch.epoch(), batch);
+        }
+    }
+
+    /// Whether we hold every batch before the last rescue that could list this claim. No later batch
+    /// drops the claim for being in those, so it must not be packed until we have looked.
+    pub fn can_look_up(&self, claim: &Claim) -> bool {
+        let is_held = |epoch| self.held().any(|it| it.epoch().0 == epoch);
+        (claim.epoch.0..self.rescued_at.0).all(is_held)
+    }
+
+    fn held(&self) -> impl DoubleEndedIterator<Item = &Arc<FinalBatch>> {
+        self.backfilled.values().chain(&self.recent)
     }
 
     /// The first of the batches that the next reduction reads.
@@ -128,11 +155,8 @@ impl Ledger {
 
     /// The last of the recent batches that lists a claim.
     fn listing(&self, claim: &Claim) -> Option<&FinalBatch> {
-        let candidates = self
-            .recent
-            .iter()
-            .rev()
-            .take_while(|batch| batch.epoch() >= claim.epoch);
+        let candidates = self.held().rev();
+        let candidates = candidates.filter(|batch| batch.epoch() >= claim.epoch);
         candidates
             .map(AsRef::as_ref)
             .find(|batch| batch.lists(claim))

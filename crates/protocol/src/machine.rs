@@ -101,6 +101,8 @@ pub enum Input {
     /// Replaces the genesis with one that knows of more eras. It must still dereference to the era
     /// in which this validator has its seat.
     Eras(Arc<Genesis>),
+    /// A batch from just before the last rescue, which the process lacked and has now fetched.
+    Backfilled(crate::OldBatch),
     /// Replaces what the validator has been told of the chain's end.
     Horizon(crate::Horizon),
 }

@@ -5,8 +5,8 @@
 
 use crate::merkle::Tree;
 use crate::{
-    Acks, Checks, Domain, Epoch, Hash, Height, Invalid, Limits, Membership, SecretKey, Signature,
-    Submission, ValidatorId, data,
+    Acks, Checks, Domain, Epoch, Genesis, Hash, Height, Invalid, Limits, Membership, SecretKey,
+    Signature, Submission, ValidatorId, data,
 };
 
 data! {
@@ -120,6 +120,37 @@ impl Parcel {
         header.count as usize == self.submissions.len()
             && header.shown == self.shown.as_ref().map(Certificate::hash)
             && header.root == self.tree().root()
+    }
+
+    /// Checks that these parcels are the start of a lane, as its owner signed it. That leaves out
+    /// the lane's limits, and all that depends on the registry.
+    pub fn verify_chain<'a>(
+        chain: impl IntoIterator<Item = &'a Self>,
+        eras: &Genesis,
+        epoch: Epoch,
+        lane: ValidatorId,
+    ) -> Result<(), Invalid> {
+        let (signers, mut previous) = (eras.lanes_of(epoch), Hash::ZERO);
+        for (height, parcel) in (0..).map(Height).zip(chain) {
+            let (header, mut checks) = (parcel.header(), Checks::new(signers));
+            let place = (header.epoch, header.lane, header.height, header.previous);
+            if place != (epoch, lane, height, previous) {
+                return Err(Invalid::Coverage);
+            }
+            previous = header.hash();
+            parcel.signed.check(signers, &mut checks)?;
+            if let Some(shown) = &parcel.shown {
+                shown.acks.check(signers, shown.parcel, &mut checks)?;
+            }
+            if !checks.all_pass() {
+                return Err(Invalid::Signature);
+            }
+            let is_in_time = |it: &Submission| it.claim.window(signers).contains(&epoch);
+            if !parcel.matches_header() || !parcel.submissions.iter().all(is_in_time) {
+                return Err(Invalid::Contents);
+            }
+        }
+        Ok(())
     }
 }
 

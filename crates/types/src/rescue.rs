@@ -79,6 +79,13 @@ impl Rescue {
         self.last.as_ref().map_or(Epoch(0), |it| it.epoch.next())
     }
 
+    /// The epochs that it reopens.
+    pub fn reopens(&self, genesis: &Genesis) -> Vec<Epoch> {
+        let first = Schedule::at_genesis(&genesis.eras()[0].membership);
+        let schedule = self.last.as_ref().map_or(&first, |it| &it.schedule);
+        schedule.open.iter().map(|terms| terms.epoch).collect()
+    }
+
     /// One operator's signature.
     pub fn approve(&self, network: &Membership, key: &SecretKey) -> Approval {
         Approval {

@@ -18,7 +18,8 @@ use crate::Handle;
 /// How many old batches are kept decoded, for a reader that goes through one in several requests.
 const KEPT: usize = 2;
 
-/// A function that returns an epoch's final batch, or `None` if that cannot be read.
+/// A function that returns an epoch's final batch, or `None` if that cannot be read or may have
+/// been replaced.
 pub(super) type ArchivedBatches<'a> = &'a dyn Fn(Epoch) -> Option<Arc<FinalBatch>>;
 
 pub(super) struct BatchLender {
@@ -56,7 +57,8 @@ impl BatchLender {
         {
             let _turn = self.provers.wait(account, claims as u32).await?;
             yield_now().await;
-            let recent = self.validator.history.latest();
+            let mut recent = self.validator.history.latest();
+            recent.retain(|it| self.validator.may_show(it.epoch()));
             if recent.first().is_some_and(|oldest| oldest.epoch() <= first) {
                 return prove(&|epoch| recent.iter().find(|it| it.epoch() == epoch).cloned());
             }
@@ -72,6 +74,7 @@ impl BatchLender {
     ) -> Result<T> {
         let (validator, expanded) = (self.validator.clone(), self.expanded.clone());
         let batch = move |epoch| {
+            validator.may_show(epoch).then_some(())?;
             let kept = || {
                 expanded
                     .lock()

@@ -1,0 +1,61 @@
+//! Before a rescue, copies to the anchor log the final batches that running servers still hold. A
+//! server may be unable to reach the log itself, and the rescue would replace what the log lacks.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tidemark_client::Server;
+use tidemark_types::api::Offer;
+use tidemark_types::{Epoch, Genesis, Teller};
+use tokio::time::timeout;
+
+/// A server that takes longer than this to give its status counts as out of reach.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Anchors what these servers, and the validators of these eras, hold beyond the log's end. Returns
+/// the epoch after the last batch that any of them proved to be final, anchored or not.
+///
+/// The log verifies each batch, so a liar can only waste a little time.
+pub async fn anchor_copies(log: &Server, eras: &[&Genesis], urls: &[String]) -> Epoch {
+    let councils = eras.iter().flat_map(|it| it.eras());
+    let contacts = councils.flat_map(|era| &era.membership.council().contacts);
+    let urls = BTreeSet::from_iter(urls.iter().chain(contacts.map(|it| &it.api)));
+    let servers = urls
+        .into_iter()
+        .filter_map(|it| Server::unconfirmed(it).ok());
+    let copies = servers.map(async |server| copy_from(&server, log, eras[0]).await);
+    let ends = join_all(copies).await;
+    ends.into_iter().flatten().max().unwrap_or_default()
+}
+
+/// Returns `None` as soon as the server turns out to be of no use.
+async fn copy_from(server: &Server, log: &Server, eras: &Genesis) -> Option<Epoch> {
+    let end = timeout(PATIENCE, server.status()).await.ok()?.ok()?.next;
+    let mut next = log.anchor_status().await.ok()?.next;
+    while next < end
+        && let Ok(reply) = server.batch(next).await
+        && let (batch, Some(results)) = (reply.batch, reply.results)
+        && let Ok(after) = log.offer(&[Offer { batch, results }]).await
+        && after > next
+    {
+        next = after;
+    }
+    if let Ok(Some(missing)) = log.offer_amendments(&[]).await {
+        let mut missing = missing;
+        while let Ok(found) = server.amendments(missing).await
+            && let Ok(Some(rest)) = log.offer_amendments(&found).await
+            && rest != missing
+        {
+            missing = rest;
+        }
+    }
+    if next >= end {
+        return None;
+    }
+    // It cannot give the batch that the log needs, but its last header shows what would be lost.
+    let last = server.header(end.minus(1)).await.ok()??.batch;
+    let (mut eras, newest) = (eras.clone(), eras.newest().number());
+    eras.believe(&server.handovers(newest).await.ok()?, Teller::Other(None));
+    last.verify(&eras).ok().map(|()| last.header.epoch.next())
+}

@@ -1,0 +1,111 @@
+//! Which of the archive's batches are known to *stand*: the anchor log holds them, so no rescue can
+//! replace them.
+//!
+//! A process that has been asleep or cut off may have missed a rescue. It shows readers its later
+//! batches only while it hears someone who would have told it. The mark is kept on disk, so that
+//! anchored batches can be read from a process that starts with nobody in reach.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use tidemark_client::Server;
+use tidemark_types::{Epoch, Hash, decode, encode};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use tracing::warn;
+
+use super::History;
+
+/// The log usually has a batch within moments, so it is first asked after this long, and then less
+/// and less often.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+pub(super) struct Standing {
+    before: AtomicU64,
+    /// It has the epoch and the hash of the last batch that was seen in the log. It is not synced,
+    /// since losing it costs only a question to the log.
+    file: PathBuf,
+}
+
+impl Standing {
+    pub fn new(folder: &Path) -> Self {
+        Self {
+            before: AtomicU64::new(0),
+            file: folder.join("anchored"),
+        }
+    }
+}
+
+impl History {
+    /// Whether no rescue can have replaced this epoch's batch.
+    pub fn stands(&self, epoch: Epoch) -> bool {
+        epoch.0 < self.standing.before.load(SeqCst)
+    }
+
+    /// Reads the mark at a start. The batches before a rescue were all anchored.
+    pub(super) fn load_standing(&self) {
+        let rescued_at = self.genesis().last_restart().map_or(0, |it| it.epoch.0);
+        self.standing.before.store(rescued_at, SeqCst);
+        let saved = fs::read(&self.standing.file).ok();
+        if let Some(mark) = saved.and_then(|bytes| decode(&bytes).ok()) {
+            self.raise_standing(mark);
+        }
+    }
+
+    /// Notes that the log has this batch, if it is the one that we have. Returns whether it is.
+    fn raise_standing(&self, (epoch, hash): (Epoch, Hash)) -> bool {
+        let ours = self.outline(epoch);
+        let is_ours = ours.is_some_and(|it| it.batch.header.hash() == hash);
+        if is_ours {
+            self.standing.before.fetch_max(epoch.next().0, SeqCst);
+        }
+        is_ours
+    }
+
+    /// The same, and saves the mark. It blocks.
+    pub fn note_anchored(&self, epoch: Epoch, hash: Hash) {
+        if self.raise_standing((epoch, hash)) {
+            let mut options = File::options();
+            let file = options.create(true).write(true).open(&self.standing.file);
+            if let Err(error) = file.and_then(|it| it.write_all_at(&encode(&(epoch, hash)), 0)) {
+                warn!(%error, "cannot record how far the batches are anchored");
+            }
+        }
+    }
+
+    /// Keeps comparing our last batches with the anchor log's. It never returns.
+    pub async fn confirm_with(self: Arc<Self>, log: Server) {
+        let (mut finals, mut pause) = (self.watch(), FIRST_PAUSE);
+        loop {
+            let next = *finals.borrow_and_update();
+            if next == Epoch(0) || self.stands(next.minus(1)) {
+                drop(finals.changed().await);
+                pause = FIRST_PAUSE;
+                continue;
+            }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(pause * 3 / 2);
+            // A log that is down or hangs is reported by those who offer it batches.
+            if let Ok(Some((epoch, hash))) = timeout(5 * LONGEST_PAUSE, self.ask(&log)).await {
+                let this = self.clone();
+                drop(spawn_blocking(move || this.note_anchored(epoch, hash)).await);
+                pause = pause.min(10 * FIRST_PAUSE);
+            }
+        }
+    }
+
+    /// The log's batch for the last epoch that we both have, unless that is known to stand.
+    async fn ask(&self, log: &Server) -> Option<(Epoch, Hash)> {
+        let status = log.anchor_status_in(self.genesis().hash()).await.ok()?;
+        let epoch = Epoch(status.next.min(self.next()).0.checked_sub(1)?);
+        if self.stands(epoch) || self.not_held(epoch).is_some() {
+            return None;
+        }
+        Some((epoch, log.header(epoch).await.ok()??.batch.header.hash()))
+    }
+}

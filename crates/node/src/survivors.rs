@@ -1,0 +1,122 @@
+//! Carries the parcels that survive a rescue through the anchor log, so that a receipt is honoured
+//! although the disk that kept it starts late, or never.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
+use tidemark_client::Server;
+use tidemark_protocol::{Disk, Record, Writes};
+use tidemark_store::Folder;
+use tidemark_types::api::MAX_OFFER_BYTES;
+use tidemark_types::{Epoch, Genesis, Hash, Parcel, ValidatorId, encode};
+use tokio::time::{Instant, timeout_at};
+use tracing::{info, warn};
+
+use crate::disk::Writer;
+use crate::history::History;
+
+/// How many lanes are downloaded at a time.
+const AT_ONCE: usize = 4;
+/// A start waits for the log for an epoch, and for at least this long.
+const LEAST_PATIENCE: Duration = Duration::from_secs(3);
+
+type Chains = BTreeMap<(Epoch, ValidatorId), Vec<Arc<Parcel>>>;
+
+/// The chain that a write-ahead log follows in each lane of these epochs.
+fn chains(eras: &Genesis, epochs: &[Epoch], records: Vec<Record>) -> Chains {
+    let mut chains = Chains::new();
+    for (era, record) in records.into_iter().map(Record::split_era) {
+        let Record::Parcel(parcel) = record else {
+            continue;
+        };
+        let header = *parcel.header();
+        // An earlier rescue may have opened the epoch afresh.
+        let opened_in = eras.lanes_of(header.epoch).editions().committee.number;
+        if epochs.contains(&header.epoch) && era >= opened_in {
+            let chain = chains.entry((header.epoch, header.lane)).or_default();
+            if header.previous == chain.last().map_or(Hash::ZERO, |it| it.header().hash()) {
+                chain.push(parcel);
+            }
+        }
+    }
+    chains
+}
+
+/// Gives the log what a signer's disk holds of the epochs that the rescue reopens.
+pub async fn hand_in(
+    log: &Server,
+    eras: &Genesis,
+    epochs: &[Epoch],
+    records: Vec<Record>,
+) -> Result<()> {
+    for ((epoch, lane), mut chain) in chains(eras, epochs, records) {
+        let (whole, mut bytes) = (chain.len(), size_of::<u32>());
+        chain.retain(|parcel| {
+            bytes += encode(parcel).len();
+            bytes <= MAX_OFFER_BYTES
+        });
+        if chain.len() < whole {
+            warn!(%epoch, %lane, "a lane is too long for the anchor log: start with the others");
+        }
+        // The disk may have parcels from an era that the log never saw, which the rescue replaces.
+        if Parcel::verify_chain(chain.iter().map(AsRef::as_ref), eras, epoch, lane).is_ok() {
+            let taken = log.offer_parcels(&chain).await;
+            taken.context("cannot give the anchor log this disk's recent submissions")?;
+        }
+    }
+    Ok(())
+}
+
+/// At a start just after a rescue, adds to the write-ahead log the parcels that the signers handed
+/// in. The validator goes on without them if the anchor log does not give them in time.
+pub async fn fetch(log: &Server, folder: &Folder, history: &Arc<History>) -> Result<()> {
+    let eras = history.genesis();
+    let reopened = eras
+        .last_restart()
+        .into_iter()
+        .flat_map(|it| &it.schedule.open);
+    let epochs = reopened.map(|terms| terms.epoch);
+    let epochs = Vec::from_iter(epochs.filter(|epoch| *epoch >= history.next()));
+    if epochs.is_empty() {
+        return Ok(());
+    }
+    let (mut writer, records) = Writer::open(folder, history.clone())?;
+    let held = chains(&eras, &epochs, records);
+    let ours = |place| held.get(&place).map_or(&[][..], Vec::as_slice);
+    let lanes = epochs.iter().flat_map(|epoch| {
+        let members = eras.at(*epoch).membership.committee().members();
+        members.map(|lane| (*epoch, lane))
+    });
+    let download = async |place| (place, log.parcels(place, ours(place).len()).await);
+    let mut downloads = stream::iter(lanes).map(download).buffered(AT_ONCE);
+    let epoch_length = Duration::from_millis(eras.charter().epoch_ms.into());
+    let deadline = Instant::now() + epoch_length.max(LEAST_PATIENCE);
+    let mut writes = Writes::default();
+    loop {
+        let (place @ (epoch, lane), chain) = match timeout_at(deadline, downloads.next()).await {
+            Ok(Some((place, Ok(chain)))) => (place, chain),
+            Ok(None) => break,
+            Ok(Some((_, Err(_)))) | Err(_) => {
+                warn!("cannot fetch from the anchor log all the submissions that signers kept");
+                break;
+            }
+        };
+        // Only a parcel that lengthens our own chain may be stored before its submissions are checked.
+        let is_same = |(ours, new): (&Arc<Parcel>, &Parcel)| ours.header() == new.header();
+        if ours(place).iter().zip(&chain).all(is_same)
+            && Parcel::verify_chain(&chain, &eras, epoch, lane).is_ok()
+        {
+            let (new, era) = (chain.into_iter().skip(ours(place).len()), eras.at(epoch));
+            let record = |parcel| Record::Parcel(Arc::new(parcel)).in_era(era.number());
+            writes.records.extend(new.map(record));
+        }
+    }
+    info!(
+        parcels = writes.records.len(),
+        "fetched what the rescue's signers kept"
+    );
+    Ok(writer.sync(&writes)?)
+}

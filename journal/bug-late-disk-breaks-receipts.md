@@ -1,0 +1,18 @@
+# A rescue broke the receipts that an intact disk held, if that disk started late
+
+**Status:** fixed.  **Found by:** the outside check.
+
+**How it showed.** The one good disk signed first, and started six epochs after the rest. About 25 receipts that it had
+acked were broken.
+
+**Cause.** The others waited an epoch for its parcels, and then went on. They cannot wait for ever, since a liar may
+sign and never start.
+
+**Fix.** `rescue sign` gives the anchor log the disk's parcels of the open epochs. Each validator fetches them when it
+starts in the rescue's era.
+
+**Cost.** Two routes on the log, which keeps up to `window` epochs of parcels. That start waits for the log for an epoch
+at most. The log keeps one branch of a lane, so a liar that gives it a rival first can break a receipt that it gave
+itself, if no disk with the true parcel is running.
+
+**Test.** `and_although_that_disk_only_signs_and_the_anchor_log_restarts`, in `crates/tidemark/tests/disks/rescue.rs`.

@@ -1,0 +1,19 @@
+# Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log
+
+**Status:** open.  **Found by:** the outside check.
+
+**How it showed.** A retired committee was restored, key folders and all, where it could reach only itself. It made
+second batches and void receipts. So did one restored machine with one sleeper and one liar.
+
+**Cause.** Nothing on those machines, and nothing that they can hear, is later than the snapshot.
+
+**What was tried.** A validator now waits for the anchor log at each start, so the era stays over if the log is in
+reach. Without it no fix is possible. The machines hold and hear exactly what they would after a power cut at the moment
+of the snapshot, with the log down, and then they must resume. A signing key for each era does not help, since the
+snapshot has that too.
+
+**Cost.** A restored machine must be started only where it reaches the anchor log. Readers who know the handover are not
+fooled about the epochs after it.
+
+**Test.** `nor_does_it_together_with_an_old_data_folder`, in `crates/protocol/tests/eras/aftermath.rs`, is expected to
+fail.
