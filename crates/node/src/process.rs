@@ -16,6 +16,7 @@ use tidemark_types::api::Addresses;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
 use tracing::info;
 
 use crate::driver::{Ending, Exits, drive};
@@ -108,24 +109,22 @@ impl Process {
         };
 
         let outcome = thread::scope(|scope| {
-            let (driving, driver_ended) = oneshot::channel::<()>();
+            let (driving, driver_ended) = oneshot::channel();
             let driver = thread::Builder::new().name("driver".into());
             let driver = driver.spawn_scoped(scope, || {
-                let _driving = driving;
                 let make = |recent, records| Seats::new(setup, recent, records, make);
-                match drive(folder, handle, &exits, threads, make)? {
-                    Ending::Stopped => Ok(()),
-                    Ending::MustRestart => Err(start_afresh()),
-                }
+                _ = driving.send(drive(folder, handle, &exits, threads, make)?);
+                anyhow::Ok(())
             })?;
             let kept_up = network.block_on(async {
                 let upkeep = upkeep::keep_up(handle.clone(), folder.path().into(), fetched);
                 tokio::select! {
-                    () = stop => info!("stopping"),
-                    _ = driver_ended => {}
-                    error = upkeep => return Err(error),
+                    ending = until_ended(stop, driver_ended) => match ending {
+                        Ending::Stopped => Ok(()),
+                        Ending::MustRestart => Err(start_afresh()),
+                    },
+                    error = upkeep => Err(error.into()),
                 }
-                Ok(())
             });
             handle.inbox.close();
             // A name lookup cannot be interrupted, and is not worth waiting for.
@@ -133,7 +132,7 @@ impl Process {
             driver
                 .join()
                 .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-            Ok(kept_up?)
+            kept_up
         });
 
         // The clients that were waiting have been refused by now. Let the API send them those
@@ -145,6 +144,24 @@ impl Process {
     }
 }
 
+/// Waits until the process is told to stop, or the driver ends. The program that replaces this one
+/// would know nothing of a signal, so one last look for it comes before a restart.
+async fn until_ended(stop: impl Future<Output = ()>, driver: oneshot::Receiver<Ending>) -> Ending {
+    let ended = async {
+        let ending = driver.await.unwrap_or(Ending::Stopped);
+        sleep(Duration::from_millis(1)).await;
+        ending
+    };
+    tokio::select! {
+        biased;
+        () = stop => {
+            info!("stopping");
+            Ending::Stopped
+        }
+        ending = ended => ending,
+    }
+}
+
 /// Replaces this process with a new run of the same command, and returns only if that fails. To the
 /// disk and to the peers, that is the same as a crash and a restart.
 fn start_afresh() -> anyhow::Error {
@@ -152,4 +169,17 @@ fn start_afresh() -> anyhow::Error {
     let exec = |program| Command::new(program).args(env::args_os().skip(1)).exec();
     let error = env::current_exe().map_or_else(|error| error, exec);
     anyhow!("cannot start afresh after the rescue ({error}): start it again by hand")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_process_that_is_told_to_stop_does_not_start_afresh_for_a_rescue() {
+        let (driving, driver) = oneshot::channel();
+        _ = driving.send(Ending::MustRestart);
+        let ending = until_ended(tokio::task::yield_now(), driver).await;
+        assert!(matches!(ending, Ending::Stopped));
+    }
 }
