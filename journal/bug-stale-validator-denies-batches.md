@@ -11,7 +11,8 @@ paused. Old heartbeats counted as news. Liars could hide that others were ahead,
 
 **Fix.** A state that is over 1.5 s old reads as `behind`, and so does the next 1.5 s. After a silence, a peer counts only once it
 has echoed a later ping. A verified header beyond the next batch also means `behind`. Without a quorum, a validator speaks of the
-chain's end only if it has just heard the anchor log and is level with it. Batches that it holds stay readable throughout.
+chain's end only if it is level with the anchor log and with f peers,
+since the log alone may be as cut off as it is. Batches that it holds stay readable throughout.
 
 **Cost.** Reads of "latest" and "pending" are refused for 1.5 s after a stall, for a round trip after a cut, and for as long as
 there is neither a quorum nor an anchor log.

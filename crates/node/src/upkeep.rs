@@ -36,6 +36,10 @@ pub async fn keep_up(
         }
         let missing = handle.history.missing();
         if told.replace(missing.clone()).as_ref() != Some(&missing) || has_run {
+            let history = handle.history.clone();
+            if let Ok(links) = spawn_blocking(move || history.links()).await {
+                handle.inbox.news(ShellInput::Links(links));
+            }
             handle.inbox.news(ShellInput::Missing(missing));
         }
         let history = handle.history.status();

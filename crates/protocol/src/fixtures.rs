@@ -108,6 +108,11 @@ impl Network {
 
     /// The chain's first batches, each with one entry, as if they had been agreed.
     pub fn batches(&self, count: u64) -> Vec<FinalBatch> {
+        self.batches_where(count, |_| true)
+    }
+
+    /// The same, but only some have an entry.
+    pub fn batches_where(&self, count: u64, has_entry: fn(u64) -> bool) -> Vec<FinalBatch> {
         let (mut previous, mut schedule) =
             (self.genesis.hash(), Schedule::at_genesis(&self.genesis));
         let batch = |epoch| {
@@ -122,7 +127,7 @@ impl Network {
                 claim: claim(0, epoch, 0),
                 listing: Listing::Conflict,
             };
-            batch.entries = Entries::from_iter([entry]);
+            batch.entries = Entries::from_iter(has_entry(epoch).then_some(entry));
             batch.header.entries = batch.entries.commitment();
             previous = batch.header.hash();
             let sign = |id: ValidatorId| {

@@ -17,6 +17,11 @@ pub struct OldBatch {
 }
 
 impl OldBatch {
+    /// Whether it holds any entries. An empty batch does not, though it is not hollow.
+    pub fn has_entries(&self) -> bool {
+        !self.is_hollow && self.signed.header.entries.count > 0
+    }
+
     /// Its epoch.
     pub fn epoch(&self) -> Epoch {
         self.signed.header.epoch

@@ -15,8 +15,8 @@ use crate::output::OutputArgs;
 
 /// Show the state of each validator and of the anchor log.
 ///
-/// Exits with 0 if a quorum (over two thirds) of the validators is ready or voting, and 1
-/// otherwise.
+/// Exits with 0 if a quorum (over two thirds) of the validators is ready, voting or barred,
+/// and 1 otherwise.
 #[derive(clap::Args)]
 pub struct StatusCommand {
     #[command(flatten)]
@@ -124,7 +124,7 @@ impl StatusCommand {
         }
         let report = json!({ "epoch": epoch, "era": era, "protocol": version, "ready": ready, "voting": voting, "quorum": quorum, "validators": validators, "anchor": anchor });
         self.output.show(&report, lines.join("\n"))?;
-        Ok(if ready + voting >= quorum {
+        Ok(if ready + voting + count(State::Barred) >= quorum {
             ExitCode::SUCCESS
         } else {
             ExitCode::FAILURE
