@@ -1,14 +1,23 @@
-# A few submissions from each of many keys make honest votes late
+# A few submissions from each of many keys made honest votes late
 
-**Status:** open.  **Found by:** the simulator.
+**Status:** fixed.  **Found by:** the simulator.
 
 **How it showed.** A stranger with 2,000 submitters' keys sent five submissions from each to every validator, 900 ms before the cutoff.
-114 honest votes that were sent in good time were listed late, and so were not counted.
+114 honest votes that were sent in good time were listed late, and so were not counted. Liars with 400 keys made 9% of the last moment's votes late.
 
-**Cause.** The flood gives each lane a longer tail than its peers accept near the cutoff, and honest votes are packed behind it.
+**Cause.** Every lane packed the whole flood at once. That filled its uplink, and gave it a longer tail than its peers accept near the cutoff.
+Honest votes were packed behind it.
 
-**What was tried.** Packing only up to the allowance in the last 2 s, the newest first, left none late here. But it made 2,195 votes of an
-honest wave late, against 1, and let a steady stream overtake 44 votes that waited. It was taken out.
+**Fix.** In an epoch's last sixth, a lane packs a limited number in each beat, so a flood waits at the desk. The submissions that arrived in
+different beats take turns. Each lane begins at another part of the flood, and then borrows the other lanes' copies of the rest.
+No vote that was sent in good time is now late in either attack, and about 99% of the last moment's are counted. The flood makes less than half as many copies.
+
+Two other cures failed. Packing only up to the allowance, the newest first, made 2,195 votes of an honest wave late, and let a steady stream
+overtake 44 that waited. Taking turns only in the last 1.2 s left 50 late when 4,000 keys struck at 1.3 s.
+
+**Cost.** In those 2 s a lane that has been quiet packs about 12,000 a second, however fast its link is. What is left is packed at the cutoff.
+An honest wave of 60,000 a second before the cutoff is still all counted. Under a steady flood from 4,000 keys, votes in good time are all counted as
+before, but those of the last 500 ms fell from 96% to 92%. A flood of distinct submissions beyond what the mesh can carry is an overload like any other.
 
 **Test.** `a_stranger_with_two_thousand_keys_makes_no_honest_vote_late` and `liars_with_four_hundred_keys_make_no_honest_vote_late`, in
 `crates/sim/tests/sim/intake.rs`.
