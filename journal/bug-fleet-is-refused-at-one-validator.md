@@ -1,0 +1,17 @@
+# A fleet that fired through one validator was refused although the mesh could carry it
+
+**Status:** fixed.  **Found by:** a tester on real processes.
+
+**How it showed.** Two fleets of 20,000 submitters each fired through one of seven validators, with world round trips, 2.3 s before the cutoff.
+Only 53 to 82% were counted, while the validators used under two cores in all. The refusals were `wasted_work` and `too_many_waiting`.
+
+**Cause.** A new connection has no credit, so its requests borrow from a fund of 4,096 until their receipts come. Requests that were queued for
+the fund never used the credit that their connection earned meanwhile. And the gate's bound on memory had been halved, to two leads.
+
+**Fix.** A queued request leaves as soon as its connection can pay for it. The gate's bound is four leads again. The same trace then had 91 to 100%
+counted, on a busy machine. [What is left](bug-late-wave-loses-votes.md) is still open.
+
+**Cost.** Up to 50,000 submissions may wait at a desk, and not 25,000. No more work can be wasted than before.
+
+**Test.** `a_wave_of_useful_requests_on_new_connections_is_not_refused`, in `crates/http/src/ration.rs`, and
+`half_an_epochs_load_at_one_desk_is_taken_whole_if_receipts_stay_prompt`, in `crates/protocol/src/desk/gate.rs`.
