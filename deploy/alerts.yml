@@ -86,7 +86,7 @@ groups:
           summary: "{{ $labels.instance }} is in the new committee but cannot vote. It lacks its share of the new coin key, or its program needs an upgrade."
 
       - alert: TidemarkNoReceipts
-        expr: tidemark_state{state=~"barred|early"} == 1
+        expr: tidemark_state{state="barred"} == 1 or tidemark_state{state="early"} == 1
         for: 1m
         labels: { severity: warning }
         annotations:
