@@ -22,8 +22,11 @@ answer ended, took 62 s once work was charged for, and 175 s when liars answered
 | it was given another first parcel of each lane | 273 s | 14.3 s |
 | the same on two cores, and it knows none of the signatures | not run | 15.4 s |
 | the same with eight away, and liars that answer slowly | not run | 22.0 s |
+| forks of only one lead, on two cores | 45 s | 6.5 s |
+
+Short lanes have no certificate, and were slow because each copy was checked, as was each answer that did not connect. Neither is now.
 
 **Cost.** A heartbeat grows by four bytes for each lane and open epoch, and there is one new message. The time still grows with
-`lane_submissions`, and on a slower link. A genesis with `lead_parcels` over 256 gets no hauls.
+`lane_submissions`, and on a link that is slower or [flooded](bug-flooded-links-slow-resuming.md). A genesis with `lead_parcels` over 256 gets no hauls.
 
 **Test.** Those in `crates/protocol/tests/stalls/full_lanes.rs`, `trickles.rs` and `hauls.rs`.

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use tidemark_types::{ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, ParcelHeader, ValidatorId, ValidatorSet};
 
 use crate::check::{Checked, Purpose, Task, Track};
 use crate::context::Context;
@@ -93,6 +93,21 @@ impl CheckQueue {
         }
     }
 
+    /// Takes the parcels that are now held out of the large answers that are waiting. Many holders may
+    /// have been asked for the same parcels, and one copy is enough to check.
+    pub fn drop_copies(&mut self, epoch: Epoch, is_held: impl Fn(&ParcelHeader) -> bool) {
+        for queue in &mut self.queues {
+            for (_, task) in &mut queue.tasks {
+                let is_answer = matches!(task.purpose, Purpose::Pull(_) | Purpose::Haul(..));
+                if is_answer && task.epoch == epoch && task.weight() > LIGHT {
+                    queue.size -= task.size();
+                    task.parcels.retain(|it| !is_held(it.parcel.header()));
+                    queue.size += task.size();
+                }
+            }
+        }
+    }
+
     /// Drops all of a peer's waiting tasks.
     pub fn clear(&mut self, peer: ValidatorId) {
         let queue = &mut self.queues[peer.index()];
@@ -175,8 +190,6 @@ impl CheckQueue {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_types::Epoch;
-
     use super::*;
     use crate::check::Unchecked;
     use crate::fixtures::{Network, claim};

@@ -29,8 +29,8 @@ use crate::peers::Peers;
 
 /// How long a full answer takes on a link of half the speed that operators are told to provide.
 const ANSWER_MS: u64 = 100;
-/// A haul starts when we lack more of a lane than this many submissions, and more than a lead. Less
-/// can go missing in an epoch's last moment, when a quick answer is worth some copies.
+/// A haul starts when we lack more of a lane than this many submissions. Less can go missing in an
+/// epoch's last moment, when a quick answer is worth some copies.
 const LEAST_GAP: u32 = 4096;
 
 /// The latest request to each holder. All the open epochs share these, as they share our link.
@@ -72,6 +72,9 @@ pub(super) struct Hauls {
     /// For each peer, how many submissions it last said that it can supply of each lane.
     sizes: BTreeMap<ValidatorId, Vec<u32>>,
     running: BTreeMap<ValidatorId, Haul>,
+    /// The lanes whose last stretch has been asked for. They are hauled again only if we lack more than
+    /// a lead, which a certificate must partly cover.
+    ended: ValidatorSet,
 }
 
 struct Haul {
@@ -194,9 +197,10 @@ impl Hauls {
             Some(_) => exceeds(size),
             // With more parcels in a lead, the proof of a certificate might not fit in an answer.
             None => {
+                let lead = limits.lead_submissions * u32::from(self.ended.contains(lane));
                 !is_arriving
                     && limits.lead_parcels as usize <= Pull::MOST_PARCELS
-                    && exceeds(size.saturating_add(limits.lead_submissions.max(LEAST_GAP)))
+                    && exceeds(size.saturating_add(lead.max(LEAST_GAP)))
             }
         };
         if !goes_on {
@@ -229,7 +233,10 @@ impl Hauls {
                 from,
             };
             haulers.ask(cx, holder, pull, stretch);
-            haul.is_ending = stretch == Stretch::Last;
+            if stretch == Stretch::Last {
+                haul.is_ending = true;
+                self.ended.insert(lane);
+            }
         }
         cx.now < haul.grew_at + 2 * cx.epoch_ms()
     }

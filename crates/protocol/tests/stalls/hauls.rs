@@ -8,8 +8,8 @@ use crate::mesh::{EPOCH_MS, Mesh, OPEN};
 const FULL: u32 = 200_000;
 
 /// Cuts so many validators off for three epochs, and returns them. Each is given another first parcel
-/// of each liar's lane, so that the full lanes are forks to it. No honest lane has their submissions.
-fn with_full_forks(mesh: &mut Mesh, away: usize) -> ValidatorSet {
+/// of each liar's lane, so that the long lanes are forks to it. No honest lane has their submissions.
+fn with_forks(mesh: &mut Mesh, away: usize, length: u32) -> ValidatorSet {
     let away: ValidatorSet = mesh.honest().iter().take(away).collect();
     let began_ms = mesh.now_ms;
     mesh.split(away);
@@ -21,7 +21,7 @@ fn with_full_forks(mesh: &mut Mesh, away: usize) -> ValidatorSet {
     }
     mesh.liars.replays = mesh.sign(Hash([2; 32]));
     for epoch in OPEN {
-        mesh.liars.fill(epoch, mesh.honest() - away, FULL);
+        mesh.liars.fill(epoch, mesh.honest() - away, length);
         mesh.run_until(EPOCH_MS, |it| it.liars.have_filled())
             .unwrap();
     }
@@ -34,7 +34,7 @@ fn with_full_forks(mesh: &mut Mesh, away: usize) -> ValidatorSet {
 #[test]
 fn epochs_resume_in_time_on_two_cores_although_no_signature_in_the_full_lanes_is_known() {
     let mut mesh = Mesh::sound(25);
-    with_full_forks(&mut mesh, 1);
+    with_forks(&mut mesh, 1, FULL);
     mesh.work_takes_time = true;
     mesh.assert_resumes();
 }
@@ -42,7 +42,7 @@ fn epochs_resume_in_time_on_two_cores_although_no_signature_in_the_full_lanes_is
 #[test]
 fn epochs_resume_in_time_although_liars_answer_with_the_start_of_each_lane() {
     let mut mesh = Mesh::sound(25);
-    with_full_forks(&mut mesh, 1);
+    with_forks(&mut mesh, 1, FULL);
     mesh.liars.repeat_the_start = true;
     mesh.assert_resumes();
 }
@@ -50,7 +50,7 @@ fn epochs_resume_in_time_although_liars_answer_with_the_start_of_each_lane() {
 #[test]
 fn epochs_resume_in_time_although_liars_answer_with_new_forks() {
     let mut mesh = Mesh::sound(25);
-    with_full_forks(&mut mesh, 1);
+    with_forks(&mut mesh, 1, FULL);
     mesh.liars.mislead = true;
     mesh.work_takes_time = true;
     mesh.assert_resumes();
@@ -59,8 +59,39 @@ fn epochs_resume_in_time_although_liars_answer_with_new_forks() {
 #[test]
 fn epochs_resume_in_time_on_two_cores_although_eight_were_away_and_liars_trickle() {
     let mut mesh = Mesh::sound(25);
-    mesh.liars.starved = with_full_forks(&mut mesh, 8);
+    mesh.liars.starved = with_forks(&mut mesh, 8, FULL);
     mesh.liars.trickle_ms = Some(190);
+    mesh.work_takes_time = true;
+    mesh.assert_resumes();
+}
+
+/// No certificate covers these, so every signature must be checked, but not in every copy.
+#[test]
+fn epochs_resume_in_time_on_two_cores_after_forks_of_one_lead() {
+    let mut mesh = Mesh::sound(25);
+    with_forks(&mut mesh, 1, FULL / 16);
+    mesh.work_takes_time = true;
+    mesh.assert_resumes();
+}
+
+#[test]
+fn epochs_resume_in_time_after_forks_of_one_lead_although_liars_list_them_and_supply_others() {
+    let mut mesh = Mesh::sound(25);
+    let away = with_forks(&mut mesh, 8, FULL / 16);
+    for epoch in OPEN {
+        mesh.liars.list_filled_lanes(epoch, away);
+    }
+    (mesh.liars.mislead, mesh.work_takes_time) = (true, true);
+    mesh.assert_resumes();
+}
+
+/// The nine honest holders get only 9/17 of each link, on which the lanes take 26 s.
+// Open bug: journal/bug-flooded-links-slow-resuming.md
+#[test]
+#[should_panic(expected = "after the healing")]
+fn epochs_resume_in_time_after_full_lanes_although_liars_flood_the_links_of_those_who_were_away() {
+    let mut mesh = Mesh::sound(25);
+    mesh.liars.flood = with_forks(&mut mesh, 8, FULL);
     mesh.work_takes_time = true;
     mesh.assert_resumes();
 }
