@@ -11,6 +11,7 @@ was rewritten.
 **Fix.** Once a header or f + 1 peers show that another committee is at work, a retired one's batch needs more: a later batch or a
 known handover that follows from it, the anchor log, or f + 1 validators. The archive again refuses old batches that do not link
 to their neighbours.
+A process with no seat asks the anchor log before anyone else, so that an impostor cannot be the first to tell of handovers.
 
 **Cost.** The backfill asks the anchor log for each such run, or fetches it f + 1 times while the log is down. A process that is
 behind a handover skips more readily.
