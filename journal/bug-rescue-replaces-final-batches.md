@@ -11,7 +11,8 @@ replaced batches that the fourth validator or an observer held, and they then er
 in reach for later batches, and anchor them. If any batch is still missing, `sign` names the epochs, and refuses without
 `--give-up-before`.
 
-**Cost.** A rename and a sync in the key folder each epoch, of about 0.5 ms. Each command waits up to 3 s for a
+**Cost.** An observer is asked only if it is named with `--from`.
+A rename and a sync in the key folder each epoch, of about 0.5 ms. Each command waits up to 3 s for a
 validator that hangs. If every signer's key folder is old and no holder is in reach, nothing shows that the batches
 existed.
 
