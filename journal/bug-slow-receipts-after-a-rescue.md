@@ -15,6 +15,6 @@ The desk beats at once when its lane opens, and packs into the first epoch that 
 **Cost.** A new message between validators, `Kept`. A vote for a reopened epoch is still listed as late: that epoch's
 receipts are checked in the era that first opened it, whose lanes a lost disk could only fork.
 
-**Test.** `receipts_flow_within_two_epochs_of_a_quick_rescue` and
-`receipts_flow_as_soon_as_the_first_reopened_epoch_is_final`, in `crates/protocol/tests/eras/aftermath.rs`, and
-`the_first_submission_after_a_rescue_does_not_wait_for_the_next_beat`, in `crates/sim/tests/known_faults.rs`.
+**Test.** `receipts_flow_within_two_epochs_of_a_quick_rescue`,
+`receipts_flow_as_soon_as_the_first_reopened_epoch_is_final` and
+`the_first_submission_after_a_rescue_does_not_wait_for_the_next_beat`, in `crates/protocol/tests/eras/aftermath.rs`.
