@@ -6,6 +6,8 @@
 
 **Cause.** A closing lane packs each `sole` submission whose copy in another lane is not known to have a certificate.
 
-**What was tried.** Nothing yet.
+**What was tried.** The replays now go behind the other submissions, so they make no vote late, but the lag is the same. Leaving them out would cure it.
+But a validator cannot tell them from the votes of clients that have just given up on a slow or lying lane, and those would then be late.
+We would rather have a slower batch than a vote that is not counted.
 
 **Test.** `one_liar_that_replays_to_every_desk_at_the_cutoff_does_not_set_the_pace`, in `crates/sim/tests/sim/intake.rs`.
