@@ -10,7 +10,8 @@ which is project 1000.
 **Fix.** Such a client finds a name or a key in the amendments that a final header proves. It calls one unknown only
 with the last epoch's header.
 
-**Cost.** It downloads the amendments, once for each name. The liar can still deny it service.
+**Cost.** It downloads and checks the amendments. Python does so once and keeps them, since checking every server's copy
+for every name took 36 s with 100,000 submitters. The liar can still deny it service.
 
 **Test.** `the_validator_that_a_client_starts_from_cannot_give_a_name_to_another_project`, in
 `crates/client/tests/hostile/one_word.rs` and `clients/python/tests/test_one_liar.py`, and

@@ -12,7 +12,8 @@ asked for, and counts enough results. Long replies share a budget, or asking mor
 parses them in slices, on another thread.
 
 **Cost.** For a batch of over about 100,000 results, liars that send it slowly can take up the budget, and delay a
-reader until their time is up.
+reader until their time is up. A stream has that deadline only while the budget is used up, and one is always spared, or
+a slow link would never deliver.
 
 **Test.** `and_its_results_can_be_read_back`, in `crates/tidemark/tests/strangers/offers.rs`,
 `a_long_reply_is_read_only_if_its_header_is_final_and_needs_the_room`, in `crates/client/tests/hostile/reading.rs`, and

@@ -11,7 +11,8 @@ of the file is sent.
 **Fix.** It says that it is waiting, and plans afresh until the other amendment is applied or should have expired. An
 order that has become impossible is an error only if no later order undoes it.
 
-**Cost.** A key that one file adds and takes away takes two amendments, and is alive between them.
+**Cost.** A file that adds a new key and takes it away is refused. Registering that key with an amendment of its own was
+tried, and let it vote for an epoch.
 
 **Test.** `registry_apply_can_be_run_again_after_it_was_interrupted` and the next, in
 `crates/tidemark/tests/operators/wrong_answers.rs`, and `orders_that_undo_each_other_do_nothing_the_second_time`, in

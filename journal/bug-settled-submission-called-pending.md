@@ -8,8 +8,8 @@ that on. Python also gave up once f + 1 validators kept too little, although oth
 **Cause.** "Not yet" was believed from anyone once nobody was left to ask. `unknown` counted as pending, and `not_kept`
 as final.
 
-**Fix.** It takes f + 1 validators to say "not yet". `unknown` and `not_kept` send the client on, and Python asks the
-anchor log for a result that no validator keeps.
+**Fix.** It takes f + 1 validators to say "not yet". `unknown` and `not_kept` send the client on while anyone is left,
+and Python asks the anchor log for a result that no validator keeps.
 
 **Cost.** With fewer servers in reach, such a read fails, in Python after its timeout.
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use parking_lot::RwLock;
 use tidemark_types::{Epoch, Genesis, Handover, Teller};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::{Server, room, unix_ms};
@@ -34,7 +34,7 @@ pub(crate) struct KnownEras {
     /// Whether no request for receipts has ended yet, so that the committee may be long gone.
     pub is_untried: AtomicBool,
     /// The bytes that the client's [long replies](crate::room) may take together.
-    pub long_replies: Arc<Semaphore>,
+    pub long_replies: room::Budget,
 }
 
 impl KnownEras {
@@ -44,7 +44,7 @@ impl KnownEras {
             log,
             asked_at: Arc::default(),
             is_untried: AtomicBool::new(true),
-            long_replies: Arc::new(Semaphore::new(room::SHARED_BYTES)),
+            long_replies: room::Budget::default(),
         })
     }
 

@@ -5,11 +5,12 @@
 //! begins with a final header, and only by as much as that header's results need.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::{Deserializer, IgnoredAny, MapAccess, Visitor};
 use tidemark_types::{Epoch, Invalid, Registry, SignedHeader};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::connection::TIMEOUT;
@@ -20,14 +21,35 @@ use crate::server::{LEAST_BYTES_A_SECOND, MAX_HEADERS_BYTES};
 const RESULT_BYTES: usize = 144;
 /// What one client's long replies may take together: two of the longest. A slow read is asked of
 /// ever more servers, and each would otherwise send the whole batch at once.
-pub(crate) const SHARED_BYTES: usize = 2 * bytes_for(Registry::MOST_PROJECTS);
+const SHARED_BYTES: usize = 2 * bytes_for(Registry::MOST_PROJECTS);
 
 /// The space and the time that one reply has.
 pub(crate) struct Room {
     bytes: usize,
     pub deadline: Instant,
     is_enlarged: bool,
-    _share: Option<OwnedSemaphorePermit>,
+    share: Option<Share>,
+}
+
+/// The memory that one client's long replies share.
+pub(crate) struct Budget {
+    bytes: Arc<Semaphore>,
+    /// One reply at a time may be as slow as it likes, or on a slow link none would ever arrive.
+    leisure: Arc<Semaphore>,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self {
+            bytes: Semaphore::new(SHARED_BYTES).into(),
+            leisure: Semaphore::new(1).into(),
+        }
+    }
+}
+
+struct Share {
+    bytes: OwnedSemaphorePermit,
+    leisure: Option<OwnedSemaphorePermit>,
 }
 
 impl Room {
@@ -36,8 +58,15 @@ impl Room {
             bytes,
             deadline: Instant::now() + TIMEOUT,
             is_enlarged: false,
-            _share: None,
+            share: None,
         }
+    }
+
+    /// Whether the reply is overdue, and holds memory that another may be waiting for.
+    pub fn is_in_the_way(&self) -> bool {
+        let is_short = |it: &Share| it.bytes.semaphore().available_permits() < self.bytes;
+        let share = self.share.as_ref().filter(|it| it.leisure.is_none());
+        share.is_some_and(is_short) && Instant::now() > self.deadline
     }
 
     /// Fails if a reply that begins with `json` is too long. A server that belongs to no client has
@@ -57,15 +86,19 @@ impl Room {
             let mut share = None;
             if let Some(known) = known {
                 batch.verify(&known.genesis())?;
-                let shared = known.long_replies.clone();
-                share = shared.acquire_many_owned(bytes as u32).await.ok();
+                let budget = &known.long_replies;
+                let permit = budget.bytes.clone().acquire_many_owned(bytes as u32).await;
+                share = permit.ok().map(|bytes| Share {
+                    bytes,
+                    leisure: budget.leisure.clone().try_acquire_owned().ok(),
+                });
             }
             let time = TIMEOUT + Duration::from_secs((bytes / LEAST_BYTES_A_SECOND) as u64);
             *self = Self {
                 bytes,
                 deadline: Instant::now() + time,
                 is_enlarged: true,
-                _share: share,
+                share,
             };
         }
         if json.len() > self.bytes {

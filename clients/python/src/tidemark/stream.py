@@ -11,7 +11,7 @@ import re
 from collections.abc import AsyncGenerator, Iterator
 from typing import Any
 
-from .codec import Hex, Invalid, at_most, load
+from .codec import Invalid, at_most, load
 from .shapes import Batch, HeaderReply, ProjectResult, SignedHeader
 from .transport import HEADER_BYTES, HEADER_VALUES, Http, parse
 from .verify import Genesis
@@ -25,7 +25,7 @@ _SLICE_BYTES = 256 << 10
 # How much the long lines for one batch may take together, though two always fit. A slow batch is
 # asked of ever more servers, and each would otherwise send all of it at once.
 _SHARED_BYTES = 128 << 20
-# The time for a long line: so many seconds, and more at this rate.
+# The time for a long line while others wait for their turn: seconds, and more at this rate.
 _GRACE_S, _LEAST_BYTES_A_SECOND = 8, 2 << 20
 _RESULTS = re.compile(rb',\s?"results":\s?\[')
 
@@ -37,6 +37,7 @@ class Streams:
         self._genesis, self._http = genesis, http
         # The turns at reading the long line of one epoch.
         self._turns: dict[int, asyncio.Semaphore] = {}
+        self._spares_one = False
 
     async def batches(self, server: str, epoch: int) -> AsyncGenerator[Batch, None]:
         """A server's batches from an epoch on, verified."""
@@ -65,10 +66,20 @@ class Streams:
         limit = HEADER_BYTES + signed.header.results.count * _RESULT_BYTES
         if epoch not in self._turns:
             self._turns = {epoch: asyncio.Semaphore(max(2, _SHARED_BYTES // limit))}
-        async with self._turns[epoch]:
-            async with asyncio.timeout(_GRACE_S + limit / _LEAST_BYTES_A_SECOND):
-                if not await _fill(line, pieces, limit):
-                    raise Invalid("a line is too long")
+        async with (turns := self._turns[epoch]):
+            clock = asyncio.get_running_loop().time
+            deadline = clock() + _GRACE_S + limit / _LEAST_BYTES_A_SECOND
+            # One line at a time may be as slow as it likes, or on a slow link none would arrive.
+            is_spared, self._spares_one = not self._spares_one, True
+            try:
+                while len(line) <= limit and not line.endswith(b"\n"):
+                    if not is_spared and turns.locked() and clock() > deadline:
+                        raise TimeoutError("it keeps other servers waiting")
+                    line += await anext(pieces)
+            finally:
+                self._spares_one &= not is_spared
+            if len(line) > limit:
+                raise Invalid("a line is too long")
             return await asyncio.to_thread(self._batch, signed, _slices(line, found.end()))
 
     async def _header(self, reply: Any, epoch: int) -> SignedHeader:
@@ -87,7 +98,7 @@ class Streams:
         for some in lists:
             if not isinstance(some, list) or len(results) + len(some) > signed.header.results.count:
                 raise Invalid("the results do not match the signed header")
-            results += map(_result, some)
+            results += load(list[ProjectResult], some)
         self._genesis.verify_batch(batch := Batch(signed, results))
         return batch
 
@@ -109,18 +120,3 @@ def _slices(line: bytearray, start: int) -> Iterator[Any]:
             raise Invalid("a result is too long")
         yield parse(bytearray(b"[") + line[start:cut] + b"]")
         start = cut + 1
-
-
-def _result(json: Any) -> ProjectResult:
-    """Does what `load` would, ten times as fast."""
-    try:
-        project, backers, submitters = json["project"], json["backers"], json["submitters"]
-        digest = None if json["hash"] is None else Hex.fromhex(json["hash"])
-    except (KeyError, TypeError, ValueError) as error:
-        raise Invalid("not a result") from error
-    for number in (project, backers, submitters):
-        if type(number) is not int or not 0 <= number < 2**32:
-            raise Invalid("not a result")
-    if digest is not None and len(digest) != 32:
-        raise Invalid("not a result")
-    return ProjectResult(project, digest, backers, submitters)

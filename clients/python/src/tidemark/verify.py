@@ -2,7 +2,6 @@
 
 import copy
 import json
-import struct
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
@@ -255,7 +254,7 @@ class Genesis:
     def verify_batch(self, batch: Batch) -> None:
         self.verify_header(batch.batch)
         results = batch.results
-        pages = [_encode_results(results[at : at + _PAGE]) for at in range(0, len(results), _PAGE)]
+        pages = [_encode_page(results[at : at + _PAGE]) for at in range(0, len(results), _PAGE)]
         if Commitment(len(results), merkle_root(pages)) != batch.batch.header.results:
             raise Invalid("the results do not match the signed header")
 
@@ -383,13 +382,3 @@ def _find(
 
 def _encode_page(items: list[T]) -> bytes:
     return encode(len(items), U32) + b"".join(map(encode, items))
-
-
-def _encode_results(results: list[ProjectResult]) -> bytes:
-    """Does what `_encode_page` would, fast enough for a million."""
-    return struct.pack("<I", len(results)) + b"".join(
-        struct.pack("<I?", it.project, it.hash is not None)
-        + (it.hash or b"")
-        + struct.pack("<II", it.backers, it.submitters)
-        for it in results
-    )
