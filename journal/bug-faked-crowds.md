@@ -6,8 +6,8 @@
 
 **Cause.** Those submitters then seem to ask many validators at once, so their later submissions wait for another lane's copy, which never comes.
 
-**What was tried.** A crowd of any size now needs a trial, which brings the p99 to 628 ms. Forgetting a crowd as soon as it has kept a
-submission waiting in vain gave 644, since each validator must find that out for itself. A validator cannot tell a liar's copy from the client's own.
+**What was tried.** A crowd of any size now needs a trial, which brings the p99 to about 640 ms. Forgetting a crowd as soon as it has kept a
+submission waiting in vain changed nothing, since each validator must find that out for itself. A validator cannot tell a liar's copy from the client's own.
 Only clients that do not say `sole` are affected.
 
 **Test.** `crowds_that_liars_make_up_do_not_slow_more_and_more_receipts`, in `crates/sim/tests/sim/intake.rs`.

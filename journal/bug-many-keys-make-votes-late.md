@@ -17,7 +17,7 @@ overtake 44 that waited. Taking turns only in the last 1.2 s left 50 late when 4
 
 **Cost.** In those 2 s a lane that has been quiet packs about 12,000 a second, however fast its link is. What is left is packed at the cutoff.
 An honest wave of 60,000 a second before the cutoff is still all counted. Under a steady flood from 4,000 keys, votes in good time are all counted as
-before, but those of the last 500 ms fell from 96% to 92%. A flood of distinct submissions beyond what the mesh can carry is an overload like any other.
+before, but those of the last 500 ms fell from 96% to 95%. A flood of distinct submissions beyond what the mesh can carry is an overload like any other.
 
 **Test.** `a_stranger_with_two_thousand_keys_makes_no_honest_vote_late` and `liars_with_four_hundred_keys_make_no_honest_vote_late`, in
 `crates/sim/tests/sim/intake.rs`.

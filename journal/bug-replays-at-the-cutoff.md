@@ -2,11 +2,11 @@
 
 **Status:** open.  **Found by:** the simulator.
 
-**How it showed.** One liar gave every validator the last 400 ms of the other lanes, just before the cutoff. The median lag was 833 ms, against a target of 800.
+**How it showed.** One liar gave every validator the last 400 ms of the other lanes, just before the cutoff. Lags were 810 to 850 ms, where the target with eight crashed is 800.
 
 **Cause.** A closing lane packs each `sole` submission whose copy in another lane is not known to have a certificate.
 
-**What was tried.** The replays now go behind the other submissions, so they make no vote late, but the lag is the same. Leaving them out would cure it.
+**What was tried.** The replays now go behind the other submissions, so they make no vote late, but lags are still 780 to 870 ms. Leaving them out would cure it.
 But a validator cannot tell them from the votes of clients that have just given up on a slow or lying lane, and those would then be late.
 We would rather have a slower batch than a vote that is not counted.
 
