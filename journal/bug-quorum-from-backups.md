@@ -12,6 +12,7 @@ verified header. It takes no part while it lacks what the key folder records, or
 contradicts its chain. The log may be one ahead, because a liar can anchor a batch that the honest validators have yet to
 finish. For that epoch a seat signs only the log's batch. After a start the log is given a moment to answer. If the key
 folders are old too and the log is out of reach, nothing that the validators can reach shows the later batches.
+They then stop as soon as the log shows them a rival, so that they give no more receipts that can never be anchored.
 
 **Cost.** With the log down, a start takes half an epoch longer, and 3 s at most. The restored mesh stays `behind` until it
 is rescued.

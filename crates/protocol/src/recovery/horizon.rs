@@ -17,6 +17,9 @@ pub struct Horizon {
     pub(crate) final_before: Epoch,
     /// The highest verified header that the anchor log has shown.
     pub(crate) anchored: Option<Arc<SignedHeader>>,
+    /// Whether the log has shown a rival of one of our batches. No later batch of ours could ever be
+    /// anchored, so only a rescue helps.
+    pub(crate) has_rival: bool,
     /// Whether the process has just started, and is still giving the log time to answer.
     pub(crate) awaits_log: bool,
 }
@@ -30,7 +33,9 @@ impl Horizon {
         let is_in_reach = |it: &Arc<SignedHeader>| {
             it.header.epoch <= ledger.first_open() && !ledger.contradicts(&it.header)
         };
-        self.final_before <= ledger.next_epoch() && self.anchored.iter().all(is_in_reach)
+        !self.has_rival
+            && self.final_before <= ledger.next_epoch()
+            && self.anchored.iter().all(is_in_reach)
     }
 
     /// Whether the anchor log holds another batch for this header's epoch.

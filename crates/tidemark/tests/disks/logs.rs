@@ -164,3 +164,30 @@ async fn an_emptied_log_is_refilled_by_a_committee_in_which_no_founder_is_left()
     let status = rig.client.anchor().anchor_status().await.unwrap();
     assert!(status.era == 1 && status.next >= next, "{status:?}");
 }
+
+/// The key folders go back too, and the log is down, so nothing can keep them from making rivals.
+#[tokio::test]
+async fn a_mesh_that_has_made_rivals_gives_no_more_receipts_once_it_hears_the_log() {
+    let rig = Rig::start().await;
+    rig.mesh.kill(&VALIDATORS);
+    let backups = VALIDATORS.map(|it| rig.mesh.disk(it).back_up("backup").unwrap());
+    rig.resume(&VALIDATORS).await;
+    rig.save().await;
+    rig.mesh.kill(&[&VALIDATORS[..], &[Node::Anchor]].concat());
+    for (node, backup) in VALIDATORS.into_iter().zip(&backups) {
+        rig.mesh.disk(node).restore(backup).unwrap();
+        rig.forget_final_batches(node);
+    }
+    rig.launch(&VALIDATORS);
+    rig.until_final(0, rig.client.current_epoch().plus(12))
+        .await;
+
+    rig.launch(&[Node::Anchor]);
+    for index in 0..4 {
+        let has_stopped = async || (rig.state(index).await? == State::Behind).then_some(());
+        until("it to stop", has_stopped).await;
+    }
+    let next = rig.status(VALIDATORS[0]).await.unwrap().next;
+    sleep(6 * EPOCH).await;
+    assert!(rig.status(VALIDATORS[0]).await.unwrap().next <= next.next());
+}
