@@ -357,7 +357,8 @@ def slow_receipts(facts: Facts) -> Doctored:
 @against(liveness.lost_disks_are_noticed_and_refilled)
 def unnoticed(facts: Facts) -> Doctored:
     yield "never noticed", keep(facts, lambda exchange: exchange.route != "status")
-    status = first(e for e in facts.replies("status") if e.body.get("state") == "recovering")
+    statuses = (e for e in facts.replies("status") if e.server != ANCHOR)
+    status = first(e for e in statuses if e.body.get("state") == "recovering")
     yield "ready too soon", edit(facts, status, "state", lambda _: "ready")
     yield "never whole", rephase(facts, forgetful=[*facts.validators])
 
