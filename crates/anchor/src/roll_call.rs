@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_types::api::{Progress, RollCallAnswer};
-use tidemark_types::{Epoch, Genesis, Handover, Hash, PublicKey, Teller};
+use tidemark_types::{Epoch, Genesis, Handover, Hash, PublicKey, Rescue, Teller};
 
 /// Only a quorum of retired keys could make up committees enough to give this many answers.
 const MOST_ANSWERS: usize = 1000;
@@ -42,15 +42,13 @@ pub struct Count {
 }
 
 impl Answer {
-    /// Checks that a validator signed an answer. Its handovers are verified, but a rescue among them
+    /// Checks that an answer is signed by the key that it names. Its handovers are verified, but a rescue among them
     /// may have been called off, so they count only once [others agree](RollCall::views).
     pub fn verify(own: &Genesis, number: Hash, answer: &RollCallAnswer) -> Option<Self> {
         answer.is_signed_for(own, number).then_some(())?;
         let (key, mut eras) = (answer.approval.key, own.clone());
         eras.believe(&answer.handovers, Teller::Log);
-        let mut committees = eras.eras().iter().map(|it| &it.membership);
-        let is_member = committees.any(|it| it.validator_with(&key).is_some());
-        is_member.then_some(Self {
+        Some(Self {
             key,
             progress: answer.progress,
             eras,
@@ -59,11 +57,24 @@ impl Answer {
 }
 
 impl RollCall {
+    /// Whether an answer is a validator's. One that has lost its disk cannot show that by itself.
+    pub fn admits(&self, answer: &Answer) -> bool {
+        let told = self.answers.values().chain([answer]);
+        let mut committees = told.flat_map(|it| it.eras.eras());
+        committees.any(|it| it.membership.validator_with(&answer.key).is_some())
+    }
+
     /// Keeps a validator's newest eras, and its lowest epoch. What became final after the log's start
     /// cannot have been anchored before it.
     pub fn add(&mut self, mut answer: Answer) {
         if let Some(earlier) = self.answers.remove(&answer.key) {
             answer.progress.next = answer.progress.next.min(earlier.progress.next);
+            // One that has since signed the next rescue knows of no more eras than it did.
+            if answer.progress.era % Rescue::STRIDE == Rescue::STRIDE - 1
+                && answer.progress.era / Rescue::STRIDE == earlier.progress.era / Rescue::STRIDE
+            {
+                answer.progress.era = earlier.progress.era;
+            }
         }
         if self.answers.len() < MOST_ANSWERS {
             self.answers.insert(answer.key, answer);
@@ -108,15 +119,17 @@ impl RollCall {
         count
     }
 
-    /// The log's own eras, and any later ones that more than f of their last committee hold. A log
-    /// on an empty folder knows only the founders, who may all have left.
+    /// The log's own eras, and the later ones that the answers show, since a log on an empty folder
+    /// knows only the founders. A batch proves its handover, but more than f must hold a rescue.
     fn views<'a>(&'a self, own: &'a Genesis) -> Vec<&'a Genesis> {
         let name = |eras: &Genesis| eras.newest().membership.editions().committee.hash;
         let told = self.answers.values().map(|it| (name(&it.eras), &it.eras));
         let is_backed = |view: &&Genesis| {
             let backers = self.members(view).filter(|it| name(&it.eras) == name(view));
+            let rescue = |eras: &Genesis| eras.last_restart().map(|it| it.era);
             view.newest().number() > own.newest().number()
-                && backers.count() > view.newest().membership.committee().faults()
+                && (rescue(view) == rescue(own)
+                    || backers.count() > view.newest().membership.committee().faults())
         };
         let later = BTreeMap::from_iter(told).into_values().filter(is_backed);
         later.chain([own]).collect()

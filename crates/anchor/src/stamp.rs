@@ -28,9 +28,14 @@ impl Stamp {
             _ => stamp.due().is_some_and(|due| stamp.last() == Some(due)),
         };
         if !is_own {
-            stamp.write(Vec::new())?;
+            stamp.void()?;
         }
         Ok((stamp, is_own))
+    }
+
+    /// Records that the folder may lack batches.
+    pub fn void(&self) -> Result<()> {
+        self.write(Vec::new())
     }
 
     /// Records that the log is ready on this folder.

@@ -58,6 +58,7 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
             founders: addresses.validators.clone(),
             preferred: config.from.clone(),
             keep_epochs: config.keep_epochs,
+            log_tail: tidemark_store::Archive::MOST_UNPROVED,
             ..HistorySetup::default()
         },
         version: VERSION,

@@ -12,6 +12,8 @@ pub struct HistorySetup {
     pub preferred: Vec<String>,
     /// How many of the latest epochs' batches to keep, if not all.
     pub keep_epochs: Option<u64>,
+    /// How many of its last batches the anchor log may cut off after damage. They are kept too.
+    pub log_tail: u32,
     /// Whether to take a batch from before a rescue without its entries, if no source has them.
     pub without_entries: bool,
     /// Every epoch before this one has been final here, whatever the data folder now holds. Batches

@@ -25,7 +25,7 @@ const HOST: &str = if cfg!(target_os = "linux") {
 pub struct Network {
     pub genesis: Genesis,
     pub config: Config,
-    keys: Vec<SecretKey>,
+    pub keys: Vec<SecretKey>,
     _folder: TempDir,
 }
 

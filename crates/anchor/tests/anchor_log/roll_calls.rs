@@ -6,7 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use tidemark_types::api::{AnchorState, BatchReply, Progress, RequestCode, RollCallAnswer};
 use tidemark_types::files::write_genesis;
-use tidemark_types::{Charter, Epoch, Hash, RefusalCode, SecretKey, encode};
+use tidemark_types::{Charter, Epoch, Hash, RefusalCode, Rescue, SecretKey, encode};
 
 use crate::fixture::{Client, Network};
 use crate::rescues::{chain_after, eras_after};
@@ -208,4 +208,41 @@ async fn saved_handovers_from_before_a_rescue_do_not_let_a_liar_be_quicker_than_
     let (log, _running) = network.start_alone().await;
     let (taken, _) = tokio::join!(log.offer(&chain), network.attend(&log, 0..3, &rescued, 10));
     assert!(taken.unwrap_err().is(RequestCode::InvalidBatch));
+}
+
+#[tokio::test]
+async fn a_log_that_has_cut_off_a_damaged_end_denies_none_of_it() {
+    let network = Network::new(4);
+    let chain = network.chain(10, 3);
+    let (log, running) = network.start().await;
+    log.offer(&chain).await.unwrap();
+    running.stop().await;
+    let records = network.config.data_dir.join("batches.records");
+    let mut bytes = fs::read(&records).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(&records, bytes).unwrap();
+
+    let (log, _running) = network.start_alone().await;
+    assert!(log.offer(&[]).await.unwrap() < 7);
+    assert_denies_nothing(&log).await;
+    assert_eq!(log.offer(&chain).await, Ok(10));
+}
+
+#[tokio::test]
+async fn a_validator_that_has_signed_the_next_rescue_since_it_answered_still_counts() {
+    let network = Network::new(4);
+    let (log, _running) = network.start_alone().await;
+    for validator in 0..3 {
+        for era in [0, Rescue::STRIDE - 1] {
+            let progress = Progress {
+                era,
+                next: Epoch(1),
+            };
+            let key = &network.keys[validator];
+            let answer = RollCallAnswer::new(&log.status().await, &network.genesis, progress, key);
+            log.roll_call(encode(&answer.unwrap())).await.unwrap();
+        }
+    }
+    assert_eq!(log.status().await.state, AnchorState::Behind);
 }

@@ -191,3 +191,34 @@ async fn a_mesh_that_has_made_rivals_gives_no_more_receipts_once_it_hears_the_lo
     sleep(6 * EPOCH).await;
     assert!(rig.status(VALIDATORS[0]).await.unwrap().next <= next.next());
 }
+
+#[tokio::test]
+async fn one_good_disk_refills_an_emptied_log_after_a_change_of_committee() {
+    let (rig, newcomers, next) = replace_every_founder().await;
+    rig.mesh.kill(&[&VALIDATORS[..], &newcomers].concat());
+    rig.wipe(&[&newcomers[1..], &[Node::Anchor]].concat());
+    // The lost disks must not learn of the handover from the good one, so they answer alone.
+    rig.resume_anchor().await;
+    let sign = |node: &Node| _ = rig.sign_rescue(*node, &["--accept-the-risk"]);
+    newcomers.iter().chain(&newcomers[..1]).for_each(sign);
+    let status = rig.client.anchor().anchor_status().await.unwrap();
+    assert!(status.next >= next, "{status:?}");
+}
+
+#[tokio::test]
+async fn a_rescue_lowers_every_record_of_the_final_batches_in_a_key_folder() {
+    let (rig, node) = (Rig::start().await, VALIDATORS[0]);
+    rig.save().await;
+    rig.mesh.kill(&VALIDATORS);
+    rig.rescue(&VALIDATORS);
+    let network = &rig.client.genesis().hash().to_string()[..8];
+    let record = |epoch| format!("network-{network}.final-before-{epoch}");
+    let records =
+        [900_000, 900_001].map(|it| rig.mesh.network.config(node).with_file_name(record(it)));
+    for file in &records {
+        std::fs::write(file, "").unwrap();
+    }
+    rig.launch(&[node]);
+    let are_gone = async || records.iter().all(|it| !it.exists()).then_some(());
+    until("both records to go", are_gone).await;
+}
