@@ -192,7 +192,7 @@ impl Scenario {
     fn add_rescue(&mut self, dice: &mut Dice, earliest: u64) {
         let (validators, committees) = (self.validators(), self.committees());
         let start = earliest.max(earliest - earliest % EPOCH_MS + moment(dice, 2));
-        // The reopened epochs give no receipts, so the calm begins only once they have ended.
+        // The calm owes receipts that are on time, so it begins only once the reopened epochs have ended.
         let (ended, sooner) = (start + 5 * EPOCH_MS, dice.magnitude(5 * EPOCH_MS));
         let end = dice.pick(&[ended, ended - sooner]);
         let some = dice.up_to(validators, validators.len());
