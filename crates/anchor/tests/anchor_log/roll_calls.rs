@@ -246,3 +246,26 @@ async fn a_validator_that_has_signed_the_next_rescue_since_it_answered_still_cou
     }
     assert_eq!(log.status().await.state, AnchorState::Behind);
 }
+
+/// A snapshot of the whole volume is put back, and no validator can reach the log.
+// Open bug: journal/bug-log-from-a-snapshot.md
+#[tokio::test]
+#[should_panic(expected = "it denies a batch that it once anchored")]
+async fn a_log_from_a_snapshot_denies_nothing_although_it_hears_no_validator() {
+    let network = Network::new(4);
+    let (chain, data) = (network.chain(10, 3), &network.config.data_dir);
+    let (log, running) = network.start().await;
+    log.offer(&chain[..5]).await.unwrap();
+    let records = data.join("batches.records");
+    let snapshot = fs::read(&records).unwrap();
+    log.offer(&chain).await.unwrap();
+    running.stop().await;
+    // The file keeps its number and its time of birth, as in a snapshot.
+    fs::write(&records, snapshot).unwrap();
+
+    let (log, _running) = network.start_alone().await;
+    assert_eq!(log.offer(&[]).await, Ok(5));
+    let problem = log.get::<()>("/v1/batches/7").await.unwrap_err();
+    let is_unsure = problem.is(RefusalCode::Recovering);
+    assert!(is_unsure, "it denies a batch that it once anchored");
+}
