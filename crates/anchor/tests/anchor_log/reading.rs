@@ -162,7 +162,7 @@ async fn a_mistyped_query_parameter_is_refused_with_the_names_of_the_real_ones()
     for (path, advice) in [
         (
             "/v1/batches/0?result=false",
-            "no parameter `result`; it takes results.",
+            "no parameter `result`; it takes results, unconfirmed.",
         ),
         (
             "/v1/stream?from=0&projects=1",
