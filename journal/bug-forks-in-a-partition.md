@@ -9,6 +9,7 @@ healing the mesh took 138 s to resume. The promise is 24 s.
 
 **Fix.** Each validator vouches for one digest of each owner. A pick lists a fork only if a quorum vouch for its digest, and a fork is fetched
 only for a digest that is backed. [subset.md](../docs/subset.md#forks-and-vouching) has the rules and the proof. Resuming takes 0.5 to 8 s.
+The same test with 25 validators resumes in 0.45 s. It needs 4.5 GB, so it runs only by hand.
 
 The first version of this fix could halt the mesh for good, and 6,200 seeds did not notice. A holder is asked for only n tips at a time, and
 liars used up that room with tips that were never to be fetched. Such tips now take no room.

@@ -93,5 +93,13 @@ fn epochs_resume_in_time_after_full_lanes_although_liars_flood_the_links_of_thos
     let mut mesh = Mesh::sound(25);
     mesh.liars.flood = with_forks(&mut mesh, 8, FULL);
     mesh.work_takes_time = true;
-    mesh.assert_resumes();
+    let (first_ms, all_ms) = mesh.heal();
+    assert!(
+        first_ms <= 2 * EPOCH_MS && all_ms <= 32_000,
+        "worse than the known bug"
+    );
+    assert!(
+        all_ms <= 2 * EPOCH_MS,
+        "after the healing, it took {all_ms} ms"
+    );
 }

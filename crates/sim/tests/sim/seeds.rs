@@ -52,6 +52,13 @@ fn thousands_of_seeds_break_no_rule_and_reach_every_rare_path() {
 }
 
 #[test]
+fn some_of_those_seeds_run_under_the_default_limits() {
+    let scenarios = (0..3_000).map(|seed| Scenario::draw(Scenario::usual_size(seed), seed));
+    let count = scenarios.filter(|it| it.limits == 0).count();
+    assert!(count >= 150, "only {count} do");
+}
+
+#[test]
 fn a_seed_replays_line_for_line() {
     let story = |seed| {
         let mut story = String::new();
