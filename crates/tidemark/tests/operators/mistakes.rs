@@ -1,9 +1,11 @@
 //! An operator's slips, and settings that must go on working when the committee has changed.
 
 use std::fs;
+use std::net::SocketAddr;
+use std::time::Duration;
 
 use crate::committee::{hold_ceremony, prepare_newcomer, share_the_directory};
-use crate::desk::{error_of, eventually};
+use crate::desk::{Desk, error_of, eventually};
 use crate::key_folder::{pass_round, put_in_force};
 use crate::network::{Network, get, terminate};
 
@@ -43,19 +45,12 @@ fn a_setting_below_the_peers_is_not_taken_for_a_peer() {
     }
 }
 
-#[test]
-fn settings_that_list_the_present_committee_work_on_a_new_disk_too() {
-    let network = Network::founded();
-    share_the_directory(&network);
-    let ([ash, birch, cedar, _], outsider) = (&network.operators, &network.outsider);
-    let (mut processes, fir) = (network.start(), &prepare_newcomer(&network));
-    processes.push(network.spawn(fir, "validator"));
-
-    let (next, ports) = ([ash, birch, cedar, fir], &network.ports);
+/// Has the next committee sign the outsider's `1.json`, which gives this peer address for fir.
+fn sign_for_a_newcomer(network: &Network, next: [&Desk; 4], peer: SocketAddr) {
+    let (outsider, api) = (&network.outsider, network.ports.api(4));
     hold_ceremony(&next);
-    let address = format!("fir={},http://{}", ports.peer(4), ports.api(4));
     outsider.run(&format!(
-        "amend draft 1.json --ceremony ../ash/next --address {address}"
+        "amend draft 1.json --ceremony ../ash/next --address fir={peer},http://{api}"
     ));
     for desk in next {
         desk.write("1.json", outsider.read("1.json"));
@@ -65,10 +60,26 @@ fn settings_that_list_the_present_committee_work_on_a_new_disk_too() {
         });
         outsider.write("1.json", desk.read("1.json"));
     }
-    outsider.run("amend submit 1.json");
-    eventually("ash knows that the first era is over", || {
-        !ash.files_named("ended-before-1").is_empty()
+}
+
+fn await_the_second_era(desk: &Desk) {
+    eventually("it knows that the first era is over", || {
+        !desk.files_named("ended-before-1").is_empty()
     });
+}
+
+#[test]
+fn settings_that_list_the_present_committee_work_on_a_new_disk_too() {
+    let network = Network::founded();
+    share_the_directory(&network);
+    let ([ash, birch, cedar, _], outsider) = (&network.operators, &network.outsider);
+    let (mut processes, fir) = (network.start(), &prepare_newcomer(&network));
+    processes.push(network.spawn(fir, "validator"));
+
+    let ports = &network.ports;
+    sign_for_a_newcomer(&network, [ash, birch, cedar, fir], ports.peer(4));
+    outsider.run("amend submit 1.json");
+    await_the_second_era(ash);
 
     terminate(&mut processes[1]);
     let line = |name, seat| format!("{name} = 'localhost:{}'", ports.peer(seat).port());
@@ -109,4 +120,36 @@ fn a_founder_that_moves_by_an_amendment_is_found_although_the_peers_list_its_old
     eventually("it is ready at its new address", || {
         get(ports.api(seat), "/readyz").is_some()
     });
+}
+
+// Open bug: journal/bug-unreachable-newcomer.md
+#[test]
+#[should_panic(expected = "a newcomer that nobody can call was put in office")]
+fn a_newcomer_whose_address_is_wrong_is_refused_or_found() {
+    let network = Network::founded();
+    share_the_directory(&network);
+    let ([ash, birch, cedar, _], outsider) = (&network.operators, &network.outsider);
+    let (mut processes, fir) = (network.start(), &prepare_newcomer(&network));
+    // The validator with the highest key calls nobody.
+    let highest = outsider.json("genesis")["validators"][3]["key"].clone();
+    loop {
+        fs::remove_file(fir.folder.join("validator.key")).unwrap();
+        if fir.run("keygen validator.key").trim() > highest.as_str().unwrap() {
+            break;
+        }
+    }
+    fs::remove_dir_all(fir.folder.join("data")).unwrap();
+    fir.run("init");
+    processes.push(network.spawn(fir, "validator"));
+
+    let ports = &network.ports;
+    sign_for_a_newcomer(&network, [ash, birch, cedar, fir], ports.peer(5));
+    if outsider.attempt("amend submit 1.json").status.success() {
+        await_the_second_era(ash);
+        std::thread::sleep(Duration::from_secs(8));
+        assert!(
+            get(ports.api(4), "/readyz").is_some(),
+            "a newcomer that nobody can call was put in office"
+        );
+    }
 }
