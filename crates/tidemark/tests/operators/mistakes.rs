@@ -21,6 +21,14 @@ fn a_misspelt_log_level_is_refused() {
 }
 
 #[test]
+fn an_empty_log_filter_means_the_default() {
+    let network = Network::founded();
+    let ash = &network.operators[0];
+    let _ash = network.spawn(ash, "validator --log=");
+    eventually("it logs", || network.log(ash).contains("INFO"));
+}
+
+#[test]
 fn a_log_filter_that_names_only_modules_leaves_the_warnings_on() {
     let network = Network::founded();
     let ash = &network.operators[0];
