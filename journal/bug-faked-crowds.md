@@ -10,4 +10,6 @@
 submission waiting in vain changed nothing, since each validator must find that out for itself. A validator cannot tell a liar's copy from the client's own.
 Only clients that do not say `sole` are affected.
 
+**Cost.** An honest crowd of more than f + 1 lanes now needs a trial too, and its submissions are packed in each lane until it has had one.
+
 **Test.** `crowds_that_liars_make_up_do_not_slow_more_and_more_receipts`, in `crates/sim/tests/sim/intake.rs`.
