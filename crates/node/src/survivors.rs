@@ -12,7 +12,7 @@ use tidemark_protocol::{Disk, Record, Writes};
 use tidemark_store::Folder;
 use tidemark_types::api::MAX_OFFER_BYTES;
 use tidemark_types::{Epoch, Genesis, Hash, Parcel, ValidatorId, encode};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::sleep;
 use tracing::{info, warn};
 
 use crate::disk::Writer;
@@ -20,6 +20,7 @@ use crate::history::History;
 
 /// How many lanes are downloaded at a time.
 const AT_ONCE: usize = 4;
+const RETRY: Duration = Duration::from_millis(250);
 /// A start waits for the log for an epoch, and for at least this long.
 const LEAST_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -90,20 +91,24 @@ pub async fn fetch(log: &Server, folder: &Folder, history: &Arc<History>) -> Res
         let members = eras.at(*epoch).membership.committee().members();
         members.map(|lane| (*epoch, lane))
     });
-    let download = async |place| (place, log.parcels(place, ours(place).len()).await);
-    let mut downloads = stream::iter(lanes).map(download).buffered(AT_ONCE);
+    let download = async |place| loop {
+        match log.parcels(place, ours(place).len()).await {
+            Ok(chain) => break (place, chain),
+            Err(_) => sleep(RETRY).await,
+        }
+    };
+    let lanes = Vec::from_iter(lanes);
     let epoch_length = Duration::from_millis(eras.charter().epoch_ms.into());
-    let deadline = Instant::now() + epoch_length.max(LEAST_PATIENCE);
+    let downloads = stream::iter(lanes.iter().copied()).map(download);
+    let downloads = downloads.buffer_unordered(AT_ONCE);
+    // They are verified afterwards, so that a liar's lane cannot use up the others' time.
+    let in_time = downloads.take_until(sleep(epoch_length.max(LEAST_PATIENCE)));
+    let downloaded: Vec<_> = in_time.collect().await;
+    if downloaded.len() < lanes.len() {
+        warn!("cannot fetch from the anchor log all the submissions that signers kept");
+    }
     let mut writes = Writes::default();
-    loop {
-        let (place @ (epoch, lane), chain) = match timeout_at(deadline, downloads.next()).await {
-            Ok(Some((place, Ok(chain)))) => (place, chain),
-            Ok(None) => break,
-            Ok(Some((_, Err(_)))) | Err(_) => {
-                warn!("cannot fetch from the anchor log all the submissions that signers kept");
-                break;
-            }
-        };
+    for (place @ (epoch, lane), chain) in downloaded {
         // Only a parcel that lengthens our own chain may be stored before its submissions are checked.
         let is_same = |(ours, new): (&Arc<Parcel>, &Parcel)| ours.header() == new.header();
         if ours(place).iter().zip(&chain).all(is_same)

@@ -3,6 +3,8 @@
 //! Each parcel names the hash of the one before, so one validator's parcels for one epoch form a
 //! chain, called its lane. Two different parcels at the same height are evidence of a fork.
 
+use std::collections::BTreeMap;
+
 use crate::merkle::Tree;
 use crate::{
     Acks, Checks, Domain, Epoch, Genesis, Hash, Height, Invalid, Limits, Membership, SecretKey,
@@ -122,8 +124,8 @@ impl Parcel {
             && header.root == self.tree().root()
     }
 
-    /// Checks that these parcels are the start of a lane, as its owner signed it. That leaves out
-    /// the lane's limits, and all that depends on the registry.
+    /// Checks that these parcels are the start of a lane, as its owner signed it, and within the limits
+    /// on its size. That leaves out all that depends on the registry or on bars.
     pub fn verify_chain<'a>(
         chain: impl IntoIterator<Item = &'a Self>,
         eras: &Genesis,
@@ -131,13 +133,29 @@ impl Parcel {
         lane: ValidatorId,
     ) -> Result<(), Invalid> {
         let (signers, mut previous) = (eras.lanes_of(epoch), Hash::ZERO);
+        // The lane's parcels and submissions up to each parcel, and up to its last certificate.
+        let (mut sizes, mut total, mut shown) = (BTreeMap::new(), (0, 0), (0, 0));
+        let (limits, mut is_closed) = (signers.limits(), false);
         for (height, parcel) in (0..).map(Height).zip(chain) {
             let (header, mut checks) = (parcel.header(), Checks::new(signers));
             let place = (header.epoch, header.lane, header.height, header.previous);
             if place != (epoch, lane, height, previous) {
                 return Err(Invalid::Coverage);
             }
-            previous = header.hash();
+            if let Some(certificate) = &parcel.shown {
+                shown = shown.max(*sizes.get(&certificate.parcel).ok_or(Invalid::Coverage)?);
+            }
+            total = (total.0 + 1, total.1 + u64::from(header.count));
+            let has_room = (1..=limits.parcel_submissions).contains(&header.count)
+                && total.0 <= limits.lane_parcels
+                && total.1 <= limits.lane_submissions.into()
+                && total.0 - shown.0 <= limits.lead_parcels
+                && total.1 - shown.1 <= limits.lead_submissions.into();
+            if is_closed || !(has_room || header.closes && header.count == 0) {
+                return Err(Invalid::Contents);
+            }
+            (previous, is_closed) = (header.hash(), header.closes);
+            sizes.insert(previous, total);
             parcel.signed.check(signers, &mut checks)?;
             if let Some(shown) = &parcel.shown {
                 shown.acks.check(signers, shown.parcel, &mut checks)?;
