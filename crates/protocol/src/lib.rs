@@ -45,6 +45,7 @@ mod finality;
 #[cfg(test)]
 mod fixtures;
 mod follower;
+mod horizon;
 mod job;
 mod lane;
 mod ledger;
@@ -66,6 +67,7 @@ mod validator;
 pub use context::Tuning;
 pub use digest::{Digest, SignedDigest, Tip};
 pub use event::{Event, Fault, Mark, Phase, Stage};
+pub use horizon::Horizon;
 pub use job::{Done, Job};
 pub use machine::{
     Disk, Envelope, Erasure, Input, Machine, MachinePeerStatus, MachineStatus, Now, Output, Reply,
@@ -79,6 +81,5 @@ pub use position::{Archived, Position, RestartState, SignedPosition};
 pub use proposal::Proposal;
 pub use query::{HistorySetup, Query, Server};
 pub use record::Record;
-pub use recovery::Horizon;
 pub use seats::{MakeSeat, ProcessSetup, ProcessStatus, SeatObstacle, Seats, ShellInput, VERSION};
 pub use validator::{Setup, Validator};
