@@ -69,7 +69,7 @@ async fn offer_wanted(history: &Arc<History>, validator: &Server) -> Result<(), 
 }
 
 /// As many of the first wanted batches as are here and fit in an offer, and where to go on from.
-fn first_run(history: &History, wanted: Wanted) -> (Vec<Vec<u8>>, Epoch) {
+pub(crate) fn first_run(history: &History, wanted: Wanted) -> (Vec<Vec<u8>>, Epoch) {
     let (mut run, mut bytes, mut epoch) = (Vec::new(), 0, wanted.from);
     while epoch <= wanted.to
         && let Some(batch) = history.bytes(epoch)

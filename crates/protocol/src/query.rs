@@ -16,6 +16,8 @@ pub struct HistorySetup {
     pub log_tail: u32,
     /// Whether to take a batch from before a rescue without its entries, if no source has them.
     pub without_entries: bool,
+    /// What [`is_refilling`](crate::ProcessStatus::is_refilling) last said, before this start.
+    pub is_refilling: bool,
     /// Every epoch before this one has been final here, whatever the data folder now holds. Batches
     /// that a rescue has replaced do not count.
     pub final_before: Epoch,
