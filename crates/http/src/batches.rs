@@ -247,6 +247,10 @@ pub(crate) struct BatchQuery {
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Doubt {
+    // Off by default, because the reader could be given a batch that a rescue has replaced. Turn it
+    // on only in a reader that checks for rescues itself, as validators and `rescue sign` do. It
+    // gets batches from a server that is cut off from the rest. The gain was not measured. See
+    // journal/bug-sleepers-serve-replaced-batches.md.
     /// Give the batch even if this server cannot tell whether a rescue has replaced it.
     unconfirmed: Option<bool>,
 }

@@ -29,6 +29,9 @@ pub struct Args {
     /// Multiply the numbers of submitters and projects by this factor.
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     scale: f64,
+    // Off by default, because restricted projects give each key a smaller allowance, and so limit
+    // what a stolen one can add. Turn it on to replay a trace, which has no assignments. The gain
+    // was not measured. See journal/amendments.md.
     /// Leave every project open to all submitters. `tidemark load --trace` needs this.
     #[arg(long)]
     open_projects: bool,

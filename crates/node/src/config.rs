@@ -17,6 +17,10 @@ pub struct Config {
     /// The file with this validator's share of the coin's key. Its shares of later coins lie beside
     /// it.
     pub coin_share: PathBuf,
+    // Off by default, because a key or a name that the genesis lacks is usually a wrong path or a
+    // typing slip, which should be refused. Turn it on for a validator that joins later, or that
+    // lists one. It can then start, and catch up before its era. The gain was not measured. See
+    // journal/committee.md.
     /// Set this if the validator's key, or a name under `peers`, is not in the genesis because that
     /// validator joins by an amendment.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -26,6 +30,9 @@ pub struct Config {
     /// How many of the latest epochs' batches to keep. By default, all are kept.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keep_epochs: Option<u64>,
+    // Off by default, because it gives up entries that a server which is merely down may still
+    // have. Turn it on after a rescue, once it is certain that no copy is left. The validator can
+    // then complete its history. The gain was not measured. See journal/eras.md.
     /// Whether to do without the entries of a batch from before a rescue, if no server has them.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub without_entries: bool,

@@ -33,6 +33,9 @@ pub struct ObserverConfig {
     pub keep_epochs: Option<u64>,
     /// The URLs of other observers, to ask for each batch before any validator.
     pub from: Vec<String>,
+    // Off by default, because the validators refill the log already, and observers would repeat
+    // their uploads. Turn it on if the log has lost batches that only this observer still keeps.
+    // The gain was not measured. See journal/history.md.
     /// Whether to offer the anchor log the batches that it lacks, as validators do.
     pub refill_anchor_log: bool,
 }

@@ -9,6 +9,9 @@ use serde::Serialize;
 
 #[derive(clap::Args)]
 pub struct OutputArgs {
+    // Off by default, because people read text more easily. Turn it on when a program reads the
+    // output, which then needs no parsing of prose. The gain was not measured. No journal entry
+    // covers it.
     /// Print JSON, one value on each line.
     #[arg(long)]
     json: bool,

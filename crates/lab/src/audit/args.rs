@@ -22,9 +22,15 @@ pub struct Args {
     /// once, while the network is still running.
     #[arg(long, value_name = "FILE")]
     mesh: Option<PathBuf>,
+    // Off by default, because the audit then cannot notice an invented submitter. Turn it on to
+    // audit a mesh that other clients use too, without false alarms. The gain was not measured. No
+    // journal entry covers it.
     /// Allow the batches to list submitters that `tidemark load` did not send for.
     #[arg(long)]
     other_traffic: bool,
+    // Off by default, because people read text more easily. Turn it on when a program reads the
+    // verdict, which then needs no parsing of prose. The gain was not measured. No journal entry
+    // covers it.
     /// Print the report as JSON.
     #[arg(long)]
     json: bool,

@@ -64,6 +64,9 @@ pub struct Args {
     /// same --first-epoch.
     #[arg(long, value_name = "I/K", requires = "first_epoch")]
     shard: Option<Shard>,
+    // Off by default, because parts that are split by submitter are more even. Turn it on when the
+    // load runs on machines in several regions, so that each client is near its validator. The gain
+    // was not measured. See journal/separate-machines.md.
     /// Split by validator: part I has the clients of validators I, I + K and so on, so that it can
     /// run on a machine near them.
     #[arg(long, requires = "shard")]
@@ -81,6 +84,8 @@ pub struct Args {
     /// How long a client keeps trying for a receipt.
     #[arg(long, value_name = "MS", default_value_t = Options::default().patience.as_millis() as u64)]
     patience_ms: u64,
+    // Off by default, because it sends no load. Turn it on to found a network by hand that accepts
+    // this load's keys. The gain was not measured. No journal entry covers it.
     /// Send nothing: print the submitters' public keys, one on each line, for
     /// `ceremony finish --submitters`.
     #[arg(long, conflicts_with = "save_trace")]

@@ -33,6 +33,9 @@ pub struct DraftCommand {
     /// The public key of a new registrar.
     #[arg(long, value_name = "KEY")]
     registrar: Option<PublicKey>,
+    // Off by default, because no submitter's key can then be replaced or revoked. Turn it on if the
+    // registrar's key is stolen and there is no successor yet, or to fix the registry as it is. No
+    // single key can then change who votes. The gain was not measured. See journal/amendments.md.
     /// Remove the registrar without naming another, so that nobody can change the registry.
     #[arg(long, conflicts_with = "registrar")]
     no_registrar: bool,

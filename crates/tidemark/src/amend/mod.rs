@@ -37,6 +37,9 @@ pub enum Amend {
     Submit {
         #[command(flatten)]
         copies: Copies,
+        // Off by default, because each benched validator uses up one of the f faults that the mesh
+        // can bear. Turn it on if the change cannot wait for an operator who is away. The gain was
+        // not measured. See journal/bugs.md, on submitting with the fewest signatures.
         /// Go on although some validators of the next committee could not take their seats, for want
         /// of their new coin share or of a newer program.
         #[arg(long)]
