@@ -45,4 +45,144 @@ won, and our wrong guesses.
 | [first-use.md](first-use.md) | noticing a stolen key, compressing replies, and a project's history |
 | [committee.md](committee.md) | changing the committee: one validator for each era |
 | [amendments.md](amendments.md) | how an amendment reaches a batch, how the registry is kept, and what one key can add |
-| [bugs.md](bugs.md) | every bug found, and by what |
+| [bugs.md](bugs.md) | the earlier bugs, and what found each. Later ones have a page each, and are listed below |
+
+## Open bugs
+
+Each has a test that is expected to fail, and a line in [the known issues](../README.md#known-issues).
+
+| bug | found by |
+|---|---|
+| [Liars slow receipts by faking crowds for their clients](bug-faked-crowds.md) | the simulator |
+| [The first submissions of a client that asks nine validators are sent round many times](bug-first-fanout-multiplies-copies.md) | the simulator |
+| [Liars that fill their lanes and then flood the links can make resuming take 30 s](bug-flooded-links-slow-resuming.md) | the simulator |
+| [A batch of over 1,000 KiB that only an unnamed observer has does not come back](bug-large-batch-only-at-an-observer.md) | a review |
+| [A large wave just before the cutoff loses votes on a mesh with little time to spare](bug-late-wave-loses-votes.md) | a tester on real processes |
+| [An anchor log that is put back from a snapshot, out of the validators' reach, denies later batches](bug-log-from-a-snapshot.md) | a review |
+| [One in sixteen old key files still passes for a public key](bug-old-key-file-passes-for-a-public-key.md) | a review |
+| [A committee that a rescue has replaced gives void receipts until it hears the anchor log](bug-replaced-committee-gives-void-receipts.md) | the outside check |
+| [One liar slows every batch by replaying submissions at the cutoff](bug-replays-at-the-cutoff.md) | the simulator |
+| [A retired committee's keys can fill an emptied anchor log with forged old batches](bug-retired-keys-fill-the-log.md) | a review |
+| [When every link is slow, each submission is sent round several times](bug-slow-links-multiply-copies.md) | the simulator |
+| [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bug-snapshots-revive-an-era.md) | the outside check |
+| [A copy that survives a rescue in a parcel is listed a second time](bug-survivor-listed-twice.md) | a review |
+| [A newcomer that nobody can call is put in office](bug-unreachable-newcomer.md) | a tester on real processes |
+
+## Fixed bugs
+
+| bug | found by |
+|---|---|
+| [A repeated `add` took a submitter's assignments away](bug-add-drops-assignments.md) | a tester on real processes |
+| [`amend submit` failed when it was run again](bug-amend-submit-cannot-be-run-again.md) | a review |
+| [A barred validator said that it was ready, and refused everything for a day](bug-barred-but-ready.md) | a tester on real processes |
+| [`tidemark batch --project` showed a result for a project that does not exist](bug-batch-invents-a-project.md) | a tester on real processes |
+| [A benched validator stopped following the chain](bug-benched-falls-behind.md) | a tester on real processes |
+| [A rescue that was called off could be given to an anchor log that was being refilled](bug-called-off-rescue.md) | a review |
+| [The ceremony's hints sent an operator to the founding folder](bug-ceremony-hint-names-wrong-folder.md) | a review |
+| [After all clocks had been ahead together, validators said that they were ready and gave no receipts](bug-clocks-ahead-together.md) | a tester on real processes |
+| [After one overloaded epoch the mesh stayed collapsed](bug-collapse-outlasts-overload.md) | the simulator |
+| [Proof that the write-ahead log was damaged was thrown away](bug-damaged-wal-taken-for-torn.md) | a review |
+| [After one validator's pause and another's restart, the mesh stayed stopped for an eighth of the pause](bug-dead-connection-after-a-pause.md) | the outside check |
+| [Anchoring stopped if the first address of the log's name was dead](bug-dead-first-address.md) | a tester on real processes |
+| [A second `devnet` deleted the files that the user had put in its folder](bug-devnet-deletes-users-files.md) | a review |
+| [Entries were lost when each disk was replaced as soon as the one before it said `voting`](bug-disks-replaced-in-turn.md) | a review |
+| [An observer that had fetched nothing called its history complete](bug-empty-history-called-complete.md) | a review |
+| [An anchor log on an empty folder took batches that a rescue had replaced](bug-empty-log-takes-replaced-batches.md) | the outside check |
+| [Entries that only an observer or a long-retired validator had never came back](bug-entries-only-at-an-observer.md) | the outside check |
+| [Clients that always asked nine validators had each submission delivered over 100 times](bug-fanout-multiplies-copies.md) | a tester on real processes |
+| [A validator that had been away refused good submissions for good, by its old registry](bug-final-refusal-by-old-registry.md) | the outside check |
+| [The validator that `verify` started from could have a batch called anchored](bug-first-url-calls-a-batch-anchored.md) | a tester on real processes |
+| [A client that started from a newcomer's URL could not find the committee without the log](bug-first-url-is-not-asked-for-handovers.md) | a tester on real processes |
+| [The validator that a client started from could call its key revoked](bug-first-url-refuses-for-good.md) | a review |
+| [The validator that a client started from could give a name to another project, or deny it](bug-first-url-renames-projects.md) | a review |
+| [A fleet that fired through one validator was refused although the mesh could carry it](bug-fleet-is-refused-at-one-validator.md) | a tester on real processes |
+| [One flipped bit in the archive made a read take gigabytes](bug-flipped-length-reads-gigabytes.md) | a review |
+| [A liar's fork broke a receipt after a rescue](bug-fork-breaks-receipt-in-rescue.md) | the simulator |
+| [Liars' forks could fill a validator's memory and its write-ahead log](bug-forks-fill-memory.md) | a review |
+| [Liars' forks in a partition made resuming take over two minutes](bug-forks-in-a-partition.md) | a review |
+| [Liars that filled their lanes while a validator was away made resuming take minutes](bug-full-lanes-slow-resuming.md) | a review |
+| [A validator hung if nobody read its standard error, and said that it was ready](bug-full-standard-error.md) | a tester on real processes |
+| [Python took a proxy's error for a validator's final refusal](bug-gateway-error-is-a-refusal.md) | a tester on real processes |
+| [A good receipt was called forged, or a proof of lying, on the word of one server](bug-good-receipt-called-forged.md) | a review |
+| [After a rescue, hollow batches came back at one a second if there were empty ones among them](bug-hollow-backfill-crawls.md) | a tester on real processes |
+| [One large but legal limit aborted every validator for good](bug-huge-lane-parcels.md) | a tester on real processes |
+| [An anchor log that hung made votes late](bug-hung-log-makes-votes-late.md) | a tester on real processes |
+| [Validators that hung held up every command for 8 to 16 s](bug-hung-validators-delay-commands.md) | a review |
+| [The amendment of an interrupted `registry apply` could undo what the next run reported](bug-interrupted-amendment-undoes-a-revocation.md) | a tester on real processes |
+| [A backup of a running validator's key folder failed now and then](bug-key-folder-backup-fails.md) | a tester on real processes |
+| [A kill could leave an empty genesis or card, and the step could not be repeated](bug-kill-leaves-empty-genesis.md) | a review |
+| [A log that lagged and f validators could call a final batch not final](bug-lagging-log-counts-as-a-witness.md) | a tester on real processes |
+| [Neither client could read the results of the largest batch](bug-largest-batch-cannot-be-read.md) | a review |
+| [A batch with over 745,000 results could never be anchored](bug-largest-batch-not-anchored.md) | a review |
+| [A rescue broke the receipts that an intact disk held, if that disk started late](bug-late-disk-breaks-receipts.md) | the outside check |
+| [Whoever had the URLs of validators that had left could hide the new committee from a client](bug-leavers-urls-hide-a-handover.md) | a tester on real processes |
+| [One liar could make the Rust client, an observer or a validator take 500 to 800 MB](bug-liar-bloats-rust-client.md) | a review |
+| [One liar could crash the Python client](bug-liar-crashes-python.md) | a review |
+| [One liar could freeze the Python client for 50 s, or make it take gigabytes](bug-liar-freezes-python.md) | a review |
+| [One liar could stop the backfill, or choose where the archive's volumes begin](bug-liar-stops-backfill.md) | a review |
+| [A liar could refuse a submission for good, or choose the reason](bug-liars-choose-the-refusal.md) | a review |
+| [One flipped bit near the end of the anchor log cost it up to 16 batches, which it then denied](bug-log-cuts-its-end.md) | a review |
+| [A validator that was cut off together with the anchor log denied final batches](bug-log-on-the-minoritys-side.md) | a tester on real processes |
+| [A liar's endless lane on the anchor log made a rescue lose honest lanes' receipts](bug-long-lane-spoils-a-rescue.md) | a tester on real processes |
+| [A stranger with many addresses could evict honest clients](bug-many-addresses-evict-clients.md) | a review |
+| [A stranger with many addresses could keep a validator from introducing itself](bug-many-addresses-evict-validators.md) | a review |
+| [A few submissions from each of many keys made honest votes late](bug-many-keys-make-votes-late.md) | the simulator |
+| [Batches that survived only in the middle of a hole were never fetched, or had their entries given up](bug-middle-of-a-hole.md) | a review |
+| [A misspelt log level turned all logging off](bug-misspelt-log-level.md) | a tester on real processes |
+| [Anchoring stopped for as long as a moved log's old address kept its connections](bug-moved-anchor-log.md) | a tester on real processes |
+| [A founder that moved by an amendment was never found again](bug-moved-founder-not-found.md) | a tester on real processes |
+| [A backlog never got through a slow link to the anchor log](bug-narrow-link-to-log.md) | a tester on real processes |
+| [Settings that worked were refused once the disk was new](bug-new-disk-refuses-settings.md) | a tester on real processes |
+| [Newcomers that had missed the old committee's last batches said that they were ready, and denied them](bug-newcomers-deny-old-batches.md) | a tester on real processes |
+| [The mesh stopped for good if the newcomers were down while the old committee finished](bug-newcomers-down-at-handover.md) | a review |
+| [A stranger's two offers grew the anchor log by 700 MB](bug-offers-unfold.md) | a review |
+| [A key folder from an old backup revived an era that was over](bug-old-key-folder-revives-an-era.md) | a review |
+| [A validator that was cut off across one cutoff denied that batch as it rejoined](bug-one-batch-behind.md) | a tester on real processes |
+| [One hollow batch at an honest peer let a liar have the entries of others given up](bug-one-hollow-batch-excuses-others.md) | a review |
+| [One server could pass off an old registry, or an old batch, as the latest](bug-one-server-rolls-registry-back.md) | a review |
+| [`registry apply` could not be run again](bug-orders-cannot-be-run-again.md) | a review |
+| [The Python package had a name that is a stranger's on PyPI](bug-python-name-is-a-strangers.md) | a review |
+| [A quorum that went back to its backups signed second batches for anchored epochs](bug-quorum-from-backups.md) | the outside check |
+| [The README did not say that one registrar's key can decide every result](bug-readme-hides-whom-to-trust.md) | a review |
+| [A validator that had once replaced its disk said `recovering` after every restart, while any peer was down](bug-recovering-again-after-a-restart.md) | a tester on real processes |
+| [Clients gave up a vote that was refused in a wave, although the mesh was idle seconds later](bug-refused-wave-is-given-up.md) | the simulator |
+| [A validator that held a replaced handover could learn of the rescue only from the anchor log](bug-replaced-handover-needs-the-log.md) | a review |
+| [A rescue's signers began its era a second time when their data was put back to just after they signed](bug-rescue-era-begun-twice.md) | the outside check |
+| [A rescued mesh was stuck for want of an amendment](bug-rescue-lacks-amendment.md) | a review |
+| [A rescue replaced final batches in silence, though a copy was left](bug-rescue-replaces-final-batches.md) | a review |
+| [Operators could sign a rescue again after it had happened, if the log was put back to before it](bug-rescue-signed-twice-on-old-log.md) | a review |
+| [A submission that was sent again after a rescue was listed twice](bug-resent-after-a-rescue.md) | the outside check |
+| [A restart made a validator with a damaged archive say that it was ready](bug-restart-forgets-damage.md) | a review |
+| [Python's `result("latest", …)` hung](bug-result-of-latest-hangs.md) | a review |
+| [A new disk could not get a retired committee's batches from one peer while the anchor log was down](bug-retired-history-waits-for-log.md) | a tester on real processes |
+| [A retired committee's keys could plant a batch in an archive](bug-retired-keys-plant-a-batch.md) | a review |
+| [`registry apply` said that a key was revoked while it was alive](bug-revoked-key-is-alive.md) | a review |
+| [Two amendments at once blocked every change of committee for a day](bug-rival-amendments.md) | a tester on real processes |
+| [The anchor log's roll call could wait for ever during a rescue](bug-roll-call-never-ends.md) | a tester on real processes |
+| [A key backup that was copied over the key folder could stop a rescued mesh for good](bug-second-final-record.md) | a tester on real processes |
+| [A secret that was given in the wrong place was printed](bug-secret-is-printed.md) | a review |
+| [A secret key was taken for a public one, and published](bug-secret-taken-for-public-key.md) | a review |
+| [A setting at the end of the file was ignored](bug-setting-below-peers.md) | a tester on real processes |
+| [A settled submission was called pending, and a final batch not final](bug-settled-submission-called-pending.md) | a review |
+| [An operator who had signed a rescue with an older release was told to refill a sound log](bug-signed-before-the-upgrade.md) | a tester on real processes |
+| [A process that was starting afresh after a rescue ignored SIGTERM](bug-sigterm-lost-in-a-restart.md) | a tester on real processes |
+| [Sleepers and observers served batches that a rescue had replaced](bug-sleepers-serve-replaced-batches.md) | the outside check |
+| [A slow anchor log moved a hash into the next epoch](bug-slow-log-moves-a-hash.md) | a review |
+| [The first receipt after a rescue took over two epochs](bug-slow-receipts-after-a-rescue.md) | the simulator |
+| [A wiped or restored anchor log denied anchored batches, and said that it was ready](bug-stale-anchor-log.md) | the outside check |
+| [An observer that was cut off denied anchored batches](bug-stale-observer-denies-batches.md) | a review |
+| [A validator that was paused, cut off or restored denied anchored batches, and said that it was ready](bug-stale-validator-denies-batches.md) | the outside check |
+| [`tidemark status` counted validators that lack old batches as ready](bug-status-counts-voting-as-ready.md) | a review |
+| [A stranger could fill a server's log](bug-stranger-fills-the-log.md) | a review |
+| [An anchor log that could never go on drew no warning](bug-stuck-log-is-silent.md) | a tester on real processes |
+| [A machine that had been suspended answered from before its suspension](bug-suspended-machine.md) | a tester on real processes |
+| [A stranger's megabyte shut out new connections for up to 104 s](bug-tiny-items-empty-the-fund.md) | a review |
+| [Python's `to_cid` named another object](bug-to-cid-names-another-object.md) | a review |
+| [After a quick rescue, a submission was called too late an epoch early](bug-too-late-too-early.md) | the outside check |
+| [A validator that keeps little could not restart after a long outage of the anchor log](bug-too-many-open-files.md) | a review |
+| [Intact disks were taken for old ones if f + 1 validators had once started without them](bug-unmounted-disks-taken-for-old.md) | the outside check |
+| [`verify` spoke of a bad proof when no validator could tell, and `--wait` gave up in an outage](bug-verify-blames-the-proof.md) | a tester on real processes |
+| [`tidemark verify` exited with 0 on a forged result, fate or receipt](bug-verify-passes-forgeries.md) | a review |
+| [A vote that was refused in a wave did not come back if a validator was silent, or if all had been asked](bug-vote-does-not-come-back.md) | a review |
+| [A validator that woke into an outage held submissions instead of refusing them](bug-wakes-into-an-outage.md) | the outside check |
+| [Batches were deleted on the word of whatever answered at the anchor log's URL](bug-wrong-anchor-log.md) | a tester on real processes |
