@@ -16,6 +16,8 @@ since the log alone may be as cut off as it is. Batches that it holds stay reada
 
 **Cost.** Reads of "latest" and "pending" are refused for 1.5 s after a stall, for a round trip after a cut, and for as long as
 there is neither a quorum nor an anchor log.
+A very slow disk counts as such a stall after each batch. With syncs of 300 ms no request for `latest` or `/readyz` was refused, with
+500 ms about a tenth were, and with 1 s about three tenths.
 
 **Test.** `nor_do_they_make_a_validator_believe_that_it_is_up_to_date` and
 `a_validator_that_has_seen_a_later_header_is_behind_whatever_its_peers_say`, in `crates/protocol/tests/eras/histories.rs`; all of
