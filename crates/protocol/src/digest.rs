@@ -83,7 +83,7 @@ impl Digest {
 
     /// The most rivals in one digest. Each may bring a lead of parcels that everyone must fetch.
     pub(crate) fn most_rivals(committee: Committee) -> usize {
-        2 * committee.faults()
+        3 * committee.faults()
     }
 
     /// Lists another branch of a lane, in the first row that has room for it.
