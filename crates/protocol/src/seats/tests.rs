@@ -56,6 +56,13 @@ fn observer(
     setup.history.founders = (0..4).map(|it| it.to_string()).collect();
     let (urls, mut seats) = (setup.history.founders.clone(), start(setup, last));
     drop(seats.step(NOW));
+    // It asks the validators only after the anchor log, which here has nothing to tell.
+    let nothing = News {
+        handovers: Vec::new(),
+        latest: None,
+    };
+    seats.hear(NOW, ShellInput::News(Some(Server::Log), nothing));
+    drop(seats.step(NOW));
     for url in urls {
         let (handovers, latest) = (Vec::new(), latest.clone());
         let news = News { handovers, latest };
