@@ -53,10 +53,12 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 
 | bug | found by |
 |---|---|
+| [A rescue without the rest breaks the receipts that only an absent operator's disk holds](bug-absent-disk-breaks-receipts.md) | the outside check |
 | [Liars slow receipts by faking crowds for their clients](bug-faked-crowds.md) | the simulator |
 | [The first submissions of a client that asks nine validators are sent round many times](bug-first-fanout-multiplies-copies.md) | the simulator |
 | [Liars that fill their lanes and then flood the links can make resuming take 30 s](bug-flooded-links-slow-resuming.md) | the simulator |
 | [A batch of over 1,000 KiB that only an unnamed observer has does not come back](bug-large-batch-only-at-an-observer.md) | a review |
+| [A rescue loses the entries of an anchored batch that the intact disks had only signed](bug-last-entries-lost-in-a-rescue.md) | a tester on real processes |
 | [A large wave just before the cutoff loses votes on a mesh with little time to spare](bug-late-wave-loses-votes.md) | a tester on real processes |
 | [An anchor log that is put back from a snapshot, out of the validators' reach, denies later batches](bug-log-from-a-snapshot.md) | a review |
 | [One in sixteen old key files still passes for a public key](bug-old-key-file-passes-for-a-public-key.md) | a review |
