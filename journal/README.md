@@ -178,6 +178,7 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A stranger could fill a server's log](bug-stranger-fills-the-log.md) | a review |
 | [An anchor log that could never go on drew no warning](bug-stuck-log-is-silent.md) | a tester on real processes |
 | [A machine that had been suspended answered from before its suspension](bug-suspended-machine.md) | a tester on real processes |
+| [Five tests could fail by chance](bug-tests-that-failed-by-chance.md) | a review, and runs of the tests themselves |
 | [A stranger's megabyte shut out new connections for up to 104 s](bug-tiny-items-empty-the-fund.md) | a review |
 | [Python's `to_cid` named another object](bug-to-cid-names-another-object.md) | a review |
 | [After a quick rescue, a submission was called too late an epoch early](bug-too-late-too-early.md) | the outside check |

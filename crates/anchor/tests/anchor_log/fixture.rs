@@ -194,7 +194,8 @@ impl Network {
         log
     }
 
-    async fn connect(&self) -> Client {
+    /// A client with a connection of its own, once the log answers.
+    pub async fn connect(&self) -> Client {
         let http = reqwest::Client::builder()
             .no_proxy()
             .http2_prior_knowledge();

@@ -114,7 +114,9 @@ async fn a_stream_resumes_from_any_epoch_and_skips_none() {
         (200, ""),
         (300, "?from=300"),
     ] {
-        followers.push((first, Follower::new(&log, query).await));
+        // On one connection, the unread streams could use up its window, and block the offers' replies.
+        let own = network.connect().await;
+        followers.push((first, Follower::new(&own, query).await));
     }
     for offers in [&chain[200..201], &chain[201..399], &chain[399..]] {
         log.offer(offers).await.unwrap();
