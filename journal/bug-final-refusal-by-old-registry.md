@@ -15,3 +15,4 @@ submission is open here, or if a quorum has just shown that nobody is ahead. Oth
 
 **Test.** `old_heartbeats_do_not_lead_to_a_final_refusal_by_an_old_registry` and
 `a_validator_that_is_behind_gives_no_final_refusal_by_its_old_registry`, in `crates/protocol/tests/eras/histories.rs`.
+On real processes: `a_validator_that_slept_through_a_change_of_key_does_not_refuse_the_new_key_for_good`, in `crates/tidemark/tests/disks/returns.rs`.

@@ -14,3 +14,4 @@ proof if one lists it.
 **Cost.** Until then it refuses such a submission as `recovering`, and the client asks another validator.
 
 **Test.** `a_submission_that_is_sent_again_after_a_rescue_is_listed_once`, in `crates/protocol/tests/eras/aftermath.rs`.
+On real processes: `a_submission_that_is_sent_again_after_a_quick_rescue_is_listed_once`, in `crates/tidemark/tests/disks/returns.rs`.

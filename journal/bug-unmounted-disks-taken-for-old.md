@@ -13,3 +13,4 @@ behind what its peers remembered.
 **Cost.** A new disk must reach a whole quorum of the others.
 
 **Test.** `disks_that_were_not_mounted_at_one_start_are_not_taken_for_old_ones`, in `crates/protocol/tests/eras/histories.rs`.
+On real processes: `two_validators_that_once_started_without_their_disks_go_on_when_they_get_them_back`, in `crates/tidemark/tests/disks/returns.rs`.

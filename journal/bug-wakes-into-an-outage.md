@@ -14,3 +14,4 @@ two round trips.
 
 **Test.** `heartbeats_that_waited_out_our_own_pause_do_not_keep_their_silent_senders_reachable`, in
 `crates/protocol/src/peers/mod.rs`.
+On real processes: `a_validator_that_wakes_into_an_outage_refuses_submissions`, in `crates/tidemark/tests/disks/returns.rs`.
