@@ -1,18 +1,18 @@
-# A newcomer that nobody can call is put in office
+# A newcomer whose address was wrong could not be reached, and two such stopped the mesh
 
-**Status:** open.  **Found by:** a tester on real processes.
+**Status:** fixed.  **Found by:** a tester on real processes.
 
 **How it showed.** Two newcomers joined four validators, with wrong ports in `amend draft --address`. Every command
-succeeded, and then all six stayed `starting`. Nothing was lost.
+succeeded, and then all six stayed `starting`. Nothing was lost. A validator that moved without an amendment was cut off likewise.
 
-**Cause.** A newcomer follows the chain over HTTP, so its peer port is first used after the handover. And of each pair, only
-the validator with the lower number calls the other.
+**Cause.** Of each pair, only the validator with the lower number called the other.
 
-**What was tried.** No fix has been built. A test call from `amend sign` or `amend submit` would come from another machine or
-port than the validators' own, and so would be wrong both ways behind a firewall that admits only validators. The validators
-themselves should make that call, or both ends of a link should dial.
+**Fix.** While a link is not live, the other one *knocks*: it calls from its own port, at the address that it has for its peer, and
+proves its key. The peer calls back to where the knock came from, and warns its operator. If both ends simply dialled, they could
+choose different connections. A link now needs only one of its two addresses to be right. [If both are wrong](bug-both-addresses-wrong.md), it stays down.
 
-**Cost.** Until the others add the right address under `[peers]` and restart, the newcomer counts among the faulty.
+**Cost.** About one handshake a second on each link that is down. With a wrong address, a link takes up to five seconds to come back, and not one.
+To cut a link by `[peers]`, change the line at both ends.
 
-**Test.** `a_newcomer_whose_address_is_wrong_is_refused_or_found`, in `crates/tidemark/tests/operators/mistakes.rs`, is
-expected to fail.
+**Test.** `a_newcomer_whose_address_is_wrong_is_refused_or_found`, in `crates/tidemark/tests/operators/mistakes.rs`, and
+`a_peer_that_moves_without_telling_anyone_is_found`, in `crates/node/src/peers/tests.rs`.

@@ -1,12 +1,18 @@
 //! Calls a peer until it answers. Of each pair of validators, the one with the lower number makes
 //! the call.
+//!
+//! The other may not be at the address that the caller has. So while it has no live connection it
+//! *knocks*: it makes a call that only proves its key, and the caller calls back to where that came
+//! from. Only one side ever chooses a connection, so the two cannot choose different ones.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tidemark_types::ValidatorId;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{debug, warn};
 
@@ -20,6 +26,15 @@ const BRIEF: Duration = Duration::from_millis(500);
 /// How many calls may be turned away before we log a warning. Around a handover, validators take
 /// and leave their seats a moment apart, so a few refusals are normal.
 const TOLERATED: usize = 8;
+/// How long the usual calls are given before each knock, and again before it is answered. So where
+/// the address is right, they win.
+pub const HEAD_START: Duration = BRIEF.saturating_add(RETRY);
+/// The timeout of a knock, and of the call that answers it. QUIC soon backs off, so a new call finds
+/// a healed path sooner than a long one would.
+const KNOCKING: Duration = Duration::from_secs(2);
+
+/// The address from which a peer last knocked.
+pub type Knocks = watch::Sender<Option<SocketAddr>>;
 
 pub struct Dialer {
     pub port: Arc<Port>,
@@ -30,6 +45,9 @@ pub struct Dialer {
     pub peer: ValidatorId,
     /// Whether the operator has been told that something else answers at this address.
     pub warned: AtomicBool,
+    pub knocks: Knocks,
+    /// Whether the operator has been told that the peer is somewhere else.
+    pub was_found_elsewhere: AtomicBool,
 }
 
 impl Dialer {
@@ -42,6 +60,7 @@ impl Dialer {
             let connection = tokio::select! {
                 connection = self.persist(HANDSHAKE) => connection,
                 connection = async { sleep(RETRY).await; self.persist(BRIEF).await } => connection,
+                connection = self.call_back() => connection,
             };
             // Only the winner opens its streams, and the other side adopts a connection only then.
             if let Ok(Ok(session)) = timeout(HANDSHAKE, Session::open(connection)).await {
@@ -56,6 +75,30 @@ impl Dialer {
     pub async fn dial_once(&self) -> Option<Session> {
         let call = async { Session::open(self.call(0, BRIEF).await?).await };
         timeout(BRIEF, call).await.ok()?.ok()
+    }
+
+    /// Shows the peer where we are. It hangs up once it has seen our key.
+    pub async fn knock(&self, attempt: usize) {
+        if let Ok(connection) = self.call(attempt, KNOCKING).await {
+            let _ = timeout(KNOCKING, connection.closed()).await;
+        }
+    }
+
+    /// Answers the knocks that come from now on, until a call succeeds.
+    async fn call_back(&self) -> Leashed {
+        let (mut knocks, peer) = (self.knocks.subscribe(), self.peer);
+        loop {
+            knocks.changed().await.expect("we hold the sender");
+            sleep(HEAD_START).await;
+            let address = knocks.borrow_and_update().expect("it has knocked");
+            if let Ok(Ok(connection)) = timeout(KNOCKING, self.port.call(address, peer)).await {
+                if !self.was_found_elsewhere.swap(true, Ordering::Relaxed) {
+                    let given = self.addresses.join(" or ");
+                    warn!(%peer, given, %address, "a peer answered only where it had called from: check the address that was given for it");
+                }
+                return connection;
+            }
+        }
     }
 
     async fn persist(&self, patience: Duration) -> Leashed {

@@ -7,6 +7,7 @@
 //! connection has measured the outage as a round trip, and may wait as long again before it
 //! retransmits.
 
+use std::convert::Infallible;
 use std::future::pending;
 use std::io;
 use std::sync::Arc;
@@ -15,10 +16,10 @@ use bytes::Bytes;
 use quinn::Connection;
 use tidemark_types::ValidatorId;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until};
 use tracing::debug;
 
-use super::dial::Dialer;
+use super::dial::{Dialer, HEAD_START};
 use super::health::{BEAT, Gauges, Health};
 use super::pipe::{Pipe, PipeError};
 use super::quic::Session;
@@ -41,10 +42,10 @@ pub struct Link {
 }
 
 /// Where a link's connections come from. Of two validators, the one with the lower number calls the
-/// other.
+/// other, which only knocks.
 pub enum ConnectionSource {
     Dial(Dialer),
-    Accept(mpsc::Receiver<Session>),
+    Accept(mpsc::Receiver<Session>, Dialer),
 }
 
 impl Link {
@@ -78,7 +79,7 @@ impl Link {
             };
             // Only the side that is called reports a new address. When we are the caller, it is
             // just another of the peer's DNS records.
-            if matches!(source, ConnectionSource::Accept(_)) {
+            if matches!(source, ConnectionSource::Accept(..)) {
                 duplicate::close_replaced(&connection, &session.connection);
             }
         }
@@ -92,9 +93,9 @@ impl Link {
     async fn next(&self, source: &mut ConnectionSource) -> Session {
         let dialer = match source {
             ConnectionSource::Dial(dialer) => dialer,
-            ConnectionSource::Accept(calls) => match calls.recv().await {
-                Some(session) => return session,
-                None => pending().await,
+            ConnectionSource::Accept(calls, dialer) => tokio::select! {
+                Some(session) = calls.recv() => return session,
+                never = self.knock(dialer) => match never {},
             },
         };
         let mut state = self.state.subscribe();
@@ -106,6 +107,19 @@ impl Link {
             }
             if let Some(session) = dialer.dial_once().await {
                 return session;
+            }
+        }
+    }
+
+    /// Knocks whenever the link is not live, and the peer does not soon call by itself.
+    async fn knock(&self, dialer: &Dialer) -> Infallible {
+        let (mut state, mut attempt) = (self.state.subscribe(), 0);
+        loop {
+            let _ = state.wait_for(|&state| state != LinkState::Live).await;
+            sleep(HEAD_START).await;
+            if *state.borrow() != LinkState::Live {
+                dialer.knock(attempt).await;
+                attempt += 1;
             }
         }
     }

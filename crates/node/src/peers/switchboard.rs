@@ -10,12 +10,11 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use quinn::{Connection, Endpoint};
 use tidemark_types::{Genesis, PublicKey, SecretKey, ValidatorId};
-use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::introductions::{Host, Introductions};
-use super::listen::{Callers, listen};
-use super::quic::{self, Port, Session};
+use super::listen::{Caller, Callers, listen};
+use super::quic::{self, Port};
 use super::tls::Tls;
 use super::{Deliver, PeerLinks};
 use crate::metrics::Metrics;
@@ -93,7 +92,7 @@ impl Switchboard {
     }
 
     /// Finds the link that should take over a call that has just been answered.
-    pub(super) fn link_for(&self, call: &Connection) -> Option<mpsc::Sender<Session>> {
+    pub(super) fn link_for(&self, call: &Connection) -> Option<Caller> {
         let (eras, protocol) = (self.eras.read(), quic::protocol_of(call)?);
         let lines = eras.values().find(|it| it.port.protocol() == protocol)?;
         lines.callers.get(&lines.port.other_side(call)?).cloned()

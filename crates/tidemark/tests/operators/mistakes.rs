@@ -130,9 +130,7 @@ fn a_founder_that_moves_by_an_amendment_is_found_although_the_peers_list_its_old
     });
 }
 
-// Open bug: journal/bug-unreachable-newcomer.md
 #[test]
-#[should_panic(expected = "a newcomer that nobody can call was put in office")]
 fn a_newcomer_whose_address_is_wrong_is_refused_or_found() {
     let network = Network::founded();
     share_the_directory(&network);
