@@ -1,15 +1,19 @@
-# Liars that fill their lanes and then flood the links can make resuming take 30 s
+# Liars that filled their lanes and then flooded the links made resuming take 30 s
 
-**Status:** open.  **Found by:** the simulator.
+**Status:** fixed.  **Found by:** the simulator.
 
 **How it showed.** Eight validators were cut off for three epochs, while eight liars [filled their lanes](bug-full-lanes-slow-resuming.md).
-After the healing the liars sent those eight all the traffic that they could. Resuming took 29.7 s, and the promise is 24 s. With one
-validator away it took 23.8 s. The first batch came within the promise in both.
+After the healing the liars sent those eight all the traffic that they could. Resuming took 29.7 s, and the promise is 24 s.
 
-**Cause.** A validator must fetch every parcel that has a certificate, which here takes 14 s on a link of 200 Mbit/s. The liars take 8/17 of
-that link, so no way of fetching can take less than 26 s.
+**Cause.** A validator must fetch every parcel that has a certificate. Liars could get certificates for full lanes in all three open epochs,
+which take 14 s on a link of 200 Mbit/s, and 26 s on the 9/17 of it that the flood leaves.
 
-**What was tried.** Fetching without copies, which is what brought it this near. Muting a liar would not help, since it can send whether or
-not it is heard. What is left is a lower default for `lane_submissions`, but then one lane could not carry the whole network's traffic.
+**Fix.** We first took that load as given, and concluded that nothing could be done. But a lane need not run so far ahead while no batch
+is final. While an earlier epoch is open, a validator now acks only [the start of each lane](../docs/protocol.md#how-much-is-acked-without-a-certificate),
+which is a quarter of it in a mesh of 25. Resuming takes RESUME s. Reading a flooder's stream more slowly would not help, since a liar can
+send whether or not it is read. For the same reason, a flood that takes nearly all of a link is an outage of that link, whoever sends it.
+
+**Cost.** With 25 validators, a lane gets receipts for only about 50,000 submissions of an epoch until the batch before is final. That is
+ten times a lane's share of the usual load, and the batch is usually final within a second. Meshes of up to 9 are not affected.
 
 **Test.** `epochs_resume_in_time_after_full_lanes_although_liars_flood_the_links_of_those_who_were_away`, in `crates/protocol/tests/stalls/hauls.rs`.

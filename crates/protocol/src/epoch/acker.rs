@@ -6,6 +6,8 @@
 //! To keep that promise, we ack only one branch of each lane. We do not seal our digest until every
 //! parcel that we acked is known to be valid or forged. After sealing, we ack only what the digest
 //! lists.
+//!
+//! While an earlier epoch is open, we ack only the [start](head_start) of each lane.
 
 use std::sync::Arc;
 
@@ -20,6 +22,9 @@ use crate::message::Message;
 pub(super) struct Acker {
     epoch: Epoch,
     stage: AckStage,
+    /// Whether every earlier agreement is final here.
+    pub is_first: bool,
+    head_start: u32,
     /// Indexed by lane.
     given: Vec<AckedHeights>,
 }
@@ -44,6 +49,8 @@ impl Acker {
         Self {
             epoch,
             stage: AckStage::Open,
+            is_first: false,
+            head_start: head_start(cx),
             given: vec![AckedHeights::default(); cx.committee().size()],
         }
     }
@@ -105,6 +112,11 @@ impl Acker {
         })
     }
 
+    /// Whether a lane is longer than we ack while an earlier epoch is open.
+    pub fn is_past_head_start(&self, lane: &Lane) -> bool {
+        lane.height_within(self.head_start) < lane.next_height()
+    }
+
     /// Whether the digest is due, or sealed.
     pub fn is_sealing(&self) -> bool {
         !matches!(self.stage, AckStage::Open)
@@ -124,10 +136,14 @@ impl Acker {
 
     /// How far a lane may be acked now.
     fn limit(&self, owner: ValidatorId, lane: &Lane) -> AckedHeights {
-        let valid = lane.valid_height();
+        let end = match self.is_first {
+            true => lane.next_height(),
+            false => lane.height_within(self.head_start),
+        };
+        let valid = lane.valid_height().min(end);
         match &self.stage {
             AckStage::Open => AckedHeights {
-                any: Height(lane.undecided().end).max(valid),
+                any: Height(lane.undecided().end).max(valid).min(end),
                 valid,
             },
             AckStage::Sealing => AckedHeights { any: valid, valid },
@@ -140,4 +156,16 @@ impl Acker {
             }
         }
     }
+}
+
+/// How many of a lane's submissions we ack while an earlier epoch is still open.
+///
+/// A validator that was cut off must fetch whatever has a certificate, and liars could fill their lanes
+/// in every open epoch meanwhile. This leaves the f liars two full lanes between them in each epoch but
+/// the first. An honest lane of 25 may still carry ten times its share of the usual load.
+fn head_start(cx: &Context) -> u32 {
+    /// Lanes that are shorter than the default are quick to fetch in any case.
+    const USUAL_LANE: u32 = 200_000;
+    let lane = cx.limits().lane_submissions.max(USUAL_LANE);
+    lane.saturating_mul(2) / cx.committee().faults() as u32
 }

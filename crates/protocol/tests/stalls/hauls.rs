@@ -2,6 +2,7 @@
 
 use tidemark_types::{Hash, ValidatorSet};
 
+use crate::liars::Liars;
 use crate::mesh::{EPOCH_MS, Mesh, OPEN};
 
 /// The default `lane_submissions`.
@@ -21,9 +22,7 @@ fn with_forks(mesh: &mut Mesh, away: usize, length: u32) -> ValidatorSet {
     }
     mesh.liars.replays = mesh.sign(Hash([2; 32]));
     for epoch in OPEN {
-        mesh.liars.fill(epoch, mesh.honest() - away, length);
-        mesh.run_until(EPOCH_MS, |it| it.liars.have_filled())
-            .unwrap();
+        mesh.fill_lanes(epoch, mesh.honest() - away, length);
     }
     mesh.run_for(began_ms + 3 * EPOCH_MS - mesh.now_ms);
     (mesh.interleaves, mesh.liars.claim_to_hold) = (true, true);
@@ -85,10 +84,8 @@ fn epochs_resume_in_time_after_forks_of_one_lead_although_liars_list_them_and_su
     mesh.assert_resumes();
 }
 
-/// The nine honest holders get only 9/17 of each link, on which the lanes take 26 s.
-// Open bug: journal/bug-flooded-links-slow-resuming.md
+/// The nine honest holders get only 9/17 of each link, on which three epochs of full lanes take 26 s.
 #[test]
-#[should_panic(expected = "after the healing")]
 fn epochs_resume_in_time_after_full_lanes_although_liars_flood_the_links_of_those_who_were_away() {
     let mut mesh = Mesh::sound(25);
     mesh.liars.flood = with_forks(&mut mesh, 8, FULL);
@@ -102,4 +99,26 @@ fn epochs_resume_in_time_after_full_lanes_although_liars_flood_the_links_of_thos
         all_ms <= 2 * EPOCH_MS,
         "after the healing, it took {all_ms} ms"
     );
+}
+
+#[test]
+fn small_meshes_resume_in_time_after_full_lanes_whatever_the_liars_do_to_the_hauls() {
+    let tricks: [fn(&mut Liars, ValidatorSet); 5] = [
+        |liars, away| liars.starved = away,
+        |liars, away| (liars.starved, liars.trickle_ms) = (away, Some(190)),
+        |liars, away| liars.flood = away,
+        |liars, _| liars.repeat_the_start = true,
+        |liars, _| liars.mislead = true,
+    ];
+    for (size, trick) in [4, 7]
+        .into_iter()
+        .flat_map(|size| tricks.map(|it| (size, it)))
+    {
+        let mut mesh = Mesh::sound(size);
+        let faults = mesh.liars.members().len();
+        let away = with_forks(&mut mesh, faults, FULL);
+        trick(&mut mesh.liars, away);
+        mesh.work_takes_time = true;
+        mesh.assert_resumes();
+    }
 }
