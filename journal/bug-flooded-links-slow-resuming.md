@@ -10,7 +10,7 @@ which take 14 s on a link of 200 Mbit/s, and 26 s on the 9/17 of it that the flo
 
 **Fix.** We first took that load as given, and concluded that nothing could be done. But a lane need not run so far ahead while no batch
 is final. While an earlier epoch is open, a validator now acks only [the start of each lane](../docs/protocol.md#how-much-is-acked-without-a-certificate),
-which is a quarter of it in a mesh of 25. Resuming takes RESUME s. Reading a flooder's stream more slowly would not help, since a liar can
+which is a quarter of it in a mesh of 25. Resuming takes 17.4 s. Reading a flooder's stream more slowly would not help, since a liar can
 send whether or not it is read. For the same reason, a flood that takes nearly all of a link is an outage of that link, whoever sends it.
 
 **Cost.** With 25 validators, a lane gets receipts for only about 50,000 submissions of an epoch until the batch before is final. That is

@@ -13,8 +13,8 @@ led to the tip that was wanted.
 else as its holder's own chain. A holder must finish one fork of a lane before it may leave another unfinished. The two runs now hold
 94 MB and 108 MB. Dropping every answer that misses its tip was tried too, but a long fork comes in several answers.
 
-**Cost.** One new message, and up to a heartbeat in an epoch that has a fork. What each holder has supplied is not written down, so each
-restart while the epoch is open lets the liars add as much again.
+**Cost.** One new message, and up to a heartbeat in an epoch that has a fork. [A restart](bug-restarts-add-forks.md) does not
+let the liars add as much again.
 
 **Test.** `liars_forks_cannot_fill_the_memory_of_a_validator_that_is_cut_off` and
 `forks_that_nobody_asked_for_cannot_fill_the_memory_of_a_validator_that_is_cut_off`, in `crates/protocol/tests/stalls/forks.rs`.

@@ -124,10 +124,12 @@ impl<K: Ord> Fetcher<K> {
 
     /// Notes that a holder is being asked for the rest of its answer. This does not extend its
     /// timeout.
-    pub fn follow_up(&mut self, key: &K, holder: ValidatorId) {
-        if let Some(want) = self.wants.get_mut(key) {
-            want.awaited.insert(holder);
-        }
+    pub fn follow_up(&mut self, key: &K, holder: ValidatorId)
+    where
+        K: Copy,
+    {
+        // The fetch may have begun before a restart.
+        self.wants.entry(*key).or_default().awaited.insert(holder);
     }
 
     /// Starts a fetch afresh after part of the thing has come, so that another holder is asked for

@@ -80,6 +80,6 @@ pub use old_batch::OldBatch;
 pub use position::{Archived, Position, RestartState, SignedPosition};
 pub use proposal::Proposal;
 pub use query::{HistorySetup, Query, Server};
-pub use record::Record;
+pub use record::{ForkNote, Record};
 pub use seats::{MakeSeat, ProcessSetup, ProcessStatus, SeatObstacle, Seats, ShellInput, VERSION};
 pub use validator::{Setup, Validator};

@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidemark_types::{Epoch, Evidence, Parcel, SignedAmendment, ValidatorId};
+use tidemark_types::{Epoch, Evidence, Hash, Parcel, SignedAmendment, ValidatorId};
 
 use crate::subset::Note;
-use crate::{RestartState, SignedDigest, SignedPosition};
+use crate::{RestartState, SignedDigest, SignedPosition, Tip};
 
 /// One entry in the write-ahead log.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -32,6 +32,31 @@ pub enum Record {
     Amendment(Arc<SignedAmendment>),
     /// Wraps a record that was written by the seat in this era. Records of era 0 are not wrapped.
     InEra(u64, Box<Record>),
+    /// Something that limits how many forks peers can have us store in an epoch.
+    ForkNote(Epoch, Box<ForkNote>),
+}
+
+/// A peer may say each of these things once in an epoch, and we then fetch forks on its word. They are
+/// written down once a fork has been stored, or each restart would give liars another turn.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum ForkNote {
+    /// The first digest that its owner sent us.
+    Digest(Arc<SignedDigest>),
+    /// A validator, an owner, and that owner's digest for which the validator vouches.
+    Vouch(ValidatorId, ValidatorId, Hash),
+    /// A validator, and what it says that its disk kept through a rescue.
+    Kept(ValidatorId, Vec<Option<Tip>>),
+    /// A holder has supplied a fork.
+    Supplied {
+        /// The holder.
+        holder: ValidatorId,
+        /// The lane.
+        lane: ValidatorId,
+        /// The tip that we asked for, if any.
+        tip: Option<Tip>,
+        /// The fork's last parcel so far.
+        end: Hash,
+    },
 }
 
 impl Record {
@@ -81,7 +106,7 @@ impl Record {
         match self {
             Self::Parcel(parcel) => Some(parcel.header().epoch),
             Self::Digest(signed) => Some(signed.digest.epoch),
-            Self::Note(epoch, _) => Some(*epoch),
+            Self::Note(epoch, _) | Self::ForkNote(epoch, _) => Some(*epoch),
             Self::InEra(_, record) => record.epoch(),
             Self::Evidence(_)
             | Self::Witnessed(..)

@@ -39,9 +39,11 @@ impl Survivors {
             .is_some()
     }
 
-    pub fn on_kept(&mut self, cx: &Context, from: ValidatorId, mut tips: Vec<Option<Tip>>) {
-        tips.truncate(cx.committee().size());
-        self.kept.entry(from).or_insert(tips);
+    /// Only a validator's first report counts. Returns whether this is that.
+    pub fn on_kept(&mut self, from: ValidatorId, tips: &[Option<Tip>]) -> bool {
+        let is_first = !self.kept.contains_key(&from);
+        self.kept.entry(from).or_insert_with(|| tips.to_vec());
+        is_first
     }
 
     /// Each reported tip, with its holder and its lane.
