@@ -38,6 +38,7 @@ mod queries;
 mod report;
 mod rescue;
 mod run;
+mod salvage;
 mod survivors;
 mod upkeep;
 

@@ -81,5 +81,6 @@ pub use position::{Archived, Position, RestartState, SignedPosition};
 pub use proposal::Proposal;
 pub use query::{HistorySetup, Query, Server};
 pub use record::{ForkNote, Record};
+pub use reduce::Remains;
 pub use seats::{MakeSeat, ProcessSetup, ProcessStatus, SeatObstacle, Seats, ShellInput, VERSION};
 pub use validator::{Setup, Validator};

@@ -4,10 +4,11 @@
 //! A hash wins if more than half of the project's submitters claim it. A claim for an earlier epoch
 //! is listed as late, unless a batch has listed it already, and changes no result.
 
-use tidemark_types::{Entries, EntriesBuilder, Entry, Listing, ProjectResult, Totals};
+use tidemark_types::{
+    Claim, Entries, EntriesBuilder, Entry, Epoch, Listing, ProjectResult, Totals,
+};
 
 use super::sorted::{ClaimGroup, SortedClaims};
-use crate::ledger::Ledger;
 
 /// What a batch holds besides its header.
 #[derive(Default)]
@@ -17,9 +18,13 @@ pub(super) struct Contents {
     pub totals: Totals,
 }
 
-/// The contents of the batch that comes after those in the ledger. No parcel carries a claim for a
-/// later epoch than its own, so each claim is either on time or late.
-pub(super) fn count(claims: &SortedClaims, ledger: &Ledger) -> Contents {
+/// The contents of an epoch's batch. `is_listed` says whether an earlier batch lists a claim. No parcel
+/// carries a claim for a later epoch than its own, so each claim is either on time or late.
+pub(super) fn count(
+    claims: &SortedClaims,
+    epoch: Epoch,
+    is_listed: impl Fn(&Claim) -> bool,
+) -> Contents {
     let mut entries = EntriesBuilder::with_capacity(claims.len());
     let (mut results, mut totals) = (Vec::new(), Totals::default());
     let mut list = |entry: Entry| {
@@ -28,15 +33,14 @@ pub(super) fn count(claims: &SortedClaims, ledger: &Ledger) -> Contents {
         entries.push(entry);
     };
     for group in claims.groups() {
-        if group.subject.epoch < ledger.next_epoch() {
+        if group.subject.epoch < epoch {
             let late = group.votes.iter().map(|&vote| group.claim(vote));
-            late.filter(|claim| !ledger.has_listed(claim))
-                .for_each(|claim| {
-                    list(Entry {
-                        claim,
-                        listing: Listing::Late,
-                    })
-                });
+            late.filter(|claim| !is_listed(claim)).for_each(|claim| {
+                list(Entry {
+                    claim,
+                    listing: Listing::Late,
+                })
+            });
         } else {
             results.push(tally(group, &mut list));
         }

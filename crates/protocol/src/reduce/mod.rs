@@ -11,6 +11,7 @@
 
 mod count;
 mod presort;
+mod salvage;
 mod sorted;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ use tidemark_types::{
 
 use self::count::{Contents, count};
 pub(crate) use self::presort::{Merge, Presorter};
+pub use self::salvage::Remains;
 pub(crate) use self::sorted::SortedClaims;
 use crate::SignedDigest;
 use crate::check::Authentic;
@@ -49,7 +51,9 @@ impl Reduction {
     /// Computes the batch. It also says whether the parcels show a fork: two different parcels for
     /// the same height of one lane.
     pub fn run(self, genesis: &Genesis) -> (Batch, bool) {
-        let contents = count(&self.presorted.exactly(&self.parcels), &self.ledger);
+        let (epoch, previous) = (self.ledger.next_epoch(), self.ledger.previous());
+        let claims = self.presorted.exactly(&self.parcels);
+        let contents = count(&claims, epoch, |claim| self.ledger.has_listed(claim));
         let forks = self.forks();
         let owners = self
             .digests
@@ -57,7 +61,6 @@ impl Reduction {
             .map(|signed| signed.digest.owner)
             .collect();
         let schedule = self.schedule(genesis, &forks);
-        let (epoch, previous) = (self.ledger.next_epoch(), self.ledger.previous());
         let handover = self.handover(&schedule);
         let mut batch = assemble(epoch, previous, contents, owners, schedule);
         batch.header.handover = handover;

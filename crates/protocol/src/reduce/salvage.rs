@@ -1,0 +1,115 @@
+//! Computes a final batch's entries again, from a write-ahead log.
+//!
+//! A batch can reach the anchor log while only a few validators have it as final. If a rescue follows
+//! the loss of their disks, nobody finishes that epoch again, and the log keeps no entries. But those
+//! who had signed the batch still hold the digests and parcels that it was computed from.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidemark_types::{Claim, Epoch, FinalBatch, Genesis, Hash, Paged, SignedHeader, ValidatorId};
+
+use super::count::count;
+use super::sorted::SortedClaims;
+use crate::check::Authentic;
+use crate::subset::Note;
+use crate::{Record, SignedDigest};
+
+/// Liars can sign several digests each, so only this many combinations of them are tried.
+const MOST_COMBINATIONS: usize = 256;
+
+/// What a write-ahead log holds of one epoch.
+#[derive(Default)]
+pub struct Remains {
+    parcels: BTreeMap<Hash, Authentic>,
+    digests: BTreeMap<Hash, Arc<SignedDigest>>,
+    /// The digests of each pick that the validator echoed. The agreed one is nearly always among them.
+    picks: Vec<BTreeMap<ValidatorId, Hash>>,
+}
+
+impl Remains {
+    /// Sorts a write-ahead log's records by epoch.
+    pub fn by_epoch(records: &[Record]) -> BTreeMap<Epoch, Self> {
+        let mut all = BTreeMap::<_, Self>::new();
+        for record in records {
+            let Some(remains) = record.epoch().map(|it| all.entry(it).or_default()) else {
+                continue;
+            };
+            match record.clone().split_era().1 {
+                Record::Parcel(parcel) => {
+                    let parcel = Authentic::own(parcel);
+                    remains.parcels.insert(parcel.hash(), parcel);
+                }
+                Record::Digest(signed) => _ = remains.digests.insert(signed.digest.hash(), signed),
+                Record::Note(_, Note::Echoed(_, pick)) => remains.picks.push(pick.0),
+                _ => {}
+            }
+        }
+        all
+    }
+
+    /// The whole batch that has this header, if these remains are enough to compute it. `archive` gives
+    /// the batches before it. The header commits to the contents, so a wrong guess is never returned.
+    pub fn salvage(
+        &self,
+        genesis: &Genesis,
+        signed: &SignedHeader,
+        archive: impl Fn(Epoch) -> Option<Arc<FinalBatch>>,
+    ) -> Option<FinalBatch> {
+        let header = &signed.header;
+        let earlier = header.schedule.floor.0..header.epoch.0;
+        let earlier = earlier.rev().take(genesis.limits().late_window as usize);
+        let earlier = Vec::from_iter(earlier.map(Epoch).filter_map(archive));
+        let is_listed = |claim: &Claim| earlier.iter().any(|it| it.lists(claim));
+
+        let is_agreed = |pick: &&BTreeMap<_, _>| pick.keys().copied().eq(header.digests.iter());
+        let picks = self.picks.iter().filter(is_agreed);
+        let picks = picks.map(|pick| pick.values().copied().collect());
+        let guesses = picks.chain(self.combinations(header.digests.iter()));
+        // One who stopped before the digests came may still hold exactly the parcels that they list.
+        let everything = BTreeSet::from_iter(self.parcels.keys().copied());
+        let guesses = guesses.map(|it| self.listed_by(&it)).chain([everything]);
+        let mut tried = BTreeSet::new();
+        guesses
+            .filter(|guess| tried.insert(guess.clone()))
+            .find_map(|guess| {
+                let parcels = Vec::from_iter(guess.iter().map(|it| self.parcels[it].clone()));
+                let claims = SortedClaims::default().with(&parcels);
+                let contents = count(&claims, header.epoch, is_listed);
+                let (results, entries) = (Paged::new(contents.results), contents.entries);
+                let is_same = results.commitment() == header.results
+                    && entries.commitment() == header.entries;
+                is_same.then(|| FinalBatch {
+                    signed: Arc::new(signed.clone()),
+                    results,
+                    entries,
+                })
+            })
+    }
+
+    /// The ways to take one digest of each of these owners, of those that have any here.
+    fn combinations(&self, owners: impl Iterator<Item = ValidatorId>) -> Vec<Vec<Hash>> {
+        owners.fold(vec![Vec::new()], |so_far, owner| {
+            let own = self.digests.iter().filter(|it| it.1.digest.owner == owner);
+            let longer =
+                own.flat_map(|(hash, _)| so_far.iter().map(|it| [it, &[*hash][..]].concat()));
+            let longer = Vec::from_iter(longer.take(MOST_COMBINATIONS));
+            if longer.is_empty() { so_far } else { longer }
+        })
+    }
+
+    /// The parcels here that these digests list.
+    fn listed_by(&self, digests: &[Hash]) -> BTreeSet<Hash> {
+        let digests = digests.iter().filter_map(|it| self.digests.get(it));
+        let mut listed = BTreeSet::new();
+        for tip in digests.flat_map(|it| it.digest.tips.iter().flatten()) {
+            let mut next = tip.hash;
+            while let Some(parcel) = self.parcels.get(&next)
+                && listed.insert(next)
+            {
+                next = parcel.header().previous;
+            }
+        }
+        listed
+    }
+}
