@@ -162,6 +162,11 @@ impl Ledger {
             .find(|batch| batch.lists(claim))
     }
 
+    /// Whether one of the batches that we hold lists this claim.
+    pub fn lists(&self, claim: &Claim) -> bool {
+        self.listing(claim).is_some()
+    }
+
     /// Whether the next batch must leave this claim out, because a recent batch lists it. Batches
     /// from before a rescue are ignored, because some validators may lack their entries, and all
     /// validators must give the same answer.
