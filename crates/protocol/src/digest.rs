@@ -24,7 +24,8 @@ pub struct Digest {
     pub owner: ValidatorId,
     /// For each lane, the last parcel that the owner lists. Listing a parcel also lists every
     /// parcel before it. In an epoch that a rescue has reopened, more rows of one tip for each lane
-    /// may follow. They list *rivals*: the other branches of lanes that have forked.
+    /// may follow. They list *rivals*: the other branches of lanes that have forked. One more
+    /// `None` after the last row says that the owner [keeps the old batches](Self::keeps_old_batches).
     pub tips: Vec<Option<Tip>>,
     /// The epoch that the owner's clock showed, which tells the mesh how far to jump after an
     /// outage.
@@ -97,6 +98,18 @@ impl Digest {
         self.tips[place] = Some(tip);
     }
 
+    /// Whether its owner can give its peers the entries of every batch from before the last rescue that
+    /// could list one of this epoch's claims.
+    pub(crate) fn keeps_old_batches(&self, committee: Committee) -> bool {
+        self.tips.len() > committee.size() && !self.tips.len().is_multiple_of(committee.size())
+    }
+
+    /// Says so. No rival may be added afterwards. A field of its own would change the encoding of the
+    /// digests that are in write-ahead logs.
+    pub(crate) fn set_keeps_old_batches(&mut self) {
+        self.tips.push(None);
+    }
+
     /// The height of the first parcel of `lane` that this digest does not list.
     pub(crate) fn height(&self, lane: ValidatorId) -> Height {
         Height(self.tips[lane.index()].map_or(0, |tip| tip.height.0.saturating_add(1)))
@@ -110,7 +123,7 @@ impl SignedDigest {
         let is_reopened =
             genesis.lanes_of(digest.epoch).editions().committee != genesis.editions().committee;
         let most_rivals = usize::from(is_reopened) * Digest::most_rivals(genesis.committee());
-        (size..=size * (1 + most_rivals)).contains(&digest.tips.len())
+        (size..=size * (1 + most_rivals) + 1).contains(&digest.tips.len())
             && digest.tips[size..].iter().flatten().count() <= most_rivals
             && digest.evidence.len() <= size
             && genesis.validator_key(digest.owner).is_some_and(|key| {

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidemark_types::{
-    Batch, Checks, Domain, FinalBatch, Hash, Quorum, Signature, ValidatorId, ValidatorSet,
+    Batch, Checks, Domain, Epoch, FinalBatch, Hash, Quorum, Signature, ValidatorId, ValidatorSet,
 };
 
 use crate::context::Context;
@@ -24,7 +24,7 @@ use crate::ledger::Ledger;
 use crate::peers::Peers;
 use crate::reduce::{self, Reduction};
 use crate::subset::ChosenSubset;
-use crate::{Event, Fault, Horizon, Mark, Message, Stage};
+use crate::{Event, Fault, Horizon, Mark, Message, SignedDigest, Stage};
 
 type Signatures = Arc<[(Hash, Signature)]>;
 
@@ -37,6 +37,8 @@ pub(crate) struct Finality {
     /// The outcomes of the next epoch's agreement for which we have started to compute a batch.
     /// There are at most three: an early guess, and the two that may be signed.
     attempts: Vec<Attempt>,
+    /// A batch from before a rescue, without whose entries we cannot compute the agreed one.
+    pub awaited: Option<Epoch>,
     /// The messages that carried our signatures, and when they were last sent.
     sent: Vec<Signatures>,
     sent_at: u64,
@@ -67,17 +69,21 @@ impl Finality {
                 self.sign(cx, gaps(ledger));
             }
         } else if let Some(outcome) = open.subset.outcome() {
-            let attempt = self.attempt(cx, ledger, open, outcome);
-            if !std::mem::replace(&mut attempt.may_sign, true) {
-                cx.report(Event::Stage(open.epoch, Stage::Agreed));
-                if self.sign_reduced(cx) {
-                    // Our signature may have completed the quorum, so ask for another step to find
-                    // out.
-                    cx.due(cx.now + 1);
+            self.awaited = first_lacking(cx, ledger, open, &outcome);
+            if self.awaited.is_none() {
+                let attempt = self.attempt(cx, ledger, open, outcome);
+                if !std::mem::replace(&mut attempt.may_sign, true) {
+                    cx.report(Event::Stage(open.epoch, Stage::Agreed));
+                    if self.sign_reduced(cx) {
+                        // Our signature may have completed the quorum, so ask for another step to find
+                        // out.
+                        cx.due(cx.now + 1);
+                    }
                 }
             }
         } else if self.attempts.is_empty()
             && let Some(guess) = open.subset.likely_outcome()
+            && first_lacking(cx, ledger, open, &guess).is_none()
         {
             self.attempt(cx, ledger, open, guess);
         }
@@ -247,6 +253,7 @@ impl Finality {
                 .is_some_and(|(hash, _)| self.drafts.contains_key(hash))
         });
         self.attempts.clear();
+        self.awaited = None;
     }
 }
 
@@ -263,14 +270,31 @@ fn gaps(ledger: &Ledger) -> Vec<Batch> {
     .collect()
 }
 
-fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &ChosenSubset) -> Reduction {
+fn digests_of(open: &OpenEpoch, outcome: &ChosenSubset) -> Vec<Arc<SignedDigest>> {
     let digest = |(_, hash): &(_, Hash)| {
         open.digests
             .get(hash)
             .expect("an outcome names only offered digests")
             .clone()
     };
-    let digests: Vec<_> = outcome.digests.iter().map(digest).collect();
+    outcome.digests.iter().map(digest).collect()
+}
+
+/// The first batch from before a rescue that this outcome's reduction reads, and whose entries we lack.
+fn first_lacking(
+    cx: &Context,
+    ledger: &Ledger,
+    open: &OpenEpoch,
+    outcome: &ChosenSubset,
+) -> Option<Epoch> {
+    let lacking = ledger
+        .old_batches_for(open.epoch)
+        .find(|it| !ledger.holds_entries(*it));
+    lacking.filter(|_| reduce::reads_old_batches(&digests_of(open, outcome), cx.committee()))
+}
+
+fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &ChosenSubset) -> Reduction {
+    let digests = digests_of(open, outcome);
     let tips = digests
         .iter()
         .flat_map(|signed| signed.digest.listed(cx.committee()))
@@ -287,7 +311,6 @@ fn reduction(cx: &Context, ledger: &Ledger, open: &OpenEpoch, outcome: &ChosenSu
 
 #[cfg(test)]
 mod tests {
-    use tidemark_types::Epoch;
     use tidemark_types::meter::Operation;
 
     use super::*;

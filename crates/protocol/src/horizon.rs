@@ -22,6 +22,8 @@ pub struct Horizon {
     pub(crate) has_rival: bool,
     /// Whether the process has just started, and is still giving the log time to answer.
     pub(crate) awaits_log: bool,
+    /// The archive holds every batch from this epoch on, with its entries.
+    pub(crate) whole_from: Epoch,
 }
 
 impl Horizon {

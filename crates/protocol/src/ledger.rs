@@ -19,9 +19,9 @@ pub(crate) struct Ledger {
     previous: Hash,
     schedule: Schedule,
     /// The first epoch after the last rescue, or 0. The entries of earlier batches may be lost, so
-    /// no later batch depends on them.
+    /// a later batch depends on them only if f + 1 of its digests say that their owners keep them.
     rescued_at: Epoch,
-    /// The last batches before that rescue, if they were fetched after it. Only the desk reads them.
+    /// The last batches before that rescue, if they were fetched after it.
     backfilled: BTreeMap<Epoch, Arc<FinalBatch>>,
 }
 
@@ -79,16 +79,28 @@ impl Ledger {
     }
 
     pub fn backfill(&mut self, batch: Arc<FinalBatch>) {
-        if self.is_just_before_rescue(batch.epoch()) {
+        if self.is_just_before_rescue(batch.epoch()) && !self.holds_entries(batch.epoch()) {
             self.backfilled.insert(batch.epoch(), batch);
         }
     }
 
-    /// Whether we hold every batch before the last rescue that could list this claim. No later batch
-    /// drops the claim for being in those, so it must not be packed until we have looked.
+    /// The batches from before the last rescue that could list a claim of this epoch's parcels.
+    pub fn old_batches_for(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> + Clone + use<> {
+        (epoch.minus(self.keep as u32).0..self.rescued_at.0).map(Epoch)
+    }
+
+    pub fn holds(&self, epoch: Epoch) -> bool {
+        self.held().any(|it| it.epoch() == epoch)
+    }
+
+    pub fn holds_entries(&self, epoch: Epoch) -> bool {
+        self.held().any(|it| it.epoch() == epoch && !it.is_hollow())
+    }
+
+    /// Whether we hold every batch before the last rescue that could list this claim. A later batch
+    /// may not drop the claim for being in those, so it must not be packed until we have looked.
     pub fn can_look_up(&self, claim: &Claim) -> bool {
-        let is_held = |epoch| self.held().any(|it| it.epoch().0 == epoch);
-        (claim.epoch.0..self.rescued_at.0).all(is_held)
+        (claim.epoch.0..self.rescued_at.0).all(|epoch| self.holds(Epoch(epoch)))
     }
 
     fn held(&self) -> impl DoubleEndedIterator<Item = &Arc<FinalBatch>> {
@@ -167,10 +179,8 @@ impl Ledger {
         self.listing(claim).is_some()
     }
 
-    /// Whether the next batch must leave this claim out, because a recent batch lists it. Batches
-    /// from before a rescue are ignored, because some validators may lack their entries, and all
-    /// validators must give the same answer.
-    pub fn has_listed(&self, claim: &Claim) -> bool {
+    /// Whether a recent batch since the last rescue lists this claim.
+    pub fn lists_since_rescue(&self, claim: &Claim) -> bool {
         self.listing(claim)
             .is_some_and(|batch| batch.epoch() >= self.rescued_at)
     }

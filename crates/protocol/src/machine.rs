@@ -35,6 +35,12 @@ pub trait Machine: Send {
     /// Whether a parcel of an open epoch carries this claim.
     fn holds(&self, claim: &Claim) -> bool;
 
+    /// A batch from just before the last rescue, which the process should fetch ahead of older ones, even
+    /// if the archive has it without its entries.
+    fn needed_batch(&self) -> Option<Epoch> {
+        None
+    }
+
     /// The newest evidence against each validator that has forked.
     fn evidence(&self) -> Vec<Evidence>;
 }
@@ -54,6 +60,10 @@ impl Machine for Box<dyn Machine> {
 
     fn holds(&self, claim: &Claim) -> bool {
         (**self).holds(claim)
+    }
+
+    fn needed_batch(&self) -> Option<Epoch> {
+        (**self).needed_batch()
     }
 
     fn evidence(&self) -> Vec<Evidence> {

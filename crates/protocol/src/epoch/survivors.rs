@@ -67,10 +67,17 @@ impl Survivors {
         missing
     }
 
-    /// Whether we hold all that every validator has kept, or have waited long enough for it.
-    pub fn has_gathered(&mut self, cx: &mut Context, lanes: &Lanes) -> bool {
+    /// Whether we hold all that every validator has kept, and the batches that may list it already, or
+    /// have waited long enough for them.
+    pub fn has_gathered(
+        &mut self,
+        cx: &mut Context,
+        lanes: &Lanes,
+        keeps_old_batches: bool,
+    ) -> bool {
         let since = *self.since.get_or_insert(cx.now);
-        self.kept.len() == cx.committee().size()
+        keeps_old_batches
+            && self.kept.len() == cx.committee().size()
             && self.tips().all(|(_, lane, tip)| lanes[lane].holds(tip))
             || cx.due(since + cx.epoch_ms().max(2 * cx.tuning.silence_ms))
     }

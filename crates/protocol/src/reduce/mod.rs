@@ -20,8 +20,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_types::{
-    Bar, Batch, BatchHeader, Change, Council, Epoch, Evidence, Genesis, Hash, Paged, Schedule,
-    Terms, ValidatorSet,
+    Bar, Batch, BatchHeader, Change, Committee, Council, Epoch, Evidence, Genesis, Hash, Paged,
+    Schedule, Terms, ValidatorSet,
 };
 
 use self::count::{Contents, count};
@@ -53,7 +53,12 @@ impl Reduction {
     pub fn run(self, genesis: &Genesis) -> (Batch, bool) {
         let (epoch, previous) = (self.ledger.next_epoch(), self.ledger.previous());
         let claims = self.presorted.exactly(&self.parcels);
-        let contents = count(&claims, epoch, |claim| self.ledger.has_listed(claim));
+        let is_listed = if reads_old_batches(&self.digests, genesis.committee()) {
+            Ledger::lists
+        } else {
+            Ledger::lists_since_rescue
+        };
+        let contents = count(&claims, epoch, |claim| is_listed(&self.ledger, claim));
         let forks = self.forks();
         let owners = self
             .digests
@@ -170,6 +175,16 @@ impl Reduction {
                 .collect(),
         }
     }
+}
+
+/// Whether the batch of these digests leaves out what the batches from before the last rescue list.
+/// Their entries may be lost, and all validators must compute the same batch. So it does only if an
+/// honest validator has said that it keeps them, from which the others can then fetch them.
+pub(crate) fn reads_old_batches(digests: &[Arc<SignedDigest>], committee: Committee) -> bool {
+    let keepers = digests
+        .iter()
+        .filter(|it| it.digest.keeps_old_batches(committee));
+    keepers.count() > committee.faults()
 }
 
 /// The empty batch for a *gap*: an epoch that was skipped, and never opened. No honest validator

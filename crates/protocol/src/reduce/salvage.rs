@@ -57,10 +57,11 @@ impl Remains {
         archive: impl Fn(Epoch) -> Option<Arc<FinalBatch>>,
     ) -> Option<FinalBatch> {
         let header = &signed.header;
-        let earlier = header.schedule.floor.0..header.epoch.0;
-        let earlier = earlier.rev().take(genesis.limits().late_window as usize);
+        let earlier = header.epoch.minus(genesis.limits().late_window).0..header.epoch.0;
         let earlier = Vec::from_iter(earlier.map(Epoch).filter_map(archive));
-        let is_listed = |claim: &Claim| earlier.iter().any(|it| it.lists(claim));
+        // Just after an earlier rescue, the batches below the floor may have been ignored.
+        let ignored = earlier.partition_point(|it| it.epoch() < header.schedule.floor);
+        let firsts = BTreeSet::from([0, ignored]);
 
         let is_agreed = |pick: &&BTreeMap<_, _>| pick.keys().copied().eq(header.digests.iter());
         let picks = self.picks.iter().filter(is_agreed);
@@ -72,7 +73,9 @@ impl Remains {
         let mut tried = BTreeSet::new();
         guesses
             .filter(|guess| tried.insert(guess.clone()))
-            .find_map(|guess| {
+            .flat_map(|guess| firsts.iter().map(move |first| (guess.clone(), *first)))
+            .find_map(|(guess, first)| {
+                let is_listed = |claim: &Claim| earlier[first..].iter().any(|it| it.lists(claim));
                 let parcels = Vec::from_iter(guess.iter().map(|it| self.parcels[it].clone()));
                 let claims = SortedClaims::default().with(&parcels);
                 let contents = count(&claims, header.epoch, is_listed);

@@ -223,7 +223,7 @@ fn plain_count(ledger: &Ledger, parcels: &[Authentic]) -> (Vec<Entry>, Vec<Proje
     };
     let entries: Vec<_> = claims
         .iter()
-        .filter(|c| !ledger.has_listed(c))
+        .filter(|c| !ledger.lists_since_rescue(c))
         .map(entry)
         .collect();
 

@@ -209,6 +209,10 @@ impl Machine for RealLiar {
         self.liar.holds(claim)
     }
 
+    fn needed_batch(&self) -> Option<Epoch> {
+        self.liar.needed_batch()
+    }
+
     fn evidence(&self) -> Vec<Evidence> {
         self.liar.evidence()
     }

@@ -9,7 +9,7 @@ use tidemark_protocol::{
     Event, Input, Machine, MachineStatus, Now, Output, ProcessStatus, Query, Seats, Server,
     ShellInput, Step, Unsynced, Validator, Writes,
 };
-use tidemark_types::{Claim, Evidence, Genesis, ValidatorId, ValidatorSet};
+use tidemark_types::{Claim, Epoch, Evidence, Genesis, ValidatorId, ValidatorSet};
 
 use super::inbox::{Arrival, SimInbox};
 use super::processor::Threads;
@@ -112,6 +112,10 @@ impl Machine for Program {
 
     fn holds(&self, claim: &Claim) -> bool {
         self.machine().holds(claim)
+    }
+
+    fn needed_batch(&self) -> Option<Epoch> {
+        self.machine().needed_batch()
     }
 
     fn evidence(&self) -> Vec<Evidence> {
