@@ -321,7 +321,9 @@ fn whatever_was_sorted_beforehand_the_count_is_the_plain_one() {
                     entries,
                     results,
                     totals,
-                } = count(&sorted.exactly(agreed), ledger);
+                } = count(&sorted.exactly(agreed), ledger.next_epoch(), |it| {
+                    ledger.lists_since_rescue(it)
+                });
                 let found = (entries.to_vec(), results, totals);
                 assert_eq!(found, plain_count(ledger, agreed), "seed {seed}");
             }
