@@ -14,7 +14,7 @@ finish. For that epoch a seat signs only the log's batch. After a start the log 
 folders are old too and the log is out of reach, nothing that the validators can reach shows the later batches.
 They then stop as soon as the log shows them a rival, so that they give no more receipts that can never be anchored.
 
-**Cost.** With the log down, a start takes half an epoch longer, and 3 s at most. The restored mesh stays `behind` until it
+**Cost.** With the log down, a start takes half an epoch longer, and 3 s at most. The restored mesh takes no part until it
 is rescued.
 
 **Test.** `they_make_no_rival_of_an_anchored_batch_although_their_key_folders_are_old_too` and its neighbours, in

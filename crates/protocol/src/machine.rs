@@ -271,11 +271,15 @@ pub struct Writes {
     pub prune_below: Option<Epoch>,
     /// What to change beside the validator's key, because eras have ended.
     pub erasure: Option<Erasure>,
+    /// What to record beside the key, and give as [`final_before`](crate::HistorySetup::final_before)
+    /// from now on. The archive holds the batch before this epoch.
+    pub final_before: Option<Epoch>,
 }
 
 impl Writes {
     fn has_only_records(&self) -> bool {
-        self.handovers.is_empty() && self.batches.is_empty() && self.erasure.is_none()
+        let is_beside_key = self.erasure.is_some() || self.final_before.is_some();
+        self.handovers.is_empty() && self.batches.is_empty() && !is_beside_key
     }
 }
 

@@ -209,9 +209,7 @@ impl SimDisk {
         let batches = writes.batches.iter().map(|it| (it.epoch(), it.clone()));
         self.archive.extend(batches);
         self.wal.extend_from_slice(&writes.records);
-        if let Some(last) = writes.batches.last() {
-            self.keys.final_before = self.keys.final_before.max(last.epoch().next());
-        }
+        self.keys.final_before = writes.final_before.unwrap_or(self.keys.final_before);
         if let Some(erasure) = &writes.erasure {
             self.keys.ended_before = erasure.ended_before.max(self.keys.ended_before);
             self.keys.erased.extend_from_slice(&erasure.shares);
@@ -234,6 +232,7 @@ impl SimDisk {
         Writes {
             prune_below: None,
             erasure: None,
+            final_before: None,
             ..writes
         }
     }

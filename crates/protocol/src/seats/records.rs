@@ -52,6 +52,26 @@ impl SeatRecords {
         last - last % Rescue::STRIDE
     }
 
+    /// Whether the last seat to have records has got as far as announcing a start from this disk.
+    pub fn has_started(&self) -> bool {
+        let last = self.restart_states.values().next_back();
+        last.is_some_and(|it| it.position.incarnation > 0 && it.archived != Archived::Forgotten)
+    }
+
+    /// Has every seat count as forgotten, and returns the records that say so. A rescue after the
+    /// `newest` era, which the operator has only signed, is left as it is.
+    pub fn forget(&mut self, newest: u64) -> Vec<Record> {
+        let next_rescue = newest - newest % Rescue::STRIDE + Rescue::STRIDE;
+        let mut marks = Vec::new();
+        for (&era, state) in self.restart_states.range_mut(..next_rescue) {
+            state.archived = Archived::Forgotten;
+            let mark = Record::RestartState(*state);
+            marks.push(mark.clone().in_era(era));
+            self.untaken.entry(era).or_default().push(mark);
+        }
+        marks
+    }
+
     /// Whether a seat has had to sit out since the last rescue, because the disk was lost.
     pub fn has_sat_out(&self) -> bool {
         let mut since = self.restart_states.range(self.rescued_era()..);

@@ -67,7 +67,7 @@ fn their_key_folders_stop_them_while_the_log_is_down_and_a_rescue_then_works() {
     let next = roll_back(&mut world, 1, false);
     world.log_is_up = false;
     assert_makes_no_batch(&mut world, next);
-    assert_eq!(world.phase(0), Some(Phase::CatchingUp));
+    assert_eq!(world.phase(0), Some(Phase::Recovering));
     assert!(world.submit(0).is_err());
 
     world.log_is_up = true;
@@ -121,4 +121,73 @@ fn nothing_is_deleted_for_a_header_of_the_log_that_does_not_verify() {
     world.start(&[0]);
     world.run_for(3);
     assert!(world.hosts[0].data.archive.contains_key(&Epoch(0)));
+}
+
+/// Validator 2 was down when the backups of 0 and 1 were made, so it knows no later position of theirs.
+/// It has since caught up from 3, which has the parcel and is now down.
+#[test]
+fn two_that_go_back_to_backups_do_not_vote_again_although_they_can_fetch_the_batches_they_lack() {
+    let (mut world, restored) = (World::new(), [0, 1]);
+    world.run_for(3);
+    world.stop(&[2]);
+    world.run_for(1);
+    let backups = restored.map(|it| world.hosts[it].data.clone());
+    let until = world.agreements(0) + 4;
+    world.run_until(|it| it.agreements(0) == until);
+    let receipt = world.submit(0).unwrap();
+    world.stop(&restored);
+    world.start(&[2]);
+    world.run_until(|it| it.agreements(2) == until);
+    world.stop(&[3]);
+    for (host, data) in restored.into_iter().zip(backups) {
+        world.hosts[host].data = data;
+    }
+    // The second start finds the batches on their disks.
+    for _ in 0..2 {
+        world.start(&restored);
+        world.run_for(4);
+        assert_eq!(world.agreements(0), until, "it voted again");
+    }
+
+    world.rescue(&FOUNDERS);
+    world.start(&FOUNDERS);
+    world.assert_resumes(&FOUNDERS);
+    assert!(world.log.archive[&receipt.deadline()].lists(receipt.claim()));
+}
+
+/// Validator 2 missed some batches, and fetches them while it runs without its volume.
+#[test]
+fn batches_that_were_fetched_without_the_real_disk_do_not_make_that_seem_old() {
+    let (mut world, absent) = (World::new(), [2, 3]);
+    world.run_for(3);
+    world.stop(&[2]);
+    world.run_for(3);
+    let disks = absent.map(|it| world.hosts[it].data.clone());
+    world.wipe(&absent);
+    for _ in 0..2 {
+        world.start(&absent);
+        world.run_for(3);
+    }
+    assert!(world.hosts[2].data.next() > disks[0].next());
+    for (host, disk) in absent.into_iter().zip(disks) {
+        world.hosts[host].data = disk;
+    }
+    world.stop(&[0]);
+    world.start(&absent);
+    world.assert_resumes(&[1, 2, 3]);
+}
+
+#[test]
+fn a_retired_validator_that_goes_back_to_a_backup_observes_as_before() {
+    let (mut world, next) = (World::new(), [1, 2, 3, 4]);
+    world.start(&[4]);
+    world.run_for(3);
+    world.amend(&next);
+    world.run_for(12);
+    let backup = world.hosts[0].data.clone();
+    world.run_for(3);
+    world.hosts[0].data = backup;
+    world.start(&[0]);
+    world.run_for(3);
+    assert!(world.is_up_to_date(0));
 }

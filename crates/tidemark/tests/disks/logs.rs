@@ -60,8 +60,8 @@ async fn a_mesh_that_goes_back_to_its_backups_makes_no_rival_and_can_be_rescued(
     }
 
     rig.launch(&VALIDATORS);
-    let is_behind = async || (rig.state(0).await? == State::Behind).then_some(());
-    until("it to find that it is behind", is_behind).await;
+    let is_recovering = async || (rig.state(0).await? == State::Recovering).then_some(());
+    until("it to find that its disk is old", is_recovering).await;
     sleep(6 * EPOCH).await;
     assert!(rig.status(VALIDATORS[0]).await.unwrap().next <= epoch);
     assert_eq!(rig.client.anchor().anchor_status().await.unwrap().rivals, 0);
