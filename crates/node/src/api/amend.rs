@@ -56,8 +56,7 @@ impl Api {
         let (library, hash) = (self.validator.library(), signed.amendment.hash());
         // Accept an amendment that a batch has already applied, if we lack it. This is how an
         // operator restores one of which every validator has lost its copy.
-        let missing = self.reader.missing_amendments()?;
-        if missing.is_some_and(|it| it.are_met_by(std::slice::from_ref(signed))) {
+        if !(self.reader.wanted_of(std::slice::from_ref(signed))?).is_empty() {
             return Ok(hash);
         }
         let (membership, log) = (self.reader.membership()?, library.log());
