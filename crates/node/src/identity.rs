@@ -24,7 +24,7 @@ impl Identity {
     pub fn read(config: &Config) -> Result<Self> {
         let genesis = Arc::new(read_genesis(&config.genesis)?);
         let key = read_key(&config.key)?;
-        let key_folder = Arc::new(KeyFolder::open(config, genesis.hash())?);
+        let key_folder = Arc::new(KeyFolder::open(config, genesis.hash(), &key.public())?);
         let identity = Self {
             genesis,
             key,
@@ -34,6 +34,15 @@ impl Identity {
             identity.check_founder(config)?;
         }
         Ok(identity)
+    }
+
+    /// Whether the key folder shows that this key has voted. Older programs kept no such record, but
+    /// their other records show it for a founder. A newcomer has those before it votes.
+    pub fn has_voted(&self) -> bool {
+        let folder = &self.key_folder;
+        let is_founder = self.genesis.validator_with(&self.key.public()).is_some();
+        folder.has_voted()
+            || is_founder && (folder.final_before().0 > 0 || folder.ended_before() > 0)
     }
 
     fn check_founder(&self, config: &Config) -> Result<()> {

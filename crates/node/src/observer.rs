@@ -33,6 +33,8 @@ pub struct ObserverConfig {
     pub keep_epochs: Option<u64>,
     /// The URLs of other observers, to ask for each batch before any validator.
     pub from: Vec<String>,
+    /// Whether one validator gave the addresses. They may then all lead to that one.
+    pub urls_are_hearsay: bool,
     // Off by default, because the validators refill the log already, and observers would repeat
     // their uploads. Turn it on if the log has lost batches that only this observer still keeps.
     // The gain was not measured. See journal/history.md.
@@ -71,7 +73,10 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
     };
     let handle = Handle {
         inbox: Arc::default(),
-        report: Arc::new(Report::for_observer(history.genesis())),
+        report: Arc::new(Report::for_observer(
+            history.genesis(),
+            config.urls_are_hearsay,
+        )),
         history,
     };
     let founders = addresses.validators.clone();

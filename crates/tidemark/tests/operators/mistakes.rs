@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use crate::committee::{hold_ceremony, prepare_newcomer, share_the_directory};
 use crate::desk::{Desk, error_of, eventually};
@@ -158,4 +158,68 @@ fn a_newcomer_whose_address_is_wrong_is_refused_or_found() {
             "a newcomer that nobody can call was put in office"
         );
     }
+}
+
+/// Their peers would know that one such disk is not new, but here no peer remembers.
+#[test]
+fn init_does_not_pass_off_lost_disks_as_new_ones() {
+    // No batch is final yet, so nothing else shows that the keys have been used.
+    let network = Network::founded_for(SystemTime::now() + Duration::from_secs(5));
+    let mut processes = network.start();
+    eventually("it has a receipt", || {
+        let line = "submit --key 0.key --project 1 --file 0.key";
+        network.outsider.attempt(line).status.success()
+    });
+    processes.truncate(1);
+    for desk in &network.operators {
+        fs::remove_dir_all(desk.folder.join("data")).unwrap();
+        desk.run("init");
+    }
+    processes.extend(
+        network
+            .operators
+            .iter()
+            .map(|it| network.spawn(it, "validator")),
+    );
+    let has = |seat, state| {
+        get(network.ports.api(seat), "/v1/status").is_some_and(|it| it.contains(state))
+    };
+    eventually("it knows that its disk is lost", || {
+        assert!(
+            (0..4).all(|seat| !has(seat, r#""ready""#)),
+            "it votes again"
+        );
+        (0..4).any(|seat| has(seat, r#""recovering""#))
+    });
+}
+
+#[test]
+fn operators_who_forgot_init_can_all_begin_again() {
+    let network = Network::founded();
+    let wipe = |desk: &Desk| fs::remove_dir_all(desk.folder.join("data")).unwrap();
+    network.operators[..2].iter().for_each(wipe);
+    let mut processes = vec![network.spawn(&network.outsider, "anchor")];
+    processes.extend(
+        network
+            .operators
+            .iter()
+            .map(|it| network.spawn(it, "validator")),
+    );
+    eventually("they have made their folders", || {
+        (0..4).all(|seat| get(network.ports.api(seat), "/v1/status").is_some())
+    });
+    std::thread::sleep(Duration::from_secs(5));
+    drop(processes);
+    network.operators.iter().for_each(wipe);
+    network.everyone("init");
+    network.start();
+}
+
+#[test]
+fn keygen_can_be_run_again_after_it_was_killed_before_it_wrote() {
+    let root = tempfile::tempdir().unwrap();
+    let desk = Desk::new(root.path(), "ash");
+    desk.write("my.key", "");
+    desk.run("keygen my.key");
+    desk.refuses("keygen my.key", "already holds another secret");
 }
