@@ -5,14 +5,16 @@
 **How it showed.** A key file from before secrets had a mark is bare hex. If its owner sends that to the registrar by
 mistake, it may be published.
 
-**Cause.** For one seed in sixteen, the 32 bytes are also a real public key of some other secret. Nothing in them tells
-the two apart.
+**Cause.** For one seed in sixteen, the 32 bytes are also a real public key of some other secret. So the same line, `add` and
+64 digits, is a mistake from one person and a correct order from another. No program can refuse the one and obey the other.
 
-**What was tried.** A key that a person gives must be in the curve's prime-order subgroup, as every generated key is,
-which catches the other fifteen. `registry apply` also refuses any seed whose own public key is registered. What remains
-is a key that was never registered. Only a signature from each new key could close that, which would change what
-snapshotters send the registrar.
+**What was tried.** A key must be in the curve's prime-order subgroup, which catches the other fifteen. A seed whose own
+public key is registered is refused, and so is [the public key of a seed that slipped
+through](bug-published-secret-is-registered.md). So what is published is a secret that has never had a vote, and never will.
+A mark on public keys would help only if bare ones were refused, as every existing file of orders has them. Clients could
+mark an old file when they read it, but a key that was never registered has had no client, and older clients could not read
+the file afterwards.
 
-**Cost.** Two multiplications on the curve for each new key.
+**Cost.** Its owner must make a new key.
 
 **Test.** `an_old_key_file_is_never_taken_for_a_public_key`, in `crates/client/src/registrar.rs`, is expected to fail.

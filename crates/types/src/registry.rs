@@ -267,6 +267,11 @@ impl Registry {
         self.submitters.len() as u32
     }
 
+    /// Every key that a submitter has, or once had.
+    pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.keys.keys()
+    }
+
     /// The project with this number.
     pub fn project(&self, project: ProjectId) -> Option<&Project> {
         self.projects.get(project.0 as usize)

@@ -57,6 +57,16 @@ impl DraftCommand {
         let client = self.mesh.client().await?;
         let known = client.eras();
         let present = &known.newest().membership;
+        if let Some(new) = self.registrar {
+            let mut old = known
+                .eras()
+                .iter()
+                .filter_map(|it| it.membership.council().registrar);
+            ensure!(
+                !old.any(|old| old.if_it_were_secret() == new || new.if_it_were_secret() == old),
+                "one of this key and an earlier registrar's is the other's secret: make a new key"
+            );
+        }
         let next = self.changed(present.council().clone())?;
         ensure!(
             next != *present.council(),

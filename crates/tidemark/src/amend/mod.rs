@@ -10,7 +10,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidemark_types::files::read_key;
+use tidemark_types::files::{read_key, write_whole};
 use tidemark_types::{Change, Council, Era, SignedAmendment};
 
 use self::draft::DraftCommand;
@@ -19,7 +19,7 @@ use self::report::AmendmentReport;
 use crate::ceremony_files::{PrivateFiles, PublicFiles};
 use crate::config::ValidatorFlags;
 use crate::mesh::MeshArgs;
-use crate::output::{OutputArgs, read, write_json};
+use crate::output::{OutputArgs, read};
 
 /// Change the validators, the limits, the registrar or the protocol's version.
 ///
@@ -188,7 +188,9 @@ impl Sign {
         signed
             .signatures
             .extend(signed.amendment.clone().sign(present, [&key]).signatures);
-        write_json(&self.file, &signed)?;
+        // The file may be the only copy of the draft, and of the others' signatures.
+        let json = serde_json::to_string_pretty(&signed)? + "\n";
+        write_whole(&self.file.canonicalize()?, json.as_bytes())?;
         let report = AmendmentReport::of(&client, &signed)?;
         self.output.show(&report, &report)
     }
