@@ -19,3 +19,5 @@ a slow link would never deliver.
 `a_long_reply_is_read_only_if_its_header_is_final_and_needs_the_room`, in `crates/client/tests/hostile/reading.rs`, and
 `test_a_batch_with_a_result_for_every_project_is_read_without_a_freeze`, in
 `clients/python/tests/test_one_liar_more.py`.
+The rule for slow links is in `a_streams_long_line_may_come_slowly_if_that_keeps_nobody_waiting`, in
+`crates/client/tests/hostile/unread.rs`, and in the test in `crates/client/src/room.rs`.

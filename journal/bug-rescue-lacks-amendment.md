@@ -12,5 +12,6 @@ is still missing.
 
 **Cost.** An upload.
 
-**Test.** `signing_a_rescue_anchors_the_amendments_that_the_mesh_needs_to_go_on`, in
+**Test.** `signing_a_rescue_anchors_the_amendments_that_the_mesh_needs_to_go_on` and
+`signing_a_rescue_also_anchors_the_amendments_that_only_a_running_server_has`, in
 `crates/tidemark/tests/disks/rewinds.rs`.

@@ -18,4 +18,5 @@ against its room as before.
 
 **Test.** `of_two_amendments_that_each_reach_half_the_validators_one_is_applied`, in
 `crates/protocol/tests/eras/councils.rs`. `an_amendment_that_gave_way_to_a_rival_is_applied_if_that_rival_expires`
-guards the fix.
+guards the fix. The command's wait is in
+`an_amendment_that_one_validator_has_stored_is_waited_for_although_the_rest_hold_a_rival`, in `crates/client/tests/hostile/one_word.rs`.

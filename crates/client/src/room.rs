@@ -137,3 +137,26 @@ fn header_in(json: &[u8]) -> Option<SignedHeader> {
     let _ = serde_json::Deserializer::from_slice(start).deserialize_map(Seek(&mut found));
     found
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_overdue_reply_that_may_keep_another_waiting_is_in_the_way_and_one_is_spared() {
+        let (budget, bytes) = (Budget::default(), SHARED_BYTES / 2);
+        let take = || Room {
+            share: Some(Share {
+                bytes: (budget.bytes.clone().try_acquire_many_owned(bytes as u32)).unwrap(),
+                leisure: budget.leisure.clone().try_acquire_owned().ok(),
+            }),
+            ..Room::usual(bytes)
+        };
+        let (first, second) = (take(), take());
+        assert!(!second.is_in_the_way());
+        tokio::time::advance(2 * TIMEOUT).await;
+        assert!(!first.is_in_the_way() && second.is_in_the_way());
+        drop(first);
+        assert!(!second.is_in_the_way());
+    }
+}

@@ -1,11 +1,23 @@
 //! Replies that are left unread must not hold up the others. HTTP/2 lets a server send 5 MiB that
 //! have not been read on one connection, and 2 MiB of that for one reply.
 
+use std::convert::Infallible;
+use std::future::ready;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
+use futures_util::{StreamExt, stream};
+use http_body_util::StreamBody;
+use hyper::Response;
+use hyper::body::Frame;
+use hyper::server::conn::http2;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tidemark_client::{Client, Directory};
 use tidemark_types::api::BatchReply;
 use tidemark_types::*;
+use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
 use crate::mesh::{Mesh, Network, Reply};
@@ -65,4 +77,37 @@ async fn long_replies_that_wait_for_room_do_not_hold_up_those_that_have_it() {
     let reads = try_join_all([0; 6].map(|_| log.batch(Epoch(0))));
     let reads = timeout(Duration::from_secs(50), reads).await;
     reads.expect("they hold each other up").unwrap();
+}
+
+/// A reply of this length has 12 s, but a stream's line has a deadline only if others wait for it.
+#[tokio::test]
+async fn a_streams_long_line_may_come_slowly_if_that_keeps_nobody_waiting() {
+    let network = network();
+    let mut header = network.chain(ON_TIME)[0].header().clone();
+    header.results.count = 64_000;
+    let start = padded(&BatchReply::new(network.sign(header), None), 9 << 20);
+    let pieces = [vec![start], vec![" ".into(); 15], vec!["\n".into()]].concat();
+    let answer = move |_| {
+        let frames = stream::iter(pieces.clone()).then(|piece| async {
+            sleep(Duration::from_secs(1)).await;
+            Ok::<_, Infallible>(Frame::data(Bytes::from(piece)))
+        });
+        ready(Ok::<_, Infallible>(Response::new(StreamBody::new(frames))))
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        let socket = TokioIo::new(listener.accept().await.unwrap().0);
+        let server = http2::Builder::new(TokioExecutor::new());
+        server.serve_connection(socket, service_fn(answer)).await
+    });
+
+    let directory = Directory {
+        genesis: "unused".into(),
+        validators: vec![url.clone(); 4],
+        anchor: url,
+    };
+    let client = Client::new(network.genesis, &directory, Default::default()).unwrap();
+    let mut stream = client.anchor().stream(Epoch(0)).await.unwrap();
+    stream.next().await.unwrap();
 }
