@@ -211,6 +211,7 @@ fn client_of_leavers(dead: &[usize]) -> (Mesh, Client) {
     network.hand_over_to(&Network::new(7, 0), Epoch(1), Epoch(4));
     let mesh = Mesh::start(network, dead, |network, asked| match asked.server {
         ANCHOR => Reply::json(&[&network.genesis.newest().handover]),
+        _ if asked.route == "submissions" => Reply::answers([Err(RefusalCode::Revoked.into())]),
         _ => Reply::json(&api::FateReply {
             claim: RECENT,
             fate: Fate::Pending,
@@ -265,4 +266,13 @@ async fn a_client_learns_the_committee_from_the_validator_that_it_starts_from() 
     let url = founders.server(ValidatorId(0)).url();
     let client = Client::connect(url, mesh.client.genesis().hash()).await;
     assert_eq!(newest(&client.unwrap()), 1);
+}
+
+#[tokio::test]
+async fn whoever_has_the_urls_of_leavers_cannot_refuse_a_submission_for_good() {
+    let (_mesh, client) = client_of_leavers(&[]);
+    let submitter = client.numbered_submitter(SubmitterId(0), submitter_key());
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let answers = timeout(Duration::from_secs(4), submitter.submit(&submissions)).await;
+    assert_eq!(newest(&client), 1, "{answers:?}");
 }
