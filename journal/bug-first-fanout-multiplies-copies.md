@@ -1,11 +1,17 @@
-# The first submissions of a client that asks nine validators are sent round many times
+# The first submissions of a client that asked nine validators were sent round many times
 
-**Status:** open.  **Found by:** the simulator.
+**Status:** fixed.  **Found by:** the simulator.
 
-**How it showed.** Under `fanout`, the first epoch makes 141 deliveries a submission, and the second 34. The target is 30.
+**How it showed.** Under `fanout`, the first epoch made 141 deliveries a submission, and the second 34. The target is 30.
 
-**Cause.** A validator learns whom else a submitter asks only by seeing the copies. Until then it must pack, since it may be the only one that was asked.
+**Cause.** A validator learned whom else a submitter asks only by seeing the copies. Until then it had to pack, since it might be the only one that was asked.
 
-**What was tried.** Nothing. A cure needs the request to say which validator should pack first, which is a change to the API.
+**Fix.** A request can name the validators that it goes to, with `?crowd=`, and the Rust client does. (The Python client never asks several at once.)
+They rank themselves as they do for a crowd that they have learned, and all but the first wait for its copy. The first epoch now makes 26.5 deliveries.
+The name holds for that request alone, so a false one delays nobody else. If the first is faulty the others pack after a short wait, or at the cutoff.
+[A client that names nobody](bug-unnamed-crowd-multiplies-copies.md) is treated as before.
 
-**Test.** `a_client_that_asks_nine_validators_has_its_first_submissions_sent_round_about_once`, in `crates/sim/tests/sim/intake.rs`.
+**Cost.** One more optional parameter. The first epoch's receipt p99 rose from 300 to 510 ms, which is what later epochs had already.
+
+**Test.** `a_client_that_asks_nine_validators_has_its_first_submissions_sent_round_about_once` and
+`a_client_that_names_its_crowd_loses_no_vote_to_the_faulty_validators_in_it`, in `crates/sim/tests/sim/intake.rs`.

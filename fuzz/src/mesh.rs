@@ -144,6 +144,7 @@ impl Mesh {
             ticket: Ticket(self.serial),
             submissions,
             sole: false,
+            crowd: ValidatorSet::EMPTY,
         };
         self.give(to, Input::Submit(request));
     }
@@ -207,7 +208,10 @@ impl Mesh {
         let store = &mut self.stores[me.index()];
         let Ok(output) = step.unsynced.sync(store);
         let read = |epoch: Epoch| Some(store.archive.get(epoch.0 as usize)?.to_bytes());
-        let served = output.serves.into_iter().map(|serve| serve.answer(read, |_| None));
+        let served = output
+            .serves
+            .into_iter()
+            .map(|serve| serve.answer(read, |_| None));
         for envelope in output.packets.into_iter().chain(served) {
             self.packets.push(envelope.packet.clone());
             if !self.gagged.contains(me) {

@@ -10,7 +10,7 @@ use tidemark_protocol::{Machine, Seats};
 use tidemark_types::api::{Offer, State, Status};
 use tidemark_types::{
     BusyReason, Claim, Epoch, Evidence, FinalBatch, Genesis, Receipt, Refusal, RefusalCode,
-    Submission,
+    Submission, ValidatorSet,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -48,12 +48,14 @@ impl Handle {
         &self,
         submissions: Vec<Submission>,
         sole: bool,
+        crowd: ValidatorSet,
     ) -> Vec<Result<Receipt, Refusal>> {
         let (count, start) = (submissions.len(), Instant::now());
         let (answer, answers) = oneshot::channel();
         self.inbox.call(Call {
             submissions,
             sole,
+            crowd,
             answer,
         });
         let answers = answers

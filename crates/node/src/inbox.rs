@@ -36,6 +36,7 @@ pub type Peer = (u64, ValidatorId);
 pub struct Call {
     pub submissions: Vec<Submission>,
     pub sole: bool,
+    pub crowd: ValidatorSet,
     pub answer: oneshot::Sender<Vec<Result<Receipt, Refusal>>>,
 }
 
@@ -261,6 +262,7 @@ mod tests {
         inbox.call(Call {
             submissions,
             sole: true,
+            crowd: ValidatorSet::EMPTY,
             answer,
         });
         matches!(answers.try_recv(), Err(TryRecvError::Empty))

@@ -130,6 +130,8 @@ pub struct Request {
     pub submissions: Vec<Submission>,
     /// The client says that it has sent these to this validator only.
     pub sole: bool,
+    /// The validators to which the client says that it has sent these at once. It may name none.
+    pub crowd: ValidatorSet,
 }
 
 /// The answer to a request.

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_types::{Epoch, Genesis, Parcel, Submission};
+use tidemark_types::{Epoch, Genesis, Parcel, Submission, ValidatorSet};
 
 use crate::ledger::Ledger;
 use crate::{Now, Record, Reply, Request, Ticket};
@@ -91,6 +91,7 @@ impl Orphans {
             ticket: TICKET,
             submissions: self.pending.clone(),
             sole: false,
+            crowd: ValidatorSet::EMPTY,
         })
     }
 

@@ -1,4 +1,4 @@
-use tidemark_types::{Change, Membership, Schedule, SignedHeader};
+use tidemark_types::{Change, Membership, Schedule, SignedHeader, ValidatorSet};
 
 use super::*;
 use crate::fixtures::{Network, claim, no_signatures};
@@ -155,6 +155,7 @@ fn a_process_without_a_seat_says_that_it_has_none_only_once_it_has_caught_up() {
             ticket: crate::Ticket(0),
             submissions: vec![submission],
             sole: false,
+            crowd: ValidatorSet::EMPTY,
         };
         seats.submit(now, request);
         let refusal = seats.replies.pop().unwrap().answers.remove(0).unwrap_err();

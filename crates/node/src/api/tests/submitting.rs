@@ -315,3 +315,22 @@ async fn once_the_protocol_is_full_requests_are_refused_without_it_until_one_is_
         200
     );
 }
+
+#[tokio::test]
+async fn a_request_may_name_the_validators_that_are_asked_at_once() {
+    let api = Fixture::start();
+    let one = json!(api.submission(0));
+    let many = json!({ "submissions": [one] });
+    for (route, body) in [("/v1/submission", one), ("/v1/submissions", many)] {
+        for (named, crowd) in [("3,0", 0b1001), ("3,x", 0)] {
+            let take = async {
+                let call = api.turn().await.calls.remove(0);
+                assert_eq!(call.crowd.0, crowd);
+                api.pack_call(call)
+            };
+            let route = format!("{route}?crowd={named}");
+            let (response, _) = tokio::join!(api.post(&route, body.clone()), take);
+            assert_eq!(response.status(), 200);
+        }
+    }
+}

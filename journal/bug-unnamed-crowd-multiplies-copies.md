@@ -1,0 +1,12 @@
+# A client that asks nine validators without naming them has its first submissions sent round many times
+
+**Status:** open.  **Found by:** the simulator.
+
+**How it showed.** With such clients, `fanout` makes 141 deliveries a submission in its first epoch, 34 in the second, and under 30 from then on.
+
+**Cause.** A validator cannot tell such a client's first request from that of a client which asks nobody else, until the copies have come.
+
+**What was tried.** Our own client now [names them](bug-first-fanout-multiplies-copies.md). For the others, each validator would have to tell its peers
+who has come to it, and wait to hear the same from them. That would add half a round trip to the receipts of plain clients, so we did not build it.
+
+**Test.** `so_has_a_client_that_does_not_say_which_nine_it_asks`, in `crates/sim/tests/sim/intake.rs`.
