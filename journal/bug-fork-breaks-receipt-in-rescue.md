@@ -11,7 +11,6 @@ without it.
 **Fix.** Each validator reports the tips that its disk kept. The others fetch every branch that is reported, and a
 reopened epoch's digest lists the other branches too.
 
-**Cost.** A digest lists at most 3f rivals, or liars could make everyone fetch gigabytes. Those that only forkers report
-come last. With 25 validators, that leaves room for all that 8 liars can show after the rescue.
+**Cost.** The rivals that only liars report [must be limited](bug-forks-crowd-out-a-receipt.md), or they could make everyone fetch gigabytes.
 
 **Test.** `and_although_that_liar_forks_its_lane_after_the_rescue`, in `crates/protocol/tests/eras/aftermath.rs`.

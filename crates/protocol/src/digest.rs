@@ -82,9 +82,17 @@ impl Digest {
             .filter_map(|(lane, tip)| Some((lane, (*tip)?)))
     }
 
-    /// The most rivals in one digest. Each may bring a lead of parcels that everyone must fetch.
+    /// The most rivals in one digest: each disk may have kept another branch of each liar's lane.
     pub(crate) fn most_rivals(committee: Committee) -> usize {
-        3 * committee.faults()
+        committee.size() * committee.faults()
+    }
+
+    /// The most of an honest digest's rivals that only liars have reported. Each may bring a lead of
+    /// parcels that everyone must fetch. Forkers' reports are listed only up to this limit, and the other
+    /// f − k liars can report one branch each in the lanes of k forkers.
+    pub(crate) fn most_liars_rivals(committee: Committee) -> usize {
+        let faults = committee.faults();
+        (3 * faults).max(faults * faults / 4)
     }
 
     /// Lists another branch of a lane, in the first row that has room for it.
@@ -123,7 +131,7 @@ impl SignedDigest {
         let is_reopened =
             genesis.lanes_of(digest.epoch).editions().committee != genesis.editions().committee;
         let most_rivals = usize::from(is_reopened) * Digest::most_rivals(genesis.committee());
-        (size..=size * (1 + most_rivals) + 1).contains(&digest.tips.len())
+        (size..=size * (1 + most_rivals.min(size)) + 1).contains(&digest.tips.len())
             && digest.tips[size..].iter().flatten().count() <= most_rivals
             && digest.evidence.len() <= size
             && genesis.validator_key(digest.owner).is_some_and(|key| {

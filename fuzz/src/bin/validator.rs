@@ -13,9 +13,9 @@ use tidemark_fuzz::mesh::Mesh;
 use tidemark_fuzz::network::{GENESIS, KEYS, submission};
 use tidemark_fuzz::{HEAP, sow};
 use tidemark_protocol::subset::Hint;
-use tidemark_protocol::{Cursor, Digest, Input, Message, Packet, Pull, Push, Tip};
+use tidemark_protocol::{Cover, Cursor, Digest, Input, Message, Packet, Pull, Push, Tip};
 use tidemark_types::{
-    Ack, Epoch, FinalBatch, Hash, Height, News, Parcel, ParcelHeader, SecretKey, ValidatorId,
+    Ack, Certificate, Epoch, FinalBatch, Hash, Height, News, Parcel, ParcelHeader, Receipt, SecretKey, ValidatorId,
     ValidatorSet, decode, encode, merkle,
 };
 
@@ -70,6 +70,25 @@ enum Move {
         ahead: u8,
         tips: [Option<(u8, i8)>; 4],
         clock: u64,
+    },
+    /// Says that it holds so much of every lane, which may start a haul.
+    Boast {
+        to: u8,
+        size: u32,
+    },
+    /// Vouches for digests, and says what its disk has kept.
+    Vouch {
+        to: u8,
+        ahead: u8,
+        owners: Vec<(u8, u8)>,
+    },
+    /// Answers a pull that anyone has sent, with parcels and a certificate that need not suit it.
+    Cover {
+        to: u8,
+        pull: u8,
+        parcel: u8,
+        between: Vec<u8>,
+        certified: u8,
     },
 }
 
@@ -136,6 +155,65 @@ impl Liar {
                 let sign = |number| submission(epoch.minus(late.into()), number);
                 self.mesh
                     .submit(ValidatorId(to % 4), numbers.into_iter().map(sign).collect());
+            }
+            Move::Boast { to, size } => {
+                let beat = self.said(0, |it| match it {
+                    Message::Heartbeat(beat) => Some(beat.clone()),
+                    _ => None,
+                });
+                let mut beat = beat.unwrap();
+                for holding in &mut beat.holdings {
+                    holding.sizes.fill(size);
+                    holding.valid.fill(Height(size));
+                }
+                self.say(to, Message::Heartbeat(beat));
+            }
+            Move::Vouch { to, ahead, owners } => {
+                let epoch = epoch.plus((ahead % 3).into()).minus(1);
+                let vouch = |&(owner, back): &(u8, u8)| {
+                    let hash = self.said(back, |it| match it {
+                        Message::Digest(signed) => Some(signed.digest.hash()),
+                        _ => None,
+                    });
+                    (ValidatorId(owner), hash.unwrap_or(Hash::ZERO))
+                };
+                let vouches = Vec::from_iter(owners.iter().map(vouch));
+                let tip = |&(owner, hash): &(ValidatorId, Hash)| {
+                    let height = Height(owner.0.into());
+                    Some(Tip { height, hash })
+                };
+                self.say(to, Message::Kept(epoch, vouches.iter().map(tip).collect()));
+                self.say(to, Message::Vouch(epoch, vouches));
+            }
+            Move::Cover {
+                to,
+                pull,
+                parcel,
+                between,
+                certified,
+            } => {
+                let pull = self.said(pull, |it| match it {
+                    Message::Pull(pull) => Some(pull.clone()),
+                    _ => None,
+                });
+                let Some(pull) = pull else { return };
+                let pushed = self.said(parcel, |it| it.parcels().first().cloned());
+                let own = latest(&self.forged, parcel).filter(|_| pull.lane == LIAR);
+                let parcels = Vec::from_iter(own.cloned().or(pushed));
+                let all = self.headers(pull.lane);
+                let headers = between.iter().filter_map(|it| latest(&all, *it).copied());
+                let headers = Vec::from_iter(headers);
+                let last = headers.last().or(parcels.first().map(|it| it.header()));
+                let acks = match latest(&self.mesh.receipts, certified) {
+                    Some(Receipt::Acked { parcel, .. }) => parcel.acks.clone(),
+                    _ => return,
+                };
+                let parcel = last.map_or(Hash::ZERO, ParcelHeader::hash);
+                let cover = Cover {
+                    headers,
+                    certificate: Certificate { parcel, acks },
+                };
+                self.say(to, Message::Covered(pull, parcels, Box::new(cover)));
             }
             Move::Restart(validator) => self.mesh.restart(ValidatorId(validator % 4)),
             Move::Gag(on) => self.mesh.gagged = on.then_some(LIAR).into_iter().collect(),
@@ -232,6 +310,12 @@ impl Liar {
                 );
             }
         }
+    }
+
+    /// A part of one of the latest messages that have such a part.
+    fn said<T: Clone>(&self, back: u8, part: impl Fn(&Message) -> Option<T>) -> Option<T> {
+        let messages = self.mesh.packets.iter().flat_map(|packet| &packet.messages);
+        latest(&Vec::from_iter(messages.filter_map(part)), back).cloned()
     }
 
     /// Every header seen or forged in a lane.

@@ -82,8 +82,8 @@ impl Survivors {
             || cx.due(since + cx.epoch_ms().max(2 * cx.tuning.silence_ms))
     }
 
-    /// Adds the rivals that we hold to our digest. Those that only the owners of forked lanes have
-    /// reported come last, so the f liars cannot crowd out an honest disk's with their own forks.
+    /// Adds the rivals that we hold to our digest. Any honest disk's may have a receipt, so only those
+    /// that the owners of forked lanes alone have reported are left out if there are many.
     pub fn list_rivals(&self, cx: &Context, lanes: &Lanes, digest: &mut Digest) {
         let mut rivals = Vec::from_iter(self.tips());
         rivals.retain(|(_, lane, tip)| lanes[*lane].holds(*tip) && !lanes[*lane].is_on_chain(*tip));
@@ -91,9 +91,166 @@ impl Survivors {
         rivals.sort_by_key(|(holder, ..)| forkers.contains(*holder));
         let mut listed = BTreeSet::new();
         rivals.retain(|(_, lane, tip)| listed.insert((*lane, *tip)));
-        rivals.truncate(Digest::most_rivals(cx.committee()));
+        let needed = rivals.partition_point(|(holder, ..)| !forkers.contains(*holder));
+        let most = needed.max(Digest::most_liars_rivals(cx.committee()));
+        rivals.truncate(most.min(Digest::most_rivals(cx.committee())));
         for (_, lane, tip) in rivals {
             digest.add_rival(cx.committee(), lane, tip);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidemark_types::{Height, Schedule};
+
+    use super::*;
+    use crate::check::Authentic;
+    use crate::epoch::digests::Digests;
+    use crate::fixtures::{Network, claim};
+    use crate::subset::{CoinKey, Subset};
+
+    const EPOCH: Epoch = Epoch(1);
+
+    /// The last of 25 validators, in a reopened epoch. The first eight lie.
+    struct Scene {
+        network: Network,
+        cx: Context,
+        lanes: Lanes,
+        survivors: Survivors,
+    }
+
+    impl Scene {
+        fn new() -> Self {
+            let network = Network::of(25);
+            let mut cx = network.context();
+            let rescued = network.rescued_after(network.batches(1)[0].header());
+            cx.genesis = Arc::new(rescued.in_era(rescued.newest()));
+            assert!(cx.is_reopened(EPOCH));
+            let terms = Schedule::at_genesis(&network.genesis).open[1];
+            let lanes = Lanes::new(&cx, terms, cx.genesis.registry().clone());
+            Self {
+                network,
+                cx,
+                lanes,
+                survivors: Survivors::default(),
+            }
+        }
+
+        /// A branch of one parcel. Each `content` gives another.
+        fn branch(&self, lane: u8, content: u8) -> (Authentic, Tip) {
+            let parcel = self.network.parcel(None, &[claim(0, 1, content)]);
+            let parcel = self.network.edit(&parcel, |it| {
+                (it.signed.header.epoch, it.signed.header.lane) = (EPOCH, ValidatorId(lane));
+            });
+            let (height, hash) = (Height(0), parcel.hash());
+            (parcel, Tip { height, hash })
+        }
+
+        fn hold(&mut self, lane: u8, content: u8) -> Tip {
+            let (parcel, tip) = self.branch(lane, content);
+            self.lanes.hold(&mut self.cx, parcel, true).unwrap();
+            self.lanes.accept(ValidatorId(lane), Height(0), u64::MAX);
+            tip
+        }
+
+        /// Each of these holders reports a branch of its own in each of the first lanes, and we fetch
+        /// them all. Returns the digest that we then sign.
+        fn gather(&mut self, holders: impl Iterator<Item = u8>, forked: u8) -> Digest {
+            (0..forked).for_each(|lane| _ = self.hold(lane, u8::MAX));
+            for holder in holders {
+                let tips = Vec::from_iter((0..forked).map(|lane| Some(self.hold(lane, holder))));
+                self.survivors.on_kept(ValidatorId(holder), &tips);
+            }
+            let mut digest = self.blank(self.cx.me);
+            self.survivors
+                .list_rivals(&self.cx, &self.lanes, &mut digest);
+            assert!(self.is_genuine(&digest));
+            digest
+        }
+
+        fn blank(&self, owner: ValidatorId) -> Digest {
+            Digest {
+                epoch: EPOCH,
+                owner,
+                tips: vec![None; 25],
+                clock: EPOCH,
+                hint: Default::default(),
+                evidence: Vec::new(),
+                proposal: None,
+                handover: None,
+            }
+        }
+
+        fn is_genuine(&self, digest: &Digest) -> bool {
+            let key = &self.network.validators[digest.owner.index()];
+            let signed = digest.clone().sign(&self.cx.genesis, key);
+            signed.is_genuine(&self.cx.genesis)
+        }
+
+        /// A liar's digest, with a tip of lane 0 and so many rivals, all of which we lack.
+        fn with_rivals(&self, count: u8) -> Digest {
+            let mut digest = self.blank(ValidatorId(0));
+            digest.tips[0] = Some(self.branch(0, u8::MAX).1);
+            for it in 0..count {
+                let tip = self.branch(it % 8, it).1;
+                digest.add_rival(self.cx.committee(), ValidatorId(it % 8), tip);
+            }
+            digest
+        }
+
+        /// For how many of a digest's tips we would fetch forks, if its owner sent it.
+        fn backed(&mut self, digest: Digest) -> usize {
+            let (cx, owner, mut digests) = (&mut self.cx, digest.owner, Digests::default());
+            let signed = digest.sign(&cx.genesis, &self.network.validators[owner.index()]);
+            assert!(digests.on_digest(cx, owner, Arc::new(signed), None));
+            let share = &self.network.coin_shares[cx.me.index()];
+            let coin = Arc::new(CoinKey::new(&cx.genesis, cx.me, share).unwrap());
+            let subset = Subset::new(cx.genesis.clone(), EPOCH, cx.key.clone(), coin);
+            digests.backed(cx, &self.lanes, &subset).len()
+        }
+    }
+
+    /// Before the rescue, the liars gave a branch of its own to each of the eight whose acks they did not
+    /// need. Of those that did ack, only validator 23 still has its disk.
+    #[test]
+    fn the_branch_with_the_receipt_is_listed_however_many_forks_other_honest_disks_kept() {
+        let mut scene = Scene::new();
+        let digest = scene.gather((0..16).chain([23]), 8);
+        let receipted = (ValidatorId(7), scene.branch(7, 23).1);
+        let mut listed = digest.listed(scene.cx.committee());
+        assert!(listed.any(|it| it == receipted), "the receipt is broken");
+    }
+
+    #[test]
+    fn liars_reports_put_at_most_three_rivals_for_each_of_them_in_our_digest() {
+        for forked in 1..=8 {
+            let mut scene = Scene::new();
+            let digest = scene.gather(0..8, forked);
+            let listed = digest.listed(scene.cx.committee()).count();
+            assert_eq!(listed, 24.min(8 * usize::from(forked)));
+        }
+    }
+
+    #[test]
+    fn a_digest_has_no_more_rivals_fetched_on_its_owners_word_than_liars_could_have_shown_it() {
+        let mut scene = Scene::new();
+        assert_eq!(scene.backed(scene.with_rivals(24)), 1 + 24);
+        assert_eq!(scene.backed(scene.with_rivals(25)), 1);
+        // An honest disk's own digest brings us the branch that it kept.
+        scene.hold(0, 24);
+        assert_eq!(scene.backed(scene.with_rivals(25)), 1 + 25);
+    }
+
+    #[test]
+    fn a_digest_with_more_rivals_than_all_the_disks_could_report_is_refused() {
+        let scene = Scene::new();
+        assert!(scene.is_genuine(&scene.with_rivals(200)));
+        assert!(!scene.is_genuine(&scene.with_rivals(201)));
+        let mut ordinary = scene.with_rivals(1);
+        ordinary.epoch = Epoch(9);
+        assert!(!scene.is_genuine(&ordinary));
     }
 }
