@@ -1,18 +1,17 @@
-# An anchor log that is put back from a snapshot, out of the validators' reach, denies later batches
+# An anchor log that was put back from a snapshot, out of the validators' reach, denied later batches
 
-**Status:** open.  **Found by:** a review.
+**Status:** fixed.  **Found by:** a review.
 
 **How it showed.** The log started on an older state of its own files, and heard no validator for 3 s. It then said that it
 was ready, and answered `not_final` for batches that it had once anchored.
 
-**Cause.** Nothing on the disk tells a snapshot from the disk as the log left it.
+**Cause.** Nothing on the disk tells a snapshot from the disk as the log left it, and the log trusted [its own folder](bug-stale-anchor-log.md).
 
-**What was tried.** [The roll call and the stamp](bug-stale-anchor-log.md) catch an empty folder, a copied one, and a snapshot
-that validators can reach. What is left looks, to the log, exactly like a plain restart during an outage of the mesh. The only
-cure is for every restart to wait for a quorum. Then a sound log would fail `/readyz` and name no latest batch all through
-such an outage, when readers need it most, so that was not done.
+**Fix.** Only a quorum's answers make the log ready, whatever its folder. On its own folder it still takes batches after 3 s, and a
+rescue, so that a rescue needs no more steps than it did.
 
-**Cost.** After putting back a snapshot, the operator must run `touch LABEL` in the log's folder.
+**Cost.** A log that restarts while no quorum can reach it stays `behind` until one does. It serves its batches, but fails `/readyz`, and
+gives neither the latest batch nor the registry. Validators and observers that have no quorum then name no latest batch either.
 
 **Test.** `a_log_from_a_snapshot_denies_nothing_although_it_hears_no_validator`, in
 `crates/anchor/tests/anchor_log/roll_calls.rs`.

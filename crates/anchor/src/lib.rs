@@ -14,6 +14,7 @@
 
 mod config;
 mod log;
+mod pins;
 mod roll_call;
 mod routes;
 mod stamp;
@@ -33,7 +34,8 @@ use tokio::sync::mpsc;
 
 use crate::log::{Log, Rejection};
 
-/// How long a log on its own folder gives validators to say that it is old. They ask twice a second.
+/// How long a log on its own folder gives validators to tell it of a rescue, before it takes batches.
+/// They ask twice a second.
 const WAIT_FOR_VALIDATORS: Duration = Duration::from_secs(3);
 
 /// Runs the anchor log until `stop` resolves or its disk fails.

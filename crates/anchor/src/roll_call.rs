@@ -7,7 +7,8 @@
 //! - Once a quorum knows of no later era than the log, it has missed no rescue, and may take batches.
 //! - Once a quorum is also no further than the log, it has missed no batch, and is ready.
 //!
-//! A liar that claims too much is merely not counted.
+//! A liar that claims too much is merely not counted. Nor is a committee that any answer shows to
+//! have handed over, since its keys may have leaked.
 
 use std::collections::BTreeMap;
 
@@ -20,21 +21,42 @@ const MOST_ANSWERS: usize = 1000;
 #[derive(Default)]
 pub struct RollCall {
     answers: BTreeMap<PublicKey, Answer>,
+    /// The eras that a quorum of their newest committee has agreed to. Later answers can only add to them.
+    agreed: Option<Genesis>,
+}
+
+/// The hashes of some eras' handovers. A retired committee could sign two that name the same council.
+pub type Lineage = Vec<Hash>;
+
+pub fn lineage(eras: &Genesis) -> Lineage {
+    let hash = |handover: &Handover| match handover {
+        Handover::Batch(signed) => signed.header.hash(),
+        Handover::Rescue(signed) => signed.rescue.hash(),
+    };
+    eras.handovers_after(0).map(hash).collect()
 }
 
 /// A verified answer.
 pub struct Answer {
     key: PublicKey,
     progress: Progress,
+    /// The next epoch that it gave last, where `progress` has the lowest.
+    latest: Epoch,
     /// The log's eras, and those that the answer added.
     eras: Genesis,
+    lineage: Lineage,
 }
 
 /// What the answers say of a log.
-#[derive(Default)]
 pub struct Count {
+    /// The eras up to the present one.
+    pub eras: Genesis,
+    /// Whether their newest committee may have made batches.
+    pub has_begun: bool,
     /// Whether a quorum knows of no rescue that it lacks.
     pub knows_rescues: bool,
+    /// Whether any answer shows a rescue that it lacks, though that may have been called off.
+    pub hears_of_rescue: bool,
     /// Whether a quorum knows of no batch that it lacks.
     pub is_level: bool,
     /// Whether more than f, and so an honest validator, know of a batch that it lacks.
@@ -51,6 +73,8 @@ impl Answer {
         Some(Self {
             key,
             progress: answer.progress,
+            latest: answer.progress.next,
+            lineage: lineage(&eras),
             eras,
         })
     }
@@ -66,7 +90,7 @@ impl RollCall {
 
     /// Keeps a validator's newest eras, and its lowest epoch. What became final after the log's start
     /// cannot have been anchored before it.
-    pub fn add(&mut self, mut answer: Answer) {
+    pub fn add(&mut self, own: &Genesis, mut answer: Answer) {
         if let Some(earlier) = self.answers.remove(&answer.key) {
             answer.progress.next = answer.progress.next.min(earlier.progress.next);
             // One that has since signed the next rescue knows of no more eras than it did.
@@ -76,7 +100,8 @@ impl RollCall {
                 answer.progress.era = earlier.progress.era;
             }
         }
-        if self.answers.len() < MOST_ANSWERS {
+        let present = &self.base(own).newest().membership;
+        if self.answers.len() < MOST_ANSWERS || present.validator_with(&answer.key).is_some() {
             self.answers.insert(answer.key, answer);
         }
     }
@@ -95,44 +120,71 @@ impl RollCall {
         later
     }
 
-    /// Counts the answers for a log that knows these eras, and needs this epoch next.
-    pub fn count(&self, own: &Genesis, next: Epoch) -> Count {
+    /// Counts the answers for a log that knows these eras, and needs this epoch next. It gives nothing
+    /// if they show rival handovers, since only the operator can say which is real.
+    pub fn count(&mut self, own: &Genesis, next: Epoch) -> Option<Count> {
         let rescue = |eras: &Genesis| eras.last_restart().map(|it| (it.era, it.epoch));
+        let views = self.views(own);
+        let eras = *views.iter().max_by_key(|it| it.newest().number())?;
+        let (whole, newest) = (lineage(eras), eras.newest());
+        let is_part = |it: &&Genesis| whole.starts_with(&lineage(it));
+        if rescue(eras) != rescue(own) || !views.iter().all(is_part) {
+            return None;
+        }
         // The batches of a validator that has not heard of the last rescue end where that began.
-        let is_level = |it: &&Answer| {
+        let is_level = |it: &Answer| {
             let replaced = rescue(own).filter(|(era, _)| it.progress.era < *era);
             it.progress.next <= next || replaced.is_some_and(|(_, first)| first <= next)
         };
-        let mut count = Count::default();
-        for view in self.views(own) {
-            let committee = view.newest().membership.committee();
-            let ahead = self.members(view).filter(|it| !is_level(it));
-            count.is_behind |= ahead.count() > committee.faults();
-            if rescue(view) == rescue(own) {
-                let members = self.members(view);
-                let agreed = members.filter(|it| it.progress.era <= view.newest().number());
-                let agreed: Vec<_> = agreed.collect();
-                count.knows_rescues |= agreed.len() >= committee.quorum();
-                count.is_level |= agreed.into_iter().filter(is_level).count() >= committee.quorum();
-            }
+        let committee = newest.membership.committee();
+        let has_quorum = |says: &dyn Fn(&Answer) -> bool| {
+            let members = self.members(eras);
+            let agreed = members.filter(|it| it.progress.era <= newest.number() && says(it));
+            agreed.count() >= committee.quorum()
+        };
+        let count = Count {
+            eras: eras.clone(),
+            // The one disk that is left may lack a batch that the others had only just made.
+            has_begun: !has_quorum(&|it| it.latest <= newest.first_epoch.next()),
+            knows_rescues: has_quorum(&|_| true),
+            hears_of_rescue: (self.answers.values())
+                .any(|it| rescue(&it.eras) > rescue(own) && it.lineage.starts_with(&whole)),
+            is_level: has_quorum(&is_level),
+            is_behind: self.members(eras).filter(|it| !is_level(it)).count() > committee.faults(),
+        };
+        if count.knows_rescues {
+            self.agreed = Some(count.eras.clone());
         }
-        count
+        Some(count)
     }
 
-    /// The log's own eras, and the later ones that the answers show, since a log on an empty folder
-    /// knows only the founders. A batch proves its handover, but more than f must hold a rescue.
+    /// The eras that are settled.
+    fn base<'a>(&'a self, own: &'a Genesis) -> &'a Genesis {
+        let agreed = self.agreed.as_ref();
+        let later = agreed.filter(|it| it.newest().number() > own.newest().number());
+        later.unwrap_or(own)
+    }
+
+    /// The settled eras, and the later ones that the answers show, since a log on an empty folder
+    /// knows only the founders. A batch proves its handover, but more than f must hold a rescue. If
+    /// that drops a settled era, so must more than f of the committee that it puts out of office.
     fn views<'a>(&'a self, own: &'a Genesis) -> Vec<&'a Genesis> {
-        let name = |eras: &Genesis| eras.newest().membership.editions().committee.hash;
-        let told = self.answers.values().map(|it| (name(&it.eras), &it.eras));
-        let is_backed = |view: &&Genesis| {
-            let backers = self.members(view).filter(|it| name(&it.eras) == name(view));
-            let rescue = |eras: &Genesis| eras.last_restart().map(|it| it.era);
-            view.newest().number() > own.newest().number()
-                && (rescue(view) == rescue(own)
-                    || backers.count() > view.newest().membership.committee().faults())
+        let base = self.base(own);
+        let (settled, rescue) = (lineage(base), |it: &Genesis| {
+            it.last_restart().map(|it| it.era)
+        });
+        let is_view = |told: &&Answer| {
+            let is_backed_in = |eras: &Genesis| {
+                let backers = self.members(eras).filter(|it| it.lineage == told.lineage);
+                backers.count() > eras.newest().membership.committee().faults()
+            };
+            told.eras.newest().number() > base.newest().number()
+                && (rescue(&told.eras) == rescue(base) || is_backed_in(&told.eras))
+                && (told.lineage.starts_with(&settled) || is_backed_in(base))
         };
-        let later = BTreeMap::from_iter(told).into_values().filter(is_backed);
-        later.chain([own]).collect()
+        let told = BTreeMap::from_iter(self.answers.values().map(|it| (&it.lineage, it)));
+        let later = told.into_values().filter(is_view).map(|it| &it.eras);
+        later.chain([base]).collect()
     }
 
     fn members<'a>(&'a self, view: &'a Genesis) -> impl Iterator<Item = &'a Answer> {

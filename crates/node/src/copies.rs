@@ -10,6 +10,8 @@ use tidemark_types::api::Offer;
 use tidemark_types::{Epoch, Genesis, Teller};
 use tokio::time::timeout;
 
+use crate::anchoring::offer;
+
 /// A server that takes longer than this to give its status counts as out of reach.
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -33,10 +35,11 @@ pub async fn anchor_copies(log: &Server, eras: &[&Genesis], urls: &[String]) -> 
 async fn copy_from(server: &Server, log: &Server, eras: &Genesis) -> Option<Epoch> {
     let end = timeout(PATIENCE, server.status()).await.ok()?.ok()?.next;
     let mut next = log.anchor_status().await.ok()?.next;
+    let read = |epoch| async move { Some(server.header(epoch).await.ok()??.batch) };
     while next < end
         && let Ok(reply) = server.batch(next).await
         && let (batch, Some(results)) = (reply.batch, reply.results)
-        && let Ok(after) = log.offer(&[Offer { batch, results }]).await
+        && let Ok(after) = offer(log, &[Offer { batch, results }], usize::MAX, read).await
         && after > next
     {
         next = after;

@@ -172,7 +172,7 @@ fn same_network(client: &Client, genesis: Hash) -> Result<()> {
 fn anchor_warning(log: &AnchorStatus, validators: &[StatusOrError<api::Status>]) -> Option<String> {
     if log.state == AnchorState::Recovering {
         return Some(
-            "WARNING: the anchor log's folder was empty or a copy. It takes no batch until a quorum \
+            "WARNING: the anchor log's folder may be old or empty. It takes no batch until a quorum \
              of validators reaches it, or it is started with --handovers."
                 .into(),
         );

@@ -8,7 +8,8 @@ use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 use tidemark_anchor::Config;
 use tidemark_types::api::{
-    AnchorReply, AnchorState, AnchorStatus, Offer, Problem, Progress, RollCallAnswer,
+    AnchorHeadersReply, AnchorReply, AnchorState, AnchorStatus, Offer, Problem, Progress,
+    RollCallAnswer,
 };
 use tidemark_types::files::write_genesis;
 use tidemark_types::*;
@@ -263,6 +264,14 @@ impl Client {
         parse(request.body(answer).send().await.unwrap())
             .await
             .unwrap()
+    }
+
+    /// Shows the log headers, and returns the epoch from which it wants more.
+    pub async fn show(&self, headers: &[SignedHeader]) -> Option<u64> {
+        let request = self.http.post(format!("{}/v1/headers", self.url));
+        let reply = parse(request.body(encode(&headers)).send().await.unwrap());
+        let AnchorHeadersReply { wanted, .. } = reply.await.unwrap().unwrap();
+        wanted.map(|it| it.0)
     }
 
     /// Fails only if the log does not answer.

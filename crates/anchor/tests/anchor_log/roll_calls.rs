@@ -72,10 +72,14 @@ async fn a_backup_is_told_from_the_logs_own_folder_even_if_it_is_copied_over_tha
     log.offer(&chain).await.unwrap();
     running.stop().await;
 
-    // On its own folder it needs no validator. An offer waits until it has given them their time.
+    // On its own folder it needs no validator to take batches and a rescue. An offer waits until it
+    // has given them their time.
     let (log, running) = network.start_alone().await;
     assert_eq!(log.offer(&[]).await, Ok(10));
-    assert_eq!(log.status().await.state, AnchorState::Ready);
+    assert_eq!(log.status().await.state, AnchorState::Behind);
+    let longer = network.chain(11, 3);
+    assert_eq!(log.offer(&longer).await, Ok(11));
+    assert_eq!(log.rescue(&network.rescue(&longer[10], 3)).await, Ok(11));
     running.stop().await;
 
     copy(&backup, data);
@@ -97,8 +101,11 @@ async fn a_log_on_its_own_folder_believes_more_than_f_validators_that_it_is_behi
     network.attend(&log, 0..2, &network.genesis, 10).await;
     assert_eq!(log.offer(&[]).await, Ok(5));
     assert_denies_nothing(&log).await;
+    let refusal = log.rescue(&network.rescue(&chain[4], 3)).await.unwrap_err();
+    assert!(refusal.is(RefusalCode::Recovering));
     log.offer(&chain).await.unwrap();
-    assert_eq!(log.status().await.state, AnchorState::Ready);
+    let state = network.attend(&log, 2..3, &network.genesis, 10).await;
+    assert_eq!(state, AnchorState::Ready);
 }
 
 #[tokio::test]
@@ -248,9 +255,7 @@ async fn a_validator_that_has_signed_the_next_rescue_since_it_answered_still_cou
 }
 
 /// A snapshot of the whole volume is put back, and no validator can reach the log.
-// Open bug: journal/bug-log-from-a-snapshot.md
 #[tokio::test]
-#[should_panic(expected = "it denies a batch that it once anchored")]
 async fn a_log_from_a_snapshot_denies_nothing_although_it_hears_no_validator() {
     let network = Network::new(4);
     let (chain, data) = (network.chain(10, 3), &network.config.data_dir);
@@ -268,4 +273,47 @@ async fn a_log_from_a_snapshot_denies_nothing_although_it_hears_no_validator() {
     let problem = log.get::<()>("/v1/batches/7").await.unwrap_err();
     let is_unsure = problem.is(RefusalCode::Recovering);
     assert!(is_unsure, "it denies a batch that it once anchored");
+    assert_denies_nothing(&log).await;
+}
+
+/// Its folder is as a snapshot from before the rescue would be.
+#[tokio::test]
+async fn a_log_that_hears_of_a_rescue_takes_no_more_batches_and_serves_none_that_it_replaced() {
+    let network = Network::new(4);
+    let chain = network.chain(10, 3);
+    let rescued = eras_after(&network, &network.rescue(&chain[4], 3));
+    let (log, running) = network.start().await;
+    log.offer(&chain[..5]).await.unwrap();
+    running.stop().await;
+
+    let (log, _running) = network.start_alone().await;
+    log.offer(&chain[..7]).await.unwrap();
+    network.attend(&log, 0..1, &rescued, 10).await;
+    assert!(log.offer(&chain).await.is_err());
+    network.attend(&log, 1..2, &rescued, 10).await;
+    assert!(log.get::<BatchReply>("/v1/batches/4").await.is_ok());
+    let problem = log.get::<BatchReply>("/v1/batches/5").await.unwrap_err();
+    assert!(problem.is(RefusalCode::Recovering));
+}
+
+/// The snapshot is from before a rescue, and only the validator that slept through that reaches the log.
+// Open bug: journal/bug-snapshot-of-the-log-misses-a-rescue.md
+#[tokio::test]
+#[should_panic(expected = "it anchors batches that a rescue replaced")]
+async fn a_log_from_a_snapshot_takes_nothing_that_a_later_rescue_replaced() {
+    let network = Network::new(4);
+    let (chain, data) = (network.chain(10, 3), &network.config.data_dir);
+    let (log, running) = network.start().await;
+    log.offer(&chain[..5]).await.unwrap();
+    let files = ["handovers", "tally"].map(|it| data.join(format!("{it}.records")));
+    let snapshot = files.each_ref().map(|it| fs::read(it).unwrap());
+    log.rescue(&network.rescue(&chain[4], 3)).await.unwrap();
+    running.stop().await;
+    for (file, bytes) in files.iter().zip(snapshot) {
+        fs::write(file, bytes).unwrap();
+    }
+
+    let (log, _running) = network.start_alone().await;
+    let answer = log.offer(&chain).await;
+    assert!(answer.is_err(), "it anchors batches that a rescue replaced");
 }

@@ -128,9 +128,7 @@ async fn replace_every_founder() -> (Rig, Vec<Node>, Epoch) {
     (rig, newcomers, next)
 }
 
-// Open bug: journal/bug-retired-keys-fill-the-log.md
 #[tokio::test]
-#[should_panic(expected = "the log took a forged batch")]
 async fn retired_keys_plant_no_batch_in_a_log_that_is_being_refilled() {
     let (rig, newcomers, next) = replace_every_founder().await;
     let has_learned = async || {

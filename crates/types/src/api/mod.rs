@@ -22,7 +22,7 @@ pub use read::{
     Wanted,
 };
 pub use registry::{AmendmentReply, AnchorAmendmentsReply, RegistryReply};
-pub use roll_call::{Progress, RollCallAnswer};
+pub use roll_call::{AnchorHeadersReply, Progress, RollCallAnswer};
 pub use status::{
     AnchorState, AnchorStatus, EpochSummary, HistoryStatus, PeerStatus, State, Status,
 };

@@ -1,6 +1,6 @@
 //! The *roll call*, by which an anchor log that has just started learns what its disk lacks.
 
-use super::{AnchorStatus, MAX_HANDOVERS_BYTES};
+use super::{AnchorStatus, MAX_HANDOVERS_BYTES, json};
 use crate::{Approval, Domain, Epoch, Genesis, Handover, Hash, SecretKey, encodable, encode};
 
 encodable! {
@@ -22,6 +22,21 @@ encodable! {
         /// Its signature on the roll call's number and on the other two fields.
         pub approval: Approval,
     }
+}
+
+json! {
+    /// What the anchor log says after it has been shown headers.
+    pub struct AnchorHeadersReply {
+        /// The first epoch that it lacks.
+        pub next: Epoch,
+        /// The epoch from which it wants the headers, back to `next`. Null if it wants none.
+        pub wanted: Option<Epoch>,
+    }
+}
+
+impl AnchorHeadersReply {
+    /// The largest list of headers that the log reads.
+    pub const MOST_OFFERED_BYTES: usize = 2 * MAX_HANDOVERS_BYTES;
 }
 
 impl RollCallAnswer {

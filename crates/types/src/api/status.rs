@@ -160,9 +160,9 @@ json! {
     pub enum AnchorState {
         /// It has its own folder or saved handovers, and gives validators a moment to say if those are old.
         Starting,
-        /// Its folder was empty or a copy. It takes nothing until a quorum has told it of any rescue.
+        /// Its folder may be old or empty. It takes nothing until a quorum has told it of any rescue.
         Recovering,
-        /// It takes batches, but may still lack some that were once anchored.
+        /// It takes batches, but no quorum has said that it holds all that were once anchored.
         Behind,
         /// It holds all that was ever anchored.
         #[default]
