@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_client::{Error, Server};
-use tidemark_types::Epoch;
-use tidemark_types::api::Wanted;
+use tidemark_types::api::{Piece, Wanted};
+use tidemark_types::{Epoch, FinalBatch, Hash, RefusalCode};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
 use tracing::debug;
@@ -20,6 +20,8 @@ use crate::observer::validator_urls;
 const MOST_BYTES: usize = 1000 << 10;
 /// A validator checks only one offer at a time.
 const PAUSE: Duration = Duration::from_millis(200);
+/// How often a piece is sent before its whole upload is left for the next round.
+const TRIES: usize = 5;
 const SHORTEST_ROUND: Duration = Duration::from_secs(1);
 
 /// Asks each validator once an epoch. It never returns.
@@ -58,8 +60,10 @@ async fn offer_wanted(history: &Arc<History>, validator: &Server) -> Result<(), 
             let Ok((run, rest)) = spawn_blocking(move || first_run(&shared, wanted)).await else {
                 return Ok(());
             };
-            if !run.is_empty() {
-                validator.offer_wanted(&run).await?;
+            match &run[..] {
+                [] => {}
+                [batch] if batch.len() > MOST_BYTES => offer_in_pieces(batch, validator).await?,
+                run => validator.offer_wanted(run).await?,
             }
             wanted.from = rest;
             sleep(PAUSE).await;
@@ -68,12 +72,38 @@ async fn offer_wanted(history: &Arc<History>, validator: &Server) -> Result<(), 
     Ok(())
 }
 
-/// As many of the first wanted batches as are here and fit in an offer, and where to go on from.
+pub(crate) async fn offer_in_pieces(batch: &[u8], validator: &Server) -> Result<(), Error> {
+    let (upload, total) = (Hash(rand::random()), batch.len() as u64);
+    for (bytes, offset) in batch.chunks(Piece::BYTES).zip((0..).step_by(Piece::BYTES)) {
+        let piece = Piece {
+            upload,
+            total,
+            offset,
+            bytes: bytes.to_vec(),
+        };
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            match validator.offer_piece(&piece).await {
+                Err(Error::Unreachable { .. }) if tries < TRIES => {}
+                Err(Error::Problem(it)) if tries < TRIES && it.is(RefusalCode::Busy) => {}
+                answer => break answer?,
+            }
+            sleep(PAUSE).await;
+        }
+    }
+    Ok(())
+}
+
+/// As many of the first wanted batches as are here and fit in an offer, or one that does not fit, and
+/// where to go on from.
 pub(crate) fn first_run(history: &History, wanted: Wanted) -> (Vec<Vec<u8>>, Epoch) {
     let (mut run, mut bytes, mut epoch) = (Vec::new(), 0, wanted.from);
+    // The anchor log gives hollow batches, and the validator would wait for an upload of one.
+    let has_entries = |batch: &[u8]| FinalBatch::from_bytes(batch).is_ok_and(|it| !it.is_hollow());
     while epoch <= wanted.to
         && let Some(batch) = history.bytes(epoch)
-        && bytes + batch.len() <= MOST_BYTES
+        && (bytes + batch.len() <= MOST_BYTES || run.is_empty() && has_entries(&batch))
     {
         (bytes, epoch) = (bytes + batch.len(), epoch.next());
         run.push(batch);

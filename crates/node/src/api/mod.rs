@@ -15,6 +15,7 @@ mod shelf;
 mod submit;
 #[cfg(test)]
 mod tests;
+mod uploads;
 mod wanted;
 mod worth;
 
@@ -46,8 +47,7 @@ struct Api {
     door: Door,
     /// The queue of requests for the status and the metrics.
     reports: Line,
-    /// The queue of offers of old batches.
-    offers: Line,
+    offers: wanted::Offers,
     /// The thread that judges amendments. It is separate from the readers' pool, so that no amount
     /// of reading can keep an amendment out.
     amendments: Pool,
@@ -96,7 +96,7 @@ fn router(
         reader: reader.clone(),
         door: Door::default(),
         reports: Line::new(1),
-        offers: Line::new(1),
+        offers: wanted::Offers::new(),
         amendments: Pool::new(1),
         ration: Ration::new(WASTE_PER_THREAD.saturating_mul(threads as u32)),
         receipted: RecentReceipts::new(),
@@ -107,6 +107,7 @@ fn router(
         .routes(routes!(read::entries))
         .routes(routes!(read::binary))
         .routes(routes!(wanted::wanted, wanted::offer))
+        .routes(routes!(wanted::offer_piece))
         .routes(routes!(operate::directory))
         .routes(routes!(operate::status))
         .routes(routes!(operate::evidence))

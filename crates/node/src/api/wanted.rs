@@ -2,22 +2,88 @@
 //! knows every observer, and an observer may have the last copy.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
-use tidemark_http::{Account, Format, Json, Result};
+use parking_lot::Mutex;
+use tidemark_http::{Account, Format, Json, Line, Result, Turn, malformed};
 use tidemark_protocol::ShellInput;
 use tidemark_types::api::{Problem, Wanted};
-use tokio::time::sleep;
+use tidemark_types::decode;
+use tokio::time::{sleep, timeout};
 
 use super::Api;
+use super::uploads::{MOST_IDLE, Uploads};
 
 /// The least time between two offers. Each costs signature checks.
 const PACE: Duration = Duration::from_millis(100);
+/// How long the next offer waits at most for the check of the one before.
+const LONGEST_CHECK: Duration = Duration::from_secs(30);
+
+/// The offers of old batches that are waiting or unfinished.
+pub(super) struct Offers {
+    line: Line,
+    uploads: Mutex<Uploads>,
+    /// Whether a piece has come, or an offer has been turned away, since the last turn ended.
+    are_under_way: AtomicBool,
+}
+
+impl Offers {
+    pub fn new() -> Self {
+        Self {
+            line: Line::new(1),
+            uploads: Mutex::default(),
+            are_under_way: AtomicBool::new(false),
+        }
+    }
+}
 
 impl Api {
+    /// Waits for a turn, and hands the protocol the run of batches that `read` gives, if any.
+    async fn take_offer(
+        self: &Arc<Self>,
+        account: &Account,
+        read: impl FnOnce(&[Wanted]) -> Result<Option<Vec<Vec<u8>>>>,
+    ) -> Result<Json> {
+        let turn = self.offers.line.wait(account, 1).await;
+        let turn = turn.inspect_err(|_| self.offers.are_under_way.store(true, SeqCst))?;
+        let wanted = self.wanted();
+        let (run, reply) = match read(&wanted) {
+            Ok(run) => (run.filter(|_| !wanted.is_empty()), Ok(Json::of(&wanted))),
+            Err(error) => (None, Err(error)),
+        };
+        // The turn lasts as long even if the caller hangs up.
+        tokio::spawn(self.clone().finish_turn(turn, run));
+        reply
+    }
+
+    /// The protocol drops an offer while it checks another, so the turn lasts until the check ends.
+    /// Otherwise a stranger could have every honest offer dropped, by going just before it.
+    async fn finish_turn(self: Arc<Self>, _turn: Turn, run: Option<Vec<Vec<u8>>>) {
+        let (inbox, report) = (&self.validator.inbox, &self.validator.report);
+        let mut due = report.offers_done.load(SeqCst);
+        // A driver that is stuck would let offers pile up.
+        if report.is_awake() {
+            if self.offers.are_under_way.swap(false, SeqCst) {
+                inbox.news(ShellInput::OfferUnderWay);
+            }
+            if let Some(run) = run {
+                inbox.news(ShellInput::Offer(run));
+                due += 1;
+            }
+        }
+        sleep(PACE).await;
+        let checked = async {
+            while report.offers_done.load(SeqCst) < due {
+                sleep(PACE / 5).await;
+            }
+        };
+        drop(timeout(LONGEST_CHECK, checked).await);
+    }
+
     fn wanted(&self) -> Vec<Wanted> {
         let holes = self.validator.report.wanted.lock();
         let runs = holes.iter().map(|hole| Wanted {
@@ -51,16 +117,38 @@ pub(super) async fn offer(
     format: Format,
     body: Bytes,
 ) -> Result<Json> {
-    let turn = api.offers.wait(&account, 1).await?;
-    // The turn lasts as long even if the caller hangs up.
-    tokio::spawn(async move {
-        sleep(PACE).await;
-        drop(turn);
-    });
-    let (run, wanted) = (format.parse(&body)?, api.wanted());
-    // A driver that is stuck would let offers pile up.
-    if !wanted.is_empty() && api.validator.report.is_awake() {
-        api.validator.inbox.news(ShellInput::Offer(run));
-    }
-    Ok(Json::of(&wanted))
+    let read = |_: &[Wanted]| Ok(Some(format.parse(&body)?));
+    api.take_offer(&account, read).await
+}
+
+/// Offers the next piece of a wanted batch that does not fit in one request.
+#[utoipa::path(
+    post,
+    path = "/v1/wanted/pieces",
+    request_body(
+        description = "The binary encoding of a piece.",
+        content_type = "application/octet-stream",
+    ),
+    responses(
+        (status = 200, description = "What was wanted before this offer.", body = Vec<Wanted>),
+        (status = "default", description = "`malformed`, `out_of_order`, `too_large` or `busy`.", body = Problem),
+    ),
+)]
+pub(super) async fn offer_piece(
+    State(api): State<Arc<Api>>,
+    Extension(account): Extension<Account>,
+    body: Bytes,
+) -> Result<Json> {
+    let read = |wanted: &[Wanted]| {
+        let (piece, eras) = (decode(&body), api.validator.history.genesis());
+        let whole = (api.offers.uploads.lock()).add(piece.map_err(malformed)?, wanted, &eras)?;
+        api.offers.are_under_way.store(true, SeqCst);
+        let later = api.clone();
+        tokio::spawn(async move {
+            sleep(MOST_IDLE).await;
+            later.offers.uploads.lock().drop_idle();
+        });
+        Ok(whole.map(|batch| vec![batch]))
+    };
+    api.take_offer(&account, read).await
 }

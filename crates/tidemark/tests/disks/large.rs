@@ -7,12 +7,16 @@ use tidemark_types::{
 
 use crate::invented::{self, Contents};
 use crate::observer::Observer;
-use crate::rig::{Rig, VALIDATORS};
+use crate::rig::{Rig, VALIDATORS, until};
 
 /// Ten of the 25 lanes that Quarry's limits allow.
 const ENTRIES: u32 = 2_000_000;
 
 fn large_batch(rig: &Rig) -> FinalBatch {
+    batch_of(rig, ENTRIES)
+}
+
+fn batch_of(rig: &Rig, entries: u32) -> FinalBatch {
     let entry = |number: u32| {
         let mut hash = Hash::ZERO;
         hash.0[..4].copy_from_slice(&number.to_be_bytes());
@@ -28,10 +32,10 @@ fn large_batch(rig: &Rig) -> FinalBatch {
         }
     };
     let contents = Contents {
-        entries: (0..ENTRIES).map(entry).collect(),
+        entries: (0..entries).map(entry).collect(),
         results: Vec::new(),
         totals: Totals {
-            conflict: ENTRIES,
+            conflict: entries,
             ..Totals::default()
         },
     };
@@ -60,6 +64,28 @@ async fn a_batch_of_over_64_mib_reaches_a_validator_that_catches_up_and_one_that
     rig.resume(&VALIDATORS).await;
     rig.mesh.kill(&[late]);
     assert!(holds_it());
+}
+
+/// No validator knows the observer's URL, and each is ready to do without the entries.
+#[tokio::test]
+async fn a_batch_of_several_mib_that_only_an_observer_has_comes_back_after_every_disk_is_lost() {
+    let rig = Rig::start().await;
+    let bytes = batch_of(&rig, 100_000).to_bytes();
+    invented::restart_with(&rig, std::slice::from_ref(&bytes), 4).await;
+    let observer = Observer::start(&rig, "observer", &[]).await;
+    let copy = async || observer.server.batch_bytes(Epoch(0)).await.ok();
+    until("the observer's copy", copy).await;
+    rig.save().await;
+    rig.wipe(&VALIDATORS);
+    rig.rescue(&VALIDATORS);
+    rig.launch_without_entries(&VALIDATORS);
+    for index in 0..4 {
+        let copy = async || rig.server(index).batch_bytes(Epoch(0)).await.ok();
+        assert!(
+            until("the batch", copy).await == bytes,
+            "its entries are lost"
+        );
+    }
 }
 
 #[tokio::test]

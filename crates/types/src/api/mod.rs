@@ -18,8 +18,8 @@ pub use compact::CompactReply;
 pub use outcomes::{ClaimProof, MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
 pub use problem::{Code, Problem, RequestCode};
 pub use read::{
-    AnchorReply, BatchReply, EntriesReply, FateReply, MAX_OFFER_BYTES, Offer, ResultReply, Rival,
-    Wanted,
+    AnchorReply, BatchReply, EntriesReply, FateReply, MAX_OFFER_BYTES, Offer, Piece, ResultReply,
+    Rival, Wanted,
 };
 pub use registry::{AmendmentReply, AnchorAmendmentsReply, RegistryReply};
 pub use roll_call::{AnchorHeadersReply, Progress, RollCallAnswer};

@@ -160,6 +160,11 @@ impl FinalBatch {
         Epoch::deserialize(&mut bytes).ok()
     }
 
+    /// Reads just the signed header from the start of the compact form, checking nothing.
+    pub fn header_of(mut bytes: &[u8]) -> Result<SignedHeader, Invalid> {
+        SignedHeader::deserialize(&mut bytes).map_err(|_| Invalid::Encoding)
+    }
+
     /// Reads just the signed header and the results from the compact form, checking nothing.
     pub fn outline(mut bytes: &[u8]) -> Result<(SignedHeader, Vec<ProjectResult>), Invalid> {
         BorshDeserialize::deserialize(&mut bytes).map_err(|_| Invalid::Encoding)

@@ -242,9 +242,7 @@ async fn a_batch_that_is_not_kept_or_not_fetched_yet_is_called_that_on_every_rou
     assert!(api.request("/readyz").await.status().is_success());
 }
 
-// Open bug: journal/bug-large-batch-only-at-an-observer.md
 #[tokio::test]
-#[should_panic(expected = "a large batch is never offered")]
 async fn a_batch_of_any_size_is_offered_to_a_validator_that_wants_it() {
     let api = Fixture::start();
     let entry = |number: u32| {

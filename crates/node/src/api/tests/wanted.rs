@@ -1,0 +1,90 @@
+//! Tests of offers of wanted batches, from honest senders and from strangers.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use tidemark_client::Server;
+use tidemark_protocol::ShellInput;
+use tidemark_types::api::{Piece, Wanted};
+
+use super::*;
+use crate::api::uploads::Uploads;
+
+/// The compact form of a batch for epoch 0, which takes four pieces. Its header allows for five.
+fn large_batch(api: &Fixture) -> Vec<u8> {
+    let entry = |number: u32| {
+        let mut claim = claim(0, 0, 0);
+        claim.hash.0[..4].copy_from_slice(&number.to_be_bytes());
+        (claim, Listing::Conflict)
+    };
+    let batch = api.batch(&Vec::from_iter((0..48_000).map(entry)), &[]);
+    batch.to_bytes()
+}
+
+fn pieces(batch: &[u8], upload: u32) -> Vec<Piece> {
+    let piece = |(bytes, offset): (&[u8], u64)| Piece {
+        upload: Hash::of(&encode(&upload)),
+        total: batch.len() as u64,
+        offset,
+        bytes: bytes.to_vec(),
+    };
+    let offsets = (0..).step_by(Piece::BYTES);
+    batch.chunks(Piece::BYTES).zip(offsets).map(piece).collect()
+}
+
+const EPOCH_0: [Wanted; 1] = [Wanted {
+    from: Epoch(0),
+    to: Epoch(0),
+}];
+
+#[tokio::test]
+async fn strangers_can_neither_hold_the_room_for_uploads_nor_spoil_an_honest_one() {
+    let api = Fixture::start();
+    let (batch, mut uploads) = (large_batch(&api), Uploads::default());
+    let mut add = |piece: Piece| uploads.add(piece, &EPOCH_0, api.genesis()).ok();
+    let first = |upload| pieces(&batch[..2 * Piece::BYTES], upload).remove(0);
+    (1..300).for_each(|upload| assert_eq!(add(first(upload)), Some(None)));
+    assert_eq!(add(pieces(&batch[..2 * Piece::BYTES], 1).remove(1)), None);
+
+    let mut whole = None;
+    for (piece, other) in pieces(&batch, 0).into_iter().zip(300..) {
+        add(first(other));
+        whole = add(piece.clone()).unwrap();
+        add(piece);
+    }
+    assert!(whole == Some(batch));
+}
+
+#[tokio::test]
+async fn an_upload_needs_a_signed_header_that_is_wanted_and_allows_for_its_length() {
+    let api = Fixture::start();
+    let piece = pieces(&large_batch(&api), 0).remove(0);
+    let [mut forged, mut long, mut short] = [(); 3].map(|()| piece.clone());
+    forged.bytes[10] ^= 1;
+    long.total *= 2;
+    short.bytes.pop();
+    let add = |piece, wanted| Uploads::default().add(piece, wanted, api.genesis());
+    for piece in [forged, long, short] {
+        assert!(add(piece, &EPOCH_0).is_err());
+    }
+    assert!(add(piece.clone(), &[]).is_err() && add(piece, &EPOCH_0).is_ok());
+}
+
+/// The protocol would drop the second offer.
+#[tokio::test]
+async fn an_offer_waits_until_the_one_before_it_has_been_checked() {
+    let api = Fixture::start();
+    let report = &api.handle.report;
+    report.wanted.lock().push(Epoch(0)..Epoch(1));
+    let server = Server::at(&api.url).unwrap();
+    server.offer_wanted(&[vec![1]]).await.unwrap();
+    assert!(server.offer_wanted(&[vec![2]]).await.is_err());
+    report.offers_done.store(1, SeqCst);
+    server.offer_wanted(&[vec![3]]).await.unwrap();
+
+    let mut news = Vec::new();
+    while news.len() < 3 {
+        news.extend(api.turn().await.news);
+    }
+    use ShellInput::{Offer, OfferUnderWay};
+    assert!(matches!(&news[..], [Offer(_), OfferUnderWay, Offer(last)] if last[0] == [3]));
+}
