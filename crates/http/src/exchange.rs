@@ -2,6 +2,7 @@
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ const OVERHEAD_BYTES: usize = 2048;
 const HEADER_BYTES: usize = 112;
 /// Responses are sent in pieces of this size, each of which counts as progress.
 const PIECE_BYTES: usize = 64 * 1024;
+/// A body is given its time again for each so many bytes that have arrived.
+const BYTES_A_WAIT: usize = 1 << 20;
 /// How much of an oversized body is read and discarded before the refusal is sent. The next
 /// constant is the longest pause allowed in it.
 const MOST_DISCARDED_BYTES: u64 = 64 << 20;
@@ -91,14 +94,17 @@ impl Exchange {
     ) -> Result<Box<Request<Body>>, Problem> {
         let (head, body) = request.into_parts();
         let asks_first = head.headers.contains_key(EXPECT);
-        let mut collecting = pin!(self.collect(body, limits.body_bytes, asks_first));
+        let arrived = AtomicUsize::new(0);
+        let mut collecting = pin!(self.collect(body, limits.body_bytes, asks_first, &arrived));
+        let mut waits = 0;
         loop {
+            waits += 1;
             if let Ok(body) = timeout(limits.request_timeout, &mut collecting).await {
                 return Ok(Box::new(Request::from_parts(head, Body::from(body?))));
             }
             // The timeout applies only if the socket is empty. If the server has put off reading
             // it, the delay is not the client's fault.
-            if !backlog.is_unread() {
+            if !backlog.is_unread() && arrived.load(Relaxed) <= waits * BYTES_A_WAIT {
                 let advice = "The body took too long to arrive; send it again.";
                 return Err(Problem::new(RequestCode::TooSlow, advice));
             }
@@ -112,6 +118,7 @@ impl Exchange {
         mut body: Incoming,
         limit: usize,
         asks_first: bool,
+        arrived: &AtomicUsize,
     ) -> Result<Vec<u8>, Problem> {
         let mut bytes = Vec::new();
         loop {
@@ -135,6 +142,7 @@ impl Exchange {
             let before = bytes.capacity();
             bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
             self.charge.add(bytes.capacity() - before);
+            arrived.store(bytes.len(), Relaxed);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The anchor log is the wrong one, has lost its disk, or holds more than the restored validators.
 
 use std::ffi::OsStr;
+use std::time::Duration;
 
 use tidemark_client::Error;
 use tidemark_lab::mesh::Node;
@@ -88,6 +89,30 @@ async fn an_emptied_log_denies_no_batch_while_the_validators_are_away() {
     rig.launch(&VALIDATORS[..3]);
     rig.until_ready(Node::Anchor).await;
     assert!(rig.client.anchor().header(epoch).await.unwrap().is_some());
+}
+
+/// The fourth validator may have been the only one to gather the signatures on the next batch, and to
+/// anchor it. The others run one at a time, so they cannot make that batch final again.
+#[tokio::test]
+async fn an_emptied_log_does_not_deny_a_batch_that_those_who_answered_may_have_signed() {
+    let rig = Rig::start().await;
+    rig.save().await;
+    rig.mesh.kill(&VALIDATORS);
+    rig.wipe(&[Node::Anchor]);
+    rig.resume_anchor().await;
+    sleep(2 * EPOCH).await;
+    let log = rig.client.anchor();
+    for (index, node) in (0..3).cycle().zip(VALIDATORS[..3].repeat(2)) {
+        rig.launch(&[node]);
+        until("it to start", async || rig.state(index).await).await;
+        sleep(Duration::from_secs(1)).await;
+        rig.mesh.kill(&[node]);
+    }
+    let answer = log.header(log.anchor_status().await.unwrap().next).await;
+    assert!(answer.is_err(), "it denies a batch that may be anchored");
+
+    rig.launch(&VALIDATORS[..3]);
+    rig.until_ready(Node::Anchor).await;
 }
 
 #[tokio::test]

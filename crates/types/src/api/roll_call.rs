@@ -9,7 +9,7 @@ encodable! {
     pub struct Progress {
         /// The newest era that it knows of, or a later number if it has left that era.
         pub era: u64,
-        /// The first epoch that has never been final there.
+        /// The first epoch that has never been final there, or the one after if it may have signed that.
         pub next: Epoch,
     }
 
