@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_types::api::{Progress, RollCallAnswer};
-use tidemark_types::{Epoch, Genesis, Handover, Hash, PublicKey, Rescue, Teller};
+use tidemark_types::{Epoch, Era, Genesis, Handover, Hash, PublicKey, Rescue, Teller};
 
 /// Only a quorum of retired keys could make up committees enough to give this many answers.
 const MOST_ANSWERS: usize = 1000;
@@ -136,21 +136,26 @@ impl RollCall {
             let replaced = rescue(own).filter(|(era, _)| it.progress.era < *era);
             it.progress.next <= next || replaced.is_some_and(|(_, first)| first <= next)
         };
-        let committee = newest.membership.committee();
-        let has_quorum = |says: &dyn Fn(&Answer) -> bool| {
-            let members = self.members(eras);
+        let has_quorum = |era: &Era, says: &dyn Fn(&Answer) -> bool| {
+            let members = self.members(era);
             let agreed = members.filter(|it| it.progress.era <= newest.number() && says(it));
-            agreed.count() >= committee.quorum()
+            agreed.count() >= era.membership.committee().quorum()
         };
+        let is_ahead = |era: &Era| {
+            let ahead = self.members(era).filter(|it| !is_level(it));
+            ahead.count() > era.membership.committee().faults()
+        };
+        // Just after a handover the next batch is still the old committee's, whom newcomers may lag.
+        let signers = eras.at(next);
         let count = Count {
             eras: eras.clone(),
             // The one disk that is left may lack a batch that the others had only just made.
-            has_begun: !has_quorum(&|it| it.latest <= newest.first_epoch.next()),
-            knows_rescues: has_quorum(&|_| true),
+            has_begun: !has_quorum(newest, &|it| it.latest <= newest.first_epoch.next()),
+            knows_rescues: has_quorum(newest, &|_| true),
             hears_of_rescue: (self.answers.values())
                 .any(|it| rescue(&it.eras) > rescue(own) && it.lineage.starts_with(&whole)),
-            is_level: has_quorum(&is_level),
-            is_behind: self.members(eras).filter(|it| !is_level(it)).count() > committee.faults(),
+            is_level: has_quorum(newest, &is_level) && has_quorum(signers, &is_level),
+            is_behind: is_ahead(newest) || is_ahead(signers),
         };
         if count.knows_rescues {
             self.agreed = Some(count.eras.clone());
@@ -175,7 +180,9 @@ impl RollCall {
         });
         let is_view = |told: &&Answer| {
             let is_backed_in = |eras: &Genesis| {
-                let backers = self.members(eras).filter(|it| it.lineage == told.lineage);
+                let backers = self
+                    .members(eras.newest())
+                    .filter(|it| it.lineage == told.lineage);
                 backers.count() > eras.newest().membership.committee().faults()
             };
             told.eras.newest().number() > base.newest().number()
@@ -187,8 +194,8 @@ impl RollCall {
         later.chain([base]).collect()
     }
 
-    fn members<'a>(&'a self, view: &'a Genesis) -> impl Iterator<Item = &'a Answer> {
-        let members = view.newest().membership.council().validators.iter();
+    fn members<'a>(&'a self, era: &'a Era) -> impl Iterator<Item = &'a Answer> {
+        let members = era.membership.council().validators.iter();
         members.filter_map(|it| self.answers.get(&it.key))
     }
 }

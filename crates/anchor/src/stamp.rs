@@ -16,15 +16,26 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    /// Returns the stamp, and whether the folder is the log's own. One that has batches and has
-    /// never been stamped was written by an older program, and is taken for its own.
-    pub fn open(folder: &Folder, has_batches: bool) -> Result<(Self, bool)> {
+    /// Whether batches have been written to this folder since its label last changed. Ask before they
+    /// are opened, since that writes the last of them again.
+    pub fn was_in_use(folder: &Folder) -> bool {
+        let read = |name| fs::metadata(folder.path().join(name)).ok();
+        let files = read("LABEL").zip(read("batches.records"));
+        files.is_some_and(|(label, batches)| {
+            batches.len() > 0
+                && (label.ctime(), label.ctime_nsec()) <= (batches.mtime(), batches.mtime_nsec())
+        })
+    }
+
+    /// Returns the stamp, and whether the folder is the log's own. One that has never been stamped was
+    /// written by an older program, and is taken for its own if it [was in use](Self::was_in_use).
+    pub fn open(folder: &Folder, was_in_use: bool) -> Result<(Self, bool)> {
         let stamp = Self {
             records: Archive::open(folder, "stamps")?,
             folder: folder.path().to_owned(),
         };
         let is_own = match stamp.records.count() {
-            0 => has_batches,
+            0 => was_in_use,
             _ => stamp.due().is_some_and(|due| stamp.last() == Some(due)),
         };
         if !is_own {

@@ -138,6 +138,17 @@ async fn the_last_batches_of_an_era_need_no_pin_until_the_next_committee_has_beg
 }
 
 #[tokio::test]
+async fn newcomers_alone_cannot_say_that_the_log_has_the_old_committees_last_batches() {
+    let (network, real, _) = histories();
+    let (log, _running) = network.start_alone().await;
+    network.attend(&log, 4..8, &real.eras, 6).await;
+    assert_eq!(log.offer(&real.chain[..6]).await, Ok(6));
+    assert_eq!(log.status().await.state, AnchorState::Behind);
+    let state = network.attend(&log, 0..3, &real.eras, 6).await;
+    assert_eq!(state, AnchorState::Ready);
+}
+
+#[tokio::test]
 async fn a_log_that_was_down_for_a_handover_takes_no_rescue_from_those_who_retired() {
     let (network, real, _) = histories();
     let (log, running) = network.start().await;

@@ -2,11 +2,14 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidemark_types::api::{AnchorState, BatchReply, Progress, RequestCode, RollCallAnswer};
 use tidemark_types::files::write_genesis;
-use tidemark_types::{Charter, Epoch, Hash, RefusalCode, Rescue, SecretKey, encode};
+use tidemark_types::{
+    Charter, Domain, Edition, Epoch, Hash, Quorum, RefusalCode, Rescue, SecretKey, ValidatorId,
+    encode,
+};
 
 use crate::fixture::{Client, Network};
 use crate::rescues::{chain_after, eras_after};
@@ -86,6 +89,52 @@ async fn a_backup_is_told_from_the_logs_own_folder_even_if_it_is_copied_over_tha
     let (log, _running) = network.start_alone().await;
     assert_eq!(log.status().await.state, AnchorState::Recovering);
     assert_denies_nothing(&log).await;
+}
+
+#[tokio::test]
+async fn a_folder_from_before_there_were_stamps_is_its_own_unless_its_label_has_changed() {
+    for (is_touched, state) in [
+        (false, AnchorState::Behind),
+        (true, AnchorState::Recovering),
+    ] {
+        let network = Network::new(4);
+        let data = &network.config.data_dir;
+        let (log, running) = network.start().await;
+        log.offer(&network.chain(5, 3)).await.unwrap();
+        running.stop().await;
+        for file in ["stamps.records", "stamps.marks"] {
+            fs::remove_file(data.join(file)).unwrap();
+        }
+        if is_touched {
+            // A file system's clock moves in steps.
+            tokio::time::sleep(Duration::from_millis(1100)).await;
+            let label = fs::File::open(data.join("LABEL")).unwrap();
+            label.set_modified(SystemTime::now()).unwrap();
+        }
+        let (log, _running) = network.start_alone().await;
+        log.offer(&[]).await.unwrap();
+        assert_eq!(log.status().await.state, state);
+    }
+}
+
+#[tokio::test]
+async fn a_refilled_log_does_not_deny_an_amendment_that_its_batches_name() {
+    let network = Network::new(4);
+    let (mut offer, hash) = (network.chain(1, 3).remove(0), Hash::of(b"an amendment"));
+    let (genesis, header) = (&network.genesis, &mut offer.batch.header);
+    header.schedule.open.last_mut().unwrap().editions.registry = Edition { number: 1, hash };
+    let sign = |id: ValidatorId| {
+        (
+            id,
+            network.keys[id.index()].sign(genesis, Domain::Batch, &header.hash()),
+        )
+    };
+    let signatures = genesis.committee().members().map(sign).collect();
+    offer.batch.signatures = Quorum::gather(genesis, &signatures).unwrap();
+    let (log, _running) = network.start().await;
+    log.offer(&[offer]).await.unwrap();
+    let problem = log.get::<()>(&format!("/v1/amendments/{hash}")).await;
+    assert!(problem.unwrap_err().is(RefusalCode::Recovering));
 }
 
 /// As after a snapshot of the whole volume has been put back.
