@@ -179,7 +179,11 @@ async fn retired_keys_plant_no_batch_in_a_log_that_is_being_refilled() {
 /// An empty log knows only the founders, and none of them is left to answer its roll call.
 #[tokio::test]
 async fn an_emptied_log_is_refilled_by_a_committee_in_which_no_founder_is_left() {
-    let (rig, _, next) = replace_every_founder().await;
+    let (rig, newcomers, ready_at) = replace_every_founder().await;
+    // Newcomers are ready before the founders' last batch, which they could never get afterwards.
+    let next = ready_at.plus(rig.client.genesis().limits().window + 1);
+    let has_gone_on = async || (rig.status(newcomers[0]).await?.next >= next).then_some(());
+    until("the newcomers to make batches", has_gone_on).await;
     rig.mesh.kill(&VALIDATORS);
     rig.wipe(&[Node::Anchor]);
     rig.launch(&[Node::Anchor]);
