@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_protocol::{Holding, Message, Push, Tip};
+use tidemark_protocol::{Cover, Holding, Message, Push, Tip};
 use tidemark_types::{
     Certificate, Epoch, Hash, Height, Parcel, ParcelHeader, Submission, ValidatorId, ValidatorSet,
 };
@@ -90,6 +90,55 @@ pub(super) fn claim_parcels(kit: &mut Kit, mail: &mut Mail) {
             acked: Height(0),
             paused: false,
         }));
+    }
+}
+
+/// Tells each peer something else in `Vouch`, `Kept` and the sizes of lanes, and turns some answers into
+/// `Covered` with a certificate that is forged, or is another parcel's.
+pub(super) fn misreport(kit: &mut Kit, mail: &mut Mail) {
+    for letter in mail {
+        match &mut letter.message {
+            Message::Vouch(_, digests) => {
+                let real = Vec::from_iter(digests.iter().map(|it| it.1));
+                digests.retain(|_| kit.dice.percent(80));
+                for (owner, hash) in digests {
+                    match kit.dice.roll(0..=3) {
+                        0 => *hash = kit.dice.pick(&real),
+                        1 => owner.0 = kit.dice.roll(0..=255) as u8,
+                        _ => {}
+                    }
+                }
+            }
+            Message::Kept(_, tips) => {
+                let real = tips.clone();
+                for tip in tips {
+                    let made_up = Tip {
+                        height: Height(kit.dice.magnitude(u32::MAX.into()) as u32),
+                        hash: tip.map_or(Hash(kit.dice.bytes()), |it| it.hash),
+                    };
+                    let others = kit.dice.pick(&real);
+                    *tip = kit.dice.pick(&[*tip, None, others, Some(made_up)]);
+                }
+            }
+            Message::Heartbeat(beat) => {
+                for size in beat.holdings.iter_mut().flat_map(|it| &mut it.sizes) {
+                    *size = kit.dice.magnitude(u32::MAX.into()) as u32;
+                }
+            }
+            Message::Pulled(pull, parcels) if !parcels.is_empty() && kit.dice.percent(50) => {
+                let forged = Certificate {
+                    parcel: parcels[parcels.len() - 1].header().hash(),
+                    acks: noise::forged_acks(kit),
+                };
+                let shown = parcels.iter().find_map(|it| it.shown.clone());
+                let cover = Cover {
+                    headers: Vec::new(),
+                    certificate: shown.filter(|_| kit.dice.percent(30)).unwrap_or(forged),
+                };
+                letter.message = Message::Covered(pull.clone(), parcels.clone(), Box::new(cover));
+            }
+            _ => {}
+        }
     }
 }
 

@@ -159,6 +159,23 @@ fn a_rescue_honours_the_receipts_whose_parcels_one_disk_kept() {
     });
 }
 
+/// The liar forks its lane and its digests, before a rescue and after it, and lies about both.
+#[test]
+fn false_vouches_reports_and_covers_break_nothing() {
+    let sweep = passes(40, |seed| {
+        let rescue = Harm::Rescue {
+            lost: machines([0, 1]),
+            absent: ValidatorSet::EMPTY,
+        };
+        let blows = vec![(3 * EPOCH_MS - 100 * (seed % 20)..7 * EPOCH_MS, rescue)];
+        let mut scenario = handing_over(seed, seed % 2, [0, 1, 2, 3], Attack::Silent, blows);
+        let lies = [Attack::ForkLane, Attack::ForkDigest, Attack::Misreport];
+        scenario.roles[3] = Role::Liar(lies.into());
+        scenario
+    });
+    assert!(sweep.marks.contains_key(&Mark::ForkFetched), "\n{sweep}");
+}
+
 /// The disk is lost at each moment from long before the handover until after it.
 #[test]
 fn a_validator_that_says_it_has_recovered_does_not_sit_out_again_in_the_next_era() {
