@@ -64,7 +64,10 @@ impl Identity {
             Err(_) if key_folder.ended_before() > 0 || !key_folder.survey().shares.is_empty() => {
                 return Ok(());
             }
-            share => share?,
+            share => share.context(
+                "a founder needs its coin share: restore it from your backup of the key folder. If it is \
+                 lost for good, set `newcomer = true` to run without voting until a new ceremony",
+            )?,
         };
         CoinKey::new(genesis, me, &share).ok().with_context(|| {
             let share = config.coin_share.display();

@@ -99,6 +99,14 @@ fn a_deleted_share_cannot_be_rebuilt_from_the_key_and_the_public_files() {
 }
 
 #[test]
+fn a_founder_that_has_lost_its_share_is_told_what_to_do() {
+    let network = Network::founded();
+    let ash = &network.operators[0];
+    fs::remove_file(ash.folder.join("coin.share")).unwrap();
+    ash.refuses("init", "restore it from your backup");
+}
+
+#[test]
 fn a_card_keeps_its_secret_when_repeated_and_each_ceremony_has_a_new_one() {
     let network = Network::introduced();
     let ash = &network.operators[0];
