@@ -1,5 +1,6 @@
 //! Carries the parcels that survive a rescue through the anchor log, so that a receipt is honoured
-//! although the disk that kept it starts late, or never.
+//! although the disk that kept it starts late, or never. Each signer also takes a copy of what those
+//! before it have left there, in case the log is down or has lost its disk when the mesh starts.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,9 +28,9 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(3);
 type Chains = BTreeMap<(Epoch, ValidatorId), Vec<Arc<Parcel>>>;
 
 /// The chain that a write-ahead log follows in each lane of these epochs.
-fn chains(eras: &Genesis, epochs: &[Epoch], records: Vec<Record>) -> Chains {
+fn chains(eras: &Genesis, epochs: &[Epoch], records: &[Record]) -> Chains {
     let mut chains = Chains::new();
-    for (era, record) in records.into_iter().map(Record::split_era) {
+    for (era, record) in records.iter().cloned().map(Record::split_era) {
         let Record::Parcel(parcel) = record else {
             continue;
         };
@@ -46,12 +47,16 @@ fn chains(eras: &Genesis, epochs: &[Epoch], records: Vec<Record>) -> Chains {
     chains
 }
 
+fn is_same((ours, theirs): (&Arc<Parcel>, &Parcel)) -> bool {
+    ours.header() == theirs.header()
+}
+
 /// Gives the log what a signer's disk holds of the epochs that the rescue reopens.
 pub async fn hand_in(
     log: &Server,
     eras: &Genesis,
     epochs: &[Epoch],
-    records: Vec<Record>,
+    records: &[Record],
 ) -> Result<()> {
     for ((epoch, lane), mut chain) in chains(eras, epochs, records) {
         let (whole, mut bytes) = (chain.len(), size_of::<u32>());
@@ -66,6 +71,11 @@ pub async fn hand_in(
         if Parcel::verify_chain(chain.iter().map(AsRef::as_ref), eras, epoch, lane).is_ok() {
             let taken = log.offer_parcels(&chain).await;
             taken.context("cannot give the anchor log this disk's recent submissions")?;
+            // The log keeps the branch of a forked lane that it was given first.
+            let kept = log.parcels((epoch, lane), 0).await.unwrap_or_default();
+            if !chain.iter().zip(&kept).all(is_same) {
+                warn!(%epoch, %lane, "the anchor log keeps another branch of a forked lane: start with the others");
+            }
         }
     }
     Ok(())
@@ -85,7 +95,18 @@ pub async fn fetch(log: &Server, folder: &Folder, history: &Arc<History>) -> Res
         return Ok(());
     }
     let (mut writer, records) = Writer::open(folder, history.clone())?;
-    let held = chains(&eras, &epochs, records);
+    copy(log, &eras, &epochs, &records, &mut writer).await
+}
+
+/// Adds to a write-ahead log, which has these records, what the anchor log keeps of these epochs.
+pub async fn copy(
+    log: &Server,
+    eras: &Genesis,
+    epochs: &[Epoch],
+    records: &[Record],
+    writer: &mut Writer,
+) -> Result<()> {
+    let held = chains(eras, epochs, records);
     let ours = |place| held.get(&place).map_or(&[][..], Vec::as_slice);
     let lanes = epochs.iter().flat_map(|epoch| {
         let members = eras.at(*epoch).membership.committee().members();
@@ -110,9 +131,8 @@ pub async fn fetch(log: &Server, folder: &Folder, history: &Arc<History>) -> Res
     let mut writes = Writes::default();
     for (place @ (epoch, lane), chain) in downloaded {
         // Only a parcel that lengthens our own chain may be stored before its submissions are checked.
-        let is_same = |(ours, new): (&Arc<Parcel>, &Parcel)| ours.header() == new.header();
         if ours(place).iter().zip(&chain).all(is_same)
-            && Parcel::verify_chain(&chain, &eras, epoch, lane).is_ok()
+            && Parcel::verify_chain(&chain, eras, epoch, lane).is_ok()
         {
             let (new, era) = (chain.into_iter().skip(ours(place).len()), eras.at(epoch));
             let record = |parcel| Record::Parcel(Arc::new(parcel)).in_era(era.number());
