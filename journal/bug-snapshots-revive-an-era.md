@@ -8,9 +8,13 @@ second batches and void receipts. So did one restored machine with one sleeper a
 **Cause.** Nothing on those machines, and nothing that they can hear, is later than the snapshot.
 
 **What was tried.** A validator now waits for the anchor log at each start, so the era stays over if the log is in
-reach. Without it no fix is possible. The machines hold and hear exactly what they would after a power cut at the moment
-of the snapshot, with the log down, and then they must resume. A signing key for each era does not help, since the
-snapshot has that too.
+reach. Without it no fix is possible. Take two runs. In the first, every machine loses power at the moment of the snapshot, and later a
+quorum comes back while the log is still down. In the second, the mesh goes on, and that quorum is restored at the same later time. The machines
+hold and hear exactly the same in both, clocks included, so they do the same. The first run has only crashes, so promise 5 has them resume. So they
+resume in the second too.
+
+Never starting without the log chooses the other side: every power cut would then last until the log is back. Doing so only after a long
+absence does the same to every long outage, and lets a recent snapshot through. A signing key for each era does not help, since the snapshot has that too.
 
 **Cost.** A restored machine must be started only where it reaches the anchor log. Readers who know the handover are not
 fooled about the epochs after it.

@@ -20,6 +20,9 @@ pub struct Horizon {
     /// Whether the log has shown a rival of one of our batches. No later batch of ours could ever be
     /// anchored, so only a rescue helps.
     pub(crate) has_rival: bool,
+    /// Whether the last committee has shown that it went on after a rescue, in place of the handover to
+    /// ours, and the log has not been heard since. Only the log can say which of us is right.
+    pub(crate) is_disputed: bool,
     /// Whether the process has just started, and is still giving the log time to answer.
     pub(crate) awaits_log: bool,
     /// The archive holds every batch from this epoch on, with its entries.
@@ -36,6 +39,7 @@ impl Horizon {
             it.header.epoch <= ledger.first_open() && !ledger.contradicts(&it.header)
         };
         !self.has_rival
+            && !self.is_disputed
             && self.final_before <= ledger.next_epoch()
             && self.anchored.iter().all(is_in_reach)
     }
