@@ -9,7 +9,7 @@ reach its APIs but not the log, and gave void receipts for as long as that laste
 committee's keys could have signed that.
 
 **Fix.** Until it has seen its handover anchored, a validator also asks the other servers that it knows. If one shows a rescue by the
-committee before its own, and a batch signed since, it keeps its era but stops, and says `catching_up` until the log answers.
+committee before its own, and a batch signed since, it keeps its era but stops, and says `behind` until the log answers.
 One that [hears neither](bug-replaced-committee-gives-void-receipts.md) still cannot know.
 
 **Cost.** Someone with a quorum of the last committee's keys can pause a validator while the log is down, if it has not seen its handover
