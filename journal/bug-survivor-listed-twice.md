@@ -16,5 +16,5 @@ instead could break a receipt.
 
 **Cost.** The format between validators is now 5. A rescue that has lost those entries resumes one epoch later, and at least 3 s.
 
-**Test.** `nor_is_a_copy_that_survived_in_a_parcel_listed_again` and the three tests after it, in
+**Test.** `nor_is_a_copy_that_survived_in_a_parcel_listed_again` and the four tests after it, in
 `crates/protocol/tests/eras/aftermath.rs`.
