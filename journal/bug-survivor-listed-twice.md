@@ -11,8 +11,7 @@ compute the same batch.
 **Fix.** Each digest now says whether its owner keeps those batches. If f + 1 of the agreed digests do, an honest validator
 has them, so every validator fetches them and the batch leaves the copy out. Validators fetch those batches ahead of the older
 history, and wait for them before they seal a reopened epoch, for as long as they wait for parcels. So one disk is enough. If
-no running machine gives the entries in that time, nobody can know of the first listing, and the copy is listed: dropping it
-instead could break a receipt.
+no running machine gives the entries of one of them in that time, the copy is still listed: dropping it unseen could break a receipt.
 
 **Cost.** The format between validators is now 5. A rescue that has lost those entries resumes one epoch later, and at least 3 s.
 
