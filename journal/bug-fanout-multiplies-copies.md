@@ -8,7 +8,7 @@
 but was repaid for each submitter. A request has about three submissions, so the budget ran out, and few crowds were ever proven.
 
 **Fix.** One trial covers all that a submitter sends. In the simulator, successive epochs make 141, 34 and 27.5 deliveries. On seven real
-validators, where the least is 6, they made about 7 to 8 from the third epoch on. [The first epoch](bug-first-fanout-multiplies-copies.md) is still open.
+validators, where the least is 6, they made about 7 to 8 from the third epoch on. [The first epoch](bug-first-fanout-multiplies-copies.md) needed another fix.
 
 **Cost.** None that we measured.
 

@@ -9,7 +9,7 @@ In three runs on a busy machine 82%, 89% and 99.6% were counted. In the first, t
 the fund never used the credit that their connection earned meanwhile. And the gate's bound on memory had been halved, to two leads.
 
 **Fix.** A queued request leaves as soon as its connection can pay for it. The gate's bound is four leads again. The same trace then had 99.8 to 100%
-counted in three runs, and every submission had a receipt. [What is left](bug-late-wave-loses-votes.md) is still open.
+counted in three runs, and every submission had a receipt. On 25 validators it took [another fix](bug-gate-refuses-a-late-wave.md).
 
 **Cost.** Up to 50,000 submissions may wait at a desk, and not 25,000. No more work can be wasted than before.
 

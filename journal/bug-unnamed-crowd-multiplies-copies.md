@@ -3,6 +3,8 @@
 **Status:** open.  **Found by:** the simulator.
 
 **How it showed.** With such clients, `fanout` makes 141 deliveries a submission in its first epoch, 34 in the second, and under 30 from then on.
+A quiet network learns more slowly, since each trial is paid for by 256 submissions. Ten real validators with 80 each in an epoch still made
+36 in the third epoch, where 9 are due.
 
 **Cause.** A validator cannot tell such a client's first request from that of a client which asks nobody else, until the copies have come.
 

@@ -19,6 +19,9 @@ use tokio::time::Instant;
 /// How long the door refuses on its own before it lets requests reach the gate again. It is about
 /// one round trip.
 const TRUST: Duration = Duration::from_millis(200);
+/// How long it does so for stale requests. An overload that is long over says nothing of how much
+/// of the next wave the gate will take.
+const STALE_TRUST: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Door(Mutex<Occupancy>);
@@ -54,7 +57,7 @@ impl Door {
         else {
             return Ok(());
         };
-        if is_stale && waiting >= full.waiting / 2 {
+        if is_stale && waiting >= full.waiting / 2 && full.at.elapsed() < STALE_TRUST {
             Err(BusyReason::StaleRequest.retry_after(full.retry_after_ms))
         } else if waiting >= full.waiting && full.at.elapsed() < TRUST {
             Err(BusyReason::AtTheDoor.retry_after(full.retry_after_ms))
@@ -118,5 +121,15 @@ mod tests {
         assert_eq!(reason(&door, false), None);
         drop(first_half);
         assert_eq!(reason(&door, true), Some(BusyReason::StaleRequest));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_overload_that_is_long_over_has_no_request_of_the_next_wave_refused() {
+        let door = Door::default();
+        door.enter(1)
+            .leave(&[Err(BusyReason::TooManyWaiting.retry_after(400))]);
+        tokio::time::advance(Duration::from_secs(12)).await;
+        let _wave = door.enter(10_000);
+        assert_eq!(reason(&door, true), None);
     }
 }
