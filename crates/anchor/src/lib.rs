@@ -14,6 +14,7 @@
 
 mod config;
 mod log;
+mod patches;
 mod pins;
 mod roll_call;
 mod routes;

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tidemark_types::Epoch;
 use tidemark_types::api::{BatchReply, RequestCode};
 
 use crate::fixture::Network;
@@ -46,14 +47,20 @@ async fn a_damaged_batch_is_never_served_and_the_log_goes_on() {
             .unwrap_err()
             .is(RequestCode::Unreadable)
     );
-    assert!(
-        log.offer(&chain[..1])
-            .await
-            .unwrap_err()
-            .is(RequestCode::Unreadable)
-    );
     assert!(log.get::<BatchReply>("/v1/batches/1").await.is_ok());
     assert_eq!(log.offer(&chain[40..]).await, Ok(41));
+
+    // Only the batch that was anchored mends it, and only with its own signatures.
+    let mut unsigned = chain[0].clone();
+    unsigned.batch.signatures = chain[1].batch.signatures.clone();
+    for wrong in [network.chain(1, 2).remove(0), unsigned] {
+        let refusal = log.offer(&[wrong]).await.unwrap_err();
+        assert!(refusal.is(RequestCode::InvalidBatch), "{refusal:?}");
+        assert_eq!(log.status().await.damaged, [Epoch(0)]);
+    }
+    assert_eq!(log.offer(&chain[..1]).await, Ok(41));
+    let mended = log.get::<BatchReply>("/v1/batches/0").await.unwrap();
+    assert_eq!(mended.batch, chain[0].batch);
 }
 
 #[tokio::test]

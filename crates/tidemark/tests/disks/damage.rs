@@ -189,6 +189,35 @@ async fn rot_in_old_batches_on_every_disk_stops_nobody_and_is_mended_for_good() 
 }
 
 #[tokio::test]
+async fn rot_in_the_anchor_logs_old_batches_is_mended_for_good() {
+    let (rig, log) = (Rig::start_after_gaps(100).await, Node::Anchor);
+    rig.save().await;
+    let anchored = rig.anchored().await;
+    let archive = rig.mesh.network.disk(log).join("batches.records");
+    let archive = fs::File::options().write(true).open(archive).unwrap();
+    let middle = archive.metadata().unwrap().len() / 2;
+    archive.write_all_at(&[0xff; 512], middle).unwrap();
+    let unreadable = async || {
+        let mut count = 0;
+        for (epoch, &hash) in (0..).map(Epoch).zip(&anchored) {
+            match rig.client.anchor().header(epoch).await {
+                Ok(batch) => assert_eq!(batch.unwrap().hash, hash),
+                Err(_) => count += 1,
+            }
+        }
+        count
+    };
+
+    assert!(unreadable().await > 0);
+    let is_mended = async || (unreadable().await == 0).then_some(());
+    until("the mending", is_mended).await;
+    rig.mesh.kill(&VALIDATORS);
+    rig.mesh.kill(&[log]);
+    rig.resume_anchor().await;
+    assert_eq!(unreadable().await, 0);
+}
+
+#[tokio::test]
 async fn one_validator_refills_a_wiped_anchor_log_although_no_new_batch_comes() {
     let rig = Rig::start().await;
     rig.save().await;

@@ -152,6 +152,9 @@ json! {
         /// ready.
         #[serde(default)]
         pub roll_call: Option<Hash>,
+        /// Epochs whose batches it has found damaged, and wants to be offered again.
+        #[serde(default)]
+        pub damaged: Vec<Epoch>,
     }
 
     /// What an anchor log knows of its own disk. In every state it serves the batches that it holds.
