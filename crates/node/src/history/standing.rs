@@ -42,15 +42,14 @@ impl Standing {
 }
 
 impl History {
-    /// Whether no rescue can have replaced this epoch's batch.
+    /// Whether no rescue can have replaced this epoch's batch. Those before a rescue were all anchored.
     pub fn stands(&self, epoch: Epoch) -> bool {
         epoch.0 < self.standing.before.load(SeqCst)
+            || (self.genesis().last_restart()).is_some_and(|it| epoch < it.epoch)
     }
 
-    /// Reads the mark at a start. The batches before a rescue were all anchored.
+    /// Reads the mark at a start.
     pub(super) fn load_standing(&self) {
-        let rescued_at = self.genesis().last_restart().map_or(0, |it| it.epoch.0);
-        self.standing.before.store(rescued_at, SeqCst);
         let saved = fs::read(&self.standing.file).ok();
         if let Some(mark) = saved.and_then(|bytes| decode(&bytes).ok()) {
             self.raise_standing(mark);
