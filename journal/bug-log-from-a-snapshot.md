@@ -12,6 +12,7 @@ rescue, so that a rescue needs no more steps than it did.
 
 **Cost.** A log that restarts while no quorum can reach it stays `behind` until one does. It serves its batches, but fails `/readyz`, and
 gives neither the latest batch nor the registry. Validators and observers that have no quorum then name no latest batch either.
+Clients look names up by the log's last header instead.
 
 **Test.** `a_log_from_a_snapshot_denies_nothing_although_it_hears_no_validator`, in
 `crates/anchor/tests/anchor_log/roll_calls.rs`.

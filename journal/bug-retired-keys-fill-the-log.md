@@ -16,7 +16,7 @@ any answer proves, and no later answer can undo what a quorum of it has agreed.
 [An empty log that hears the forger first](bug-retired-keys-answer-the-roll-call.md) still needs `--handovers`.
 
 **Cost.** A new route. A refill reads the retired committees' batches twice, and the log holds about 80 bytes for each until it is ready. A log
-that restarts during a handover anchors the old committee's last batches only once it hears the new one.
+that is emptied during a handover anchors the old committee's last batches only once it hears the new one.
 
 **Test.** `retired_keys_plant_no_batch_in_a_log_that_is_being_refilled`, in `crates/tidemark/tests/disks/logs.rs`, and
 `a_forger_neither_fills_an_emptied_log_nor_keeps_it_from_being_filled` and its neighbours, in `crates/anchor/tests/anchor_log/retired.rs`.

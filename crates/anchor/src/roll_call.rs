@@ -51,8 +51,9 @@ pub struct Answer {
 pub struct Count {
     /// The eras up to the present one.
     pub eras: Genesis,
-    /// Whether their newest committee may have made batches.
-    pub has_begun: bool,
+    /// Whether their newest committee has made batches. It is `None` if none of its validators says so,
+    /// and no quorum denies it.
+    pub has_begun: Option<bool>,
     /// Whether a quorum knows of no rescue that it lacks.
     pub knows_rescues: bool,
     /// Whether any answer shows a rescue that it lacks, though that may have been called off.
@@ -147,10 +148,16 @@ impl RollCall {
         };
         // Just after a handover the next batch is still the old committee's, whom newcomers may lag.
         let signers = eras.at(next);
+        // The one disk that is left may lack a batch that the others had only just made.
+        let has_begun = |it: &Answer| it.latest > newest.first_epoch.next();
+        let has_begun = if has_quorum(newest, &|it| !has_begun(it)) {
+            Some(false)
+        } else {
+            self.members(newest).any(has_begun).then_some(true)
+        };
         let count = Count {
             eras: eras.clone(),
-            // The one disk that is left may lack a batch that the others had only just made.
-            has_begun: !has_quorum(newest, &|it| it.latest <= newest.first_epoch.next()),
+            has_begun,
             knows_rescues: has_quorum(newest, &|_| true),
             hears_of_rescue: (self.answers.values())
                 .any(|it| rescue(&it.eras) > rescue(own) && it.lineage.starts_with(&whole)),

@@ -138,6 +138,18 @@ async fn the_last_batches_of_an_era_need_no_pin_until_the_next_committee_has_beg
 }
 
 #[tokio::test]
+async fn a_log_that_restarts_during_a_handover_takes_them_although_the_newcomers_are_away() {
+    let (network, real, _) = histories();
+    let (log, running) = network.start().await;
+    log.offer(&real.chain[..3]).await.unwrap();
+    running.stop().await;
+
+    let (log, _running) = network.start_alone().await;
+    network.attend(&log, 0..4, &real.eras, 8).await;
+    assert_eq!(log.offer(&real.chain[..8]).await, Ok(8));
+}
+
+#[tokio::test]
 async fn newcomers_alone_cannot_say_that_the_log_has_the_old_committees_last_batches() {
     let (network, real, _) = histories();
     let (log, _running) = network.start_alone().await;
