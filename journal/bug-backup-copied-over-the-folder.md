@@ -9,6 +9,6 @@ overwrite. The validator served six replaced batches, and turned the true ones d
 
 **Fix.** It also looks at the first batches that it holds after each rescue, and drops those that were replaced. The true ones are then fetched.
 
-**Cost.** One more read at a start, for each rescue.
+**Cost.** One more read at a start, for each rescue. If that read fails, the start goes on: our first fix let one bad sector stop it for good.
 
 **Test.** `replaced_batches_that_a_backup_brings_back_are_dropped_and_the_later_ones_are_kept`, in `crates/node/src/history/tests.rs`.

@@ -12,6 +12,9 @@ asked the log only once an epoch.
 not answer, it tells readers `recovering`. It votes and gives receipts as before. And at any process, a server's news that took over 2 s to
 fetch no longer shows that an overdue batch is not final.
 
+After a sudden rise in delay, our first fix still let a denial through for about a second. So a slow heartbeat now counts only once the
+round trip is known to be slow, and a batch that the log has shown is not denied even for a moment.
+
 **Cost.** On such links, with the log down too, it names no latest batch while the next is overdue.
 
 **Test.** `a_validator_that_hears_its_peers_seconds_late_does_not_deny_anchored_batches` and the next, in `crates/protocol/tests/eras/histories.rs`.
