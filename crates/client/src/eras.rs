@@ -31,6 +31,8 @@ pub(crate) struct KnownEras {
     log: Server,
     /// When the log was last asked by `ask_log_unless_lately`. It is locked during the asking.
     asked_at: Arc<Mutex<Option<Instant>>>,
+    /// Whether it gave no answer then, and the validators have yet to be asked in its place.
+    pub is_unanswered: Mutex<bool>,
     /// Whether no request for receipts has ended yet, so that the committee may be long gone.
     pub is_untried: AtomicBool,
     /// The bytes that the client's [long replies](crate::room) may take together.
@@ -43,6 +45,7 @@ impl KnownEras {
             genesis: RwLock::new(genesis),
             log,
             asked_at: Arc::default(),
+            is_unanswered: Mutex::default(),
             is_untried: AtomicBool::new(true),
             long_replies: room::Budget::default(),
         })
@@ -97,7 +100,8 @@ impl KnownEras {
         if asked_at.is_none_or(|at| at.elapsed() > FRESH) {
             // It has a task of its own, so that it ends even if every caller gives up on it.
             let _ = tokio::spawn(async move {
-                known.ask_log().await;
+                let has_answered = known.ask_log().await;
+                *known.is_unanswered.lock().await = !has_answered;
                 *asked_at = Some(Instant::now());
             })
             .await;

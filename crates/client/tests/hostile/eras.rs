@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tidemark_client::{Client, Directory, Error, Verdict};
 use tidemark_types::*;
 use tokio::time::timeout;
@@ -219,6 +220,11 @@ fn client_of_leavers(dead: &[usize]) -> (Mesh, Client) {
             proofs: Vec::new(),
         }),
     });
+    let client = knowing_only(founding, &mesh);
+    (mesh, client)
+}
+
+fn knowing_only(founding: Arc<Genesis>, mesh: &Mesh) -> Client {
     let directory = Directory {
         genesis: "unused".into(),
         validators: Vec::from_iter(
@@ -226,8 +232,7 @@ fn client_of_leavers(dead: &[usize]) -> (Mesh, Client) {
         ),
         anchor: mesh.client.anchor().url().into(),
     };
-    let client = Client::new(founding, &directory, Default::default()).unwrap();
-    (mesh, client)
+    Client::new(founding, &directory, Default::default()).unwrap()
 }
 
 #[tokio::test]
@@ -271,6 +276,30 @@ async fn a_client_learns_the_committee_from_the_validator_that_it_starts_from() 
 #[tokio::test]
 async fn whoever_has_the_urls_of_leavers_cannot_refuse_a_submission_for_good() {
     let (_mesh, client) = client_of_leavers(&[]);
+    let submitter = client.numbered_submitter(SubmitterId(0), submitter_key());
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let answers = timeout(Duration::from_secs(4), submitter.submit(&submissions)).await;
+    assert_eq!(newest(&client), 1, "{answers:?}");
+}
+
+#[tokio::test]
+async fn nor_can_they_while_the_log_is_down_if_one_founder_has_stayed() {
+    let mut network = network();
+    let founding = network.genesis.clone();
+    network.hand_over_to(&Network::new(7, 0), Epoch(1), Epoch(4));
+    // The leavers are the first two to be asked.
+    let leavers = Mutex::new(Vec::new());
+    let mesh = Mesh::start(network, &[ANCHOR], move |network, asked| {
+        let mut leavers = leavers.lock();
+        if asked.route == "submissions" && leavers.len() < 2 {
+            leavers.push(asked.server);
+        }
+        if leavers.contains(&asked.server) {
+            return Reply::answers([Err(RefusalCode::Revoked.into())]);
+        }
+        Reply::InEra(1, Reply::json(&[&network.genesis.newest().handover]).into())
+    });
+    let client = knowing_only(founding, &mesh);
     let submitter = client.numbered_submitter(SubmitterId(0), submitter_key());
     let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
     let answers = timeout(Duration::from_secs(4), submitter.submit(&submissions)).await;

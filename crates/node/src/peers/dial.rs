@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidemark_types::ValidatorId;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -48,6 +49,8 @@ pub struct Dialer {
     pub knocks: Knocks,
     /// Whether the operator has been told that the peer is somewhere else.
     pub was_found_elsewhere: AtomicBool,
+    /// Where the last connection leads, if it came of a knock.
+    pub called_back: Mutex<Option<SocketAddr>>,
 }
 
 impl Dialer {
@@ -57,14 +60,15 @@ impl Dialer {
     /// succeed.
     pub async fn dial(&self) -> Session {
         loop {
-            let connection = tokio::select! {
-                connection = self.persist(HANDSHAKE) => connection,
-                connection = async { sleep(RETRY).await; self.persist(BRIEF).await } => connection,
-                connection = self.call_back() => connection,
+            let (connection, called_back) = tokio::select! {
+                it = self.persist(HANDSHAKE) => (it, None),
+                it = async { sleep(RETRY).await; self.persist(BRIEF).await } => (it, None),
+                it = self.call_back() => (it.clone(), Some(it.remote_address())),
             };
             // Only the winner opens its streams, and the other side adopts a connection only then.
             if let Ok(Ok(session)) = timeout(HANDSHAKE, Session::open(connection)).await {
                 self.warned.store(false, Ordering::Relaxed);
+                *self.called_back.lock() = called_back;
                 return session;
             }
             sleep(RETRY).await;
@@ -73,8 +77,30 @@ impl Dialer {
 
     /// Makes one brief call.
     pub async fn dial_once(&self) -> Option<Session> {
-        let call = async { Session::open(self.call(0, BRIEF).await?).await };
-        timeout(BRIEF, call).await.ok()?.ok()
+        self.connect(0, BRIEF).await
+    }
+
+    /// If the connection came of a knock, waits for a knock from elsewhere, which shows a second
+    /// process with the peer's key. If one answers at a given address, it is to have the link.
+    pub async fn reclaim(&self) -> Session {
+        let (mut knocks, mut attempt) = (self.knocks.subscribe(), 0);
+        loop {
+            knocks.changed().await.expect("we hold the sender");
+            let (knock, present) = (*knocks.borrow_and_update(), *self.called_back.lock());
+            if present.is_some() && knock != present {
+                if let Some(session) = self.connect(attempt, KNOCKING).await {
+                    return session;
+                }
+                attempt += 1;
+            }
+        }
+    }
+
+    async fn connect(&self, attempt: usize, patience: Duration) -> Option<Session> {
+        let call = async { Session::open(self.call(attempt, patience).await?).await };
+        let session = timeout(patience, call).await.ok()?.ok()?;
+        *self.called_back.lock() = None;
+        Some(session)
     }
 
     /// Shows the peer where we are. It hangs up once it has seen our key.

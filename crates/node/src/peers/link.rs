@@ -57,7 +57,7 @@ impl Link {
         deliver: Deliver,
         origin: Instant,
     ) {
-        let mut session = self.next(&mut source).await;
+        let (mut session, _) = self.next(&mut source).await;
         loop {
             // A peer that reconnects is sent our votes again, so we limit how often it may do so.
             let earliest = Instant::now() + RETRY;
@@ -73,13 +73,12 @@ impl Link {
                 self.start_afresh(LinkState::Down);
                 pending().await
             };
-            session = tokio::select! {
+            let may_be_rival;
+            (session, may_be_rival) = tokio::select! {
                 never = carry => never,
                 fresh = async { sleep_until(earliest).await; self.next(&mut source).await } => fresh,
             };
-            // Only the side that is called reports a new address. When we are the caller, it is
-            // just another of the peer's DNS records.
-            if matches!(source, ConnectionSource::Accept(..)) {
+            if may_be_rival {
                 duplicate::close_replaced(&connection, &session.connection);
             }
         }
@@ -90,23 +89,28 @@ impl Link {
         self.state.send_replace(state);
     }
 
-    async fn next(&self, source: &mut ConnectionSource) -> Session {
+    /// The next connection, and whether a new address would show another process with the peer's key.
+    /// When we dial, it is usually just another of the peer's DNS records.
+    async fn next(&self, source: &mut ConnectionSource) -> (Session, bool) {
         let dialer = match source {
             ConnectionSource::Dial(dialer) => dialer,
             ConnectionSource::Accept(calls, dialer) => tokio::select! {
-                Some(session) = calls.recv() => return session,
+                Some(session) = calls.recv() => return (session, true),
                 never = self.knock(dialer) => match never {},
             },
         };
         let mut state = self.state.subscribe();
         loop {
-            let _ = state.wait_for(|&state| state != LinkState::Live).await;
             tokio::select! {
-                session = dialer.dial() => return session,
+                session = dialer.reclaim() => return (session, true),
+                _ = state.wait_for(|&state| state != LinkState::Live) => {}
+            }
+            tokio::select! {
+                session = dialer.dial() => return (session, false),
                 _ = state.wait_for(|&state| state == LinkState::Live) => {}
             }
             if let Some(session) = dialer.dial_once().await {
-                return session;
+                return (session, false);
             }
         }
     }
