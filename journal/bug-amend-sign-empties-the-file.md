@@ -6,7 +6,7 @@
 
 **Cause.** It wrote the file in place.
 
-**Fix.** It writes a new file, and renames that.
+**Fix.** It writes a new file, with the old one's mode and, if it may, its owner, and renames that.
 
 **Cost.** The file's folder must be writable.
 
