@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidemark_client::{Error, Server};
 use tidemark_types::api::{Piece, Wanted};
-use tidemark_types::{Epoch, FinalBatch, Hash, RefusalCode};
+use tidemark_types::{Epoch, FinalBatch, Hash, RefusalCode, encode};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
 use tracing::debug;
@@ -17,10 +17,10 @@ use crate::history::History;
 use crate::observer::validator_urls;
 
 /// The most that one offer holds, which leaves room in a request for the batches' lengths.
-const MOST_BYTES: usize = 1000 << 10;
+pub(crate) const MOST_BYTES: usize = 1000 << 10;
 /// A validator checks only one offer at a time.
 const PAUSE: Duration = Duration::from_millis(200);
-/// How often a piece is sent before its whole upload is left for the next round.
+/// How often a piece is sent to a busy validator before its whole upload is left for the next round.
 const TRIES: usize = 5;
 const SHORTEST_ROUND: Duration = Duration::from_secs(1);
 
@@ -53,57 +53,79 @@ pub async fn offer_history(handle: Handle, founders: Vec<String>) {
     }
 }
 
-async fn offer_wanted(history: &Arc<History>, validator: &Server) -> Result<(), Error> {
+pub(crate) async fn offer_wanted(history: &Arc<History>, validator: &Server) -> Result<(), Error> {
+    let mut most_bytes = MOST_BYTES;
     for mut wanted in validator.wanted().await? {
         while wanted.from <= wanted.to && wanted.from < history.next() {
             let shared = history.clone();
-            let Ok((run, rest)) = spawn_blocking(move || first_run(&shared, wanted)).await else {
+            let read = move || {
+                let (run, rest) = first_run(&shared, wanted, most_bytes);
+                let mut batches = run.iter().filter_map(|it| FinalBatch::from_bytes(it).ok());
+                (batches.any(|it| !it.entries.is_empty()), run, rest)
+            };
+            let Ok((has_entries, run, rest)) = spawn_blocking(read).await else {
                 return Ok(());
             };
-            match &run[..] {
-                [] => {}
-                [batch] if batch.len() > MOST_BYTES => offer_in_pieces(batch, validator).await?,
-                run => validator.offer_wanted(run).await?,
+            // An empty offer keeps the entries from being given up while they are on their way.
+            if has_entries {
+                validator.offer_wanted(&[]).await?;
             }
-            wanted.from = rest;
+            let sent = match &run[..] {
+                [] => Ok(()),
+                [batch] if batch.len() > most_bytes => {
+                    offer_in_pieces(batch, most_bytes, validator).await
+                }
+                run => validator.offer_wanted(run).await,
+            };
+            match sent {
+                // Every validator is sent the same at once, and our link may not carry that in time.
+                Err(Error::Unreachable { .. }) if most_bytes > Piece::LEAST_BYTES => {
+                    most_bytes = Piece::LEAST_BYTES.max(most_bytes / 4);
+                }
+                sent => wanted.from = sent.map(|()| rest)?,
+            }
             sleep(PAUSE).await;
         }
     }
     Ok(())
 }
 
-pub(crate) async fn offer_in_pieces(batch: &[u8], validator: &Server) -> Result<(), Error> {
+async fn offer_in_pieces(batch: &[u8], most_bytes: usize, validator: &Server) -> Result<(), Error> {
     let (upload, total) = (Hash(rand::random()), batch.len() as u64);
-    for (bytes, offset) in batch.chunks(Piece::BYTES).zip((0..).step_by(Piece::BYTES)) {
+    // The first piece must hold the whole header.
+    let size = most_bytes.max(encode(&FinalBatch::header_of(batch)?).len());
+    for (bytes, offset) in batch.chunks(size).zip((0..).step_by(size)) {
         let piece = Piece {
             upload,
             total,
             offset,
             bytes: bytes.to_vec(),
         };
-        let mut tries = 0;
-        loop {
-            tries += 1;
-            match validator.offer_piece(&piece).await {
-                Err(Error::Unreachable { .. }) if tries < TRIES => {}
-                Err(Error::Problem(it)) if tries < TRIES && it.is(RefusalCode::Busy) => {}
-                answer => break answer?,
+        let mut tries = 1;
+        while let Err(error) = validator.offer_piece(&piece).await {
+            if tries == TRIES || !matches!(&error, Error::Problem(it) if it.is(RefusalCode::Busy)) {
+                return Err(error);
             }
+            tries += 1;
             sleep(PAUSE).await;
         }
     }
     Ok(())
 }
 
-/// As many of the first wanted batches as are here and fit in an offer, or one that does not fit, and
-/// where to go on from.
-pub(crate) fn first_run(history: &History, wanted: Wanted) -> (Vec<Vec<u8>>, Epoch) {
+/// As many of the first wanted batches as are here and fit in so many bytes, or one that does not fit,
+/// and where to go on from.
+pub(crate) fn first_run(
+    history: &History,
+    wanted: Wanted,
+    most_bytes: usize,
+) -> (Vec<Vec<u8>>, Epoch) {
     let (mut run, mut bytes, mut epoch) = (Vec::new(), 0, wanted.from);
     // The anchor log gives hollow batches, and the validator would wait for an upload of one.
-    let has_entries = |batch: &[u8]| FinalBatch::from_bytes(batch).is_ok_and(|it| !it.is_hollow());
+    let is_whole = |batch: &[u8]| FinalBatch::from_bytes(batch).is_ok_and(|it| !it.is_hollow());
     while epoch <= wanted.to
         && let Some(batch) = history.bytes(epoch)
-        && (bytes + batch.len() <= MOST_BYTES || run.is_empty() && has_entries(&batch))
+        && (bytes + batch.len() <= most_bytes || run.is_empty() && is_whole(&batch))
     {
         (bytes, epoch) = (bytes + batch.len(), epoch.next());
         run.push(batch);

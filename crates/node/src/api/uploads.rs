@@ -36,9 +36,9 @@ impl Uploads {
         wanted: &[Wanted],
         genesis: &Genesis,
     ) -> Result<Option<Vec<u8>>> {
-        let size = piece.total.saturating_sub(piece.offset);
-        if piece.bytes.len() as u64 != size.min(Piece::BYTES as u64) {
-            return Err(malformed("the piece is not of the size that is due").into());
+        let left = piece.total.saturating_sub(piece.offset);
+        if !(left.min(Piece::LEAST_BYTES as u64)..=left).contains(&(piece.bytes.len() as u64)) {
+            return Err(malformed("the piece is too short, or passes the end").into());
         }
         if piece.offset == 0 && self.0.iter().all(|it| it.name != piece.upload) {
             let signed = FinalBatch::header_of(&piece.bytes).map_err(malformed)?;

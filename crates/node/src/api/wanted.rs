@@ -27,7 +27,7 @@ const LONGEST_CHECK: Duration = Duration::from_secs(30);
 pub(super) struct Offers {
     line: Line,
     uploads: Mutex<Uploads>,
-    /// Whether a piece has come, or an offer has been turned away, since the last turn ended.
+    /// Whether a piece has come, or an offer has been announced or turned away, since the last turn ended.
     are_under_way: AtomicBool,
 }
 
@@ -106,6 +106,7 @@ pub(super) async fn wanted(State(api): State<Arc<Api>>) -> Result<Json> {
 /// Offers consecutive batches that are wanted, each in its compact binary form.
 ///
 /// They are verified afterwards, and may be dropped, so offer them until they are no longer wanted.
+/// An empty list says that some are on their way.
 /// With the content type `application/x-borsh` the request is binary.
 #[utoipa::path(post, path = "/v1/wanted", request_body = Vec<Vec<u8>>, responses(
     (status = 200, description = "What was wanted before this offer.", body = Vec<Wanted>),
@@ -117,7 +118,11 @@ pub(super) async fn offer(
     format: Format,
     body: Bytes,
 ) -> Result<Json> {
-    let read = |_: &[Wanted]| Ok(Some(format.parse(&body)?));
+    let read = |_: &[Wanted]| {
+        let run: Vec<Vec<u8>> = format.parse(&body)?;
+        api.offers.are_under_way.fetch_or(run.is_empty(), SeqCst);
+        Ok(Some(run).filter(|it| !it.is_empty()))
+    };
     api.take_offer(&account, read).await
 }
 

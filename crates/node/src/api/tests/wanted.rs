@@ -9,6 +9,8 @@ use tidemark_types::api::{Piece, Wanted};
 use super::*;
 use crate::api::uploads::Uploads;
 
+const PIECE: usize = 512 << 10;
+
 /// The compact form of a batch for epoch 0, which takes four pieces. Its header allows for five.
 fn large_batch(api: &Fixture) -> Vec<u8> {
     let entry = |number: u32| {
@@ -27,8 +29,8 @@ fn pieces(batch: &[u8], upload: u32) -> Vec<Piece> {
         offset,
         bytes: bytes.to_vec(),
     };
-    let offsets = (0..).step_by(Piece::BYTES);
-    batch.chunks(Piece::BYTES).zip(offsets).map(piece).collect()
+    let offsets = (0..).step_by(PIECE);
+    batch.chunks(PIECE).zip(offsets).map(piece).collect()
 }
 
 const EPOCH_0: [Wanted; 1] = [Wanted {
@@ -41,9 +43,9 @@ async fn strangers_can_neither_hold_the_room_for_uploads_nor_spoil_an_honest_one
     let api = Fixture::start();
     let (batch, mut uploads) = (large_batch(&api), Uploads::default());
     let mut add = |piece: Piece| uploads.add(piece, &EPOCH_0, api.genesis()).ok();
-    let first = |upload| pieces(&batch[..2 * Piece::BYTES], upload).remove(0);
+    let first = |upload| pieces(&batch[..2 * PIECE], upload).remove(0);
     (1..300).for_each(|upload| assert_eq!(add(first(upload)), Some(None)));
-    assert_eq!(add(pieces(&batch[..2 * Piece::BYTES], 1).remove(1)), None);
+    assert_eq!(add(pieces(&batch[..2 * PIECE], 1).remove(1)), None);
 
     let mut whole = None;
     for (piece, other) in pieces(&batch, 0).into_iter().zip(300..) {
@@ -61,7 +63,7 @@ async fn an_upload_needs_a_signed_header_that_is_wanted_and_allows_for_its_lengt
     let [mut forged, mut long, mut short] = [(); 3].map(|()| piece.clone());
     forged.bytes[10] ^= 1;
     long.total *= 2;
-    short.bytes.pop();
+    short.bytes.truncate(Piece::LEAST_BYTES - 1);
     let add = |piece, wanted| Uploads::default().add(piece, wanted, api.genesis());
     for piece in [forged, long, short] {
         assert!(add(piece, &EPOCH_0).is_err());
@@ -87,4 +89,42 @@ async fn an_offer_waits_until_the_one_before_it_has_been_checked() {
     }
     use ShellInput::{Offer, OfferUnderWay};
     assert!(matches!(&news[..], [Offer(_), OfferUnderWay, Offer(last)] if last[0] == [3]));
+}
+
+/// The first connection stalls after 600 kB.
+#[tokio::test]
+async fn a_sender_says_that_entries_are_coming_and_sends_less_at_a_time_if_they_do_not_arrive() {
+    use tokio::io::AsyncReadExt;
+    use tokio::net::{TcpListener, TcpStream};
+
+    let (sender, api) = (Fixture::start(), Fixture::start());
+    let batch = large_batch(&sender);
+    sender.archive(FinalBatch::from_bytes(&batch).unwrap());
+    api.handle.report.wanted.lock().push(Epoch(0)..Epoch(1));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let server = Server::at(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    let far = api.url.replace("http://", "");
+    tokio::spawn(async move {
+        for room in [600_000, u64::MAX] {
+            let (mut near, _) = listener.accept().await.unwrap();
+            let mut far = TcpStream::connect(&far).await.unwrap();
+            tokio::spawn(async move {
+                let ((requests, mut back), (mut replies, mut on)) = (near.split(), far.split());
+                let mut requests = requests.take(room);
+                _ = tokio::join!(
+                    tokio::io::copy(&mut requests, &mut on),
+                    tokio::io::copy(&mut replies, &mut back)
+                );
+            });
+        }
+    });
+    let sent = crate::offering::offer_wanted(&sender.handle.history, &server);
+    sent.await.unwrap();
+
+    let mut news = Vec::new();
+    while !matches!(news.last(), Some(ShellInput::Offer(_))) {
+        news.extend(api.turn().await.news);
+    }
+    assert!(news.len() > 8, "it came in only {} requests", news.len());
+    assert!(matches!(news.pop(), Some(ShellInput::Offer(run)) if run == [batch]));
 }
