@@ -18,8 +18,13 @@ These runs each had one steady epoch and then waves. Other work shared the 32 co
 | four fleets in 0.3 s | `4fea194` | 62 to 85 | 82.8% | 3 | 5.7 s |
 | | before | 79 to 60 | 89.1% | 2,130 | 4.7 s |
 | | after | 60 to 62 | 99.8% | none | 5.0 s |
+| | after | 52 to 104 | 98.7% | none | 6.6 s |
+| | after | 81 to 85 | 91.5% | 135 | 7.1 s |
 | two fleets in 1 s | before | 41 to 45 | 88.1% | 3 | 2.0 s |
 | | after | 37 to 34 | 100% | none | 1.2 s |
+
+In the worse runs the clients themselves were half a second late. At a load average of about 120, where even a steady load failed, an early form of
+this fix counted almost none of the waves. The old release still counted about half, so a starved mesh may now do worse. We have no run on an idle machine.
 
 **Cost.** A wave's batch can be later, and has more copies: 42 deliveries a submission against 30. A true overload that begins in the last third is
 not shed until the cutoff, and what was queued then slows the next epoch. In the simulator, the second epoch after such an overload was all counted.

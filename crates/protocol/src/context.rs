@@ -38,6 +38,14 @@ pub struct Tuning {
     pub skew_ms: u64,
 }
 
+impl Tuning {
+    /// The longest that our closing parcel waits for a rush to end. It may then wait as long again for
+    /// the last signature checks.
+    pub(crate) fn closing_ms(&self) -> u64 {
+        2 * self.grace_ms
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {

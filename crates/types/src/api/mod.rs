@@ -31,6 +31,10 @@ pub use submit::{Base64, MAX_SUBMISSIONS, Outcome, SubmitReply, SubmitRequest};
 /// The header that carries a [`JamProof`](crate::JamProof) in the replies to submissions.
 pub const JAM_HEADER: &str = "tidemark-jam";
 
+/// The header in which a request for receipts names all the validators that it is sent to at once,
+/// as in `0,3,7`. It is not a query parameter, because older validators refuse unknown ones.
+pub const CROWD_HEADER: &str = "tidemark-crowd";
+
 /// The content type of a request in the binary encoding. The reply to it is binary too.
 pub const BINARY: &str = "application/x-borsh";
 

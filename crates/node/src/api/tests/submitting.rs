@@ -328,9 +328,12 @@ async fn a_request_may_name_the_validators_that_are_asked_at_once() {
                 assert_eq!(call.crowd.0, crowd);
                 api.pack_call(call)
             };
-            let route = format!("{route}?crowd={named}");
-            let (response, _) = tokio::join!(api.post(&route, body.clone()), take);
-            assert_eq!(response.status(), 200);
+            let request = api.http.post(format!("{}{route}", api.url));
+            let request = request
+                .header("tidemark-crowd", named)
+                .body(body.to_string());
+            let (response, _) = tokio::join!(request.send(), take);
+            assert_eq!(response.unwrap().status(), 200);
         }
     }
 }
