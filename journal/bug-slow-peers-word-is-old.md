@@ -15,6 +15,7 @@ fetch no longer shows that an overdue batch is not final.
 After a sudden rise in delay, our first fix still let a denial through for about a second. So a slow heartbeat now counts only once the
 round trip is known to be slow, and a batch that the log has shown is not denied even for a moment.
 
-**Cost.** On such links, with the log down too, it names no latest batch while the next is overdue.
+**Cost.** On such links, with the log down too, it names no latest batch while the next is overdue, so `batch` and `registry show` may need a second try. It still gives the registry: our first
+fix refused that too, which kept new clients from submitting by name.
 
 **Test.** `a_validator_that_hears_its_peers_seconds_late_does_not_deny_anchored_batches` and the next, in `crates/protocol/tests/eras/histories.rs`.

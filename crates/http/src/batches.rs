@@ -54,6 +54,12 @@ pub trait BatchSource: Send + Sync + 'static {
     /// peers have. It must then not claim that a batch does not exist yet.
     fn vouch(&self) -> Result<()>;
 
+    /// The same, but it passes if the service only hears a few seconds late. That will do for the
+    /// membership, since an amendment is applied epochs before it is in force.
+    fn vouch_roughly(&self) -> Result<()> {
+        self.vouch()
+    }
+
     /// Fails if the service knows that it may have lost handovers or amendments which readers trust
     /// it to have. It must then not say that there is none.
     fn vouch_for_absence(&self) -> Result<()> {

@@ -118,7 +118,7 @@ impl Handle {
             state => state,
         };
         // One that may be behind does not know how long the history is.
-        history.complete &= self.vouch().is_ok();
+        history.complete &= self.vouch_roughly().is_ok();
         Status {
             state,
             history,

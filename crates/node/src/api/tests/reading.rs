@@ -122,6 +122,22 @@ async fn without_a_quorum_a_validator_is_live_and_not_ready() {
 }
 
 #[tokio::test]
+async fn a_validator_that_hears_late_denies_no_batch_but_still_gives_the_registry() {
+    let api = Fixture::start();
+    api.archive(api.batch(&[], &[]));
+    let mut process = api.process(Phase::Serving, true, Vec::new());
+    process.hears_late = true;
+    api.handle.report.stands(api.genesis(), &process);
+    for route in ["/v1/batches/latest", "/v1/batches/1"] {
+        let refusal = api.get::<()>(route).await.unwrap_err();
+        assert!(refusal.is(RefusalCode::Recovering), "{route}");
+    }
+    for route in ["/v1/registry", "/v1/batches/0", "/readyz"] {
+        assert_eq!(api.request(route).await.status(), 200, "{route}");
+    }
+}
+
+#[tokio::test]
 async fn a_hollow_batch_never_proves_a_submission_absent() {
     let api = Fixture::start();
     let lost = api.batch(&[(claim(0, 0, 1), Listing::Counted)], &[]);
