@@ -25,7 +25,7 @@ pub struct Digest {
     /// For each lane, the last parcel that the owner lists. Listing a parcel also lists every
     /// parcel before it. In an epoch that a rescue has reopened, more rows of one tip for each lane
     /// may follow. They list *rivals*: the other branches of lanes that have forked. One more
-    /// `None` after the last row says that the owner [keeps the old batches](Self::keeps_old_batches).
+    /// `None` after the last row says that the owner keeps the batches from before the rescue.
     pub tips: Vec<Option<Tip>>,
     /// The epoch that the owner's clock showed, which tells the mesh how far to jump after an
     /// outage.
