@@ -2,6 +2,7 @@
 //! server may be unable to reach the log itself, and the rescue would replace what the log lacks.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -35,11 +36,14 @@ pub async fn anchor_copies(log: &Server, eras: &[&Genesis], urls: &[String]) -> 
 async fn copy_from(server: &Server, log: &Server, eras: &Genesis) -> Option<Epoch> {
     let end = timeout(PATIENCE, server.status()).await.ok()?.ok()?.next;
     let mut next = log.anchor_status().await.ok()?.next;
-    let read = |epoch| async move { Some(server.header(epoch).await.ok()??.batch) };
+    let read = |epochs: RangeInclusive<u64>| async move {
+        let reply = server.header(Epoch(*epochs.end())).await;
+        Vec::from_iter(reply.ok().flatten().map(|it| it.batch))
+    };
     while next < end
         && let Ok(reply) = server.batch(next).await
         && let (batch, Some(results)) = (reply.batch, reply.results)
-        && let Ok(after) = offer(log, &[Offer { batch, results }], usize::MAX, read).await
+        && let Ok(after) = offer(log, &[Offer { batch, results }], read).await
         && after > next
     {
         next = after;
