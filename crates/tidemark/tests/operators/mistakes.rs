@@ -150,14 +150,13 @@ fn a_newcomer_whose_address_is_wrong_is_refused_or_found() {
 
     let ports = &network.ports;
     sign_for_a_newcomer(&network, [ash, birch, cedar, fir], ports.peer(5));
-    if outsider.attempt("amend submit 1.json").status.success() {
-        await_the_second_era(ash);
-        std::thread::sleep(Duration::from_secs(8));
-        assert!(
-            get(ports.api(4), "/readyz").is_some(),
-            "a newcomer that nobody can call was put in office"
-        );
-    }
+    outsider.run("amend submit 1.json");
+    await_the_second_era(ash);
+    std::thread::sleep(Duration::from_secs(8));
+    assert!(
+        get(ports.api(4), "/readyz").is_some(),
+        "a newcomer that nobody can call was put in office"
+    );
 }
 
 /// Their peers would know that one such disk is not new, but here no peer remembers.
