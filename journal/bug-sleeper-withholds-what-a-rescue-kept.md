@@ -7,7 +7,8 @@
 
 **Cause.** The batches before a rescue are all anchored, but that was noted only at a start.
 
-**Fix.** They count as anchored as soon as the rescue is known.
+**Fix.** They count as anchored as soon as the rescue is known. Only the first rescue since the start counts, because the
+archive still holds what that replaced. A first draft went by the last, and served those batches after two rescues.
 
 **Cost.** None.
 

@@ -27,6 +27,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) struct Standing {
     before: AtomicU64,
+    /// The newest era that was known at the start.
+    started_in: AtomicU64,
     /// It has the epoch and the hash of the last batch that was seen in the log. It is not synced,
     /// since losing it costs only a question to the log.
     file: PathBuf,
@@ -36,20 +38,31 @@ impl Standing {
     pub fn new(folder: &Path) -> Self {
         Self {
             before: AtomicU64::new(0),
+            started_in: AtomicU64::new(0),
             file: folder.join("anchored"),
         }
     }
 }
 
 impl History {
-    /// Whether no rescue can have replaced this epoch's batch. Those before a rescue were all anchored.
+    /// Whether no rescue can have replaced this epoch's batch.
     pub fn stands(&self, epoch: Epoch) -> bool {
-        epoch.0 < self.standing.before.load(SeqCst)
-            || (self.genesis().last_restart()).is_some_and(|it| epoch < it.epoch)
+        // What a rescue replaced is cut off only at a start, so until then a second one proves nothing.
+        let is_before_next_rescue = || {
+            let (genesis, known) = (self.genesis(), self.standing.started_in.load(SeqCst));
+            let mut rescues = genesis.eras().iter().filter_map(|it| it.restart.as_ref());
+            let next = rescues.find(|it| it.era > known);
+            next.is_some_and(|it| epoch < it.epoch)
+        };
+        epoch.0 < self.standing.before.load(SeqCst) || is_before_next_rescue()
     }
 
-    /// Reads the mark at a start.
+    /// Reads the mark at a start. The batches before a rescue were all anchored.
     pub(super) fn load_standing(&self) {
+        let genesis = self.genesis();
+        let rescued_at = genesis.last_restart().map_or(0, |it| it.epoch.0);
+        self.standing.before.store(rescued_at, SeqCst);
+        (self.standing.started_in).store(genesis.newest().number(), SeqCst);
         let saved = fs::read(&self.standing.file).ok();
         if let Some(mark) = saved.and_then(|bytes| decode(&bytes).ok()) {
             self.raise_standing(mark);
