@@ -89,7 +89,8 @@ impl Client {
         if until_cutoff() > EARLIEST {
             tokio::time::sleep(until_cutoff().saturating_sub(EARLIEST)).await;
         }
-        let mut others = self.shuffled_validators();
+        let mut others = self.keepers();
+        others.reverse();
         others.retain(|other| other.url() != first.url());
 
         let ask = |validator| async move {

@@ -63,6 +63,9 @@ async fn copy_from(server: &Server, log: &Server, eras: &Genesis) -> Option<Epoc
     // It cannot give the batch that the log needs, but its last header shows what would be lost.
     let last = server.header(end.minus(1)).await.ok()??.batch;
     let (mut eras, newest) = (eras.clone(), eras.newest().number());
-    eras.believe(&server.handovers(newest).await.ok()?, Teller::Other(None));
+    eras.believe(
+        &server.held_handovers(newest).await.ok()?,
+        Teller::Other(None),
+    );
     last.verify(&eras).ok().map(|()| last.header.epoch.next())
 }

@@ -73,3 +73,20 @@ async fn a_taken_port_changes_nothing_on_disk() {
     assert!(error.to_string().contains("free that port"), "{error}");
     assert!(!network.config.data_dir.exists());
 }
+
+#[tokio::test]
+async fn a_stream_gives_the_batches_before_a_damaged_one() {
+    let network = Network::new(4);
+    let (log, running) = network.start().await;
+    log.offer(&network.chain(40, 3)).await.unwrap();
+    running.stop().await;
+    let file = network.config.data_dir.join("batches.records");
+    let mut bytes = std::fs::read(&file).unwrap();
+    let place = bytes.len() / 5 + 100;
+    bytes[place] ^= 1;
+    std::fs::write(file, bytes).unwrap();
+
+    let (log, _running) = network.start().await;
+    let stream = log.request("/v1/stream?from=0&to=30").await.unwrap();
+    assert_eq!(stream.text().await.unwrap().lines().count(), 8);
+}
