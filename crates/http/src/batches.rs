@@ -54,7 +54,7 @@ pub trait BatchSource: Send + Sync + 'static {
     /// peers have. It must then not claim that a batch does not exist yet.
     fn vouch(&self) -> Result<()>;
 
-    /// The same, but it passes if the service only hears a few seconds late. That will do for the
+    /// The same, but it passes if the service only hears a few seconds, or one batch, late. That will do for the
     /// membership, since an amendment is applied epochs before it is in force.
     fn vouch_roughly(&self) -> Result<()> {
         self.vouch()

@@ -93,6 +93,11 @@ impl Finality {
         }
     }
 
+    /// Whether we have signed the next batch, or are about to. It may then be final elsewhere.
+    pub fn has_signed(&self) -> bool {
+        !self.drafts.is_empty() || self.attempts.iter().any(|it| it.may_sign)
+    }
+
     pub fn repeat(&self, cx: &mut Context, to: ValidatorSet) {
         self.sent
             .iter()

@@ -230,6 +230,7 @@ pub fn exchange_heartbeats(cx: &mut Context, peers: &mut Peers, round_trips: &[u
                     phase,
                     version: 1,
                     next_epoch,
+                    has_signed: false,
                     holds_from: Epoch(0),
                     ping,
                     holdings: Vec::new(),

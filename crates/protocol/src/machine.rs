@@ -419,6 +419,8 @@ pub struct MachineStatus {
     pub behind: bool,
     /// The first epoch that is not final here.
     pub next_epoch: Epoch,
+    /// Whether it has signed a batch for that epoch, which may therefore be final elsewhere.
+    pub has_signed: bool,
     /// The epoch in progress, by its corrected clock.
     pub clock_epoch: Epoch,
     /// What it adds to its wall clock to match its peers'. This is zero unless the wall clock is
