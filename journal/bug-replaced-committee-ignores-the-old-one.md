@@ -12,7 +12,7 @@ committee's keys could have signed that.
 committee before its own, and a batch signed since, it keeps its era but stops, and says `behind` until the log answers.
 One that [hears neither](bug-replaced-committee-gives-void-receipts.md) still cannot know.
 
-**Cost.** Someone with a quorum of the last committee's keys can pause a validator while the log is down, if it has not seen its handover
-anchored since it started. Before, the pause was not possible, and the void receipts were.
+**Cost.** Someone with a quorum of the last committee's keys can pause a validator while the log is down, if it has never seen its handover
+anchored with this data folder. The first version forgot that at each start, so such keys could pause a mesh years later.
 
-**Test.** `it_stops_once_it_hears_that_the_old_committee_has_gone_on` and the test after it, in `crates/protocol/tests/eras/aftermath.rs`.
+**Test.** `it_stops_once_it_hears_that_the_old_committee_has_gone_on` and the two tests after it, in `crates/protocol/tests/eras/aftermath.rs`.

@@ -64,6 +64,7 @@ pub fn observe(genesis: &Genesis, addresses: Addresses, config: &ObserverConfig)
             preferred: config.from.clone(),
             keep_epochs: config.keep_epochs,
             log_tail: tidemark_store::Archive::MOST_UNPROVED,
+            anchored_before: history.anchored_before(),
             ..HistorySetup::default()
         },
         version: VERSION,

@@ -21,6 +21,8 @@ pub struct HistorySetup {
     /// Every epoch before this one has been final here, whatever the data folder now holds. Batches
     /// that a rescue has replaced do not count.
     pub final_before: Epoch,
+    /// The archive's batches before this epoch were seen in the anchor log, before this start.
+    pub anchored_before: Epoch,
 }
 
 /// A place from which batches can be had.

@@ -57,6 +57,11 @@ impl History {
         epoch.0 < self.standing.before.load(SeqCst) || is_before_next_rescue()
     }
 
+    /// The batches before this epoch are known to be in the anchor log.
+    pub fn anchored_before(&self) -> Epoch {
+        Epoch(self.standing.before.load(SeqCst))
+    }
+
     /// Reads the mark at a start. The batches before a rescue were all anchored.
     pub(super) fn load_standing(&self) {
         let genesis = self.genesis();
