@@ -53,29 +53,34 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 
 | bug | found by |
 |---|---|
-| [A rescue without the rest breaks the receipts that only an absent operator's disk holds](bug-absent-disk-breaks-receipts.md) | the outside check |
+| [Submissions that only an absent operator's disk holds are never listed if it returns after their window](bug-absent-disk-returns-too-late.md) | the outside check |
+| [Two validators that each have a wrong address for the other never connect](bug-both-addresses-wrong.md) | a review |
 | [Liars slow receipts by faking crowds for their clients](bug-faked-crowds.md) | the simulator |
-| [The first submissions of a client that asks nine validators are sent round many times](bug-first-fanout-multiplies-copies.md) | the simulator |
-| [Liars that fill their lanes and then flood the links can make resuming take 30 s](bug-flooded-links-slow-resuming.md) | the simulator |
-| [A batch of over 1,000 KiB that only an unnamed observer has does not come back](bug-large-batch-only-at-an-observer.md) | a review |
-| [A rescue loses the entries of an anchored batch that the intact disks had only signed](bug-last-entries-lost-in-a-rescue.md) | a tester on real processes |
-| [A large wave just before the cutoff loses votes on a mesh with little time to spare](bug-late-wave-loses-votes.md) | a tester on real processes |
-| [An anchor log that is put back from a snapshot, out of the validators' reach, denies later batches](bug-log-from-a-snapshot.md) | a review |
+| [Strangers who send many large bodies take the anchor log past its stated memory](bug-large-bodies-exceed-the-logs-memory.md) | a tester on real processes |
+| [A late wave loses votes if its validators are too slow to read it before the cutoff](bug-late-wave-loses-votes.md) | a tester on real processes |
+| [Once every founder has left, their URLs can refuse a new client's vote while the anchor log is down](bug-leavers-refuse-while-the-log-is-down.md) | a review |
+| [One liar can make a validator that is cut off together with the anchor log deny final batches](bug-liar-feigns-a-pause.md) | a review |
+| [After an outage of weeks, the present epoch is not final within two epoch lengths](bug-long-outage-resumes-slowly.md) | a tester on real processes |
 | [One in sixteen old key files still passes for a public key](bug-old-key-file-passes-for-a-public-key.md) | a review |
-| [A committee that a rescue has replaced gives void receipts until it hears the anchor log](bug-replaced-committee-gives-void-receipts.md) | the outside check |
+| [A committee that a rescue has replaced gives void receipts until it hears the anchor log or the rescued mesh](bug-replaced-committee-gives-void-receipts.md) | the outside check |
 | [One liar slows every batch by replaying submissions at the cutoff](bug-replays-at-the-cutoff.md) | the simulator |
-| [A retired committee's keys can fill an emptied anchor log with forged old batches](bug-retired-keys-fill-the-log.md) | a review |
+| [A retired committee's keys can answer an empty anchor log's roll call before any validator does](bug-retired-keys-answer-the-roll-call.md) | a review |
+| [A liar can break its own receipt in a rescue, if the one disk that kept it signs but does not start](bug-rival-parcel-at-the-log.md) | a review |
 | [When every link is slow, each submission is sent round several times](bug-slow-links-multiply-copies.md) | the simulator |
+| [An anchor log that is put back to before a rescue can take the batches that the rescue replaced](bug-snapshot-of-the-log-misses-a-rescue.md) | a review |
 | [Snapshots of whole machines revive an era that is over, where they cannot reach the anchor log](bug-snapshots-revive-an-era.md) | the outside check |
-| [A copy that survives a rescue in a parcel is listed a second time](bug-survivor-listed-twice.md) | a review |
-| [A newcomer that nobody can call is put in office](bug-unreachable-newcomer.md) | a tester on real processes |
+| [A client that asks nine validators without naming them has its first submissions sent round many times](bug-unnamed-crowd-multiplies-copies.md) | the simulator |
 
 ## Fixed bugs
 
 | bug | found by |
 |---|---|
+| [A validator that came back soon after a rescue dropped the submissions that only its disk held](bug-absent-disk-breaks-receipts.md) | the outside check |
 | [A repeated `add` took a submitter's assignments away](bug-add-drops-assignments.md) | a tester on real processes |
+| [`amend sign` emptied the amendment's file if it was killed as it wrote](bug-amend-sign-empties-the-file.md) | a tester on real processes |
 | [`amend submit` failed when it was run again](bug-amend-submit-cannot-be-run-again.md) | a review |
+| [A backup that was copied over a data folder made a validator serve replaced batches for good](bug-backup-copied-over-the-folder.md) | a tester on real processes |
+| [Validators on old backups fetched the batches they lacked, voted again, and broke a receipt](bug-backups-catch-up-and-vote-again.md) | a tester on real processes |
 | [A barred validator said that it was ready, and refused everything for a day](bug-barred-but-ready.md) | a tester on real processes |
 | [`tidemark batch --project` showed a result for a project that does not exist](bug-batch-invents-a-project.md) | a tester on real processes |
 | [A benched validator stopped following the chain](bug-benched-falls-behind.md) | a tester on real processes |
@@ -83,49 +88,74 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [The ceremony's hints sent an operator to the founding folder](bug-ceremony-hint-names-wrong-folder.md) | a review |
 | [After all clocks had been ahead together, validators said that they were ready and gave no receipts](bug-clocks-ahead-together.md) | a tester on real processes |
 | [After one overloaded epoch the mesh stayed collapsed](bug-collapse-outlasts-overload.md) | the simulator |
+| [Validators that were not yet upgraded refused every request that named its crowd](bug-crowd-refused-by-older-validators.md) | a tester on real processes |
+| [One damaged batch hid the good ones before it from a stream](bug-damage-hides-a-streams-batches.md) | a tester on real processes |
+| [One damaged batch near the end of the archive took the sound ones after it](bug-damage-takes-sound-batches.md) | a tester on real processes |
+| [A damaged batch in the anchor log was never mended](bug-damaged-batch-in-the-log.md) | the outside check |
 | [Proof that the write-ahead log was damaged was thrown away](bug-damaged-wal-taken-for-torn.md) | a review |
 | [After one validator's pause and another's restart, the mesh stayed stopped for an eighth of the pause](bug-dead-connection-after-a-pause.md) | the outside check |
 | [Anchoring stopped if the first address of the log's name was dead](bug-dead-first-address.md) | a tester on real processes |
 | [A second `devnet` deleted the files that the user had put in its folder](bug-devnet-deletes-users-files.md) | a review |
 | [Entries were lost when each disk was replaced as soon as the one before it said `voting`](bug-disks-replaced-in-turn.md) | a review |
+| [A rescue broke a receipt that a signer had kept, if the anchor log lost its disk before the mesh started](bug-emptied-log-loses-signers-parcels.md) | a tester on real processes |
 | [An observer that had fetched nothing called its history complete](bug-empty-history-called-complete.md) | a review |
 | [An anchor log on an empty folder took batches that a rescue had replaced](bug-empty-log-takes-replaced-batches.md) | the outside check |
+| [A validator without a quorum denied final batches on the word of a peer that had lost its disk](bug-empty-peer-shows-a-pause.md) | a tester on real processes |
 | [Entries that only an observer or a long-retired validator had never came back](bug-entries-only-at-an-observer.md) | the outside check |
 | [Clients that always asked nine validators had each submission delivered over 100 times](bug-fanout-multiplies-copies.md) | a tester on real processes |
 | [A validator that had been away refused good submissions for good, by its old registry](bug-final-refusal-by-old-registry.md) | the outside check |
+| [The first submissions of a client that asked nine validators were sent round many times](bug-first-fanout-multiplies-copies.md) | the simulator |
+| [A client that started from an observer's URL never read from it](bug-first-observer-is-never-asked.md) | a tester on real processes |
 | [The validator that `verify` started from could have a batch called anchored](bug-first-url-calls-a-batch-anchored.md) | a tester on real processes |
+| [An observer that started from a liar's URL was ready, and denied anchored batches](bug-first-url-holds-an-observer-back.md) | a tester on real processes |
 | [A client that started from a newcomer's URL could not find the committee without the log](bug-first-url-is-not-asked-for-handovers.md) | a tester on real processes |
 | [The validator that a client started from could call its key revoked](bug-first-url-refuses-for-good.md) | a review |
 | [The validator that a client started from could give a name to another project, or deny it](bug-first-url-renames-projects.md) | a review |
+| [The validator that a client started from could call a settled submission pending](bug-first-url-says-pending.md) | a review |
 | [A fleet that fired through one validator was refused although the mesh could carry it](bug-fleet-is-refused-at-one-validator.md) | a tester on real processes |
 | [One flipped bit in the archive made a read take gigabytes](bug-flipped-length-reads-gigabytes.md) | a review |
+| [Liars that filled their lanes and then flooded the links made resuming take 30 s](bug-flooded-links-slow-resuming.md) | the simulator |
+| [`batch --follow` ended if every server was down for a moment](bug-follow-ends-in-an-outage.md) | a tester on real processes |
 | [A liar's fork broke a receipt after a rescue](bug-fork-breaks-receipt-in-rescue.md) | the simulator |
+| [Forks that liars had left on honest disks could crowd a receipt's branch out of a rescue](bug-forks-crowd-out-a-receipt.md) | a review |
 | [Liars' forks could fill a validator's memory and its write-ahead log](bug-forks-fill-memory.md) | a review |
 | [Liars' forks in a partition made resuming take over two minutes](bug-forks-in-a-partition.md) | a review |
 | [Liars that filled their lanes while a validator was away made resuming take minutes](bug-full-lanes-slow-resuming.md) | a review |
 | [A validator hung if nobody read its standard error, and said that it was ready](bug-full-standard-error.md) | a tester on real processes |
+| [The gate took a wave before the cutoff for an overload, and refused votes that the mesh could carry](bug-gate-refuses-a-late-wave.md) | a tester on real processes |
 | [Python took a proxy's error for a validator's final refusal](bug-gateway-error-is-a-refusal.md) | a tester on real processes |
 | [A good receipt was called forged, or a proof of lying, on the word of one server](bug-good-receipt-called-forged.md) | a review |
 | [After a rescue, hollow batches came back at one a second if there were empty ones among them](bug-hollow-backfill-crawls.md) | a tester on real processes |
 | [One large but legal limit aborted every validator for good](bug-huge-lane-parcels.md) | a tester on real processes |
 | [An anchor log that hung made votes late](bug-hung-log-makes-votes-late.md) | a tester on real processes |
 | [Validators that hung held up every command for 8 to 16 s](bug-hung-validators-delay-commands.md) | a review |
+| [`init` passed off lost disks as new ones, so their validators could sign twice](bug-init-after-lost-disks.md) | a review |
 | [The amendment of an interrupted `registry apply` could undo what the next run reported](bug-interrupted-amendment-undoes-a-revocation.md) | a tester on real processes |
 | [A backup of a running validator's key folder failed now and then](bug-key-folder-backup-fails.md) | a tester on real processes |
+| [`keygen` could not be run again after it was killed](bug-keygen-cannot-be-run-again.md) | a tester on real processes |
 | [A kill could leave an empty genesis or card, and the step could not be repeated](bug-kill-leaves-empty-genesis.md) | a review |
 | [A log that lagged and f validators could call a final batch not final](bug-lagging-log-counts-as-a-witness.md) | a tester on real processes |
+| [A batch that took over 8 s to upload was never anchored, and nor was any after it](bug-large-batch-on-a-slow-link-to-the-log.md) | a review |
+| [A batch of over 1,000 KiB that only an unnamed observer had did not come back](bug-large-batch-only-at-an-observer.md) | a review |
 | [Neither client could read the results of the largest batch](bug-largest-batch-cannot-be-read.md) | a review |
 | [A batch with over 745,000 results could never be anchored](bug-largest-batch-not-anchored.md) | a review |
+| [A rescue lost the entries of an anchored batch that the intact disks had only signed](bug-last-entries-lost-in-a-rescue.md) | a tester on real processes |
 | [A rescue broke the receipts that an intact disk held, if that disk started late](bug-late-disk-breaks-receipts.md) | the outside check |
 | [Whoever had the URLs of validators that had left could hide the new committee from a client](bug-leavers-urls-hide-a-handover.md) | a tester on real processes |
+| [Whoever had the URLs of validators that had left could refuse a new client's vote for good](bug-leavers-urls-refuse-for-good.md) | a tester on real processes |
 | [One liar could make the Rust client, an observer or a validator take 500 to 800 MB](bug-liar-bloats-rust-client.md) | a review |
 | [One liar could crash the Python client](bug-liar-crashes-python.md) | a review |
 | [One liar could freeze the Python client for 50 s, or make it take gigabytes](bug-liar-freezes-python.md) | a review |
 | [One liar could stop the backfill, or choose where the archive's volumes begin](bug-liar-stops-backfill.md) | a review |
 | [A liar could refuse a submission for good, or choose the reason](bug-liars-choose-the-refusal.md) | a review |
 | [One flipped bit near the end of the anchor log cost it up to 16 batches, which it then denied](bug-log-cuts-its-end.md) | a review |
+| [An emptied anchor log could say that it was ready, and deny the last batch that it had anchored](bug-log-denies-a-batch-that-one-had-final.md) | a review |
+| [An anchor log that was put back from a snapshot, out of the validators' reach, denied later batches](bug-log-from-a-snapshot.md) | a review |
 | [A validator that was cut off together with the anchor log denied final batches](bug-log-on-the-minoritys-side.md) | a tester on real processes |
+| [An emptied anchor log was ready on the word of newcomers who had signed nothing, and denied anchored batches](bug-log-ready-on-newcomers-word.md) | a tester on real processes |
+| [The anchor log took a backup from before the upgrade for its own folder, even after `touch LABEL`](bug-log-trusts-an-unstamped-copy.md) | a tester on real processes |
 | [A liar's endless lane on the anchor log made a rescue lose honest lanes' receipts](bug-long-lane-spoils-a-rescue.md) | a tester on real processes |
+| [A founder that had lost its coin share was not told what to do](bug-lost-share-is-not-explained.md) | a review |
 | [A stranger with many addresses could evict honest clients](bug-many-addresses-evict-clients.md) | a review |
 | [A stranger with many addresses could keep a validator from introducing itself](bug-many-addresses-evict-validators.md) | a review |
 | [A few submissions from each of many keys made honest votes late](bug-many-keys-make-votes-late.md) | the simulator |
@@ -143,21 +173,35 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [One hollow batch at an honest peer let a liar have the entries of others given up](bug-one-hollow-batch-excuses-others.md) | a review |
 | [One server could pass off an old registry, or an old batch, as the latest](bug-one-server-rolls-registry-back.md) | a review |
 | [`registry apply` could not be run again](bug-orders-cannot-be-run-again.md) | a review |
+| [Strangers' lists of parcels took the anchor log to 480 MB](bug-parcels-bloat-the-log.md) | a tester on real processes |
+| [A key could be registered although its secret had been published by mistake](bug-published-secret-is-registered.md) | a review |
+| [Python let the liars of a larger next committee refuse a vote for good](bug-python-counts-the-wrong-committee.md) | a tester on real processes |
 | [The Python package had a name that is a stranger's on PyPI](bug-python-name-is-a-strangers.md) | a review |
+| [After `connect`, Python called project "7" unknown](bug-python-number-as-text.md) | a tester on real processes |
+| [One paused validator made Python's `outcomes` fail](bug-python-reads-wait-for-a-paused-validator.md) | a tester on real processes |
+| [Python's `result` failed while the validators were down, although the anchor log had it](bug-python-result-ignores-the-log.md) | a tester on real processes |
+| [In Python one unknown name lost every vote of a `submit_many`](bug-python-unknown-name-loses-votes.md) | a tester on real processes |
 | [A quorum that went back to its backups signed second batches for anchored epochs](bug-quorum-from-backups.md) | the outside check |
+| [One failed read at a start deleted sound final batches](bug-read-error-cuts-archive.md) | a tester on real processes |
 | [The README did not say that one registrar's key can decide every result](bug-readme-hides-whom-to-trust.md) | a review |
 | [A validator that had once replaced its disk said `recovering` after every restart, while any peer was down](bug-recovering-again-after-a-restart.md) | a tester on real processes |
+| [A refilled anchor log said for a few seconds that it had no amendment which its batches named](bug-refilled-log-denies-an-amendment.md) | a tester on real processes |
 | [Clients gave up a vote that was refused in a wave, although the mesh was idle seconds later](bug-refused-wave-is-given-up.md) | the simulator |
+| [A committee that a rescue had replaced went on giving receipts, although it could reach the rescued mesh](bug-replaced-committee-ignores-the-old-one.md) | the outside check |
 | [A validator that held a replaced handover could learn of the rescue only from the anchor log](bug-replaced-handover-needs-the-log.md) | a review |
+| [A rerun of `registry apply` made an amendment that nobody had ordered](bug-rerun-sends-an-empty-amendment.md) | the outside check |
 | [A rescue's signers began its era a second time when their data was put back to just after they signed](bug-rescue-era-begun-twice.md) | the outside check |
 | [A rescued mesh was stuck for want of an amendment](bug-rescue-lacks-amendment.md) | a review |
 | [A rescue replaced final batches in silence, though a copy was left](bug-rescue-replaces-final-batches.md) | a review |
 | [Operators could sign a rescue again after it had happened, if the log was put back to before it](bug-rescue-signed-twice-on-old-log.md) | a review |
 | [A submission that was sent again after a rescue was listed twice](bug-resent-after-a-rescue.md) | the outside check |
 | [A restart made a validator with a damaged archive say that it was ready](bug-restart-forgets-damage.md) | a review |
+| [Each restart in an open epoch let liars fill memory and disk with more forks](bug-restarts-add-forks.md) | a review |
 | [Python's `result("latest", …)` hung](bug-result-of-latest-hangs.md) | a review |
 | [A new disk could not get a retired committee's batches from one peer while the anchor log was down](bug-retired-history-waits-for-log.md) | a tester on real processes |
+| [A retired committee's keys could fill an emptied anchor log with forged old batches](bug-retired-keys-fill-the-log.md) | a review |
 | [A retired committee's keys could plant a batch in an archive](bug-retired-keys-plant-a-batch.md) | a review |
+| [A key that one file brought in and revoked could be added later](bug-revoked-key-can-be-added.md) | a tester on real processes |
 | [`registry apply` said that a key was revoked while it was alive](bug-revoked-key-is-alive.md) | a review |
 | [Two amendments at once blocked every change of committee for a day](bug-rival-amendments.md) | a tester on real processes |
 | [The anchor log's roll call could wait for ever during a rescue](bug-roll-call-never-ends.md) | a tester on real processes |
@@ -167,25 +211,37 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A setting at the end of the file was ignored](bug-setting-below-peers.md) | a tester on real processes |
 | [A settled submission was called pending, and a final batch not final](bug-settled-submission-called-pending.md) | a review |
 | [An operator who had signed a rescue with an older release was told to refill a sound log](bug-signed-before-the-upgrade.md) | a tester on real processes |
+| [A validator without a quorum denied a batch that became final elsewhere just as the mesh split](bug-signer-denies-the-last-batch.md) | a tester on real processes |
 | [A process that was starting afresh after a rescue ignored SIGTERM](bug-sigterm-lost-in-a-restart.md) | a tester on real processes |
+| [A validator that had just heard of a rescue withheld batches that the rescue had kept](bug-sleeper-withholds-what-a-rescue-kept.md) | the outside check |
 | [Sleepers and observers served batches that a rescue had replaced](bug-sleepers-serve-replaced-batches.md) | the outside check |
 | [A slow anchor log moved a hash into the next epoch](bug-slow-log-moves-a-hash.md) | a review |
+| [Validators gave entries up while the observer that had them was sending them over a narrow link](bug-slow-observer-loses-its-entries.md) | a tester on real processes |
+| [A validator with slow links to its peers denied anchored batches](bug-slow-peers-word-is-old.md) | a tester on real processes |
 | [The first receipt after a rescue took over two epochs](bug-slow-receipts-after-a-rescue.md) | the simulator |
 | [A wiped or restored anchor log denied anchored batches, and said that it was ready](bug-stale-anchor-log.md) | the outside check |
 | [An observer that was cut off denied anchored batches](bug-stale-observer-denies-batches.md) | a review |
 | [A validator that was paused, cut off or restored denied anchored batches, and said that it was ready](bug-stale-validator-denies-batches.md) | the outside check |
 | [`tidemark status` counted validators that lack old batches as ready](bug-status-counts-voting-as-ready.md) | a review |
 | [A stranger could fill a server's log](bug-stranger-fills-the-log.md) | a review |
+| [A stranger could replace the signatures on the anchor log's amendments](bug-stranger-rewrites-amendments.md) | a tester on real processes |
+| [A stranger could keep an observer's copy from a validator until the entries were given up](bug-strangers-crowd-out-offers.md) | a review |
 | [An anchor log that could never go on drew no warning](bug-stuck-log-is-silent.md) | a tester on real processes |
+| [A copy that survived a rescue in a parcel was listed a second time](bug-survivor-listed-twice.md) | a review |
 | [A machine that had been suspended answered from before its suspension](bug-suspended-machine.md) | a tester on real processes |
 | [Five tests could fail by chance](bug-tests-that-failed-by-chance.md) | a review, and runs of the tests themselves |
 | [A stranger's megabyte shut out new connections for up to 104 s](bug-tiny-items-empty-the-fund.md) | a review |
 | [Python's `to_cid` named another object](bug-to-cid-names-another-object.md) | a review |
 | [After a quick rescue, a submission was called too late an epoch early](bug-too-late-too-early.md) | the outside check |
 | [A validator that keeps little could not restart after a long outage of the anchor log](bug-too-many-open-files.md) | a review |
+| [The test of power cuts could leave its made-up append whole](bug-torn-append-that-was-whole.md) | a run of the tests |
 | [Intact disks were taken for old ones if f + 1 validators had once started without them](bug-unmounted-disks-taken-for-old.md) | the outside check |
+| [A newcomer whose address was wrong could not be reached, and two such stopped the mesh](bug-unreachable-newcomer.md) | a tester on real processes |
+| [Replies that were left unread stalled all of a client's other requests to that server](bug-unread-replies-stall-a-client.md) | a review |
 | [`verify` spoke of a bad proof when no validator could tell, and `--wait` gave up in an outage](bug-verify-blames-the-proof.md) | a tester on real processes |
 | [`tidemark verify` exited with 0 on a forged result, fate or receipt](bug-verify-passes-forgeries.md) | a review |
 | [A vote that was refused in a wave did not come back if a validator was silent, or if all had been asked](bug-vote-does-not-come-back.md) | a review |
+| [`--wait` failed on a kept receipt while validators had yet to fetch its batch](bug-wait-gives-up-on-validators-that-lag.md) | a tester on real processes |
 | [A validator that woke into an outage held submissions instead of refusing them](bug-wakes-into-an-outage.md) | the outside check |
+| [A validator that had lost its disk said that there were no handovers](bug-wiped-validator-denies-handovers.md) | a tester on real processes |
 | [Batches were deleted on the word of whatever answered at the anchor log's URL](bug-wrong-anchor-log.md) | a tester on real processes |

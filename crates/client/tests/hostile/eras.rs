@@ -305,3 +305,15 @@ async fn nor_can_they_while_the_log_is_down_if_one_founder_has_stayed() {
     let answers = timeout(Duration::from_secs(4), submitter.submit(&submissions)).await;
     assert_eq!(newest(&client), 1, "{answers:?}");
 }
+
+// Open bug: journal/bug-leavers-refuse-while-the-log-is-down.md
+#[tokio::test]
+#[should_panic(expected = "the leavers were believed")]
+async fn nor_can_they_while_the_log_is_down_although_every_founder_has_left() {
+    let (_mesh, client) = client_of_leavers(&[ANCHOR]);
+    let submitter = client.numbered_submitter(SubmitterId(0), submitter_key());
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let answer = submitter.submit(&submissions).await.remove(0);
+    let is_revoked = matches!(answer, Err(tidemark_client::Failure::Refused(it)) if it.code == RefusalCode::Revoked);
+    assert!(!is_revoked, "the leavers were believed");
+}
