@@ -78,6 +78,7 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A validator that came back soon after a rescue dropped the submissions that only its disk held](bug-absent-disk-breaks-receipts.md) | the outside check |
 | [A repeated `add` took a submitter's assignments away](bug-add-drops-assignments.md) | a tester on real processes |
 | [`amend sign` emptied the amendment's file if it was killed as it wrote](bug-amend-sign-empties-the-file.md) | a tester on real processes |
+| [`amend sign` failed if its validator had just stalled](bug-amend-sign-fails-at-a-hiccup.md) | a run of the tests |
 | [`amend submit` failed when it was run again](bug-amend-submit-cannot-be-run-again.md) | a review |
 | [A backup that was copied over a data folder made a validator serve replaced batches for good](bug-backup-copied-over-the-folder.md) | a tester on real processes |
 | [Validators on old backups fetched the batches they lacked, voted again, and broke a receipt](bug-backups-catch-up-and-vote-again.md) | a tester on real processes |

@@ -19,8 +19,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::ceremony_files::{PrivateFiles, PublicFiles};
 
-/// How long a validator is given to find a share that has just been written. It looks once a second.
-const TIME_TO_FIND_A_SHARE: Duration = Duration::from_secs(5);
+/// How long a validator is given to find a share that has just been written, which it looks for once a
+/// second, or to get over a hiccup.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// If the next council has a new coin, checks that the coin and the validators are those of the
 /// ceremony, and writes this validator's share of the coin to disk.
@@ -57,7 +58,7 @@ pub async fn check(
         api.set_ip(Ipv4Addr::LOCALHOST.into());
     }
     let server = Server::at(&format!("http://{api}"))?;
-    let give_up_at = Instant::now() + TIME_TO_FIND_A_SHARE;
+    let give_up_at = Instant::now() + PATIENCE;
     let status = loop {
         let status = server
             .status()
@@ -67,11 +68,11 @@ pub async fn check(
             (status.key, status.genesis) == (Some(key.public()), future.genesis_hash()),
             "the validator at {api} has another key or genesis"
         );
+        let may_wait = Instant::now() < give_up_at;
         match obstacle(&status, future.council(), &key.public()) {
+            None if may_wait && is_out_of_touch(&status) => sleep(PATIENCE / 50).await,
             None => break status,
-            Some(Obstacle::Share) if Instant::now() < give_up_at => {
-                sleep(TIME_TO_FIND_A_SHARE / 50).await
-            }
+            Some(Obstacle::Share) if may_wait => sleep(PATIENCE / 50).await,
             Some(why @ Obstacle::Share) => {
                 bail!("your validator {why}: its log names any file that it cannot read")
             }
@@ -82,10 +83,7 @@ pub async fn check(
         State::Recovering if status.name.is_empty() => {
             bail!("a newcomer needs a data folder on which `tidemark init` has been run")
         }
-        // A process with no seat is `behind` whenever the mesh is slow, so only its last epoch counts.
-        State::Recovering | State::Starting | State::Behind | State::NoQuorum
-            if status.validator.is_some() || status.state == State::Recovering =>
-        {
+        state if state == State::Recovering || is_out_of_touch(&status) => {
             bail!("your validator is not ready: see `tidemark status`")
         }
         _ => ensure!(
@@ -95,6 +93,12 @@ pub async fn check(
         ),
     }
     Ok(())
+}
+
+/// A process with no seat is `behind` whenever the mesh is slow, so only its last epoch counts.
+fn is_out_of_touch(status: &Status) -> bool {
+    let states = [State::Starting, State::Behind, State::NoQuorum];
+    status.validator.is_some() && states.contains(&status.state)
 }
 
 /// What would keep a validator from its seat.
