@@ -22,6 +22,9 @@ use tokio::sync::oneshot;
 
 use crate::rig::{Rig, VALIDATORS, until};
 
+/// A busy mesh may sign a few batches at once, but only an outage gives it this many gaps.
+const LONG_RUN: usize = 10;
+
 pub struct Liar {
     orders: Arc<Orders>,
     stop: oneshot::Sender<()>,
@@ -31,7 +34,7 @@ pub struct Liar {
 #[derive(Default)]
 struct Orders {
     withholds: AtomicBool,
-    /// It will begin to withhold when it first signs a run of gaps.
+    /// It will begin to withhold when it first signs a long run of gaps.
     waits_for_gaps: AtomicBool,
 }
 
@@ -144,7 +147,10 @@ impl Machine for Withholder {
                 let Message::BatchSignatures(signatures) = message else {
                     return true;
                 };
-                withholds.fetch_or(signatures.len() > 1 && waits_for_gaps.load(SeqCst), SeqCst);
+                withholds.fetch_or(
+                    signatures.len() >= LONG_RUN && waits_for_gaps.load(SeqCst),
+                    SeqCst,
+                );
                 !withholds.load(SeqCst)
             });
         }
