@@ -10,6 +10,8 @@ could not vote, and sent the real public key, for which any reader of the regist
 **Fix.** A new key is refused if any key that the registry has ever had is its secret. `amend draft` checks a new registrar's
 key against the earlier ones in the same way.
 
-**Cost.** A file with a new key takes one multiplication on the curve for each registered key: about a second for 40,000.
+**Cost.** A file with a new key takes one multiplication on the curve for each registered key: about a second of processor time for 40,000.
+At first that was all on one core, and on a starved machine it made an amendment of 25,000 keys miss its epoch, in
+`the_registry_changes_under_load_and_survives_a_restart_and_a_lost_disk`. The work is now shared among the cores.
 
 **Test.** `a_key_whose_old_file_was_published_by_mistake_is_never_registered`, in `crates/client/src/registrar.rs`.
