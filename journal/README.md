@@ -233,6 +233,7 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [A test asked for a submission's fate before its batch had reached the validators](bug-test-asks-before-the-batch-has-spread.md) | a run of the tests |
 | [A test blamed a command for what the anchor log wrote meanwhile](bug-test-blames-a-command-for-the-logs-writes.md) | a run of the tests |
 | [A test's liar could begin to withhold before the gaps that it was waiting for](bug-test-liar-withholds-too-soon.md) | a run of the tests |
+| [The tests on real processes starved each other](bug-tests-starve-each-other.md) | a run of the tests |
 | [Five tests could fail by chance](bug-tests-that-failed-by-chance.md) | a review, and runs of the tests themselves |
 | [A stranger's megabyte shut out new connections for up to 104 s](bug-tiny-items-empty-the-fund.md) | a review |
 | [Python's `to_cid` named another object](bug-to-cid-names-another-object.md) | a review |
