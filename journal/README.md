@@ -62,6 +62,7 @@ Each has a test that is expected to fail, and a line in [the known issues](../RE
 | [One liar can make a validator that is cut off together with the anchor log deny final batches](bug-liar-feigns-a-pause.md) | a review |
 | [After an outage of weeks, the present epoch is not final within two epoch lengths](bug-long-outage-resumes-slowly.md) | a tester on real processes |
 | [One in sixteen old key files still passes for a public key](bug-old-key-file-passes-for-a-public-key.md) | a review |
+| [Receipts can resume a little late after a rescue](bug-receipts-late-after-a-rescue.md) | the simulator |
 | [A committee that a rescue has replaced gives void receipts until it hears the anchor log or the rescued mesh](bug-replaced-committee-gives-void-receipts.md) | the outside check |
 | [One liar slows every batch by replaying submissions at the cutoff](bug-replays-at-the-cutoff.md) | the simulator |
 | [A retired committee's keys can answer an empty anchor log's roll call before any validator does](bug-retired-keys-answer-the-roll-call.md) | a review |

@@ -7,8 +7,8 @@
 **Cause.** The test compares the folder before and after, and means to leave out a running server's data. It left out `data`, but the
 anchor log's is `anchor-data`. So it failed if a batch was anchored during the command.
 
-**Fix.** Both are left out. Every other file is compared as before.
+**Fix.** Both are left out, there and where the test checks that a second `amend submit` writes nothing. Every other file is compared as before.
 
-**Cost.** None.
+**Cost.** The log's handovers are no longer compared. Only a later batch can change those, so a look just after the command proved little.
 
 **Test.** `three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify`, in `crates/tidemark/tests/operators/committee.rs`.

@@ -7,7 +7,8 @@
 **Cause.** By reading, since the logs were gone. The liar is to keep its signatures on the gaps of a 20-epoch outage. It began at the first
 message with two signatures or more. If a short run came first, the mesh stopped there, and the liar never got far ahead.
 
-**Fix.** It begins at the first run of ten or more, which is what the test waits for. No assertion or time changed.
+**Fix.** It begins at the first run of ten or more, which is what the test waits for. No assertion or time changed. The test before it,
+of gaps that only a liar holds, has the same set-up.
 
 **Cost.** None.
 

@@ -9,6 +9,7 @@ promise was broken, and the load generator itself ran up to a second late.
 
 **Fix.** `tests/run` runs one test for every three cores, and two more. No test has changed.
 
-**Cost.** The run takes some minutes longer.
+**Cost.** The run takes some minutes longer, and no longer shows by accident what a starved machine does. One of the five
+[was in part the program's fault](bug-published-secret-is-registered.md), and we did not see why the test of hostile clients failed.
 
 **Test.** All of `crates/tidemark/tests/scenarios`.
