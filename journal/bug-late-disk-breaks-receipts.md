@@ -12,7 +12,6 @@ sign and never start.
 starts in the rescue's era.
 
 **Cost.** Two routes on the log, which keeps up to `window` epochs of parcels. That start waits for the log for an epoch
-at most. The log keeps one branch of a lane, so a liar that gives it a rival first can break a receipt that it gave
-itself, if no disk with the true parcel is running.
+at most. At first the log kept one branch of a lane, which was [another bug](bug-rival-parcel-at-the-log.md).
 
 **Test.** `and_although_that_disk_only_signs_and_the_anchor_log_restarts`, in `crates/tidemark/tests/disks/rescue.rs`.

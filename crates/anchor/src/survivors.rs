@@ -3,22 +3,38 @@
 //! The one disk that has a receipt's parcel may not be running when the rescued mesh finishes that
 //! epoch. So each signer leaves its parcels here, and each validator fetches them when it starts.
 //!
-//! Parcels prove themselves, so they are taken from anyone. The log keeps one chain for each lane of
-//! each open epoch, in a file of its own, and only ever lengthens it.
+//! A liar may have forked its lane, and nothing shows which branch has the receipt. So in each lane of
+//! each open epoch the log keeps one chain for each validator, its [`Deposit`], and only ever lengthens
+//! it. A parcel is stored once, however many chains have it. Only one branch can get certificates, so a
+//! lane's files hold no more than one full lane, and one lead for each validator.
 
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
+use tidemark_types::api::Deposit;
 use tidemark_types::files::sync_folder_of;
-use tidemark_types::{Epoch, Parcel, ValidatorId, decode, encode};
+use tidemark_types::{Epoch, Hash, Parcel, ValidatorId, decode, encode};
 
 const PREFIX: &str = "parcels-";
+/// One answer is filled until it has this many bytes.
+const ANSWER_BYTES: usize = 1 << 20;
 
 pub struct Survivors {
-    /// The lock is held while a file is replaced.
+    /// The lock is held while a lane's files are read or changed.
     folder: Mutex<PathBuf>,
+}
+
+/// One lane. Its parcels are appended to one file, and its index is then replaced as a whole.
+struct Lane {
+    path: PathBuf,
+    deposits: Vec<Deposit>,
+    /// Where each parcel starts and ends in the file.
+    places: BTreeMap<Hash, (u64, u64)>,
 }
 
 impl Survivors {
@@ -28,18 +44,38 @@ impl Survivors {
         }
     }
 
-    /// The chain that is kept for a lane. It is empty if there is none, or if it is damaged.
-    pub fn read(&self, epoch: Epoch, lane: ValidatorId) -> io::Result<Vec<Parcel>> {
-        let file = file_in(&self.folder.lock(), epoch, lane);
-        read(&file)
+    /// What each validator has left of a lane.
+    pub fn deposits(&self, epoch: Epoch, lane: ValidatorId) -> io::Result<Vec<Deposit>> {
+        Ok(Lane::open(&self.folder.lock(), epoch, lane)?.deposits)
     }
 
-    /// Keeps a lane's verified chain if it lengthens the one that is kept, and drops those of the
-    /// epochs before `next`.
-    pub fn add(&self, chain: &[Parcel], next: Epoch) -> io::Result<()> {
+    /// The parcel with this hash and some of those before it, last first.
+    pub fn ancestry(
+        &self,
+        (epoch, lane): (Epoch, ValidatorId),
+        mut hash: Hash,
+    ) -> io::Result<Vec<Parcel>> {
+        let mut lane = Lane::open(&self.folder.lock(), epoch, lane)?;
+        let (mut answer, mut size) = (Vec::new(), 0);
+        while size < ANSWER_BYTES
+            && let Some((start, end)) = lane.places.remove(&hash)
+        {
+            let mut bytes = vec![0; end.saturating_sub(start) as usize];
+            File::open(lane.parcels())?.read_exact_at(&mut bytes, start)?;
+            let parcel: Parcel = decode(&bytes).map_err(io::Error::other)?;
+            (hash, size) = (parcel.header().previous, size + bytes.len());
+            answer.push(parcel);
+        }
+        Ok(answer)
+    }
+
+    /// Keeps a verified chain if it lengthens what its keeper has left of that lane, and drops those of
+    /// the epochs before `next`.
+    pub fn add(&self, chain: &[Parcel], deposit: Deposit, next: Epoch) -> io::Result<()> {
         let Some(header) = chain.first().map(Parcel::header) else {
             return Ok(());
         };
+        let hashes = Vec::from_iter(chain.iter().map(|it| it.header().hash()));
         let folder = self.folder.lock();
         for entry in fs::read_dir(&*folder)? {
             let path = entry?.path();
@@ -47,33 +83,70 @@ impl Survivors {
                 fs::remove_file(path)?;
             }
         }
-        let file = file_in(&folder, header.epoch, header.lane);
-        let kept = read(&file)?;
-        let is_same = |(ours, new): (&Parcel, &Parcel)| ours.header() == new.header();
-        if kept.len() < chain.len() && kept.iter().zip(chain).all(is_same) {
-            let draft = file.with_extension("new");
-            let mut written = File::create(&draft)?;
-            written.write_all(&encode(&chain))?;
-            written.sync_all()?;
-            fs::rename(draft, &file)?;
-            sync_folder_of(&file)?;
+        let mut lane = Lane::open(&folder, header.epoch, header.lane)?;
+        let earlier = BTreeSet::from_iter(&hashes[..hashes.len() - 1]);
+        let is_replaced =
+            |old: &Deposit| old.keeper == deposit.keeper && earlier.contains(&old.tip);
+        lane.deposits.retain(|it| !is_replaced(it));
+        if lane.deposits.iter().any(|it| it.keeper == deposit.keeper) {
+            return Ok(());
         }
-        Ok(())
+        lane.deposits.push(deposit);
+        lane.store(hashes.into_iter().zip(chain))
     }
 }
 
-fn file_in(folder: &Path, epoch: Epoch, lane: ValidatorId) -> PathBuf {
-    folder.join(format!("{PREFIX}{}-{}", epoch.0, lane.0))
+impl Lane {
+    /// The lane is empty if it has no files, or if one of them is cut short.
+    fn open(folder: &Path, epoch: Epoch, lane: ValidatorId) -> io::Result<Self> {
+        let path = folder.join(format!("{PREFIX}{}-{}", epoch.0, lane.0));
+        let read = || {
+            let length = fs::metadata(path.with_extension("data"))?.len();
+            let index = decode(&fs::read(path.with_extension("index"))?).ok();
+            let fits = |(_, places): &(_, BTreeMap<_, (_, u64)>)| {
+                places.values().all(|(_, end)| *end <= length)
+            };
+            io::Result::Ok(index.filter(fits))
+        };
+        let (deposits, places) = match read() {
+            Err(error) if error.kind() == ErrorKind::NotFound => Default::default(),
+            index => index?.unwrap_or_default(),
+        };
+        Ok(Self {
+            path,
+            deposits,
+            places,
+        })
+    }
+
+    fn parcels(&self) -> PathBuf {
+        self.path.with_extension("data")
+    }
+
+    /// Syncs the parcels that are new, and then the index that names them.
+    fn store<'a>(mut self, chain: impl Iterator<Item = (Hash, &'a Parcel)>) -> io::Result<()> {
+        let mut options = File::options();
+        let file = options.write(true).create(true).open(self.parcels())?;
+        let mut end = self.places.values().map(|it| it.1).max().unwrap_or(0);
+        for (hash, parcel) in chain {
+            if let Entry::Vacant(place) = self.places.entry(hash) {
+                let (bytes, start) = (encode(parcel), end);
+                file.write_all_at(&bytes, start)?;
+                end += bytes.len() as u64;
+                place.insert((start, end));
+            }
+        }
+        file.sync_all()?;
+        let draft = self.path.with_extension("new");
+        let mut written = File::create(&draft)?;
+        written.write_all(&encode(&(&self.deposits, &self.places)))?;
+        written.sync_all()?;
+        fs::rename(draft, self.path.with_extension("index"))?;
+        sync_folder_of(&self.path)
+    }
 }
 
 fn epoch_of(file: &Path) -> Option<Epoch> {
     let name = file.file_name()?.to_str()?.strip_prefix(PREFIX)?;
     name.split_once('-')?.0.parse().ok()
-}
-
-fn read(file: &Path) -> io::Result<Vec<Parcel>> {
-    match fs::read(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        bytes => Ok(decode(&bytes?).unwrap_or_default()),
-    }
 }

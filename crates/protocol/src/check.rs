@@ -58,6 +58,20 @@ pub(crate) struct Unchecked {
     pub registry: Arc<Registry>,
 }
 
+impl Unchecked {
+    /// Whether the submitters' signatures in an authentic parcel are genuine.
+    pub fn passes_audit(self, genesis: &Genesis) -> bool {
+        let header = *self.parcel.header();
+        let audit = Task {
+            from: header.lane,
+            epoch: header.epoch,
+            purpose: Purpose::Audit,
+            parcels: vec![self],
+        };
+        check(genesis, &[audit]).is_ok()
+    }
+}
+
 /// Why parcels are being checked.
 #[derive(Clone)]
 pub(crate) enum Purpose {

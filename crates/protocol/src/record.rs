@@ -57,6 +57,19 @@ pub enum ForkNote {
         /// The fork's last parcel so far.
         end: Hash,
     },
+    /// A rescue's signer has left a branch other than our chain with the anchor log. The shell writes
+    /// this before a start.
+    Deposited {
+        /// The signer.
+        keeper: ValidatorId,
+        /// The lane.
+        lane: ValidatorId,
+        /// The hash of each of the branch's parcels, from the lane's first on.
+        branch: Vec<Hash>,
+        /// Its last parcels, which no earlier record holds. They are authentic, but their submitters'
+        /// signatures have not been checked.
+        parcels: Vec<Arc<Parcel>>,
+    },
 }
 
 impl Record {
@@ -77,6 +90,32 @@ impl Record {
             Some(signed.clone())
         } else {
             None
+        }
+    }
+
+    /// The parcels in this record.
+    pub fn parcels(&self) -> &[Arc<Parcel>] {
+        match self {
+            Self::Parcel(parcel) => std::slice::from_ref(parcel),
+            Self::ForkNote(_, note) => match &**note {
+                ForkNote::Deposited { parcels, .. } => parcels,
+                _ => &[],
+            },
+            Self::InEra(_, record) => record.parcels(),
+            _ => &[],
+        }
+    }
+
+    /// The epoch and the lane, if this record is a parcel or a deposit. Only those outlast a rescue.
+    pub fn lane(&self) -> Option<(Epoch, ValidatorId)> {
+        match self {
+            Self::Parcel(parcel) => Some((parcel.header().epoch, parcel.header().lane)),
+            Self::ForkNote(epoch, note) => match **note {
+                ForkNote::Deposited { lane, .. } => Some((*epoch, lane)),
+                _ => None,
+            },
+            Self::InEra(_, record) => record.lane(),
+            _ => None,
         }
     }
 

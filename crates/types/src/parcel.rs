@@ -132,6 +132,17 @@ impl Parcel {
         epoch: Epoch,
         lane: ValidatorId,
     ) -> Result<(), Invalid> {
+        Self::verify_chain_after(0, chain, eras, epoch, lane)
+    }
+
+    /// The same, if the signatures and contents of the first `known` parcels have been checked before.
+    pub fn verify_chain_after<'a>(
+        known: usize,
+        chain: impl IntoIterator<Item = &'a Self>,
+        eras: &Genesis,
+        epoch: Epoch,
+        lane: ValidatorId,
+    ) -> Result<(), Invalid> {
         let (signers, mut previous) = (eras.lanes_of(epoch), Hash::ZERO);
         // The lane's parcels and submissions up to each parcel, and up to its last certificate.
         let (mut sizes, mut total, mut shown) = (BTreeMap::new(), (0, 0), (0, 0));
@@ -156,6 +167,9 @@ impl Parcel {
             }
             (previous, is_closed) = (header.hash(), header.closes);
             sizes.insert(previous, total);
+            if height.index() < known {
+                continue;
+            }
             parcel.signed.check(signers, &mut checks)?;
             if let Some(shown) = &parcel.shown {
                 shown.acks.check(signers, shown.parcel, &mut checks)?;

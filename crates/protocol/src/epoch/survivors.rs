@@ -5,11 +5,12 @@
 //! each lane, and they fetch that and list it in their own digests.
 //!
 //! A liar may have forked its lane, and nothing shows which branch has the receipt. So a digest
-//! lists the other branches too, as *rivals*.
+//! lists the other branches too, as *rivals*. A signer that is not running reports nothing, so what it
+//! has *deposited* with the anchor log stands in for its report.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_types::{Epoch, ValidatorId, ValidatorSet};
+use tidemark_types::{Epoch, Hash, Height, ValidatorId, ValidatorSet};
 
 use super::digests::Missing;
 use super::lanes::Lanes;
@@ -23,6 +24,8 @@ pub(super) struct Survivors {
     since: Option<u64>,
     /// The last parcel of each lane on each validator's disk, as it first reported them.
     kept: BTreeMap<ValidatorId, Vec<Option<Tip>>>,
+    /// The hashes of each rival that was left with the anchor log, by its keeper and its lane.
+    deposits: BTreeMap<(ValidatorId, ValidatorId), Vec<Hash>>,
 }
 
 impl Survivors {
@@ -52,6 +55,30 @@ impl Survivors {
             let by_lane = (0..).map(ValidatorId).zip(tips);
             by_lane.filter_map(|(lane, tip)| Some((*holder, lane, (*tip)?)))
         })
+    }
+
+    pub fn on_deposit(&mut self, keeper: ValidatorId, lane: ValidatorId, branch: Vec<Hash>) {
+        self.deposits.insert((keeper, lane), branch);
+    }
+
+    /// The tip that we hold of what each validator kept of each lane. Nobody counts for two branches,
+    /// or liars could put more rivals in our digest than peers will fetch.
+    fn held_tips(&self, lanes: &Lanes) -> BTreeMap<(ValidatorId, ValidatorId), Tip> {
+        let reported = self
+            .tips()
+            .filter(|(_, lane, tip)| lanes[*lane].holds(*tip));
+        let mut held =
+            BTreeMap::from_iter(reported.map(|(holder, lane, tip)| ((holder, lane), tip)));
+        for (place @ (_, lane), branch) in &self.deposits {
+            let tips = (0..).map(Height).zip(branch);
+            let tips = tips.map(|(height, &hash)| Tip { height, hash });
+            // An honest keeper may have stored a forged parcel after the one that has the receipt.
+            let valid = tips.take_while(|tip| lanes[*lane].holds(*tip)).last();
+            if held.get(place).is_none_or(|it| branch.contains(&it.hash)) {
+                held.extend(valid.map(|tip| (*place, tip)));
+            }
+        }
+        held
     }
 
     /// The reported tips that we lack, and that following our own chain cannot bring.
@@ -85,8 +112,9 @@ impl Survivors {
     /// Adds the rivals that we hold to our digest. Any honest disk's may have a receipt, so only those
     /// that the owners of forked lanes alone have reported are left out if there are many.
     pub fn list_rivals(&self, cx: &Context, lanes: &Lanes, digest: &mut Digest) {
-        let mut rivals = Vec::from_iter(self.tips());
-        rivals.retain(|(_, lane, tip)| lanes[*lane].holds(*tip) && !lanes[*lane].is_on_chain(*tip));
+        let held = self.held_tips(lanes).into_iter();
+        let mut rivals = Vec::from_iter(held.map(|((holder, lane), tip)| (holder, lane, tip)));
+        rivals.retain(|(_, lane, tip)| !lanes[*lane].is_on_chain(*tip));
         let forkers: ValidatorSet = rivals.iter().map(|(_, lane, _)| *lane).collect();
         rivals.sort_by_key(|(holder, ..)| forkers.contains(*holder));
         let mut listed = BTreeSet::new();
@@ -104,7 +132,7 @@ impl Survivors {
 mod tests {
     use std::sync::Arc;
 
-    use tidemark_types::{Height, Schedule};
+    use tidemark_types::Schedule;
 
     use super::*;
     use crate::check::Authentic;
@@ -231,6 +259,20 @@ mod tests {
             let digest = scene.gather(0..8, forked);
             let listed = digest.listed(scene.cx.committee()).count();
             assert_eq!(listed, 24.min(8 * usize::from(forked)));
+        }
+    }
+
+    #[test]
+    fn a_liar_gets_no_second_branch_listed_by_leaving_one_with_the_anchor_log() {
+        for reporters in [0..0, 4..8] {
+            let mut scene = Scene::new();
+            scene.gather(reporters, 4);
+            for (keeper, lane) in (4..8).flat_map(|it| (0..4).map(move |lane| (it, lane))) {
+                let branch = vec![scene.hold(lane, 100 + keeper).hash];
+                (scene.survivors).on_deposit(ValidatorId(keeper), ValidatorId(lane), branch);
+            }
+            let digest = scene.gather(0..0, 0);
+            assert_eq!(digest.listed(scene.cx.committee()).count(), 16);
         }
     }
 

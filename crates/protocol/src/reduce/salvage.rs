@@ -35,11 +35,10 @@ impl Remains {
             let Some(remains) = record.epoch().map(|it| all.entry(it).or_default()) else {
                 continue;
             };
+            for parcel in record.parcels().iter().cloned().map(Authentic::own) {
+                remains.parcels.insert(parcel.hash(), parcel);
+            }
             match record.clone().split_era().1 {
-                Record::Parcel(parcel) => {
-                    let parcel = Authentic::own(parcel);
-                    remains.parcels.insert(parcel.hash(), parcel);
-                }
                 Record::Digest(signed) => _ = remains.digests.insert(signed.digest.hash(), signed),
                 Record::Note(_, Note::Echoed(_, pick)) => remains.picks.push(pick.0),
                 _ => {}

@@ -40,12 +40,15 @@ impl Orphans {
             return orphans;
         };
         for (era, record) in wal.iter().cloned().map(Record::split_era) {
-            if let Record::Parcel(parcel) = record
-                && let epoch = parcel.header().epoch
-                && era < restart.era
-                && epoch >= restart.epoch
-            {
-                orphans.parcels.entry(epoch).or_default().push(parcel);
+            for parcel in record.parcels() {
+                let epoch = parcel.header().epoch;
+                if era < restart.era && epoch >= restart.epoch {
+                    orphans
+                        .parcels
+                        .entry(epoch)
+                        .or_default()
+                        .push(parcel.clone());
+                }
             }
         }
         orphans

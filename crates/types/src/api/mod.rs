@@ -5,6 +5,7 @@
 
 mod addresses;
 mod compact;
+mod deposit;
 mod outcomes;
 mod problem;
 mod read;
@@ -15,6 +16,7 @@ mod submit;
 
 pub use addresses::Addresses;
 pub use compact::CompactReply;
+pub use deposit::Deposit;
 pub use outcomes::{ClaimProof, MAX_CLAIMS, OutcomesReply, OutcomesRequest, Proved};
 pub use problem::{Code, Problem, RequestCode};
 pub use read::{
