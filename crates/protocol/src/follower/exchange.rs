@@ -35,6 +35,8 @@ pub(crate) struct Seating {
     pub is_voting: bool,
     /// Whether that seat is also sure that it is not far behind them.
     pub is_timely: bool,
+    /// Whether that seat has signed no batch for that epoch.
+    pub is_idle: bool,
     /// Whether a seat has lost its disk. It counts among the f until it votes, so it skips at once.
     pub is_recovering: bool,
     /// How long a quorum of peers may take to answer.
