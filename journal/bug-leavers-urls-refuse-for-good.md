@@ -11,7 +11,7 @@ vote about one time in three.
 one, it asks the new committee. If the log is silent, every validator is asked in its place.
 
 **Cost.** At most one request to the log in 20 s, from a client that is refused. If the log hangs, that refusal comes 2 s
-later. If the log is down and no founder has stayed, nobody can tell the client.
+later. If the log is down and no founder has stayed, nobody can tell the client, and it [believes no refusal](bug-leavers-refuse-while-the-log-is-down.md).
 
 **Test.** `whoever_has_the_urls_of_leavers_cannot_refuse_a_submission_for_good`, in `crates/client/tests/hostile/eras.rs`,
 and its namesake in `clients/python/tests/test_one_liar_more.py`.

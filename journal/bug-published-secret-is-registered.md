@@ -14,4 +14,5 @@ key against the earlier ones in the same way.
 At first that was all on one core, and on a starved machine it made an amendment of 25,000 keys miss its epoch, in
 `the_registry_changes_under_load_and_survives_a_restart_and_a_lost_disk`. The work is now shared among the cores.
 
-**Test.** `a_key_whose_old_file_was_published_by_mistake_is_never_registered`, in `crates/client/src/registrar.rs`.
+**Test.** `a_key_whose_old_file_was_published_by_mistake_is_never_registered`, in `crates/client/src/registrar.rs`, and
+`an_old_key_file_is_not_drafted_as_the_key_of_a_new_registrar`, in `crates/tidemark/tests/operators/wrong_answers.rs`.

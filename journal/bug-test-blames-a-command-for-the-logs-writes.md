@@ -9,6 +9,6 @@ anchor log's is `anchor-data`. So it failed if a batch was anchored during the c
 
 **Fix.** Both are left out, there and where the test checks that a second `amend submit` writes nothing. Every other file is compared as before.
 
-**Cost.** The log's handovers are no longer compared. Only a later batch can change those, so a look just after the command proved little.
+**Cost.** None. The log's handovers are still compared, once it has served the one that the first `amend submit` caused.
 
 **Test.** `three_operators_replace_a_dead_fourth_and_old_and_new_receipts_verify`, in `crates/tidemark/tests/operators/committee.rs`.

@@ -146,7 +146,7 @@ def test_a_name_is_taken_on_the_word_of_validators_only_if_a_recent_batch_shows_
     assert asyncio.run(look_up("btc-usd")) == 20
     with pytest.raises(Unavailable):
         asyncio.run(look_up("other"))
-    set_clock(monkeypatch, 5)
+    set_clock(monkeypatch, 4)
     assert asyncio.run(look_up("other")) == 7
 
 

@@ -8,7 +8,7 @@
 //! also asks the anchor log before it believes a batch that is not [fresh](FRESH).
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -31,7 +31,9 @@ pub(crate) struct KnownEras {
     log: Server,
     /// When the log was last asked by `ask_log_unless_lately`. It is locked during the asking.
     asked_at: Arc<Mutex<Option<Instant>>>,
-    /// Whether it gave no answer then, and the validators have yet to be asked in its place.
+    /// Whether it gave no answer then.
+    pub is_log_silent: AtomicBool,
+    /// The same, until the validators have been asked in its place.
     pub is_unanswered: Mutex<bool>,
     /// Whether no request for receipts has ended yet, so that the committee may be long gone.
     pub is_untried: AtomicBool,
@@ -45,6 +47,7 @@ impl KnownEras {
             genesis: RwLock::new(genesis),
             log,
             asked_at: Arc::default(),
+            is_log_silent: AtomicBool::new(false),
             is_unanswered: Mutex::default(),
             is_untried: AtomicBool::new(true),
             long_replies: room::Budget::default(),
@@ -101,6 +104,7 @@ impl KnownEras {
             // It has a task of its own, so that it ends even if every caller gives up on it.
             let _ = tokio::spawn(async move {
                 let has_answered = known.ask_log().await;
+                known.is_log_silent.store(!has_answered, Relaxed);
                 *known.is_unanswered.lock().await = !has_answered;
                 *asked_at = Some(Instant::now());
             })

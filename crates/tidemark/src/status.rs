@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::{join, join_all};
 use serde::Serialize;
 use serde_json::json;
-use tidemark_client::{Client, Server};
+use tidemark_client::{Client, Server, printable};
 use tidemark_types::api::{self, AnchorState, AnchorStatus, HistoryStatus, State};
 use tidemark_types::{Council, Hash, Member};
 
@@ -102,8 +102,7 @@ impl StatusCommand {
             if let StatusOrError::Given(status) = answer {
                 lines.extend(duplicate_key_warning(name, status, members));
                 lines.extend(status.obstacle.iter().map(|why| {
-                    format!("WARNING: {name} cannot take its seat: {why}.")
-                        .replace(char::is_control, " ")
+                    printable(&format!("WARNING: {name} cannot take its seat: {why}."))
                 }));
             }
         }
@@ -136,8 +135,7 @@ impl<T> StatusOrError<T> {
     fn describe(&self, row: impl Fn(&T) -> String) -> String {
         match self {
             Self::Given(status) => row(status),
-            // The error may quote text from the server, so terminal escapes are removed from it.
-            Self::Failed { error } => error.replace(char::is_control, " "),
+            Self::Failed { error } => error.clone(),
         }
     }
 }
@@ -149,7 +147,7 @@ pub async fn validator(client: &Client, member: &Member, server: &Server) -> Res
     ensure!(
         status.key == Some(member.key),
         "its URL leads to {}: correct the URLs in mesh.json",
-        status.name
+        printable(&status.name)
     );
     Ok(status)
 }
@@ -221,7 +219,7 @@ fn row(status: &api::Status) -> String {
         status.next,
         lag.map_or("-".into(), |ms| format!("{ms} ms")),
         status.protocol,
-        status.version.replace(char::is_control, " "),
+        printable(&status.version),
         history(status),
     )
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidemark_client::{Client, Directory, Error, Verdict};
+use tidemark_client::{Client, Directory, Error, Failure, Verdict};
 use tidemark_types::*;
 use tokio::time::timeout;
 
@@ -180,6 +180,9 @@ fn mesh_that_lies_about_names(last: Epoch) -> Mesh {
         let mut batch = network.chain(&[&[]]).remove(0);
         let mut header = batch.header().clone();
         header.epoch = last;
+        for (terms, ahead) in header.schedule.open.iter_mut().zip(1..) {
+            terms.epoch = last.plus(ahead);
+        }
         header.schedule.open[2].editions = network.genesis.apply(&amendment).unwrap().editions();
         batch.signed = network.sign(header).into();
         match asked.route.split(['/', '?']).next().unwrap() {
@@ -196,8 +199,15 @@ async fn a_name_is_taken_on_the_word_of_validators_only_if_a_recent_batch_shows_
     assert_eq!(retired.project("real").await.unwrap(), ProjectId(1000));
     assert!(matches!(retired.project("other").await, Err(Error::Stale)));
 
-    let in_office = mesh_that_lies_about_names(Epoch(8)).client;
+    let in_office = mesh_that_lies_about_names(Epoch(12)).client;
     assert_eq!(in_office.project("other").await.unwrap(), ProjectId(7));
+}
+
+/// The batch of epoch 12 may have put others in office from epoch 15, which is in progress.
+#[tokio::test]
+async fn whoever_has_the_urls_of_validators_that_have_just_left_cannot_rename_a_project() {
+    let client = mesh_that_lies_about_names(Epoch(11)).client;
+    assert_eq!(client.project("real").await.unwrap(), ProjectId(1000));
 }
 
 const RECENT: Claim = Claim {
@@ -306,14 +316,53 @@ async fn nor_can_they_while_the_log_is_down_if_one_founder_has_stayed() {
     assert_eq!(newest(&client), 1, "{answers:?}");
 }
 
-// Open bug: journal/bug-leavers-refuse-while-the-log-is-down.md
 #[tokio::test]
-#[should_panic(expected = "the leavers were believed")]
 async fn nor_can_they_while_the_log_is_down_although_every_founder_has_left() {
     let (_mesh, client) = client_of_leavers(&[ANCHOR]);
     let submitter = client.numbered_submitter(SubmitterId(0), submitter_key());
     let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
     let answer = submitter.submit(&submissions).await.remove(0);
-    let is_revoked = matches!(answer, Err(tidemark_client::Failure::Refused(it)) if it.code == RefusalCode::Revoked);
+    let is_revoked = matches!(answer, Err(Failure::Refused(it)) if it.code == RefusalCode::Revoked);
     assert!(!is_revoked, "the leavers were believed");
+}
+
+#[tokio::test]
+async fn nor_can_they_then_deny_the_later_batches() {
+    let mesh = Mesh::start(network(), &[ANCHOR], |network, asked| {
+        honest(network, &ON_TIME[..1], asked)
+    });
+    let client = &mesh.client;
+    let is_believed = tokio::join!(
+        async { client.fate(&CLAIM).await.is_ok() },
+        async { client.batch(CLAIM.epoch).await.is_ok() },
+        async { client.latest().await.is_ok() },
+        async { client.membership().await.is_ok() },
+    );
+    assert_eq!(is_believed, (false, false, false, false));
+}
+
+#[tokio::test]
+async fn but_validators_that_a_batch_shows_in_office_are_believed_while_the_log_is_down() {
+    let mesh = Mesh::start(network(), &[ANCHOR], |network, asked| match &*asked.route {
+        "submissions" => Reply::answers([Err(RefusalCode::Revoked.into())]),
+        route if route.starts_with("batches/latest") => in_office(network),
+        _ => honest(network, &ON_TIME[..1], asked),
+    });
+    let submitter = mesh.submitter();
+    let submissions = [submitter.sign(ProjectId(0), NOW, Hash::ZERO)];
+    let revoked = Failure::Refused(RefusalCode::Revoked.into());
+    assert_eq!(submitter.submit(&submissions).await, [Err(revoked)]);
+    assert!(mesh.client.batch(NOW).await.unwrap().is_none());
+}
+
+/// The oldest batch that still shows the founders to be in office.
+fn in_office(network: &Network) -> Reply {
+    let mut batch = network.chain(&[&[]]).remove(0);
+    let mut header = batch.header().clone();
+    header.epoch = NOW.minus(3);
+    for (terms, ahead) in header.schedule.open.iter_mut().zip(1..) {
+        terms.epoch = header.epoch.plus(ahead);
+    }
+    batch.signed = network.sign(header).into();
+    Reply::json(&whole(&batch))
 }
