@@ -33,16 +33,14 @@ pub(super) struct Orphans {
 }
 
 impl Orphans {
-    /// Finds the parcels whose epochs the last rescue took from their era.
+    /// Finds the parcels whose epochs a rescue took from their era. There may have been more rescues since.
     pub fn new(genesis: &Genesis, wal: &[Record]) -> Self {
         let mut orphans = Self::default();
-        let Some(restart) = genesis.last_restart() else {
-            return orphans;
-        };
+        let restarts = Vec::from_iter(genesis.eras().iter().filter_map(|it| it.restart.as_ref()));
         for (era, record) in wal.iter().cloned().map(Record::split_era) {
             for parcel in record.parcels() {
                 let epoch = parcel.header().epoch;
-                if era < restart.era && epoch >= restart.epoch {
+                if restarts.iter().any(|it| era < it.era && epoch >= it.epoch) {
                     orphans
                         .parcels
                         .entry(epoch)
