@@ -461,6 +461,8 @@ pub struct MachinePeerStatus {
     pub validator: ValidatorId,
     /// Whether we have a recent heartbeat from the peer, which says that the peer hears us too.
     pub reachable: bool,
+    /// Whether that heartbeat was also quick to come, so that it shows how things are now.
+    pub is_recent: bool,
     /// Whether it has lately sent something that no honest validator sends, and is being ignored.
     pub muted: bool,
     /// The usual round trip to it, once that has been measured.

@@ -115,6 +115,28 @@ async fn an_emptied_log_does_not_deny_a_batch_that_those_who_answered_may_have_s
     rig.until_ready(Node::Anchor).await;
 }
 
+/// A validator that has just woken says `behind`, whatever it had signed before.
+#[tokio::test]
+async fn nor_if_they_answer_just_after_a_pause() {
+    let rig = Rig::start().await;
+    rig.save().await;
+    for &node in &VALIDATORS[..3] {
+        rig.mesh.set_paused(node, true).unwrap();
+    }
+    rig.mesh.kill(&VALIDATORS[3..]);
+    rig.wipe(&[Node::Anchor]);
+    rig.resume_anchor().await;
+    sleep(2 * EPOCH + Duration::from_secs(2)).await;
+    for &node in &VALIDATORS[..3] {
+        rig.mesh.set_paused(node, false).unwrap();
+        sleep(Duration::from_secs(3)).await;
+        rig.mesh.kill(&[node]);
+    }
+    let log = rig.client.anchor();
+    let answer = log.header(log.anchor_status().await.unwrap().next).await;
+    assert!(answer.is_err(), "it denies a batch that may be anchored");
+}
+
 #[tokio::test]
 async fn validators_and_the_status_warn_of_a_log_that_needs_a_batch_which_nobody_keeps() {
     let rig = Rig::start_after_gaps(200).await;
