@@ -10,6 +10,6 @@ some epochs after the rest. A receipt whose parcel was on that disk was broken.
 **Fix.** `rescue sign` now also copies what earlier signers have left with the log into its own data folder. The guide already has those
 with good disks sign first, so every lost disk then has the parcels too.
 
-**Cost.** Signing takes a little longer. The parcels of the last to sign are still only on its own disk and with the log.
+**Cost.** Signing takes a little longer. That left out [the parcels of the last to sign](bug-last-signers-parcels.md).
 
 **Test.** `and_although_the_anchor_log_then_loses_its_copy`, in `crates/tidemark/tests/disks/rescue.rs`.

@@ -49,5 +49,5 @@ pub use observer::{ObserverConfig, observe};
 pub use peers::Port as PeerPort;
 #[cfg(fuzzing)]
 pub use peers::fuzzing;
-pub use rescue::{draft_rescue, sign_rescue};
+pub use rescue::{RescueFile, draft_rescue, sign_rescue};
 pub use run::{init, run, run_machine, terminated};

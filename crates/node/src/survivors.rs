@@ -88,13 +88,15 @@ fn lanes(eras: &Genesis, epochs: &[Epoch], records: &[Record]) -> BTreeMap<Place
     lanes
 }
 
-/// Gives the log what a signer's disk holds of the epochs that the rescue reopens.
+/// Gives the log what a signer's disk holds of the epochs that the rescue reopens. Returns the lanes
+/// in which it has left submissions.
 pub async fn hand_in(
     log: &Server,
     (eras, key): (&Genesis, &SecretKey),
     epochs: &[Epoch],
     records: &[Record],
-) -> Result<()> {
+) -> Result<BTreeSet<Place>> {
+    let mut left = BTreeSet::new();
     for ((epoch, lane), held) in lanes(eras, epochs, records) {
         let mut chain = Vec::from_iter(held.chain.iter().map(|it| held.parcels[it].clone()));
         let mut bytes = size_of::<u32>() + size_of::<Deposit>();
@@ -111,6 +113,9 @@ pub async fn hand_in(
         {
             let taken = log.offer_parcels(&chain, &ours).await;
             taken.context("cannot give the anchor log this disk's recent submissions")?;
+            if chain.iter().any(|it| !it.submissions.is_empty()) {
+                left.insert((epoch, lane));
+            }
             // This key may have signed before, with another disk.
             let kept = log.deposits((epoch, lane)).await.unwrap_or_default();
             let differs = |it: &Deposit| it.height <= ours.height && it.tip != ours.tip;
@@ -122,7 +127,7 @@ pub async fn hand_in(
             }
         }
     }
-    Ok(())
+    Ok(left)
 }
 
 /// At a start just after a rescue, adds to the write-ahead log the parcels that the signers handed
@@ -144,7 +149,16 @@ pub async fn fetch(
         return Ok(());
     }
     let (mut writer, records) = Writer::open(folder, history.clone())?;
-    copy(log, (&eras, key), &epochs, &records, &mut writer).await
+    let copied = copy(log, (&eras, key), &epochs, &records, &mut writer).await;
+    copied.map(drop)
+}
+
+/// What a write-ahead log holds once it has copied the deposits.
+pub struct Holdings {
+    /// The last parcel of the chain in each lane.
+    pub ends: BTreeMap<Place, Hash>,
+    /// Those parcels, and the last of each deposit that it has.
+    pub tips: BTreeSet<Hash>,
 }
 
 /// Adds to a write-ahead log, which has these records, what the anchor log keeps of these epochs.
@@ -154,8 +168,9 @@ pub async fn copy(
     epochs: &[Epoch],
     records: &[Record],
     writer: &mut Writer,
-) -> Result<()> {
+) -> Result<Holdings> {
     let lanes = lanes(eras, epochs, records);
+    let mut ends = BTreeMap::from_iter(lanes.iter().map(|(place, held)| (*place, held.end())));
     let (count, heard_at) = (lanes.len(), Cell::new(Instant::now()));
     let source = Source {
         log,
@@ -181,18 +196,23 @@ pub async fn copy(
         branches.iter().any(is_rival)
     });
     let forkers = BTreeSet::from_iter(has_forked.map(|(it, _)| it.place));
-    let mut writes = Writes::default();
+    let (mut writes, mut tips) = (Writes::default(), BTreeSet::new());
     for (download, mut branches) in downloads.into_iter().zip(branches) {
         // A receipt is owed only if an honest disk kept it, and a liar's forks would cost us checks.
         let epoch = download.place.0;
         branches.retain(|(keeper, _)| !forkers.contains(&(epoch, *keeper)));
+        ends.insert(download.place, download.held.end());
+        tips.extend(branches.iter().filter_map(|(_, branch)| branch.last()));
         let in_era = |it: Record| it.in_era(eras.at(epoch).number());
         let records = download.into_records(branches).into_iter();
         writes.records.extend(records.map(in_era));
     }
     let parcels: usize = writes.records.iter().map(|it| it.parcels().len()).sum();
     info!(parcels, "fetched what the rescue's signers kept");
-    Ok(writer.sync(&writes)?)
+    writer.sync(&writes)?;
+    ends.retain(|_, end| *end != Hash::ZERO);
+    tips.extend(ends.values());
+    Ok(Holdings { ends, tips })
 }
 
 /// The anchor log, and when it last answered.

@@ -27,7 +27,7 @@ data! {
         pub last: Option<BatchHeader>,
     }
 
-    /// The contents of a rescue's file.
+    /// A rescue with its signatures.
     #[serde(deny_unknown_fields)]
     pub struct SignedRescue {
         /// The rescue.
