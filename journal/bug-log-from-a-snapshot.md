@@ -7,8 +7,8 @@ was ready, and answered `not_final` for batches that it had once anchored.
 
 **Cause.** Nothing on the disk tells a snapshot from the disk as the log left it, and the log trusted [its own folder](bug-stale-anchor-log.md).
 
-**Fix.** Only a quorum's answers make the log ready, whatever its folder. On its own folder it still takes batches after 3 s, and a
-rescue, so that a rescue needs no more steps than it did.
+**Fix.** Only a quorum's answers make the log ready, whatever its folder. On its own folder it still took batches after 3 s, and a
+rescue, which [was a bug too](bug-snapshot-of-the-log-misses-a-rescue.md).
 
 **Cost.** A log that restarts while no quorum can reach it stays `behind` until one does. It serves its batches, but fails `/readyz`, and
 gives neither the latest batch nor the registry. Validators and observers that have no quorum then name no latest batch either.

@@ -5,13 +5,26 @@
 **How it showed.** The log starts on an empty folder, without `--handovers`. Someone with a quorum of the founders' keys answers its
 roll call first, and says that there was never a handover. The log is then ready, and takes his batches.
 
-**Cause.** The log knows only the genesis. All that it has seen is what it would see in a network whose founders are still in office,
-where it must believe them. No rule can tell the two apart, and a wait only makes the forger cut the validators off for that long.
+**Cause.** The log cannot tell two networks apart. In one the founders are in office, and answer truthfully. In the other they have retired, the
+forger sends the same bytes with their keys, and the real validators' messages are delayed. In the first the log must go on, so it does in the second.
+The folder need not be empty. The same holds for a backup or a snapshot from before the handover, and for a log that was down or cut off during it.
+
+**Why no fix is possible.** The difference has to come from outside the log's disk and the network, and only the operator is left.
+
+- A wait only makes the forger cut the validators off for that long.
+- The log could ask the validators itself, but it knows only the founders' addresses and keys.
+- Telling a new network's first start from a lost disk does not help. The log does that already, by the time in the genesis. Both networks above have lost a disk.
+- The log could refuse to start on an empty folder without `--handovers`. The forger would still fool a log that has any older folder, and the
+  validators could no longer refill a log by themselves, which [is promised](../docs/promises.md) (D38).
+- To close it for every folder, the operator would have to vouch at every start and after every partition. A log that is killed and restarted
+  would then anchor nothing until a person came, though the whole mesh is well.
+
+It takes a quorum of one committee's keys, which is beyond the f that [the promises allow for](../docs/faults.md).
 
 **What was tried.** [One honest answer](bug-retired-keys-fill-the-log.md) now keeps the founders from being counted, and rival
-handovers stop the log with an error. With `--handovers` the forger can do nothing at all. The flag cannot be demanded, since an
-empty log cannot know whether there has been a handover.
+handovers stop the log with an error. A log that starts with the handover, on its disk or from `--handovers`, takes nothing from the forger, even if
+[it is a snapshot](bug-snapshot-of-the-log-takes-forged-last-batches.md), unless the new committee has yet to begin or `--trust-folder` was given in error.
 
-**Cost.** After a change of validators, start an empty log with `--handovers`.
+**Cost.** After a change of validators, start an empty or restored log with `--handovers`.
 
 **Test.** `retired_keys_that_answer_an_empty_logs_roll_call_first_plant_nothing`, in `crates/anchor/tests/anchor_log/retired.rs`.

@@ -19,6 +19,10 @@ pub struct Config {
     /// where each rescue was, and so refuses the batches that it replaced.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub handovers: Vec<PathBuf>,
+    /// The operator's word that the folder is as the log left it, and not from a snapshot. The log
+    /// then needs no quorum to take batches. It holds for one start, so the file cannot give it.
+    #[serde(skip)]
+    pub trust_folder: bool,
 }
 
 impl Default for Config {
@@ -28,6 +32,7 @@ impl Default for Config {
             data_dir: "anchor-data".into(),
             listen: ([127, 0, 0, 1], 7402).into(),
             handovers: Vec::new(),
+            trust_folder: false,
         }
     }
 }

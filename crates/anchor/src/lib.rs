@@ -10,7 +10,7 @@
 //! last batch, so no anchored batch is ever replaced.
 //!
 //! The validators reach agreement without the log. If it loses its disk, they fill it again. So
-//! at each start it holds a *roll call* before it says that any batch is missing.
+//! at each start it holds a *roll call* before it takes a batch, or says that one is missing.
 
 mod config;
 mod log;
@@ -35,8 +35,8 @@ use tokio::sync::mpsc;
 
 use crate::log::{Log, Rejection};
 
-/// How long a log on its own folder gives validators to tell it of a rescue, before it takes batches.
-/// They ask twice a second.
+/// How long offers wait for validators to answer the roll call, before the log refuses them or goes by
+/// its operator's word. Validators ask twice a second.
 const WAIT_FOR_VALIDATORS: Duration = Duration::from_secs(3);
 
 /// Runs the anchor log until `stop` resolves or its disk fails.
@@ -49,7 +49,7 @@ pub async fn run(config: &Config, stop: impl Future<Output = ()>) -> anyhow::Res
     let listener = tidemark_http::listen(address).map_err(|error| {
         anyhow!("cannot listen on {address} ({error}): free that port, or change `listen`")
     })?;
-    let log = Arc::new(Log::open(genesis, &config.data_dir, saved)?);
+    let log = Arc::new(Log::open(genesis, config, saved)?);
     tracing::info!(%address, next = log.next().0, state = ?log.state(), "the anchor log is listening");
 
     let (failure, mut failed) = mpsc::channel(1);

@@ -171,7 +171,8 @@ fn anchor_warning(log: &AnchorStatus, validators: &[StatusOrError<api::Status>])
     if log.state == AnchorState::Recovering {
         return Some(
             "WARNING: the anchor log's folder may be old or empty. It takes no batch until a quorum \
-             of validators reaches it, or it is started with --handovers."
+             of validators reaches it, or it is started with --trust-folder if it has merely \
+             restarted, and with --handovers if not."
                 .into(),
         );
     }

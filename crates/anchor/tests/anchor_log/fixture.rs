@@ -57,7 +57,7 @@ impl Network {
             genesis: folder.path().join("genesis.json"),
             data_dir: folder.path().join("data"),
             listen: TcpListener::bind((HOST, 0)).unwrap().local_addr().unwrap(),
-            handovers: Vec::new(),
+            ..Config::default()
         };
         write_genesis(&config.genesis, &charter).unwrap();
         Self {
@@ -177,8 +177,18 @@ impl Network {
 
     /// Runs the log in this process, with no validator to answer its roll call.
     pub async fn start_alone(&self) -> (Client, Running) {
+        self.start_with(self.config.clone()).await
+    }
+
+    /// The same, with the operator's word that the folder is as the log left it.
+    pub async fn start_trusting_the_folder(&self) -> (Client, Running) {
+        let mut config = self.config.clone();
+        config.trust_folder = true;
+        self.start_with(config).await
+    }
+
+    async fn start_with(&self, config: Config) -> (Client, Running) {
         let (stop, stopped) = oneshot::channel();
-        let config = self.config.clone();
         let run = async move { tidemark_anchor::run(&config, async { _ = stopped.await }).await };
         let running = Running {
             stop,

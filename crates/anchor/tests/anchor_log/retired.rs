@@ -144,9 +144,37 @@ async fn a_log_that_restarts_during_a_handover_takes_them_although_the_newcomers
     log.offer(&real.chain[..3]).await.unwrap();
     running.stop().await;
 
-    let (log, _running) = network.start_alone().await;
+    let (log, _running) = network.start_trusting_the_folder().await;
     network.attend(&log, 0..4, &real.eras, 8).await;
     assert_eq!(log.offer(&real.chain[..8]).await, Ok(8));
+}
+
+/// The newcomers have long been at work. They cannot reach the log, but the forger can.
+#[tokio::test]
+async fn a_log_from_a_snapshot_of_a_handover_takes_no_last_batch_on_retired_signatures_alone() {
+    let (network, real, _) = histories();
+    let (log, running) = network.start().await;
+    log.offer(&real.chain[..6]).await.unwrap();
+    let records = network.config.data_dir.join("batches.records");
+    let snapshot = fs::read(&records).unwrap();
+    log.offer(&real.chain).await.unwrap();
+    running.stop().await;
+    fs::write(&records, snapshot).unwrap();
+
+    let mut forged = real.chain[6].clone();
+    let SignedHeader { header, signatures } = &mut forged.batch;
+    header.totals.late += 1;
+    for (signature, key) in signatures.signatures.iter_mut().zip(&network.keys) {
+        *signature = key.sign(&network.genesis, Domain::Batch, &header.hash());
+    }
+    forged.batch.verify(&real.eras).unwrap();
+
+    let (log, _running) = network.start_alone().await;
+    network.attend(&log, 0..4, &real.eras, 6).await;
+    let answer = log.offer(&[forged]).await;
+    assert!(answer.is_err(), "the log took a forged batch");
+    network.attend(&log, 4..7, &real.eras, 12).await;
+    assert_eq!(log.offer(&real.chain).await, Ok(12));
 }
 
 #[tokio::test]
@@ -167,7 +195,7 @@ async fn a_log_that_was_down_for_a_handover_takes_no_rescue_from_those_who_retir
     log.offer(&real.chain[..3]).await.unwrap();
     running.stop().await;
 
-    let (log, _running) = network.start_alone().await;
+    let (log, _running) = network.start_trusting_the_folder().await;
     network.attend(&log, 4..5, &real.eras, 12).await;
     let refusal = log.rescue(&network.rescue(&real.chain[2], 4)).await;
     assert!(refusal.unwrap_err().is(RequestCode::Stale));

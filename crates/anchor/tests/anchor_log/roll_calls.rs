@@ -75,9 +75,9 @@ async fn a_backup_is_told_from_the_logs_own_folder_even_if_it_is_copied_over_tha
     log.offer(&chain).await.unwrap();
     running.stop().await;
 
-    // On its own folder it needs no validator to take batches and a rescue. An offer waits until it
-    // has given them their time.
-    let (log, running) = network.start_alone().await;
+    // On its own folder, and with the operator's word, it needs no validator to take batches and a
+    // rescue. An offer waits until it has given them their time.
+    let (log, running) = network.start_trusting_the_folder().await;
     assert_eq!(log.offer(&[]).await, Ok(10));
     assert_eq!(log.status().await.state, AnchorState::Behind);
     let longer = network.chain(11, 3);
@@ -86,7 +86,7 @@ async fn a_backup_is_told_from_the_logs_own_folder_even_if_it_is_copied_over_tha
     running.stop().await;
 
     copy(&backup, data);
-    let (log, _running) = network.start_alone().await;
+    let (log, _running) = network.start_trusting_the_folder().await;
     assert_eq!(log.status().await.state, AnchorState::Recovering);
     assert_denies_nothing(&log).await;
 }
@@ -111,7 +111,7 @@ async fn a_folder_from_before_there_were_stamps_is_its_own_unless_its_label_has_
             let label = fs::File::open(data.join("LABEL")).unwrap();
             label.set_modified(SystemTime::now()).unwrap();
         }
-        let (log, _running) = network.start_alone().await;
+        let (log, _running) = network.start_trusting_the_folder().await;
         log.offer(&[]).await.unwrap();
         assert_eq!(log.status().await.state, state);
     }
@@ -146,7 +146,7 @@ async fn a_log_on_its_own_folder_believes_more_than_f_validators_that_it_is_behi
     log.offer(&chain[..5]).await.unwrap();
     running.stop().await;
 
-    let (log, _running) = network.start_alone().await;
+    let (log, _running) = network.start_trusting_the_folder().await;
     network.attend(&log, 0..2, &network.genesis, 10).await;
     assert_eq!(log.offer(&[]).await, Ok(5));
     assert_denies_nothing(&log).await;
@@ -279,7 +279,7 @@ async fn a_log_that_has_cut_off_a_damaged_end_denies_none_of_it() {
     bytes[middle] ^= 1;
     fs::write(&records, bytes).unwrap();
 
-    let (log, _running) = network.start_alone().await;
+    let (log, _running) = network.start_trusting_the_folder().await;
     assert!(log.offer(&[]).await.unwrap() < 7);
     assert_denies_nothing(&log).await;
     assert_eq!(log.offer(&chain).await, Ok(10));
@@ -335,7 +335,7 @@ async fn a_log_that_hears_of_a_rescue_takes_no_more_batches_and_serves_none_that
     log.offer(&chain[..5]).await.unwrap();
     running.stop().await;
 
-    let (log, _running) = network.start_alone().await;
+    let (log, _running) = network.start_trusting_the_folder().await;
     log.offer(&chain[..7]).await.unwrap();
     network.attend(&log, 0..1, &rescued, 10).await;
     assert!(log.offer(&chain).await.is_err());
@@ -346,9 +346,7 @@ async fn a_log_that_hears_of_a_rescue_takes_no_more_batches_and_serves_none_that
 }
 
 /// The snapshot is from before a rescue, and only the validator that slept through that reaches the log.
-// Open bug: journal/bug-snapshot-of-the-log-misses-a-rescue.md
 #[tokio::test]
-#[should_panic(expected = "it anchors batches that a rescue replaced")]
 async fn a_log_from_a_snapshot_takes_nothing_that_a_later_rescue_replaced() {
     let network = Network::new(4);
     let (chain, data) = (network.chain(10, 3), &network.config.data_dir);
@@ -365,4 +363,36 @@ async fn a_log_from_a_snapshot_takes_nothing_that_a_later_rescue_replaced() {
     let (log, _running) = network.start_alone().await;
     let answer = log.offer(&chain).await;
     assert!(answer.is_err(), "it anchors batches that a rescue replaced");
+}
+
+#[tokio::test]
+async fn nor_do_handovers_that_have_stayed_in_its_settings_since_a_refill_let_it_take_them() {
+    let mut network = Network::new(4);
+    let chain = network.chain(10, 3);
+    let saved = network.config.genesis.with_file_name("handovers.json");
+    fs::write(&saved, "[]").unwrap();
+    network.config.handovers = vec![saved];
+    let (log, running) = network.start().await;
+    log.offer(&chain[..5]).await.unwrap();
+    running.stop().await;
+
+    let (log, _running) = network.start_alone().await;
+    let refusal = log.offer(&chain).await.unwrap_err();
+    assert!(refusal.is(RefusalCode::Recovering));
+    network.attend(&log, 0..3, &network.genesis, 10).await;
+    assert_eq!(log.offer(&chain).await, Ok(10));
+}
+
+/// A rescue was signed just after the snapshot, and called off when the log moved on.
+#[tokio::test]
+async fn a_log_from_a_snapshot_takes_no_rescue_that_was_called_off() {
+    let network = Network::new(4);
+    let chain = network.chain(5, 3);
+    let (log, running) = network.start().await;
+    log.offer(&chain).await.unwrap();
+    running.stop().await;
+
+    let (log, _running) = network.start_alone().await;
+    let refusal = log.rescue(&network.rescue(&chain[4], 3)).await.unwrap_err();
+    assert!(refusal.is(RefusalCode::Recovering));
 }
