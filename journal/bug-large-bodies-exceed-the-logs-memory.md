@@ -1,14 +1,30 @@
-# Strangers who send many large bodies take the anchor log past its stated memory
+# Strangers who sent many large bodies took the anchor log past its stated memory
 
-**Status:** open.  **Found by:** a tester on real processes.
+**Status:** fixed.  **Found by:** a tester on real processes.
 
 **How it showed.** Six to twelve strangers kept posting 48 MiB each. The log grew by 335 to 425 MB, where the reference says under 300.
 It stayed at that, and went on anchoring.
 
-**Cause.** Not known for certain. A body is counted while it is held, but the allocator keeps freed memory for 200 ms, and on a fast
-link many bodies are dropped in that time.
+**Cause.** The budget of 140 MiB missed three things.
 
-**What was tried.** A list of parcels is now refused before it is decoded if it is too long, which brought the peak down from 545 MB.
-Reserving a long body's room at once, so that it is not copied as it grows, changed nothing, and was not kept.
+- Memory that had been freed. The allocator keeps it for 200 ms, even the largest blocks when it has background threads, as ours does. On a fast link several
+  bodies are dropped in that time, and their budget is given to new ones at once. That is why reserving a body's room beforehand had not helped.
+- A body that a thread was still working on, after its connection had been closed.
+- What two threads decoded from two bodies, before anything in them was checked.
 
-**Test.** `many_large_bodies_at_once_do_not_cost_the_anchor_log_300_mb`, in `crates/tidemark/tests/strangers/offers.rs`, is expected to fail.
+**Fix.** A body that outgrows 1 MiB gets pages of its own from the operating system, which has them back the moment that it is dropped. Its charge
+stays with it until then. Long offers are decoded one at a time, on a thread of their own. A long list of results is decoded only if a quorum
+has signed the header before it, and that header gives its length.
+
+| what strangers keep posting | growth before | after |
+|---|---|---|
+| 48 MiB of nonsense, as batches | 432 MB | 145 MB |
+| a parcel with 48 MiB of submissions | 419 MB | 261 MB |
+
+These are single runs of 12 s, in the test profile.
+
+**Cost.** A new dependency, `memmap2`. A batch with over 20,000 results has its signatures checked each time that it is offered, and offers of 2 MiB or more
+wait for each other.
+
+**Test.** `many_large_bodies_at_once_do_not_cost_the_anchor_log_300_mb` and `nor_do_offers_with_a_million_results_that_nobody_signed`, in
+`crates/tidemark/tests/strangers/offers.rs`.

@@ -13,15 +13,16 @@ use http_body_util::BodyExt;
 use hyper::body::{Body as HttpBody, Frame, Incoming, SizeHint};
 use hyper::header::EXPECT;
 use hyper::{Request, Response};
-use tidemark_types::RefusalCode;
 use tidemark_types::api::{Problem, RequestCode};
+use tidemark_types::{BusyReason, RefusalCode};
 use tokio::time::timeout;
 use tower_service::Service;
 
+use crate::buffer::Buffer;
 use crate::clients::{Charge, OpenConnection};
 use crate::footprint::Footprint;
 use crate::turns::Backlog;
-use crate::{Error, ServerLimits};
+use crate::{Error, RETRY_MS, ServerLimits};
 
 /// Roughly what a request costs besides its head and its body: its task, and its stream's state.
 const OVERHEAD_BYTES: usize = 2048;
@@ -40,7 +41,7 @@ const DISCARD_PATIENCE: Duration = Duration::from_secs(1);
 /// the connection.
 pub(crate) struct Exchange {
     client: Arc<OpenConnection>,
-    /// The charge for the request. While the response is sent, only the fixed overhead remains.
+    /// The charge for the request's head. While the response is sent, only the fixed overhead remains.
     charge: Charge,
 }
 
@@ -66,7 +67,7 @@ impl Exchange {
 
     /// Reads the whole body before any handler runs, so that no handler waits on a client.
     pub async fn answer(
-        mut self,
+        self,
         request: Box<Request<Incoming>>,
         router: &Router,
         limits: &ServerLimits,
@@ -87,7 +88,7 @@ impl Exchange {
     }
 
     async fn read(
-        &mut self,
+        &self,
         request: Request<Incoming>,
         limits: &ServerLimits,
         backlog: &Backlog,
@@ -114,24 +115,29 @@ impl Exchange {
     /// Reads the body, up to `limit` bytes. `asks_first` means that the client sent `Expect`, so it
     /// sends its body only once the server begins to read.
     async fn collect(
-        &mut self,
+        &self,
         mut body: Incoming,
         limit: usize,
         asks_first: bool,
         arrived: &AtomicUsize,
-    ) -> Result<Vec<u8>, Problem> {
-        let mut bytes = Vec::new();
+    ) -> Result<Bytes, Problem> {
+        // The charge goes with the body, which a handler's work may hold after the client has gone.
+        let (mut bytes, mut more) = (Buffer::new(limit, self.client.charge(0)), Bytes::new());
         loop {
-            if body.size_hint().lower().saturating_add(bytes.len() as u64) > limit as u64 {
-                if !(asks_first && bytes.is_empty()) {
+            let length = bytes.len() + more.len();
+            if body.size_hint().lower().saturating_add(length as u64) > limit as u64 {
+                if !(asks_first && length == 0) {
                     discard(body).await;
                 }
                 let advice =
                     format!("A request may be {limit} bytes at most; split it into several.");
                 return Err(Problem::new(RefusalCode::TooLarge, advice));
             }
+            let added = bytes.extend(&std::mem::take(&mut more));
+            added.map_err(|_| BusyReason::QueueFull.retry_after(RETRY_MS))?;
+            arrived.store(length, Relaxed);
             let Some(frame) = body.frame().await else {
-                return Ok(bytes);
+                return Ok(Bytes::from_owner(bytes));
             };
             let frame = frame.map_err(|_| {
                 Problem::new(
@@ -139,10 +145,7 @@ impl Exchange {
                     "The body broke off before its end; send it again.",
                 )
             })?;
-            let before = bytes.capacity();
-            bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
-            self.charge.add(bytes.capacity() - before);
-            arrived.store(bytes.len(), Relaxed);
+            more = frame.into_data().unwrap_or_default();
         }
     }
 }
