@@ -8,7 +8,7 @@ it checking could have every honest offer dropped, and a crowd could have them r
 **Cause.** The wait before giving up counted only offers that had been checked.
 
 **Fix.** An offer's turn lasts until its check ends, and turns are shared fairly. An offer that is turned away puts off the giving up,
-for half an hour at most. A hole's entries are also given up only once it is among the 64 that are published as wanted.
+at first [for half an hour at most](bug-flood-outlasts-the-wait-for-entries.md). A hole's entries are also given up only once it is among the 64 that are published as wanted.
 That matters only if 64 newer holes cannot be filled at all, as in `no_entries_are_given_up_before_they_have_been_published_as_wanted`.
 
 **Cost.** Fewer than ten offers a second are taken if they are slow to check.

@@ -16,9 +16,13 @@ const MOST_BYTES: usize = 128 << 20;
 /// An upload is dropped once no piece has come for this long.
 pub(super) const MOST_IDLE: Duration = Duration::from_secs(60);
 
-/// The unfinished uploads, oldest first.
 #[derive(Default)]
-pub(super) struct Uploads(VecDeque<Upload>);
+pub(super) struct Uploads {
+    /// Oldest first.
+    unfinished: VecDeque<Upload>,
+    /// Set whenever an upload is dropped to make room.
+    pub have_overflowed: bool,
+}
 
 struct Upload {
     name: Hash,
@@ -40,13 +44,13 @@ impl Uploads {
         if !(left.min(Piece::LEAST_BYTES as u64)..=left).contains(&(piece.bytes.len() as u64)) {
             return Err(malformed("the piece is too short, or passes the end").into());
         }
-        if piece.offset == 0 && self.0.iter().all(|it| it.name != piece.upload) {
+        if piece.offset == 0 && self.unfinished.iter().all(|it| it.name != piece.upload) {
             let signed = FinalBatch::header_of(&piece.bytes).map_err(malformed)?;
             signed.verify(genesis).map_err(malformed)?;
             if piece.total > signed.most_bytes().min(u32::MAX as usize) as u64 {
                 return Err(malformed("it is longer than its header allows").into());
             }
-            self.0.push_back(Upload {
+            self.unfinished.push_back(Upload {
                 name: piece.upload,
                 epoch: signed.header.epoch,
                 total: piece.total,
@@ -55,34 +59,36 @@ impl Uploads {
             });
         }
         let is_wanted = |epoch| wanted.iter().any(|it| (it.from..=it.to).contains(&epoch));
-        self.0.retain(|it| is_wanted(it.epoch));
+        self.unfinished.retain(|it| is_wanted(it.epoch));
         let is_due = |it: &Upload| {
             (it.name, it.total) == (piece.upload, piece.total)
                 && piece.offset <= it.bytes.len() as u64
         };
         let advice = "No such upload is under way; begin again, if the batch is still wanted.";
-        let place = self.0.iter().position(is_due);
+        let place = self.unfinished.iter().position(is_due);
         let place = place.ok_or(Problem::new(RequestCode::OutOfOrder, advice))?;
-        let upload = &mut self.0[place];
+        let upload = &mut self.unfinished[place];
         // A piece may come twice, if its answer was lost.
         if piece.offset == upload.bytes.len() as u64 {
             upload.bytes.extend(piece.bytes);
             upload.grew_at = Instant::now();
         }
         if upload.bytes.len() as u64 == upload.total {
-            return Ok(self.0.remove(place).map(|it| it.bytes));
+            return Ok(self.unfinished.remove(place).map(|it| it.bytes));
         }
         while self.sizes().sum::<usize>() > MOST_BYTES + self.sizes().max().unwrap_or(0) {
-            self.0.pop_front();
+            self.unfinished.pop_front();
+            self.have_overflowed = true;
         }
         Ok(None)
     }
 
     pub fn drop_idle(&mut self) {
-        self.0.retain(|it| it.grew_at.elapsed() < MOST_IDLE);
+        self.unfinished
+            .retain(|it| it.grew_at.elapsed() < MOST_IDLE);
     }
 
     fn sizes(&self) -> impl Iterator<Item = usize> {
-        self.0.iter().map(|it| it.bytes.len())
+        self.unfinished.iter().map(|it| it.bytes.len())
     }
 }

@@ -1,8 +1,8 @@
 //! The routes through which anyone can give this server old batches that it cannot find. Nobody
 //! knows every observer, and an observer may have the last copy.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use axum::Extension;
@@ -14,6 +14,7 @@ use tidemark_protocol::ShellInput;
 use tidemark_types::api::{Problem, Wanted};
 use tidemark_types::decode;
 use tokio::time::{sleep, timeout};
+use tracing::warn;
 
 use super::Api;
 use super::uploads::{MOST_IDLE, Uploads};
@@ -27,8 +28,11 @@ const LONGEST_CHECK: Duration = Duration::from_secs(30);
 pub(super) struct Offers {
     line: Line,
     uploads: Mutex<Uploads>,
-    /// Whether a piece has come, or an offer has been announced or turned away, since the last turn ended.
+    /// Whether a piece has come, or an offer has been announced, since the last turn ended.
     are_under_way: AtomicBool,
+    /// Whether an offer has waited in vain for a turn since then.
+    are_crowded: AtomicBool,
+    warning: Once,
 }
 
 impl Offers {
@@ -37,7 +41,15 @@ impl Offers {
             line: Line::new(1),
             uploads: Mutex::default(),
             are_under_way: AtomicBool::new(false),
+            are_crowded: AtomicBool::new(false),
+            warning: Once::new(),
         }
+    }
+
+    /// Whether an offer has found no turn or no room since this was last asked.
+    fn were_turned_away(&self) -> bool {
+        let have_overflowed = std::mem::take(&mut self.uploads.lock().have_overflowed);
+        self.are_crowded.swap(false, SeqCst) || have_overflowed
     }
 }
 
@@ -49,7 +61,7 @@ impl Api {
         read: impl FnOnce(&[Wanted]) -> Result<Option<Vec<Vec<u8>>>>,
     ) -> Result<Json> {
         let turn = self.offers.line.wait(account, 1).await;
-        let turn = turn.inspect_err(|_| self.offers.are_under_way.store(true, SeqCst))?;
+        let turn = turn.inspect_err(|_| self.offers.are_crowded.store(true, SeqCst))?;
         let wanted = self.wanted();
         let (run, reply) = match read(&wanted) {
             Ok(run) => (run.filter(|_| !wanted.is_empty()), Ok(Json::of(&wanted))),
@@ -69,6 +81,15 @@ impl Api {
         if report.is_awake() {
             if self.offers.are_under_way.swap(false, SeqCst) {
                 inbox.news(ShellInput::OfferUnderWay);
+            }
+            if self.offers.were_turned_away() && !self.wanted().is_empty() {
+                inbox.news(ShellInput::OfferTurnedAway);
+                self.offers.warning.call_once(|| {
+                    warn!(
+                        "offers of old batches crowd each other out, and no entries are given up \
+                         while they do: if this goes on, let only known observers post to /v1/wanted"
+                    );
+                });
             }
             if let Some(run) = run {
                 inbox.news(ShellInput::Offer(run));

@@ -57,6 +57,17 @@ async fn strangers_can_neither_hold_the_room_for_uploads_nor_spoil_an_honest_one
 }
 
 #[tokio::test]
+async fn an_upload_that_is_dropped_to_make_room_counts_as_turned_away() {
+    let api = Fixture::start();
+    let (batch, mut uploads) = (large_batch(&api), Uploads::default());
+    for upload in 1..300 {
+        let first = pieces(&batch[..2 * PIECE], upload).remove(0);
+        assert!(uploads.add(first, &EPOCH_0, api.genesis()).is_ok());
+        assert_eq!(uploads.have_overflowed, upload > 257);
+    }
+}
+
+#[tokio::test]
 async fn an_upload_needs_a_signed_header_that_is_wanted_and_allows_for_its_length() {
     let api = Fixture::start();
     let piece = pieces(&large_batch(&api), 0).remove(0);
@@ -87,8 +98,8 @@ async fn an_offer_waits_until_the_one_before_it_has_been_checked() {
     while news.len() < 3 {
         news.extend(api.turn().await.news);
     }
-    use ShellInput::{Offer, OfferUnderWay};
-    assert!(matches!(&news[..], [Offer(_), OfferUnderWay, Offer(last)] if last[0] == [3]));
+    use ShellInput::{Offer, OfferTurnedAway};
+    assert!(matches!(&news[..], [Offer(_), OfferTurnedAway, Offer(last)] if last[0] == [3]));
 }
 
 /// The first connection stalls after 600 kB.
