@@ -10,7 +10,7 @@
 //! The favourite's pick nearly always wins, so its batch is computed while the votes on it are
 //! still on their way. It is signed only once the subset allows that.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidemark_types::{
@@ -23,8 +23,8 @@ use crate::job::Work;
 use crate::ledger::Ledger;
 use crate::peers::Peers;
 use crate::reduce::{self, Reduction};
-use crate::subset::ChosenSubset;
-use crate::{Event, Fault, Horizon, Mark, Message, SignedDigest, Stage};
+use crate::subset::{ChosenSubset, Note};
+use crate::{Event, Fault, Horizon, Mark, Message, Record, SignedDigest, Stage};
 
 type Signatures = Arc<[(Hash, Signature)]>;
 
@@ -32,6 +32,9 @@ type Signatures = Arc<[(Hash, Signature)]>;
 pub(crate) struct Finality {
     /// We sign no rival of a batch that this shows.
     pub horizon: Horizon,
+    /// The epochs in which we had voted before this start. Signatures are not written down, so we may
+    /// have signed their batches too.
+    voted_earlier: BTreeSet<Epoch>,
     /// The batches that we have signed and that are not final, by hash.
     drafts: BTreeMap<Hash, PendingBatch>,
     /// The outcomes of the next epoch's agreement for which we have started to compute a batch.
@@ -60,6 +63,18 @@ struct PendingBatch {
 }
 
 impl Finality {
+    /// Starts from the write-ahead log's records of the open epochs.
+    pub fn new(records: &[Record]) -> Self {
+        let voted_in = |record: &Record| match record {
+            Record::Note(epoch, Note::Said(_)) => Some(*epoch),
+            _ => None,
+        };
+        Self {
+            voted_earlier: records.iter().filter_map(voted_in).collect(),
+            ..Self::default()
+        }
+    }
+
     /// Starts work on the batches that follow the ledger. Those are either a run of gaps, or the
     /// first open epoch's batch, once its outcome is agreed or can be guessed.
     pub fn advance(&mut self, cx: &mut Context, peers: &Peers, ledger: &Ledger, open: &OpenEpoch) {
@@ -93,9 +108,11 @@ impl Finality {
         }
     }
 
-    /// Whether we have signed the next batch, or are about to. It may then be final elsewhere.
-    pub fn has_signed(&self) -> bool {
-        !self.drafts.is_empty() || self.attempts.iter().any(|it| it.may_sign)
+    /// Whether we may have signed the next batch, or are about to. It may then be final elsewhere.
+    pub fn has_signed(&self, ledger: &Ledger) -> bool {
+        !self.drafts.is_empty()
+            || self.attempts.iter().any(|it| it.may_sign)
+            || self.voted_earlier.contains(&ledger.next_epoch())
     }
 
     pub fn repeat(&self, cx: &mut Context, to: ValidatorSet) {
