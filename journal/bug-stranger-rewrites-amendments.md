@@ -8,7 +8,7 @@ made-up signatures. The log kept and served those. No result changed.
 **Cause.** An offer was checked only by its hashes, which do not cover signatures, and it replaced the copies that were held.
 
 **Fix.** The log, and a validator's API, take only an amendment that they lack, and only if a registrar of some era has
-signed it. A server that *fetches* a missing amendment from a validator still goes by its hash, as every reader should.
+signed it. A server that *fetches* a missing amendment [now checks that too](bug-fetched-amendment-is-unsigned.md).
 
 **Cost.** One signature check for each amendment.
 

@@ -21,7 +21,8 @@
 //! is small: it travels in the digests, and the new council goes in the batch's header.
 //!
 //! A validator may find that a final header names amendments that it lacks. It then fetches them by
-//! hash, and until it has them it does not open the epochs in which they are in force.
+//! hash, and until it has them it does not open the epochs in which they are in force. It keeps only
+//! copies that are rightly signed, since the anchor log would take no others from it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -184,10 +185,14 @@ impl Amendments {
             if !missing.are_met_by(&answer) {
                 return cx.blame(from, Fault::BadAmendment);
             }
-            cx.mark(Mark::AmendmentsFetched);
-            self.missing = None;
-            // Their signatures have not been checked, so they must not replace a copy that was judged.
+            // The sender is not blamed for bad signatures, since an older program may have kept them.
             for signed in answer {
+                if !cx.genesis.has_authorized(&signed) {
+                    break;
+                }
+                if self.missing.take().is_some() {
+                    cx.mark(Mark::AmendmentsFetched);
+                }
                 if self.log.get(&signed.amendment.hash()).is_none() {
                     self.keep(cx, signed);
                 }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 
-use crate::{AmendmentKind, Committee, Edition, Editions, Hash, Membership, SignedAmendment};
+use crate::{
+    AmendmentKind, Committee, Edition, Editions, Genesis, Hash, Membership, SignedAmendment,
+};
 
 /// The amendments that a server or client holds, whether or not they have been applied. It is cheap
 /// to clone.
@@ -129,6 +131,15 @@ fn most_signatures(kind: AmendmentKind) -> usize {
     match kind {
         AmendmentKind::Committee => 2 * Committee::SIZES.end(),
         AmendmentKind::Registry => 1,
+    }
+}
+
+impl Genesis {
+    /// Whether an amendment has the signatures that it needed in some era. Its hash does not cover
+    /// them, so a copy that matches a final header may still have lost them.
+    pub fn has_authorized(&self, signed: &SignedAmendment) -> bool {
+        let mut eras = self.eras().iter().rev();
+        eras.any(|era| era.membership.authorize(signed).is_ok())
     }
 }
 

@@ -29,13 +29,23 @@ fn start(setup: ProcessSetup, last: Option<Arc<FinalBatch>>) -> Seats<Validator>
     Seats::new(setup, recent, Vec::new(), Box::new(Validator::new))
 }
 
+/// A network whose first validator is also its registrar.
+fn with_registrar() -> Network {
+    let mut network = Network::new();
+    let mut charter = network.genesis.charter().clone();
+    charter.registrar = Some(network.validators[0].public());
+    network.genesis = Genesis::new(charter).unwrap();
+    network
+}
+
 /// Two amendments of the registry, last first, and a first batch that puts them in force.
-fn amended(genesis: &Genesis) -> (Vec<Arc<SignedAmendment>>, Arc<FinalBatch>) {
+fn amended(network: &Network) -> (Vec<Arc<SignedAmendment>>, Arc<FinalBatch>) {
+    let (genesis, registrar) = (&network.genesis, &network.validators[0]);
     let (mut membership, mut amendments) = (Membership::clone(genesis), Vec::new());
     for _ in 0..2 {
         let amendment = membership.draft(Change::Registry(Default::default()), Epoch(9));
         membership = membership.apply(&amendment).unwrap();
-        amendments.insert(0, Arc::new(amendment.sign(genesis, [])));
+        amendments.insert(0, Arc::new(amendment.sign(genesis, [registrar])));
     }
     let mut schedule = Schedule::at_genesis(&membership);
     schedule
@@ -74,13 +84,26 @@ fn observer(
 
 #[test]
 fn an_observer_is_not_current_until_it_has_the_registry() {
-    let network = Network::new();
-    let (amendments, last) = amended(&network.genesis);
+    let network = with_registrar();
+    let (amendments, last) = amended(&network);
     let mut seats = observer(&network, Some(last), None);
     assert!(!seats.status(NOW).is_current);
     seats.hear(NOW, ShellInput::Amendments(amendments));
     drop(seats.step(NOW));
     assert!(seats.status(NOW).is_current && !seats.status(NOW).has_forgotten);
+}
+
+#[test]
+fn an_amendment_from_a_server_is_kept_only_with_its_registrars_signature() {
+    let network = with_registrar();
+    let (amendments, last) = amended(&network);
+    let mut seats = observer(&network, Some(last), None);
+    let mut forged = amendments.clone();
+    Arc::make_mut(&mut forged[1]).signatures[0].signature.0[0] ^= 1;
+    seats.hear(NOW, ShellInput::Amendments(forged));
+    seats.hear(NOW, ShellInput::Amendments(amendments[1..].into()));
+    let kept = seats.writes.records.iter().filter_map(Record::amendment);
+    assert_eq!(Vec::from_iter(kept), amendments);
 }
 
 #[test]
@@ -111,8 +134,8 @@ fn a_disk_that_has_lost_a_handover_and_kept_its_batches_takes_no_seat_in_the_old
 /// In a committee of newcomers no peer has the amendments, and the shell fetches several at a time.
 #[test]
 fn a_seat_takes_every_amendment_that_the_shell_has_fetched_for_it() {
-    let network = Network::new();
-    let (amendments, last) = amended(&network.genesis);
+    let network = with_registrar();
+    let (amendments, last) = amended(&network);
     let key = network.validators[0].clone();
     let mut seats = start(setup(&network, Some(key)), Some(last));
     seats.hear(NOW, ShellInput::Amendments(amendments));
@@ -124,8 +147,8 @@ fn a_seat_takes_every_amendment_that_the_shell_has_fetched_for_it() {
 /// The peers of one seat may have amendments that none of the other seat's peers has.
 #[test]
 fn a_seat_is_given_the_amendments_that_another_seat_has_fetched() {
-    let network = Network::new();
-    let (amendments, last) = amended(&network.genesis);
+    let network = with_registrar();
+    let (amendments, last) = amended(&network);
     let key = network.validators[0].clone();
     let mut seats = start(setup(&network, Some(key)), Some(last));
     drop(seats.step(NOW));
