@@ -8,7 +8,7 @@ all four validators took those batches without their entries.
 **Cause.** It sent every validator a full offer at once, timed out, and sent the same again. An offer that never arrived counted for nothing.
 
 **Fix.** It announces entries with an empty offer, which [puts off the giving up](bug-strangers-crowd-out-offers.md). After each timeout
-it sends a quarter as much, down to pieces of 16 KiB.
+it sends a quarter as much, down to pieces of 16 KiB. It [goes on if an announcement fails](bug-failed-announcement-resets-offers.md).
 
 **Cost.** One more small request for each offer. An observer still needs 17 kbit/s for each validator.
 

@@ -66,9 +66,10 @@ pub(crate) async fn offer_wanted(history: &Arc<History>, validator: &Server) -> 
             let Ok((has_entries, run, rest)) = spawn_blocking(read).await else {
                 return Ok(());
             };
-            // An empty offer keeps the entries from being given up while they are on their way.
-            if has_entries {
-                validator.offer_wanted(&[]).await?;
+            // An empty offer keeps the entries from being given up while they are on their way. If
+            // it fails we go on, since the next round would begin again with the largest offers.
+            if has_entries && let Err(error) = validator.offer_wanted(&[]).await {
+                debug!(%error, "cannot say that old batches are on their way");
             }
             let sent = match &run[..] {
                 [] => Ok(()),

@@ -105,6 +105,17 @@ async fn an_offer_waits_until_the_one_before_it_has_been_checked() {
 /// The first connection stalls after 600 kB.
 #[tokio::test]
 async fn a_sender_says_that_entries_are_coming_and_sends_less_at_a_time_if_they_do_not_arrive() {
+    assert_a_large_batch_arrives_in_small_pieces(&[600_000, u64::MAX]).await;
+}
+
+/// The second connection carries nothing, so the word that entries are coming is lost too.
+#[tokio::test]
+async fn it_goes_on_with_less_although_saying_so_fails() {
+    assert_a_large_batch_arrives_in_small_pieces(&[600_000, 0, u64::MAX]).await;
+}
+
+/// Each connection in turn carries so many bytes, and then stalls.
+async fn assert_a_large_batch_arrives_in_small_pieces(rooms: &'static [u64]) {
     use tokio::io::AsyncReadExt;
     use tokio::net::{TcpListener, TcpStream};
 
@@ -116,7 +127,7 @@ async fn a_sender_says_that_entries_are_coming_and_sends_less_at_a_time_if_they_
     let server = Server::at(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
     let far = api.url.replace("http://", "");
     tokio::spawn(async move {
-        for room in [600_000, u64::MAX] {
+        for &room in rooms {
             let (mut near, _) = listener.accept().await.unwrap();
             let mut far = TcpStream::connect(&far).await.unwrap();
             tokio::spawn(async move {
