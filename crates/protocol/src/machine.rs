@@ -121,6 +121,12 @@ pub enum Input {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
+impl Ticket {
+    /// The ticket with which the process submits again what its disk kept through a rescue. One such
+    /// request is out at a time. A shell's tickets never reach this number.
+    pub(crate) const ORPHANS: Self = Self(u64::MAX - 1);
+}
+
 /// A client's submissions.
 #[derive(Clone, Debug)]
 pub struct Request {

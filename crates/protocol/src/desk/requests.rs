@@ -37,6 +37,11 @@ impl Requests {
         self.unanswered
     }
 
+    /// Whether a request is waiting that is not the process's own.
+    pub fn has_client(&self) -> bool {
+        self.open.values().any(|it| it.ticket != Ticket::ORPHANS)
+    }
+
     pub fn open(
         &mut self,
         cx: &mut Context,

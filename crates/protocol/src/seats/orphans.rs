@@ -13,8 +13,6 @@ use tidemark_types::{Epoch, Genesis, Parcel, Submission, ValidatorSet};
 use crate::ledger::Ledger;
 use crate::{Now, Record, Reply, Request, Ticket};
 
-/// One request is out at a time. A shell's tickets never reach this number.
-const TICKET: Ticket = Ticket(u64::MAX - 1);
 /// A request is filled until it has this many submissions.
 const PER_REQUEST: usize = 1024;
 /// After most rescues every submission is listed. Only about this many are looked up in one step.
@@ -89,7 +87,7 @@ impl Orphans {
         }
         self.is_out = !self.pending.is_empty();
         self.is_out.then(|| Request {
-            ticket: TICKET,
+            ticket: Ticket::ORPHANS,
             submissions: self.pending.clone(),
             sole: false,
             crowd: ValidatorSet::EMPTY,
@@ -98,7 +96,7 @@ impl Orphans {
 
     /// Takes the reply to our request out of those for clients, if it is among them.
     pub fn take_reply(&mut self, now: Now, replies: &mut Vec<Reply>) {
-        for reply in replies.extract_if(.., |it| it.ticket == TICKET) {
+        for reply in replies.extract_if(.., |it| it.ticket == Ticket::ORPHANS) {
             let mut refusals = reply.answers.into_iter().map(Result::err);
             let may_pass = |_: &_| {
                 refusals
