@@ -145,12 +145,20 @@ pub async fn fetch(
         .flat_map(|it| &it.schedule.open);
     let epochs = reopened.map(|terms| terms.epoch);
     let epochs = Vec::from_iter(epochs.filter(|epoch| *epoch >= history.next()));
-    if epochs.is_empty() {
+    let Some(&last) = epochs.last() else {
         return Ok(());
-    }
+    };
     let (mut writer, records) = Writer::open(folder, history.clone())?;
-    let copied = copy(log, (&eras, key), &epochs, &records, &mut writer).await;
-    copied.map(drop)
+    // Nobody can sign a rescue that has happened, so there is no reason to wait for the log twice.
+    let done = Record::ForkNote(last, Box::new(ForkNote::FetchedDeposits));
+    let done = done.in_era(eras.at(last).number());
+    if !records.contains(&done) {
+        let held = copy(log, (&eras, key), &epochs, &records, &mut writer).await?;
+        if held.is_complete {
+            writer.write(done)?;
+        }
+    }
+    Ok(())
 }
 
 /// What a write-ahead log holds once it has copied the deposits.
@@ -159,6 +167,8 @@ pub struct Holdings {
     pub ends: BTreeMap<Place, Hash>,
     /// Those parcels, and the last of each deposit that it has.
     pub tips: BTreeSet<Hash>,
+    /// Whether the anchor log answered for every lane.
+    is_complete: bool,
 }
 
 /// Adds to a write-ahead log, which has these records, what the anchor log keeps of these epochs.
@@ -187,7 +197,8 @@ pub async fn copy(
     let downloads = stream::iter(lanes).map(|(place, held)| source.download(place, held));
     let downloads = downloads.buffer_unordered(AT_ONCE).take_until(silence);
     let mut downloads: Vec<_> = downloads.collect().await;
-    if downloads.len() < count {
+    let is_complete = downloads.len() == count;
+    if !is_complete {
         warn!("cannot fetch from the anchor log all the submissions that signers kept");
     }
     let branches = Vec::from_iter(downloads.iter_mut().map(|it| it.verify(eras, key)));
@@ -212,7 +223,11 @@ pub async fn copy(
     writer.sync(&writes)?;
     ends.retain(|_, end| *end != Hash::ZERO);
     tips.extend(ends.values());
-    Ok(Holdings { ends, tips })
+    Ok(Holdings {
+        ends,
+        tips,
+        is_complete,
+    })
 }
 
 /// The anchor log, and when it last answered.

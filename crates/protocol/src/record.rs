@@ -70,6 +70,8 @@ pub enum ForkNote {
         /// signatures have not been checked.
         parcels: Vec<Arc<Parcel>>,
     },
+    /// The shell has fetched every deposit since the rescue happened, and will not ask again.
+    FetchedDeposits,
 }
 
 impl Record {
