@@ -41,7 +41,7 @@ pub enum Amend {
         // can bear. Turn it on if the change cannot wait for an operator who is away. The gain was
         // not measured. See journal/bugs.md, on submitting with the fewest signatures.
         /// Go on although some validators of the next committee could not take their seats, for want
-        /// of their new coin share or of a newer program.
+        /// of their disk, their new coin share or a newer program.
         #[arg(long)]
         allow_benching: bool,
     },

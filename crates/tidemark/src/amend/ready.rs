@@ -108,6 +108,8 @@ enum Obstacle {
     Share,
     #[error("speaks protocol {spoken}, not {wanted}")]
     Version { spoken: u32, wanted: u32 },
+    #[error("has lost its disk, and does not vote yet")]
+    Recovering,
     #[error("has not signed, and does not answer")]
     Silent,
 }
@@ -132,24 +134,29 @@ pub struct Bench {
 }
 
 impl Bench {
-    /// Asks each validator that stays. Newcomers need no asking, since every one of them must sign.
+    /// Asks each of them, since one may have lost its disk or its share after it signed.
     pub async fn of(client: &Client, signed: &SignedAmendment) -> Result<Self> {
         let (roster, next) = (client.roster(), super::council_of(signed)?);
         let present = roster.era.membership.council();
         let needs_more = (&next.coin, next.version) != (&present.coin, present.version);
-        let ask = async |(member, server): (&Member, _)| {
-            let why = match crate::status::validator(client, member, server).await {
+        let ask = async |member: &Member| {
+            let stays = roster.validators().find(|it| it.0 == member);
+            let server = match stays {
+                Some((_, server)) => server.clone(),
+                None => Server::at(&next.contact(&member.name)?.api).ok()?,
+            };
+            let why = match crate::status::validator(client, member, &server).await {
+                Ok(status) if status.state == State::Recovering => Obstacle::Recovering,
+                // A newcomer that has yet to sign holds the amendment back anyway.
+                _ if stays.is_none() && !signed.is_signed_by(&member.key) => return None,
                 Ok(status) => obstacle(&status, next, &member.key)?,
                 Err(_) if needs_more && !signed.is_signed_by(&member.key) => Obstacle::Silent,
                 Err(_) => return None,
             };
             Some((member.name.clone(), why.to_string()))
         };
-        let staying = roster
-            .validators()
-            .filter(|(member, _)| next.validators.contains(member));
         Ok(Self {
-            benched: join_all(staying.map(ask))
+            benched: join_all(next.validators.iter().map(ask))
                 .await
                 .into_iter()
                 .flatten()

@@ -84,6 +84,9 @@ fn changes(old: &Council, new: &Council) -> Result<Vec<String>> {
         .iter()
         .filter(|contact| !old.contacts.contains(contact));
     changes.extend(moved.map(|it| format!("places {} at {} and {}", it.name, it.peer, it.api)));
+    let is_dropped = |name: &&String| new.member(name).is_some() && new.contact(name).is_none();
+    let dropped = old.contacts.iter().map(|it| &it.name).filter(is_dropped);
+    changes.extend(dropped.map(|name| format!("drops the address of {name}")));
     if old.coin != new.coin {
         changes.push("brings in a new coin".into());
     }
@@ -165,5 +168,27 @@ impl fmt::Display for AmendmentReport {
             .map(|line| line.replace(char::is_control, " "))
             .collect();
         f.write_str(&lines.join("\n"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+    use tidemark_types::{Contact, Genesis};
+
+    use super::*;
+
+    #[test]
+    fn an_address_that_is_dropped_is_listed() {
+        let vectors: Value = include_str!("../../../../docs/vectors.json")
+            .parse()
+            .unwrap();
+        let charter = serde_json::from_value(vectors["genesis"][0]["value"].clone()).unwrap();
+        let new = Genesis::new(charter).unwrap().council().clone();
+        let (mut old, name) = (new.clone(), new.validators[0].name.clone());
+        let dropped = format!("drops the address of {name}");
+        let (peer, api) = ("moved:1".into(), "http://moved".into());
+        old.contacts.push(Contact { name, peer, api });
+        assert_eq!(changes(&old, &new).unwrap(), [dropped]);
     }
 }
