@@ -17,6 +17,7 @@ from tidemark import (
     Genesis,
     Invalid,
     Replaced,
+    SecretKey,
     Submission,
     Unavailable,
     load,
@@ -172,3 +173,35 @@ def test_a_receipt_of_a_later_era_asks_for_the_handovers_and_verifies_with_them(
     with pytest.raises(Invalid, match="/v1/handovers"):
         Genesis.read(genesis).verify_receipt(receipt)
     Genesis.read(genesis, handovers).verify_receipt(receipt)
+
+
+@pytest.mark.parametrize("has_heard", [True, False])
+def test_a_name_is_looked_up_again_after_a_rescue_that_may_have_replaced_its_amendment(
+    has_heard: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    numbers, handovers = [21], list[Any]()
+
+    async def agreed(*_: Any) -> int:
+        return numbers[-1]
+
+    async def look_up() -> None:
+        async with mesh(lambda route: says(handovers=handovers)(route), *[down] * 4) as client:
+            monkeypatch.setattr(client, "_agreed", agreed)
+            submitter = client.submitter(SecretKey(bytes(32)))
+
+            async def both() -> tuple[int, int]:
+                await submitter.look_up()
+                return await client.project("eth"), submitter.index
+
+            assert await both() == (21, 21)
+            numbers.append(22)
+            set_clock(monkeypatch, 110)
+            assert await both() == (21, 21), "without a rescue they are kept"
+            handovers.extend(RESCUE)
+            if has_heard:
+                client.genesis.believe(load_handovers(RESCUE), from_log=True)
+            else:
+                set_clock(monkeypatch, 113)
+            assert await both() == (22, 22)
+
+    asyncio.run(look_up())
