@@ -118,6 +118,19 @@ def test_evidence_names_the_validator_and_a_name_is_never_markup(
     expect(page.locator("b")).to_have_count(0)
 
 
+def test_evidence_of_an_earlier_era_accuses_nobody_who_has_that_number_now(
+    page: Page, devnet: Devnet
+) -> None:
+    status = devnet.get("/v1/status") | {"era": 1, "era_from": 4}
+    lane = status["peers"][0]["validator"]
+    fork = {"header": {"lane": lane, "epoch": 3, "height": 5}}
+    page.route("**/v1/status", lambda route: route.fulfill(json=status))
+    page.route(
+        "**/v1/evidence", lambda route: route.fulfill(json=[{"first": fork, "second": fork}])
+    )
+    expect(page.locator("#evidence")).to_contain_text(f"Number {lane} of an earlier committee")
+
+
 def test_the_page_says_when_its_validator_stops_answering_and_when_it_is_back(page: Page) -> None:
     page.context.set_offline(True)
     expect(page.get_by_role("alert")).to_contain_text("not answering")

@@ -15,6 +15,9 @@ json! {
         /// The era in whose committee it votes. If it is only observing, the newest era that it
         /// knows.
         pub era: u64,
+        /// That era's first epoch. In earlier ones, the validators may have had other numbers.
+        #[serde(default)]
+        pub era_from: Epoch,
         /// The version of its program.
         pub version: String,
         /// The newest version of the protocol that its program speaks.

@@ -161,7 +161,7 @@ function drawValidators() {
   const batches = last(view.status.recent, DIGEST_EPOCHS);
   const row = ({ validator, name, reachable, self }) => {
     const cell = (batch) => {
-      if (!batch?.digests.length) return make("i");
+      if (!batch?.digests.length || batch.epoch < view.status.era_from) return make("i");
       const verdict = batch.digests.includes(validator) ? "counted" : "missed";
       return Object.assign(make(`i.${verdict}`), { title: `Epoch ${batch.epoch}: ${verdict}` });
     };
@@ -174,10 +174,15 @@ function drawValidators() {
 }
 
 function drawEvidence(evidence) {
+  // A change of committee renumbers the validators, and the status names only the present ones.
+  const owner = ({ lane, epoch }) =>
+    epoch < view.status.era_from
+      ? `Number ${lane} of an earlier committee`
+      : (validators().find(({ validator }) => validator === lane)?.name ?? lane);
   const item = ({ first: { header } }) =>
     make(
       "li",
-      make("strong.bad", validators().find(({ validator }) => validator === header.lane)?.name ?? header.lane),
+      make("strong.bad", owner(header)),
       ` signed two parcels at height ${header.height} of epoch ${header.epoch}. `,
       Object.assign(make("a", "Proof"), { href: "v1/evidence" }),
     );
