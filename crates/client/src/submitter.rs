@@ -22,7 +22,8 @@ pub struct Submitter {
 }
 
 impl Client {
-    /// Looks up the submitter with this key. It prefers a validator that is chosen at random.
+    /// Looks up the submitter with this key. It prefers a validator that is chosen at random. If
+    /// a rescue undoes the amendment that added the key, it must be looked up again.
     pub async fn submitter(&self, key: SecretKey) -> Result<Submitter, Error> {
         Ok(self.numbered_submitter(self.submitter_number(&key.public()).await?, key))
     }
